@@ -49,6 +49,7 @@ class LongListTest {
         Daemon unusedNurse = nurse.startDaemon()) {
       clinic.checkFailure(
           1, "worker 70: ", "invite", "export", namesFile.toString(), "--out", invitations);
+      InvitationFiles.separateDevices(Path.of(invitations));
       assertThat(nurse.runJson("invite", "import", invitations)).hasSize(119);
       // The long name puts the first batch above the limit of a request's body.
       TestNode.Result result =

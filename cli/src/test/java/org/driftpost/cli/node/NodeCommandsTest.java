@@ -109,6 +109,7 @@ class NodeCommandsTest {
     dispatcher.checkFailure(1, "exists", "invite", "export", "" + names, "--out=" + invitations);
 
     TestNode other = TestNode.create(root, "other");
+    InvitationFiles.separateDevices(invitations);
     other.run("invite", "import", invitations.toString());
     assertThat(other.listField("name", "contact", "list")).containsExactly("=1+1", "Müller; A");
 

@@ -8,6 +8,7 @@ import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.contact.ContactDevices;
 import org.driftpost.core.channel.contact.ContactManager;
+import org.driftpost.core.channel.contact.ContactMerger;
 import org.driftpost.core.channel.contact.ContactViews;
 import org.driftpost.core.channel.contact.Conversations;
 import org.driftpost.core.channel.contact.GroupManager;
@@ -20,6 +21,7 @@ import org.driftpost.core.channel.contact.ListSender;
 import org.driftpost.core.channel.contact.ListSubscriber;
 import org.driftpost.core.channel.contact.MessageRouter;
 import org.driftpost.core.channel.contact.PairHandshakes;
+import org.driftpost.core.channel.contact.Reconnections;
 import org.driftpost.core.channel.contact.ReferralNotices;
 import org.driftpost.core.channel.contact.Referrals;
 import org.driftpost.core.channel.contact.StoredMessenger;
@@ -152,7 +154,8 @@ public final class Endpoint {
     composer = new MessageComposer(context, transmitter);
 
     referralNotices = new ReferralNotices(context, transmitter);
-    ContactDevices devices = new ContactDevices(context, referralNotices);
+    ContactMerger merger = new ContactMerger(context);
+    ContactDevices devices = new ContactDevices(context, referralNotices, merger);
     PairHandshakes pairs = new PairHandshakes(context, handshaker, handshakes, devices);
     ContactManager contacts =
         new ContactManager(
@@ -169,7 +172,8 @@ public final class Endpoint {
     MessageRouter router =
         new MessageRouter(
             context, messages, held, referrals, teams, listOwner, subscriber, notices);
-    Receiver.Handlers handlers = new Receiver.Handlers(router, handshakes, subscriber, pairs);
+    Reconnections reconnections = new Reconnections(context, handshakes, devices, merger, pairs);
+    Receiver.Handlers handlers = new Receiver.Handlers(router, reconnections, subscriber, pairs);
     receiver = new Receiver(context, addresses, zoneUpdater, keyUpdater, handlers);
     direct = new DirectDelivery(context, addresses, receiver, handshakes, packets);
     GroupSender sender = new GroupSender(context, transmitter, lists, notices);

@@ -2,6 +2,8 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.driftpost.core.network.Design;
 import org.driftpost.core.testing.SettableClock;
 import org.junit.jupiter.api.Test;
@@ -27,16 +29,18 @@ class AddressBudgetTest {
   void connectingManyContactsDoesNotRankAllOfThemAfterEachHandshake() {
     SettableClock clock = new SettableClock();
     TestEndpoint hub = new TestEndpoint(clock, EndpointPairFixture.NETWORK, 1);
-    TestEndpoint workers = new TestEndpoint(clock, EndpointPairFixture.NETWORK, 2);
+    List<byte[]> envelopes = new ArrayList<>();
     int contactCount = 400;
     for (int index = 0; index < contactCount; index++) {
-      workers
+      TestEndpoint worker = new TestEndpoint(clock, EndpointPairFixture.NETWORK, 2 + index);
+      worker
           .getMessenger()
-          .acceptInvitation("c" + index, hub.getMessenger().createInvitation("c" + index));
-      workers.send("c" + index, "first");
+          .acceptInvitation("hub", hub.getMessenger().createInvitation("c" + index));
+      worker.send("hub", "first");
+      envelopes.addAll(worker.takeEnvelopes());
     }
 
-    for (byte[] envelope : workers.takeEnvelopes()) {
+    for (byte[] envelope : envelopes) {
       hub.runDueTasks();
       assertThat(hub.endpoint.acceptEnvelope(envelope, 0)).isTrue();
     }

@@ -76,6 +76,9 @@ class HandshakeTest extends EndpointPairFixture {
         .hasMessageContaining("already accepted as 'bob'");
     String secondUri = bob.getMessenger().createInvitation("other");
     assertThatThrownBy(() -> messenger.acceptInvitation("bob", secondUri))
+        .hasMessageContaining("accepted as 'bob', which is still connecting");
+    String otherUri = new TestEndpoint(clock, NETWORK, 3).getMessenger().createInvitation("alice");
+    assertThatThrownBy(() -> messenger.acceptInvitation("bob", otherUri))
         .hasMessageContaining("exists");
   }
 

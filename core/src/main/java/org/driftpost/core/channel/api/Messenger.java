@@ -29,7 +29,10 @@ public interface Messenger {
   /** Returns the URI of a contact's unanswered invitation again, or null if there is none. */
   @Nullable String findInvitation(long contactId);
 
-  /** Adds the inviter as a new contact. Refuses a {@code name} that is in use. */
+  /**
+   * Adds the inviter as {@code name}, or renames and reconnects the contact that has its device.
+   * Refuses the name of another contact.
+   */
   void acceptInvitation(String name, String uri);
 
   /**

@@ -8,20 +8,20 @@ import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.OutboxEntry;
-import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.Referral;
-import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Notice;
 import org.driftpost.core.channel.wire.Zones;
 
 /** Ends a contact's session, and blocks devices. Every method only stages. */
-public record ContactDevices(ChannelContext context, ReferralNotices notices)
+public record ContactDevices(ChannelContext context, ReferralNotices notices, ContactMerger merger)
     implements ChannelService {
 
   /** Cuts the contact's device off, and keeps the pending messages for the next one. */
   void forgetDevice(Channel channel) {
+    merger.cancelReconnections(channel);
+    merger.mergeDuplicates(channel);
     if (channel.session.peerStaticKey != null) {
       addReplacedKey(channel, channel.session.peerStaticKey);
     }
@@ -167,11 +167,9 @@ public record ContactDevices(ChannelContext context, ReferralNotices notices)
       }
     }
     channel.pendingMessages.removeIf(entry -> !outbox().isPending(entry));
-    Session session = channel.session;
-    boolean isUnanswered =
-        session.rootKey == null || session.findHandshake(ReceiveChain.Kind.INVITATION) != null;
     // The next session can show the gaps of a stream only if it gets that stream from its start.
-    if (!isUnanswered || !channel.sendOrder.isAllPending(channel.pendingMessages)) {
+    if (!channel.session.isFirstHandshakePending()
+        || !channel.sendOrder.isAllPending(channel.pendingMessages)) {
       channel.sendOrder.startSession(clock().getNowSeconds(), random());
     }
   }

@@ -61,10 +61,33 @@ public record ContactManager(
   void acceptInvitation(String name, Invitation invitation) {
     prepareHandshake();
     checkInvitation(invitation);
-    Channel channel = channels().create(name);
+    Channel known = new DeviceIndex(channels()).find(invitation.staticKey());
+    Channel channel =
+        known != null && known.hasDevice(invitation.staticKey())
+            ? prepareReconnection(known, name)
+            : channels().create(name);
     channel.zones.startWithZones(zones().getOwnZones());
     handshaker.acceptInvitation(channel.session, invitation);
     saveAndSend(channel);
+  }
+
+  /** Renames {@code contact}, and returns the channel that takes an invitation of its device. */
+  private Channel prepareReconnection(Channel contact, String name) {
+    if (pairs.awaitsInviter(contact)) {
+      throw new RefusedException(
+          "contact_connecting",
+          "another invitation of this device was accepted as '"
+              + contact.name
+              + "', which is still connecting; remove that contact to use this one instead");
+    }
+    rename(contact, name);
+    devices.merger().cancelReconnections(contact);
+    if (contact.session.rootKey != null && contact.session.state != Session.State.REJECTED) {
+      return channels().createReconnection(contact);
+    }
+    devices.resetSession(contact);
+    contact.setIntroducer(0, "");
+    return contact;
   }
 
   void importChannel(
@@ -94,7 +117,17 @@ public record ContactManager(
     channels().markChanged(channel);
   }
 
+  /** A block covers the device, and so removes every contact that has it. */
   void remove(Channel channel, boolean blocks) {
+    if (blocks && channel.session.state != Session.State.REJECTED) {
+      devices.merger().cancelReconnections(channel);
+      channels().listDuplicates(channel).forEach(duplicate -> removeChannel(duplicate, true));
+    }
+    removeChannel(channel, blocks);
+  }
+
+  private void removeChannel(Channel channel, boolean blocks) {
+    store().commitIfStagingIsFull();
     for (OutboxEntry entry : channel.pendingMessages) {
       if (entry.transmission != null) {
         outbox().finish(entry, entry.hasAnyFlag(OutboxEntry.LEFT) ? 0 : OutboxEntry.CANCELLED);
@@ -114,8 +147,7 @@ public record ContactManager(
     devices.stopLists(channel);
     for (Channel other : new ArrayList<>(channels().getAll())) {
       if (other.isIntroduced() && other.introducerId == channel.id && other.group == null) {
-        store().commitIfStagingIsFull();
-        remove(other, false);
+        removeChannel(other, false);
       }
     }
   }
@@ -169,6 +201,7 @@ public record ContactManager(
       // The contact was waiting for its next device, and must remember the replaced ones.
       inviteDevice(channel);
     }
+    outbox().resumeMessages(channel);
     channel.setReferral(offer);
     devices.dropReportedOffer(channel);
     channels().markRekeyed(channel);
@@ -378,7 +411,8 @@ public record ContactManager(
     for (Channel channel : channels().getAll()) {
       if (channel.session.acceptedInvitationHash == hash) {
         throw new RefusedException(
-            "invitation_used", "the invitation was already accepted as '" + channel.name + "'");
+            "invitation_used",
+            "the invitation was already accepted as '" + channels().get(channel.id).name + "'");
       }
     }
   }

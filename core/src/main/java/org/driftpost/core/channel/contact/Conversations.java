@@ -98,7 +98,7 @@ public final class Conversations implements ChannelService {
   Conversation.Listing listConversations(long sinceRevision) {
     markExpiries();
     boolean complete = !channels().canListChangesSince(sinceRevision);
-    List<Channel> selected = new ArrayList<>(channels().getAll());
+    List<Channel> selected = channels().listContacts();
     selected.addAll(channels().getRemoved());
     selected.removeIf(channel -> !complete && channel.revision <= sinceRevision);
     Map<Channel, Summary> summaries = summarize(selected);

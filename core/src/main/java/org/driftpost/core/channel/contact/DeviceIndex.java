@@ -9,11 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A snapshot of which contact has, or had, each device. */
 final class DeviceIndex {
+  private final Channels channels;
+
   /** Keyed by the hash of the static key. Never iterated. */
   private final LongObjectHashMap<Channel> contacts = new LongObjectHashMap<>();
 
   /** A contact outranks a block, and a current device a replaced one. */
   DeviceIndex(Channels channels) {
+    this.channels = channels;
     for (Channel channel : channels.getRemoved()) {
       if (channel.restriction != null) {
         addReplaced(channel);
@@ -25,7 +28,7 @@ final class DeviceIndex {
       }
     }
     channels.getAll().forEach(this::addReplaced);
-    channels.getAll().forEach(this::addCurrent);
+    channels.listContacts().forEach(this::addCurrent);
   }
 
   /** Returns a contact, or a removed one that blocks the device, or null. */
@@ -34,7 +37,9 @@ final class DeviceIndex {
   }
 
   @Nullable Channel find(long keyHash) {
-    return contacts.get(keyHash);
+    Channel contact = contacts.get(keyHash);
+    // A duplicate may have been merged since the snapshot.
+    return contact == null || contact.primaryId == 0 ? contact : channels.find(contact.primaryId);
   }
 
   /** Of two contacts with one device, the one that was heard last has the working channel. */

@@ -337,6 +337,15 @@ public record GroupManager(
         throw ContactManager.createRefusal(
             "contact_blocked", member, "cannot join a team before it has connected");
       }
+      for (Channel duplicate : channels().listDuplicates(member)) {
+        if (members.contains(duplicate)
+            && !(TeamRosters.hasMember(group, member) && TeamRosters.hasMember(group, duplicate))) {
+          throw ContactManager.createRefusal(
+              "contact_blocked",
+              member,
+              "has the same device as '" + duplicate.name + "'; name only one of them");
+        }
+      }
       members.add(member);
     }
     int limit = group.announceOnly ? MAX_LIST_MEMBERS : MAX_TEAM_MEMBERS;

@@ -1,6 +1,9 @@
 package org.driftpost.core.channel.contact;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
@@ -16,6 +19,7 @@ import org.driftpost.core.channel.state.ReceiveChain.Kind;
 import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.StaticKeys;
+import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Packet;
@@ -39,6 +43,9 @@ public record PairHandshakes(
   /** A handshake that is unanswered this long may use a root key that the contact has dropped. */
   private static final int PROBE_DELAY_SECONDS = 2 * Durations.HOUR_SECONDS;
 
+  /** A reconnection that is unanswered this long has an invitation that was withdrawn. */
+  private static final int RECONNECTION_TIMEOUT_SECONDS = 30 * Epochs.EPOCH_SECONDS;
+
   /** Returns what stands for an invitation of the device with {@code staticKey}. */
   Invitation createInvitation(byte[] staticKey, int zone) {
     return createInvitation(staticKey, zone, identity().getPublicKey());
@@ -52,6 +59,7 @@ public record PairHandshakes(
   void connect(Channel channel, byte[] staticKey, int zone) {
     // A message 1 from before this time may belong to the channel that this node has lost.
     long staleSeconds = Math.max(channel.zones.peerSeconds, identity().restoreSeconds);
+    devices.merger().mergeUnderChosenName(channel);
     devices.resetSession(channel);
     channel.zones.ignorePacketsBefore(staleSeconds);
     channel.zones.startWithZones(zones().getOwnZones());
@@ -62,9 +70,16 @@ public record PairHandshakes(
 
   /** Listens to each contact whose static key has become known, and queues the due probes. */
   void scanContacts() {
-    for (Channel channel : channels().getAll()) {
-      byte[] key = channel.session.peerStaticKey;
-      if (key == null || !channel.isOpen()) {
+    for (Channel channel : new ArrayList<>(channels().getAll())) {
+      if (!channel.isContact()) {
+        if (channel.session.isStopped()
+            || channel.isUnansweredSince(
+                clock().getConfirmedSeconds() - RECONNECTION_TIMEOUT_SECONDS)) {
+          devices.merger().cancelReconnection(channel);
+        }
+        continue;
+      }
+      if (channel.session.peerStaticKey == null || !channel.isOpen()) {
         continue;
       }
       if (needsProbe(channel) || channel.session.findReceiveChain(Kind.PAIR, 0) == null) {
@@ -72,14 +87,14 @@ public record PairHandshakes(
         if (!store().reserveSpace(0)) {
           return;
         }
-        channels().runIsolated(channel, () -> updateContact(channel, key));
+        channels().runIsolated(channel, () -> updateContact(channel));
       }
     }
   }
 
-  private void updateContact(Channel channel, byte[] key) {
+  private void updateContact(Channel channel) {
     if (needsProbe(channel)) {
-      queueProbe(channel.session, key);
+      queueProbe(channel.session);
     }
     listen(channel);
     channels().save(channel);
@@ -92,14 +107,16 @@ public record PairHandshakes(
     // A reset's serial is the time of its start.
     boolean timedOut =
         session.findHandshake(Kind.REPLY) != null
-            ? session.usedInvitation == null && channel.zones.peerSeconds <= limitSeconds
+            ? (session.usedInvitation == null || !channels().listDuplicates(channel).isEmpty())
+                && channel.zones.peerSeconds <= limitSeconds
             : session.findHandshake(Kind.RECOVERY) != null
                 && session.recovery.ownId.serial() <= limitSeconds;
     return timedOut && session.findHandshake(Kind.PAIR) == null;
   }
 
   /** Tells a contact which root key this node has, until the pending handshake ends. */
-  private void queueProbe(Session session, byte[] key) {
+  void queueProbe(Session session) {
+    byte[] key = Objects.requireNonNull(session.peerStaticKey);
     SendChain chain = new SendChain(createInvitation(key, 0).createKeyChain());
     handshaker.queueHandshake(
         session, new PendingHandshake(Kind.PAIR, 0, chain, createProbe(session), new byte[0]));
@@ -111,15 +128,34 @@ public record PairHandshakes(
 
   @Override
   public Outcome handlePacket(ReceiveChain chain, Packet packet) {
-    Channel channel = chain.channel;
+    List<Channel> deviceChannels = channels().listDuplicates(chain.channel);
+    deviceChannels.add(chain.channel);
+    // Duplicates from release 0.3.0 listen at the same addresses.
+    Channel channel =
+        deviceChannels.stream()
+            .filter(other -> other.isContact() && other.isOpen())
+            .max(Comparator.comparingLong(other -> other.zones.peerSeconds))
+            .orElse(chain.channel);
+    Outcome outcome = applyHandshake(channel, deviceChannels, packet);
+    // The caller saves only the channel of the chain.
+    if (!channel.equals(chain.channel)) {
+      channels().save(channel);
+    }
+    return outcome;
+  }
+
+  private static boolean matchesProbe(Session session, Packet probe) {
+    return session.rootKey != null && Arrays.equals(probe.body, createProbe(session));
+  }
+
+  private Outcome applyHandshake(Channel channel, List<Channel> deviceChannels, Packet packet) {
     Session session = channel.session;
     int zone = Zones.getHome(packet.senderZones);
     boolean isProbe = packet.body.length == Long.BYTES;
     if (packet.kind != Packet.Kind.HANDSHAKE
         || zone == Zones.NONE
         || (isProbe
-            && session.rootKey != null
-            && Arrays.equals(packet.body, createProbe(session)))) {
+            && deviceChannels.stream().anyMatch(other -> matchesProbe(other.session, packet)))) {
       return Outcome.REFUSED;
     }
     byte[] key = Objects.requireNonNull(session.peerStaticKey);
@@ -141,6 +177,9 @@ public record PairHandshakes(
       channel.zones.setPeerZones(packet.senderZones);
       handshaker.queueHandshake(session, own);
     } else if (session.recoveryKeys.acceptsRoot()) {
+      if (awaitsInviter(channel)) {
+        detachInvitation(channel);
+      }
       // Before its restore, this node may have answered the message with another ephemeral key.
       if (!isProbe && packet.sealedSeconds > identity().restoreSeconds) {
         return answer(channel, key, packet);
@@ -157,6 +196,27 @@ public record PairHandshakes(
     return Outcome.APPLIED;
   }
 
+  /**
+   * Continues the handshake of an accepted invitation as a reconnection. Only the inviter knows
+   * whether the invitation still stands, and whether the pair handshake is from before it.
+   */
+  private void detachInvitation(Channel contact) {
+    Channel reconnection = channels().createReconnection(contact);
+    reconnection.takeSession(contact);
+    reconnection.session.receiveChains.removeIf(chain -> chain.kind == Kind.PAIR);
+    contact.session.setPeerStaticKey(reconnection.session.peerStaticKey);
+    channels().save(reconnection);
+    channels().markRekeyed(reconnection);
+    channels().markActive(reconnection, 0);
+  }
+
+  /** Returns whether the owner has accepted an invitation, and its inviter has not answered. */
+  boolean awaitsInviter(Channel channel) {
+    return channel.session.findHandshake(Kind.INVITATION) != null
+        && !isConnecting(channel)
+        && channel.introducerId == 0;
+  }
+
   /** Returns whether the channel's first handshake is one of this kind. */
   boolean isConnecting(Channel channel) {
     Session session = channel.session;
@@ -166,6 +226,8 @@ public record PairHandshakes(
   }
 
   private Outcome answer(Channel channel, byte[] key, Packet packet) {
+    boolean followsInvitation = channel.session.usedInvitation != null;
+    devices.merger().mergeUnderChosenName(channel);
     devices.resetSession(channel);
     Session session = channel.session;
     session.setPeerStaticKey(key);
@@ -185,6 +247,10 @@ public record PairHandshakes(
         && packet.sealedSeconds <= identity().restoreSeconds + Envelope.MAX_REMAINING_SECONDS) {
       // The initiator may yet complete the handshake with a reply from this node's lost disk.
       handshaker.startRecovery(session);
+    }
+    if (outcome == Outcome.APPLIED && followsInvitation) {
+      // The device may have given this handshake up for that of the invitation.
+      queueProbe(session);
     }
     listen(channel);
     return outcome;

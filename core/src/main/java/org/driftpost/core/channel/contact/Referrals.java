@@ -222,7 +222,7 @@ public record Referrals(ChannelContext context, ContactDevices devices, PairHand
     if (keyHashes.length == 0) {
       return null;
     }
-    for (Channel channel : channels().getAll()) {
+    for (Channel channel : channels().listContacts()) {
       byte[] key = channel.session.peerStaticKey;
       if (!channel.equals(sender) && (key != null || channel.replacedKeyHashes.length > 0)) {
         long hash = key != null ? Fields.hash64(key) : channel.replacedKeyHashes[0];

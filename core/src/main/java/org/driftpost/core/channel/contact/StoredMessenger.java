@@ -98,7 +98,7 @@ public record StoredMessenger(
 
   @Override
   public List<Contact> listContacts() {
-    return views.describeAll(channels().getAll());
+    return views.describeAll(channels().listContacts());
   }
 
   @Override
@@ -109,7 +109,7 @@ public record StoredMessenger(
 
   @Override
   public @Nullable Contact findContact(long contactId) {
-    Channel channel = channels().find(contactId);
+    Channel channel = channels().findContact(contactId);
     return channel == null ? null : views.describe(channel);
   }
 

@@ -46,6 +46,19 @@ public final class Drafts {
     return Arrays.copyOfRange(body, FIXED_BYTES, body.length);
   }
 
+  /** Keeps the draft of {@code target}, if it has one. */
+  public void moveDraft(Channel source, Channel target) {
+    byte[] draft = readDraft(source);
+    saveDraft(source, new byte[0]);
+    if (draft.length > 0 && !recordIds.containsKey(target)) {
+      try {
+        saveDraft(target, draft);
+      } catch (RefusedException storeIsFull) {
+        // A draft must not prevent the change of the contact.
+      }
+    }
+  }
+
   public void saveDraft(Channel channel, byte[] draft) {
     if (draft.length > Messenger.MAX_DRAFT_BYTES) {
       throw new RefusedException(

@@ -171,6 +171,34 @@ public final class Outbox {
     entry.setTransmission(previous.restart());
   }
 
+  /** Stages that {@code contact} takes the entry over, and seals it again if it is pending. */
+  public void moveEntry(OutboxEntry entry, Channel contact) {
+    entry.moveTo(contact);
+    if (isPending(entry)) {
+      forgetEnvelopes(entry);
+      contact.pendingMessages.add(entry);
+      if (entry.isListed()) {
+        contact.sendOrder.assignNext(entry);
+        channels.save(contact);
+      }
+    }
+    save(entry, entry.readText(store));
+    channels.markChanged(contact);
+  }
+
+  /** Stages that the unexpired messages which the contact's removal stopped are sent again. */
+  public void resumeMessages(Channel channel) {
+    for (OutboxEntry entry : entries.selectListed(channel)) {
+      if (entry.transmission == null
+          && !entry.hasAnyFlag(OutboxEntry.FINISHED | OutboxEntry.RESENT)
+          && entry.expirySeconds > clock.getConfirmedWallSeconds()) {
+        entry.setTransmission(new Transmission());
+        channel.pendingMessages.add(entry);
+      }
+    }
+    channels.requestResendScan(channel);
+  }
+
   /** Stages that this node gives away no further copy of the entry's envelopes. */
   void withdrawEnvelopes(OutboxEntry entry) {
     entry.getAddresses().forEach(address -> carrier.removeOwnEnvelope(address.computeValue()));

@@ -142,7 +142,8 @@ public record Receiver(
     if (chain.kind.carriesMessages() && outcome != PacketHandler.Outcome.DEFERRED) {
       applyOptions(chain, packet);
     } else if (outcome == PacketHandler.Outcome.APPLIED) {
-      applyStatus(channel, packet);
+      // A handshake may have moved the chain to another channel.
+      applyStatus(chain.channel, packet);
     }
     return outcome;
   }

@@ -24,6 +24,12 @@ public final class Channel {
   /** Whether the contact is removed, and the channel only labels its history. */
   public boolean removed;
 
+  /**
+   * If removed, the contact that it was merged into. Otherwise the contact that its invitation is
+   * to reconnect. 0 for none.
+   */
+  public long primaryId;
+
   /** The contact who introduced this one, or 0, and its name at that time. */
   public long introducerId;
 
@@ -43,7 +49,7 @@ public final class Channel {
   /** The keys shared with the contact's current device. */
   public Session session = new Session(this);
 
-  public final ZoneState zones = new ZoneState();
+  public ZoneState zones = new ZoneState();
   public final SendOrder sendOrder = new SendOrder();
   public final ReceiveOrder receiveOrder = new ReceiveOrder();
 
@@ -132,6 +138,27 @@ public final class Channel {
   /** Returns whether the contact exists only as a pending introduction. */
   public boolean isIntroduced() {
     return !removed && referral != null && session.state == Session.State.NONE;
+  }
+
+  /** Returns false if the channel only runs the handshake of a reconnection, and is not listed. */
+  public boolean isContact() {
+    return removed || primaryId == 0;
+  }
+
+  /** Replaces this channel's ended session by that of {@code source}, which keeps none. */
+  public void takeSession(Channel source) {
+    session = source.session;
+    session.moveTo(this);
+    zones = source.zones;
+    unansweredSinceSeconds = source.unansweredSinceSeconds;
+    replyPending = source.replyPending;
+    receiptDueSeconds = source.receiptDueSeconds;
+    source.session = new Session(source);
+    source.zones = new ZoneState();
+  }
+
+  public void setPrimaryId(long primaryId) {
+    this.primaryId = primaryId;
   }
 
   public boolean hasDevice(byte[] staticKey) {

@@ -127,6 +127,7 @@ final class ChannelCodec {
     Fields.putLongList(output, channel.receiveOrder.cancelledKeys);
     Fields.putVarints(output, channel.sendOrder.sessionStream);
     channel.zones.encodeExtension(output);
+    Fields.putVarints(output, channel.primaryId);
   }
 
   private static void decodeExtension(Channel channel, ByteBuffer input, int flags, int version) {
@@ -155,6 +156,7 @@ final class ChannelCodec {
         version > 3 ? Fields.getLongVarint(input) : channel.sendOrder.baseStream;
     if (version > 3) {
       channel.zones.decodeExtension(input);
+      channel.primaryId = Fields.getLongVarint(input);
     } else {
       channel.zones.migrateFormerZones();
     }

@@ -109,13 +109,42 @@ public final class Channels {
       removed.add(channel);
     } else {
       all.add(channel);
-      byNameKey.put(ContactNames.getKey(channel.name), channel);
+      if (channel.isContact()) {
+        byNameKey.put(ContactNames.getKey(channel.name), channel);
+      }
     }
   }
 
   /** Returns every channel that is not removed. The caller must not change the list. */
   public List<Channel> getAll() {
     return all;
+  }
+
+  /** Returns the contacts and groups that are not removed. */
+  public List<Channel> listContacts() {
+    List<Channel> contacts = new ArrayList<>(all);
+    contacts.removeIf(channel -> !channel.isContact());
+    return contacts;
+  }
+
+  /** Returns the other channels with the device of {@code channel} that are not removed. */
+  public List<Channel> listDuplicates(Channel channel) {
+    byte[] key = channel.session.peerStaticKey;
+    List<Channel> duplicates = new ArrayList<>(0);
+    for (Channel other : all) {
+      if (key != null && other.hasDevice(key) && !other.equals(channel)) {
+        duplicates.add(other);
+      }
+    }
+    return duplicates;
+  }
+
+  /** As {@link #find(long)}, but the ID of a merged contact without history names its primary. */
+  public @Nullable Channel findContact(long id) {
+    Channel channel = byId.get(id);
+    return channel != null && channel.primaryId != 0 && channel.name.isEmpty()
+        ? findContact(channel.primaryId)
+        : channel;
   }
 
   public List<Channel> getRemoved() {
@@ -148,7 +177,7 @@ public final class Channels {
   }
 
   public Channel getIncludingRemoved(long id) {
-    Channel channel = byId.get(id);
+    Channel channel = findContact(id);
     if (channel == null) {
       throw new RefusedException(
           "unknown_contact", "there is no contact with the ID " + Long.toHexString(id));
@@ -187,6 +216,13 @@ public final class Channels {
   /** Returns a channel that exists once it is saved. Refuses an invalid or used name. */
   public Channel create(String name) {
     return new Channel(random.nextLong() | 1, checkName(name, null));
+  }
+
+  /** Returns an unlisted channel on which an invitation reconnects {@code contact}. */
+  public Channel createReconnection(Channel contact) {
+    Channel channel = new Channel(random.nextLong() | 1, "");
+    channel.primaryId = contact.id;
+    return channel;
   }
 
   public void rename(Channel channel, String newName) {
@@ -294,12 +330,15 @@ public final class Channels {
   }
 
   /**
-   * Stages that a removed channel, which no listed message refers to, is gone. A block, or a group
-   * that was left, only disappears from the conversations.
+   * Stages that a removed channel, which no listed message refers to, is gone. A block, a group
+   * that was left, or a further ID of a contact only disappears from the conversations.
    */
   public void forget(Channel channel) {
     assert channel.removed : "only a removed channel can be forgotten";
-    if (channel.restriction == null && channel.group == null) {
+    Channel primary = find(channel.primaryId);
+    if (channel.restriction == null
+        && channel.group == null
+        && (primary == null || primary.removed)) {
       removeRecord(channel);
       removed.remove(channel);
       byId.remove(channel.id);

@@ -42,7 +42,7 @@ public final class Group {
   public final boolean announceOnly;
 
   /** The contact who created a list or offered a team, or 0 if this node is the creator. */
-  public final long ownerId;
+  public long ownerId;
 
   /** Equal on all members' nodes. It equals {@link #tag} if release 0.2.0 created the group. */
   public final long id;

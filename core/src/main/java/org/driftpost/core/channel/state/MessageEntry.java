@@ -13,7 +13,7 @@ public abstract class MessageEntry {
   /** Puts the messages of release 0.1.0, which only their times order, before all others. */
   private static final long UNNUMBERED_POSITION = -(1L << 40);
 
-  public final Channel channel;
+  public Channel channel;
   public long messageId;
 
   /** The record's state word: the list number less 1, above the flags. */

@@ -109,6 +109,14 @@ public final class OutboxEntry extends MessageEntry {
     repeat = true;
   }
 
+  /** Passes the entry to another contact, in whose order it has no number yet. */
+  public void moveTo(Channel contact) {
+    channel = contact;
+    stream = 0;
+    sequence = 0;
+    repeat = false;
+  }
+
   public void copyPosition(OutboxEntry other) {
     stream = other.stream;
     sequence = other.sequence;

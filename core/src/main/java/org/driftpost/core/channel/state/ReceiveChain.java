@@ -48,7 +48,7 @@ public final class ReceiveChain {
   private static final int UNLIMITED_EPOCH = 0xffff;
   private static final int END_OF_WINDOWS = -1;
 
-  public final Channel channel;
+  public Channel channel;
   public final Kind kind;
   public final long sessionId;
 

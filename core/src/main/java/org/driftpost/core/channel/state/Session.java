@@ -60,7 +60,7 @@ public final class Session {
   private static final int HAS_KEY_UPDATE = 1;
   private static final int HAS_USED_INVITATION = 2;
 
-  public final Channel channel;
+  public Channel channel;
   public State state = State.NONE;
 
   /** This node's static private key; null on an imported channel, which derives its own. */
@@ -112,6 +112,16 @@ public final class Session {
   /** Returns whether the session has ended until the owner acts. */
   public boolean isStopped() {
     return state == State.SUPERSEDED || state == State.REJECTED;
+  }
+
+  /** Returns whether the contact's device has yet to take part in the first handshake. */
+  public boolean isFirstHandshakePending() {
+    return rootKey == null || findHandshake(ReceiveChain.Kind.INVITATION) != null;
+  }
+
+  void moveTo(Channel newChannel) {
+    channel = newChannel;
+    receiveChains.forEach(chain -> chain.channel = newChannel);
   }
 
   public byte[] getRootKey() {

@@ -1,0 +1,121 @@
+package org.driftpost.core.channel.contact;
+
+import java.util.List;
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.Group;
+import org.driftpost.core.channel.state.GroupMember;
+import org.driftpost.core.channel.state.OutboxEntry;
+
+/**
+ * Makes one contact of two that have the same device. The session of the duplicate ends, and what
+ * it has yet to send passes to the primary. Every method only stages, apart from a full commit.
+ */
+public record ContactMerger(ChannelContext context) implements ChannelService {
+
+  /** Merges every other contact with the device of {@code primary} into it. */
+  void mergeDuplicates(Channel primary) {
+    for (Channel other : channels().listDuplicates(primary)) {
+      if (other.isContact()) {
+        moveContent(other, primary);
+        removeDuplicate(other, primary);
+      }
+    }
+  }
+
+  /** As {@link #mergeDuplicates}, for a merge that the owner has not asked for by name. */
+  void mergeUnderChosenName(Channel primary) {
+    String name = primary.name;
+    for (Channel other : channels().listDuplicates(primary)) {
+      name = other.isContact() ? selectName(primary, other) : name;
+    }
+    mergeDuplicates(primary);
+    if (!name.equals(primary.name)) {
+      channels().rename(primary, name);
+    }
+  }
+
+  /** A name that the owner has chosen outranks one from an introducer. */
+  static String selectName(Channel primary, Channel duplicate) {
+    return primary.introducerId != 0 && duplicate.introducerId == 0 ? duplicate.name : primary.name;
+  }
+
+  /** Ends each channel on which an invitation is to reconnect {@code contact}. */
+  void cancelReconnections(Channel contact) {
+    for (Channel other : channels().listDuplicates(contact)) {
+      if (!other.isContact()) {
+        cancelReconnection(other);
+      }
+    }
+  }
+
+  void cancelReconnection(Channel reconnection) {
+    reconnection.setPrimaryId(0);
+    channels().remove(reconnection, null, null);
+  }
+
+  /** Changes no key, so both contacts still work if a crash interrupts it. */
+  void moveContent(Channel duplicate, Channel primary) {
+    boolean keepsHistory = hasReceivedMessages(duplicate);
+    for (OutboxEntry entry : outbox().entries.select(each -> each.channel.equals(duplicate))) {
+      store().commitIfStagingIsFull();
+      boolean isPending = outbox().isPending(entry);
+      if (entry.isListed() ? isPending || !keepsHistory : entry.isReferral()) {
+        outbox().moveEntry(entry, primary);
+      } else if (!entry.isListed()) {
+        // A group sends its copies and notices again.
+        outbox().remove(entry);
+      }
+    }
+    duplicate.pendingMessages.clear();
+    context.drafts().moveDraft(duplicate, primary);
+    for (Channel channel : groups().getAll()) {
+      if (moveMembership(channel.getGroup(), duplicate, primary)) {
+        store().commitIfStagingIsFull();
+        channel.getGroup().save(store(), channel);
+        channels().markChanged(channel);
+      }
+    }
+    groups().requestScan();
+    channels().requestResendScan(primary);
+  }
+
+  /** A conversation with received messages stays readable under the duplicate's name. */
+  void removeDuplicate(Channel duplicate, Channel primary) {
+    boolean keepsHistory = hasReceivedMessages(duplicate);
+    receipts().dropPending(duplicate);
+    duplicate.setPrimaryId(duplicate.isContact() ? primary.id : 0);
+    channels().remove(duplicate, null, null);
+    identity().requestErasure();
+    if (!keepsHistory) {
+      duplicate.setLabel("");
+      channels().save(duplicate);
+      channels().forget(duplicate);
+    }
+  }
+
+  private boolean hasReceivedMessages(Channel channel) {
+    return !inbox().selectMessages(entry -> entry.channel.equals(channel)).isEmpty();
+  }
+
+  /** Returns whether it changed the group. A list drops a member that it has twice. */
+  private static boolean moveMembership(Group group, Channel duplicate, Channel primary) {
+    List<GroupMember> members = group.members;
+    int primaryIndex = group.findIndex(primary.id);
+    if (group.announceOnly && primaryIndex >= 0 && members.get(primaryIndex).isActive()) {
+      return false;
+    }
+    boolean changed = false;
+    for (GroupMember member : members) {
+      if (member.contactId == duplicate.id) {
+        member.contactId = primary.id;
+        changed = true;
+      }
+    }
+    if (group.ownerId == duplicate.id) {
+      group.ownerId = primary.id;
+    }
+    return changed;
+  }
+}

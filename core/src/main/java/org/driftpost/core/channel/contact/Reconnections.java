@@ -1,0 +1,95 @@
+package org.driftpost.core.channel.contact;
+
+import java.util.List;
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
+import org.driftpost.core.channel.protocol.HandshakeHandler;
+import org.driftpost.core.channel.protocol.PacketHandler;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.ReceiveChain;
+import org.driftpost.core.channel.state.Referral;
+import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.wire.Packet;
+
+/**
+ * Handles handshakes, and keeps one contact for each device. A first handshake that succeeds with
+ * the device of another contact gives that contact its session. Until then the contact keeps its
+ * own, because an invitation may be used, withdrawn or forged.
+ */
+public record Reconnections(
+    ChannelContext context,
+    HandshakeHandler handshakes,
+    ContactDevices devices,
+    ContactMerger merger,
+    PairHandshakes pairs)
+    implements ChannelService, PacketHandler {
+
+  /** It may move {@code chain} to another channel. */
+  @Override
+  public Outcome handlePacket(ReceiveChain chain, Packet packet) {
+    Channel channel = chain.channel;
+    Session session = channel.session;
+    boolean wasInvited = session.state == Session.State.INVITED;
+    boolean wasPending = session.isFirstHandshakePending();
+    Outcome outcome = handshakes.handlePacket(chain, packet);
+    if (!wasPending || session.isFirstHandshakePending() || session.isStopped()) {
+      return outcome;
+    }
+    if (!channel.isContact()) {
+      finishReconnection(channel, packet);
+      return outcome;
+    }
+    List<Channel> duplicates = channels().listDuplicates(channel);
+    if (duplicates.isEmpty()) {
+      return outcome;
+    }
+    merger.cancelReconnections(channel);
+    Channel primary = selectPrimary(channel);
+    if (!primary.equals(channel)) {
+      String name = ContactMerger.selectName(primary, channel);
+      transferSession(channel, primary);
+      channels().rename(primary, name);
+    }
+    merger.mergeDuplicates(primary);
+    if (wasInvited && session.state == Session.State.ANSWERED) {
+      // The device may have given this handshake up for one that crossed it.
+      pairs.queueProbe(session);
+    }
+    return outcome;
+  }
+
+  private void finishReconnection(Channel reconnection, Packet packet) {
+    Channel contact = channels().find(reconnection.primaryId);
+    // A device that has used another session since its reply no longer has this one.
+    if (contact == null
+        || !channels().listDuplicates(reconnection).contains(contact)
+        || contact.zones.peerSeconds > packet.sealedSeconds) {
+      merger.cancelReconnection(reconnection);
+    } else {
+      transferSession(reconnection, contact);
+      merger.mergeDuplicates(contact);
+    }
+  }
+
+  /** The older contact stays, unless {@code connected} has itself had an earlier device. */
+  private Channel selectPrimary(Channel connected) {
+    return connected.replacedKeyHashes.length > 0
+        ? connected
+        : channels().listDuplicates(connected).stream().findFirst().orElse(connected);
+  }
+
+  private void transferSession(Channel source, Channel primary) {
+    Referral replacement = primary.isIntroduced() ? null : primary.referral;
+    merger.moveContent(source, primary);
+    devices.resetSession(primary);
+    // The owner now has the key from the device itself.
+    primary.setIntroducer(0, "");
+    primary.setRestriction(null);
+    primary.setReferral(replacement);
+    primary.takeSession(source);
+    merger.removeDuplicate(source, primary);
+    channels().save(primary);
+    channels().markRekeyed(primary);
+    channels().requestResendScan(primary);
+  }
+}

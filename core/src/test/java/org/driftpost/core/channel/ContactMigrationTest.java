@@ -1,0 +1,109 @@
+package org.driftpost.core.channel;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.SentMessage;
+import org.junit.jupiter.api.Test;
+
+/** Duplicate contacts and resent messages from the records of release 0.3.0. */
+class ContactMigrationTest extends GroupFixture {
+
+  @Test
+  void bothDuplicatesDeliverTheirPendingMessages() throws IOException {
+    loadPair("duplicates", 1);
+
+    TestEndpoint.exchangeDirectly(alice, bob);
+
+    assertThat(describeConversation(bob, "alice"))
+        .containsExactlyInAnyOrder("first channel", "first reply", "pending 1");
+    assertThat(describeConversation(bob, "alice2"))
+        .containsExactlyInAnyOrder("second channel", "second reply", "pending 2");
+    assertRefused(
+        "contact_blocked",
+        () -> alice.getMessenger().createGroup("group", List.of("bob", "bob2"), false));
+  }
+
+  @Test
+  void removingOneDuplicateBlocksTheDevice() throws IOException {
+    loadPair("duplicates", 1);
+
+    alice.getMessenger().removeContact("bob");
+    bob.send("alice2", "after the block");
+    exchangeAll(2);
+
+    assertThat(alice.getMessenger().listContacts()).isEmpty();
+    assertThat(alice.getMessenger().listBlockedContacts()).hasSize(1);
+    assertThat(alice.receiveTexts()).isEmpty();
+  }
+
+  @Test
+  void replacingOneDuplicateMovesAllPendingMessagesToTheNewDevice() throws IOException {
+    loadPair("duplicates", 1);
+    long duplicateId = alice.getContact("bob2").id();
+
+    TestEndpoint device = replaceDevice("bob");
+    alice.restart();
+    exchangeAll(2);
+
+    assertThat(alice.getMessenger().listContacts()).map(Contact::name).containsExactly("bob");
+    assertThat(describeConversation(device, "alice")).containsExactly("pending 1", "pending 2");
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(describePage(alice.getMessenger().listConversation(duplicateId, null, true, 9)))
+        .containsExactlyInAnyOrder("second channel", "second reply");
+  }
+
+  /** Here alice has the contacts "carol", whose session bob has lost, and "carol-2". */
+  @Test
+  void duplicateWithoutASessionAtTheOtherEndIsMerged() throws IOException {
+    loadPair("dead-duplicate", 1);
+
+    exchangeAll(8);
+
+    assertThat(bob.receiveTexts()).containsExactly("pending");
+    assertThat(alice.getMessenger().listContacts())
+        .map(Contact::name)
+        .containsExactly("alice", "carol", "group");
+  }
+
+  /** Bob has shown the second send of a direct and of a team message, and has not the first. */
+  @Test
+  void furtherResendIsShownOnceAndIsDeletedWithTheEarlierSends() throws IOException {
+    loadPair("resent", 1 + RECEIPT_HOURS + 2 + 1);
+    for (String name : List.of("alice", "group")) {
+      bob.getMessenger().deleteConversation(bob.getContact(name).id());
+    }
+    bob.takeEnvelopes();
+    bob.restart();
+    clock.advanceSeconds(DAY_SECONDS);
+    bob.takeEnvelopes();
+
+    for (String name : List.of("bob", "group")) {
+      SentMessage second = alice.getMessenger().listOutbox(name, 1).get(0);
+      long id = alice.getMessenger().resendMessage(second.id());
+      TestEndpoint.exchangeDirectly(alice, bob);
+      assertThat(getState(alice, id)).isEqualTo(SentMessage.State.DELIVERED);
+      alice.getMessenger().deleteMessage(id);
+    }
+
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(alice.containsText("secret to")).isFalse();
+  }
+
+  private void loadPair(String stage, int elapsedHours) throws IOException {
+    clock.advanceSeconds((long) elapsedHours * HOUR_SECONDS);
+    endpoints.add(bob);
+    loadRecords(alice, stage + "-alice");
+    loadRecords(bob, stage + "-bob");
+  }
+
+  private void loadRecords(TestEndpoint endpoint, String name) throws IOException {
+    try (InputStream input = getClass().getResourceAsStream("/contacts-0.3.0/" + name + ".txt")) {
+      endpoint.loadRecords(new String(input.readAllBytes(), UTF_8));
+    }
+  }
+}

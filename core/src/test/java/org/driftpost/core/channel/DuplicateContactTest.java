@@ -1,0 +1,211 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.model.RefusedException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One device is one contact, whatever invitations and teams connect it. */
+class DuplicateContactTest extends GroupFixture {
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondInvitationReconnectsTheContact(boolean direct) {
+    bob = addContact("bob");
+    alice.send("bob", "history");
+    meet(alice, bob);
+    long contactId = alice.getContact("bob").id();
+    String uri = alice.getMessenger().createInvitation("bob2");
+    long invitedId = alice.getContact("bob2").id();
+    alice.send("bob2", "queued for the invitation");
+    alice.getMessenger().createGroup("group", List.of("bob2"), true);
+
+    bob.getMessenger().acceptInvitation("Alice", uri);
+    bob.send("Alice", "during the handshake");
+    bob.restart();
+    assertThat(listNames(bob)).containsExactly("Alice");
+    if (direct) {
+      meet(alice, bob);
+    } else {
+      exchangeAll(4);
+    }
+    endpoints.forEach(TestEndpoint::restart);
+
+    assertThat(listNames(alice)).containsExactly("bob", "group");
+    assertThat(listNames(bob)).containsExactly("Alice", "group");
+    assertThat(alice.getMessenger().findContact(invitedId).id()).isEqualTo(contactId);
+    assertThat(listMemberNames(alice)).containsExactly("bob");
+    assertThat(bob.receiveTexts()).containsExactly("history", "queued for the invitation");
+    assertThat(alice.receiveTexts()).containsExactly("during the handshake");
+    assertThat(bob.getContact("Alice").missingCount()).isZero();
+    assertDelivers(alice, "bob", bob, "Alice");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void usedOrWithdrawnInvitationLeavesTheChannelWorking(boolean withdrawn) {
+    bob = addContact("bob");
+    String uri = alice.getMessenger().createInvitation("carol");
+    if (withdrawn) {
+      alice.getMessenger().removeContact("carol");
+    } else {
+      TestEndpoint carol = createEndpoint();
+      carol.getMessenger().acceptInvitation("alice", uri);
+      meet(alice, carol);
+    }
+
+    bob.getMessenger().acceptInvitation("alice", uri);
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(listNames(bob)).containsExactly("alice");
+    assertThat(bob.getContact("alice").problem()).isNull();
+    assertDelivers(alice, "bob", bob, "alice");
+  }
+
+  @Test
+  void invitationThatTravelsWhileATeamConnectsTheTwoKeepsItsName() {
+    bob = addContact("bob");
+    TestEndpoint carol = addContact("carol");
+    carol.getMessenger().acceptInvitation("bob", bob.getMessenger().createInvitation("carol"));
+    joinTeam(bob, carol);
+
+    meet(carol, bob);
+
+    assertThat(listNames(bob)).containsExactly("alice", "carol", "group");
+    assertDelivers(bob, "carol", carol, "bob");
+  }
+
+  @Test
+  void carriedPairHandshakeDoesNotTakeOverANewInvitation() {
+    bob = addContact("bob");
+    TestEndpoint carol = addContact("carol");
+    createGroup(false, "bob", "carol");
+    bob.getMessenger().removeContact("carol");
+    carol.getMessenger().removeContact("bob");
+
+    carol.getMessenger().acceptInvitation("bob", bob.getMessenger().createInvitation("carol"));
+    carol.fetch(inFlight);
+    exchangeAll(1);
+
+    assertDelivers(bob, "carol", carol, "bob");
+  }
+
+  /** Invitations in both directions and a team's handshakes, in any order of arrival. */
+  @Test
+  void crossedHandshakesEndInOneWorkingContact() {
+    for (int seed = 0; seed < 60; seed++) {
+      Random random = new Random(seed);
+      TestEndpoint first = addContact("first" + seed);
+      TestEndpoint second = addContact("second" + seed);
+      alice
+          .getMessenger()
+          .createGroup("team" + seed, List.of("first" + seed, "second" + seed), false);
+      List<TestEndpoint> pair = List.of(first, second);
+      pair.forEach(member -> meet(alice, member));
+      inFlight.clear();
+      for (int step = 0; step < 14; step++) {
+        int index = random.nextInt(2);
+        runRandomStep(random, pair.get(index), pair.get(1 - index), step);
+      }
+      pair.forEach(DuplicateContactTest::acceptAll);
+      for (int round = 0; round < 6; round++) {
+        clock.advanceSeconds(HOUR_SECONDS);
+        pair.forEach(member -> inFlight.addAll(member.takeEnvelopes()));
+        pair.forEach(member -> member.fetch(inFlight));
+      }
+
+      assertDelivers(first, getPeerName(first), second, getPeerName(second));
+    }
+  }
+
+  @Test
+  void unblockResumesASentMessageAtItsPosition() {
+    bob = addContact("bob");
+    alice.send("bob", "one");
+    meet(alice, bob);
+    long id = alice.send("bob", "two");
+    alice.takeEnvelopes();
+    long contactId = alice.getContact("bob").id();
+    alice.getMessenger().removeContact("bob");
+    alice.getMessenger().unblockContact(contactId);
+    alice.send("bob", "three");
+
+    meet(alice, bob);
+
+    assertThat(describeConversation(bob, "alice")).containsExactly("one", "two", "three");
+    assertThat(getState(alice, id)).isEqualTo(State.DELIVERED);
+  }
+
+  private void runRandomStep(Random random, TestEndpoint actor, TestEndpoint peer, int step) {
+    clock.advanceSeconds(random.nextInt(3) * 60L);
+    switch (random.nextInt(7)) {
+      case 0 -> {
+        String uri = peer.getMessenger().createInvitation("invited" + step);
+        try {
+          actor.getMessenger().acceptInvitation("accepted" + step, uri);
+        } catch (RefusedException refusal) {
+          assertThat(refusal.getCode()).isEqualTo("contact_connecting");
+        }
+      }
+      case 1 -> acceptAll(actor);
+      case 2 -> actor.restart();
+      case 3 -> TestEndpoint.exchangeDirectly(actor, peer, random.nextInt(12));
+      default -> {
+        inFlight.addAll(peer.takeEnvelopes());
+        actor.fetch(inFlight.stream().filter(envelope -> random.nextBoolean()).toList());
+      }
+    }
+  }
+
+  private static void acceptAll(TestEndpoint endpoint) {
+    endpoint.getMessenger().listContacts().stream()
+        .filter(contact -> contact.group() != null && contact.state() == Contact.State.INTRODUCED)
+        .forEach(team -> endpoint.getMessenger().confirmContact(team.id()));
+  }
+
+  /** Asserts that one contact other than alice has a device, and returns its name. */
+  private static String getPeerName(TestEndpoint endpoint) {
+    List<Contact> peers =
+        endpoint.getMessenger().listContacts().stream()
+            .filter(contact -> contact.safetyNumber() != null && !contact.name().equals("alice"))
+            .toList();
+    assertThat(peers).hasSize(1);
+    return peers.get(0).name();
+  }
+
+  private void joinTeam(TestEndpoint... members) {
+    alice.getMessenger().createGroup("group", List.of("bob", "carol"), false);
+    for (TestEndpoint member : members) {
+      meet(alice, member);
+      acceptGroup(member);
+    }
+  }
+
+  /** Each name is that of the other endpoint. */
+  private void assertDelivers(
+      TestEndpoint first, String secondName, TestEndpoint second, String firstName) {
+    long id = first.send(secondName, "question");
+    second.send(firstName, "answer");
+    meet(first, second);
+    assertThat(second.receiveTexts()).containsExactly("question");
+    assertThat(first.receiveTexts()).containsExactly("answer");
+    assertThat(getState(first, id)).isEqualTo(State.DELIVERED);
+  }
+
+  private void meet(TestEndpoint first, TestEndpoint second) {
+    for (int count = 0; count < 3; count++) {
+      clock.advanceSeconds(1);
+      TestEndpoint.exchangeDirectly(first, second);
+    }
+  }
+
+  private static List<String> listNames(TestEndpoint endpoint) {
+    return endpoint.getMessenger().listContacts().stream().map(Contact::name).toList();
+  }
+}
