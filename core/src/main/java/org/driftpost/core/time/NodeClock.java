@@ -104,6 +104,7 @@ public final class NodeClock {
       acceptWallClock(Math.max(0, revocableMillis - (estimatedMillis - wallMillis)));
       return;
     }
+    long previousLeadMillis = leads.getTotalMillis();
     if (trusted && wallMillis <= estimatedMillis + JITTER_MILLIS) {
       // Slows down to meet a wall clock that is behind, and never passes one that is ahead.
       confirmedMillis = Math.max(estimatedMillis - elapsedMillis / DRIFT_DIVISOR, wallMillis);
@@ -115,7 +116,9 @@ public final class NodeClock {
         updateConfirmation(elapsedMillis, afterGap);
       }
     }
-    stageRecordIfOlderThan(STAGING_INTERVAL_MILLIS);
+    // After a restart, an unstored jump or correction would pass for downtime.
+    boolean leadChanged = Math.abs(leads.getTotalMillis() - previousLeadMillis) > JITTER_MILLIS;
+    stageRecordIfOlderThan(leadChanged ? 0 : STAGING_INTERVAL_MILLIS);
   }
 
   /** Returns whether the wall clock is plausible. If not, the node neither sends nor delivers. */
@@ -200,8 +203,6 @@ public final class NodeClock {
     long addedMillis = wallMillis - confirmedMillis - leads.getTotalMillis();
     if (addedMillis > JITTER_MILLIS) {
       leads.addLead(addedMillis, afterGap);
-      // After a restart, an unstored jump would pass for downtime.
-      stageRecordIfOlderThan(0);
     }
   }
 

@@ -43,12 +43,7 @@ final class PendingLeads {
 
   void addLead(long leadMillis, boolean afterGap) {
     boolean isDowntime = afterGap && leadMillis <= MAX_DOWNTIME_MILLIS;
-    long periodMillis =
-        isDowntime
-            ? MIN_CONFIRMATION_MILLIS
-            : Math.min(Math.max(leadMillis, MIN_CONFIRMATION_MILLIS), MAX_CONFIRMATION_MILLIS);
-    // Whole hours bound the number of parts.
-    int dueHour = (int) ((uptimeMillis + periodMillis + HOUR_MILLIS - 1) / HOUR_MILLIS);
+    int dueHour = computeDueHour(isDowntime ? 0 : leadMillis);
     long mergedMillis = leadMillis;
     for (int index = 0; index < parts.size(); index++) {
       if (parts.get(index).dueHour == dueHour && parts.get(index).isDowntime == isDowntime) {
@@ -64,7 +59,9 @@ final class PendingLeads {
     while (totalMillis > maxMillis) {
       Part part = removePart(parts.size() - 1);
       if (totalMillis < maxMillis) {
-        addPart(new Part(part.dueHour, part.isDowntime, maxMillis - totalMillis));
+        long restMillis = maxMillis - totalMillis;
+        int dueHour = Math.min(part.dueHour, computeDueHour(restMillis));
+        addPart(new Part(dueHour, part.isDowntime, restMillis));
       }
     }
     uptimeMillis = parts.isEmpty() ? 0 : uptimeMillis;
@@ -98,6 +95,13 @@ final class PendingLeads {
     while (input.remaining() >= PART_BYTES) {
       addPart(new Part(input.getInt(), input.get() != 0, input.getLong()));
     }
+  }
+
+  /** Whole hours bound the number of parts. */
+  private int computeDueHour(long jumpMillis) {
+    long periodMillis =
+        Math.min(Math.max(jumpMillis, MIN_CONFIRMATION_MILLIS), MAX_CONFIRMATION_MILLIS);
+    return (int) ((uptimeMillis + periodMillis + HOUR_MILLIS - 1) / HOUR_MILLIS);
   }
 
   private void addPart(Part part) {

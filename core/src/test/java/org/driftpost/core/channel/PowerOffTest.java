@@ -60,6 +60,10 @@ class PowerOffTest extends GroupFixture {
     long messageId = bob.send("alice", TEXT);
     exchangeEnvelopes(1);
     assertThat(alice.deliveredIds).contains(messageId);
+
+    // Had the date been wrong, only the space for the new message would be lost.
+    powerOff(-35 * DAY_SECONDS);
+    assertThat(alice.receiveTexts()).hasSizeGreaterThan(alice.deliveredIds.size() - 5);
   }
 
   @Test

@@ -112,6 +112,14 @@ class NodeClockTest {
   }
 
   @Test
+  void restOfACorrectedJumpIsConfirmedAfterThreeDays() {
+    setWallSeconds(START_SECONDS + 365 * DAY_SECONDS);
+    reboot(START_SECONDS + DAY_SECONDS);
+    runForHours(72);
+    assertThat(clock.getConfirmedSeconds()).isEqualTo(clock.getNowSeconds());
+  }
+
+  @Test
   void bootWithAWrongYearConfirmsNothingForWeeks() {
     reboot(START_SECONDS + 365 * DAY_SECONDS);
     runForHours(20 * 24);

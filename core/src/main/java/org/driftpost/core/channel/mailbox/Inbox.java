@@ -133,7 +133,7 @@ public final class Inbox {
 
   /** Stages up to {@code maxCount} deliverable messages as handed out, and returns them. */
   public List<ReceivedMessage> takeReceivable(int maxCount) {
-    retireExpired(clock.getConfirmedSeconds());
+    retireExpired();
     if (!receivableSorted && receivable.size() > 1) {
       receivable.removeIf(entry -> entry.hasAnyFlag(InboxEntry.HANDED_OUT));
       List<InboxEntry> sorted =
@@ -200,12 +200,13 @@ public final class Inbox {
   }
 
   private boolean reserveSpace(Channel channel, int bodyLength) {
-    retireExpired(clock.getConfirmedSeconds());
+    retireExpired();
     int recordBytes = RecordStore.getRecordBytes(bodyLength);
     long quotaBytes = (long) (store.records.getLiveLimitBytes() * STORE_SHARE);
     if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE
         || entries.usedBytes + recordBytes > quotaBytes) {
       freeSpace(channel, recordBytes, quotaBytes);
+      retireAfterDowntime(channel, recordBytes, quotaBytes);
     }
     return channel.pinnedInboxBytes + recordBytes <= quotaBytes * CHANNEL_SHARE
         && entries.usedBytes + recordBytes <= quotaBytes
@@ -214,7 +215,6 @@ public final class Inbox {
 
   /** Only the quota drops history: a full disk or a full commit is no reason to lose it. */
   private void freeSpace(Channel channel, int recordBytes, long quotaBytes) {
-    retireExpired(clock.getEstimatedSeconds());
     Tombstones tombstones = new Tombstones(quotaBytes / TOMBSTONE_QUOTA_DIVISOR);
     entries.select(entry -> entry.hasAnyFlag(InboxEntry.HIDDEN)).forEach(tombstones::add);
     if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE
@@ -228,6 +228,24 @@ public final class Inbox {
       }
       evict(entry);
       tombstones.add(entry);
+    }
+  }
+
+  /** Gives up only as many unreceived messages as needed, since the date may yet be corrected. */
+  private void retireAfterDowntime(Channel channel, int recordBytes, long quotaBytes) {
+    for (InboxEntry entry : new ArrayList<>(receivable)) {
+      if (entry.expirySeconds > clock.getEstimatedSeconds()
+          || !store.records.canStage(recordBytes)) {
+        return;
+      }
+      if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE) {
+        if (entry.channel.equals(channel)) {
+          markHandedOut(entry);
+        }
+      } else if (entries.usedBytes + recordBytes > quotaBytes && entry.isListed()) {
+        markHandedOut(entry);
+        evict(entry);
+      }
     }
   }
 
@@ -300,9 +318,9 @@ public final class Inbox {
     return entry.createdSeconds > clock.getNowSeconds() + Packet.MAX_LEAD_SECONDS;
   }
 
-  private void retireExpired(long seconds) {
+  private void retireExpired() {
     while (!receivable.isEmpty()
-        && (receivable.getFirst().expirySeconds <= seconds
+        && (isExpired(receivable.getFirst())
             || receivable.getFirst().hasAnyFlag(InboxEntry.HANDED_OUT))) {
       markHandedOut(receivable.remove());
     }
