@@ -105,10 +105,15 @@ final class BlockLog {
 
   private static final class Segment {
     final Period period;
-    final String blockFile;
+    String blockFile;
     final String indexFile;
     final List<Entry> entries = new ArrayList<>();
     int blockCount;
+
+    /** Where the blocks of a converted file lie, which are stored without their padding. */
+    int @Nullable [] wrappedOffsets;
+
+    long omittedBytes;
 
     Segment(Period period, long number) {
       this.period = period;
@@ -131,10 +136,15 @@ final class BlockLog {
   private int blockCount;
   private int indexCount;
 
+  /** What the converted files lack of their blocks' and indexes' full size. */
+  private long omittedBytes;
+
   /** Loads the files of earlier runs, which get no further appends. */
   BlockLog(NodeParts node, SharedStorage storage) {
     this.node = node;
     this.storage = storage;
+    WrappedItemMigration.migrate(storage, getPeriodNumber());
+    storage.listCacheFiles(WrappedItemMigration.FILE_PREFIX).forEach(this::loadWrappedSegment);
     Set<String> unusedNames = new TreeSet<>(storage.listCacheFiles(BLOCK_PREFIX));
     for (String name : storage.listCacheFiles(INDEX_PREFIX)) {
       unusedNames.add(name);
@@ -147,7 +157,26 @@ final class BlockLog {
       }
     }
     unusedNames.forEach(storage::tryDelete);
-    WrappedItemMigration.migrate(storage, this);
+  }
+
+  private void loadWrappedSegment(String name) {
+    byte[] packed = storage.readFile(name);
+    if (packed.length <= Integer.BYTES) {
+      storage.tryDelete(name);
+      return;
+    }
+    int[] offsets = WrappedItemMigration.findBlockOffsets(packed);
+    // The number -1 is that of no index file.
+    Segment segment = addSegment(ByteBuffer.wrap(packed).getInt(), -1);
+    segment.blockFile = name;
+    segment.wrappedOffsets = offsets;
+    for (int slot = 1; slot < offsets.length; slot++) {
+      addEntry(segment, 0, new byte[INDEX_BYTES], 0);
+      changeBlockCount(segment, 1);
+    }
+    segment.omittedBytes =
+        (long) segment.blockCount * (BLOCK_BYTES + INDEX_RECORD_BYTES) - packed.length;
+    omittedBytes += segment.omittedBytes;
   }
 
   private @Nullable Segment loadSegment(String indexFile) {
@@ -173,7 +202,7 @@ final class BlockLog {
   }
 
   long getBytes() {
-    return (long) blockCount * BLOCK_BYTES + (long) indexCount * INDEX_RECORD_BYTES;
+    return (long) blockCount * BLOCK_BYTES + (long) indexCount * INDEX_RECORD_BYTES - omittedBytes;
   }
 
   long getLastSequence() {
@@ -263,13 +292,21 @@ final class BlockLog {
 
   /** Copies the block of {@code entry} to {@code target}, and returns whether it still exists. */
   boolean read(Entry entry, byte[] target, int offset) {
-    Segment segment = entry.segment;
-    if (!entry.isDropped()
-        && !storage.tryRead(
-            segment.blockFile, entry.slot * BLOCK_BYTES, target, offset, BLOCK_BYTES)) {
-      dropBlocks(segment);
+    if (!entry.isDropped() && !tryReadBlock(entry.segment, entry.slot, target, offset)) {
+      dropBlocks(entry.segment);
     }
     return !entry.isDropped();
+  }
+
+  private boolean tryReadBlock(Segment segment, int slot, byte[] target, int offset) {
+    int[] offsets = segment.wrappedOffsets;
+    if (offsets == null) {
+      return storage.tryRead(segment.blockFile, slot * BLOCK_BYTES, target, offset, BLOCK_BYTES);
+    }
+    Arrays.fill(target, offset, offset + BLOCK_BYTES, (byte) 0);
+    int length = offsets[slot + 1] - offsets[slot];
+    return storage.tryRead(
+        segment.blockFile, offsets[slot], target, offset + BlockFormat.NONCE_BYTES, length);
   }
 
   private long getMonotonicMillis() {
@@ -316,10 +353,14 @@ final class BlockLog {
   }
 
   private Segment addSegment(int periodNumber) {
+    return addSegment(periodNumber, nextSegmentNumber++);
+  }
+
+  private Segment addSegment(int periodNumber, long segmentNumber) {
     if (periods.isEmpty() || periods.get(periods.size() - 1).number != periodNumber) {
       periods.add(new Period(periodNumber, getMonotonicMillis()));
     }
-    Segment segment = new Segment(periods.get(periods.size() - 1), nextSegmentNumber++);
+    Segment segment = new Segment(periods.get(periods.size() - 1), segmentNumber);
     segment.period.segments.add(segment);
     return segment;
   }
@@ -344,6 +385,8 @@ final class BlockLog {
     head = segment == head ? null : head;
     storage.tryDelete(segment.blockFile);
     changeBlockCount(segment, -segment.blockCount);
+    omittedBytes -= segment.omittedBytes;
+    segment.omittedBytes = 0;
     droppedSegments.add(segment);
   }
 

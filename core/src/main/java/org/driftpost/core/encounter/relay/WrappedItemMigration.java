@@ -1,10 +1,9 @@
 package org.driftpost.core.encounter.relay;
 
-import static org.driftpost.core.encounter.relay.BlockFormat.BLOCK_BYTES;
-import static org.driftpost.core.encounter.relay.BlockFormat.INDEX_BYTES;
-import static org.driftpost.core.encounter.relay.BlockFormat.NONCE_BYTES;
-
+import com.carrotsearch.hppc.IntArrayList;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.carry.CacheItem;
@@ -19,6 +18,12 @@ import org.driftpost.core.keys.ZoneKey;
  * The relay has no key, so it packs them unchanged into blocks with a nonce of 0 and no index.
  */
 final class WrappedItemMigration {
+  /**
+   * Starts the name of a converted file: its period's number, and the items. Stored with their
+   * padding and indexes, the blocks of a full relay would not fit.
+   */
+  static final String FILE_PREFIX = SharedStorage.CACHE_PREFIX + "wrapped-";
+
   /** Added to the first byte of the inner item. */
   private static final int WRAPPED_BIT = 0x80;
 
@@ -29,19 +34,28 @@ final class WrappedItemMigration {
 
   private WrappedItemMigration() {}
 
-  /** Moves the wrapped envelopes of the cache files to {@code log}, and deletes those files. */
-  static void migrate(SharedStorage storage, BlockLog log) {
+  /** Converts each cache file with wrapped envelopes to a file of blocks from that period. */
+  static void migrate(SharedStorage storage, int periodNumber) {
     for (String name : storage.listCacheFiles(SharedStorage.CACHE_PREFIX)) {
       if (name.matches(SharedStorage.CACHE_PREFIX + "[0-9]{10}\\.log")) {
-        migrateFile(ByteBuffer.wrap(storage.readFile(name)), () -> storage.tryDelete(name), log);
+        byte[] packed = packItems(ByteBuffer.wrap(storage.readFile(name)), periodNumber);
+        if (packed.length > Integer.BYTES) {
+          // The new file needs the old one's space.
+          storage.tryDelete(name);
+          String newName = FILE_PREFIX + name.replaceAll("[^0-9]", "");
+          try {
+            storage.append(newName, packed, 0, packed.length);
+          } catch (IOException ignored) {
+            // The part that was written is still served.
+          }
+        }
       }
     }
     storage.tryDelete(SharedStorage.CACHE_PREFIX + "evicted");
   }
 
-  private static void migrateFile(ByteBuffer file, Runnable deleter, BlockLog log) {
-    ByteBuffer upload = ByteBuffer.allocate(0);
-    int itemCount = 0;
+  private static byte[] packItems(ByteBuffer file, int periodNumber) {
+    ByteBuffer packed = ByteBuffer.allocate(Integer.BYTES + file.remaining()).putInt(periodNumber);
     while (file.hasRemaining()) {
       byte innerByte = (byte) (file.get(file.position()) & ~WRAPPED_BIT);
       boolean wrapped = file.get(file.position()) != innerByte;
@@ -52,25 +66,32 @@ final class WrappedItemMigration {
       }
       byte[] item = RecordKind.readBytes(file, length);
       if (wrapped && CacheItem.isEnvelope(innerByte)) {
-        if (upload.remaining() <= length - HEADER_BYTES || ++itemCount == BlockFormat.ENTRY_COUNT) {
-          itemCount = 0;
-          // The blocks need the file's space.
-          deleter.run();
-          appendIfUsed(upload, log);
-          upload =
-              ByteBuffer.allocate(INDEX_BYTES + BLOCK_BYTES)
-                  .put(new byte[INDEX_BYTES + NONCE_BYTES]);
-        }
-        upload.put(innerByte).put(item, HEADER_BYTES, length - HEADER_BYTES);
+        packed.put(innerByte).put(item, HEADER_BYTES, length - HEADER_BYTES);
       }
     }
-    appendIfUsed(upload, log);
+    return Arrays.copyOf(packed.array(), packed.position());
   }
 
-  private static void appendIfUsed(ByteBuffer upload, BlockLog log) {
-    if (upload.position() > 0) {
-      log.append(List.of(upload.array()), 0);
+  /** Returns the offsets at which the blocks of a converted file start, and then the last's end. */
+  static int[] findBlockOffsets(byte[] packed) {
+    IntArrayList offsets = IntArrayList.from(Integer.BYTES);
+    int end = Integer.BYTES;
+    int itemCount = 0;
+    while (end < packed.length && CacheItem.isEnvelope(packed[end])) {
+      int itemEnd = end + 1 + CacheItem.getLength(packed[end]) + Siv.OVERHEAD_BYTES;
+      if (itemEnd > packed.length) {
+        break;
+      }
+      if (itemEnd - offsets.get(offsets.size() - 1) > BlockFormat.CONTENT_BYTES
+          || itemCount == BlockFormat.ENTRY_COUNT) {
+        offsets.add(end);
+        itemCount = 0;
+      }
+      itemCount++;
+      end = itemEnd;
     }
+    offsets.add(end);
+    return offsets.toArray();
   }
 
   /** Returns the ordinary content for the rest of a migrated block, which follows its nonce. */
