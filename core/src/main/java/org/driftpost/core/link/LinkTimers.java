@@ -28,7 +28,8 @@ final class LinkTimers {
 
   LinkTimers(LinkProperties properties, long nowMillis) {
     long frameMillis = 1000L * properties.mtuBytes() / properties.bytesPerSecond();
-    double timeoutFrames = Math.max(TIMEOUT_FRAMES, ALLOWANCE_FRAMES / properties.dutyCycle());
+    double timeoutFrames =
+        Math.max(TIMEOUT_FRAMES, ALLOWANCE_FRAMES / properties.getBoundedDutyCycle());
     timeoutMillis = BASE_TIMEOUT_MILLIS + (long) (timeoutFrames * frameMillis);
     firstProbeMillis = BASE_PROBE_MILLIS + PROBE_FRAMES * frameMillis;
     maxProbeMillis = timeoutMillis / PROBES_PER_TIMEOUT;

@@ -16,13 +16,16 @@ public final class StateFiles {
     return new String(PrivateFiles.readIfIntact(file), ISO_8859_1);
   }
 
-  public static void tryWrite(Path file, String text, DaemonLog log) {
+  /** Returns whether {@code file} now has {@code text}. */
+  public static boolean tryWrite(Path file, String text, DaemonLog log) {
     try {
       if (!readText(file).equals(text)) {
         PrivateFiles.replaceFile(file, text.getBytes(ISO_8859_1));
       }
+      return true;
     } catch (IOException e) {
       log.logWarning("cannot write " + file + ": " + e.getMessage());
+      return false;
     }
   }
 }

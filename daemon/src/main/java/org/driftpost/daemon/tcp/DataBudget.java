@@ -3,8 +3,9 @@ package org.driftpost.daemon.tcp;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.daemon.host.StateFiles;
@@ -16,12 +17,12 @@ import org.jspecify.annotations.Nullable;
  * silence the gateway until midnight. Usage is stored ahead of time, so a crash never refunds any.
  */
 final class DataBudget {
-  private static final Pattern FORMAT = Pattern.compile("1 (-?\\d{1,12}) (\\d{1,18})\n");
+  private static final Pattern FORMAT = Pattern.compile("(1 -?\\d{1,12} \\d{1,18}\n){1,9}");
   private static final long HOUR_MILLIS = TimeUnit.HOURS.toMillis(1);
   private static final int HOURS_PER_DAY = 24;
   private static final int WRITES_PER_CAP = 100;
 
-  /** A peer's window, which may still arrive after the connection is closed. */
+  /** A peer's window, which may still arrive after the pause begins. */
   private static final long IN_FLIGHT_BYTES = 36L * GatewaySettings.MTU_BYTES;
 
   private static final int SEGMENT_BYTES = 1400;
@@ -29,25 +30,43 @@ final class DataBudget {
   /** The IPv4 and TCP headers of a segment and of its acknowledgment. */
   private static final int SEGMENT_OVERHEAD_BYTES = 104;
 
+  /** The days whose usage is kept, for a clock that returns from a wrong date. */
+  private static final int MAX_DAY_COUNT = 4;
+
+  private static final long WRITE_RETRY_MILLIS = 10_000;
+
   private final Path file;
   private final @Nullable Long capBytes;
   private final Clock clock;
   private final DaemonLog log;
+
+  /** The days that the clock showed before the current one, in that order. */
+  private final LinkedHashMap<Long, Long> earlierBytesByDay = new LinkedHashMap<>();
+
   private long day;
   private long usedBytes;
   private long storedBytes;
+  private int peakConnectionCount = 1;
+  private long writeRetryMillis = Long.MIN_VALUE;
+
+  /** The wall time minus the monotonic time, which only a step of the clock changes. */
+  private @Nullable Long clockOffsetMillis;
 
   DataBudget(Path file, @Nullable Long capBytes, Clock clock, DaemonLog log) throws IOException {
     this.file = file;
     this.capBytes = capBytes;
     this.clock = clock;
     this.log = log;
-    updateDay();
+    day = getToday();
     if (capBytes != null && Files.exists(file)) {
-      Matcher matcher = FORMAT.matcher(StateFiles.readText(file));
-      if (matcher.matches()) {
-        day = Long.parseLong(matcher.group(1));
-        usedBytes = Long.parseLong(matcher.group(2));
+      String text = StateFiles.readText(file);
+      if (FORMAT.matcher(text).matches()) {
+        for (String line : text.lines().toList()) {
+          String[] fields = line.split(" ", -1);
+          day = Long.parseLong(fields[1]);
+          earlierBytesByDay.put(day, Long.parseLong(fields[2]));
+        }
+        usedBytes = Objects.requireNonNull(earlierBytesByDay.remove(day));
       } else {
         log.logWarning(file + " is damaged; the gateway waits for the next hour");
         usedBytes = getReleasedBytes();
@@ -61,21 +80,28 @@ final class DataBudget {
     return usedBytes;
   }
 
+  /** Returns whether the released bytes are used, or further ones could not be recorded. */
   boolean isExhausted() {
-    return getUsedBytes() >= getReleasedBytes();
+    return getUsedBytes() >= getReleasedBytes() || !storeAhead();
   }
 
+  /** Returns when {@link #isExhausted} may change. */
   long getMillisUntilRelease() {
-    return HOUR_MILLIS - Math.floorMod(clock.getWallMillis(), HOUR_MILLIS);
+    return getUsedBytes() < getReleasedBytes()
+        ? WRITE_RETRY_MILLIS
+        : HOUR_MILLIS - Math.floorMod(clock.getWallMillis(), HOUR_MILLIS);
+  }
+
+  /** Reserves the bytes that {@code connectionCount} peers may have in flight at the last pause. */
+  void recordConnectionCount(int connectionCount) {
+    peakConnectionCount = Math.max(peakConnectionCount, connectionCount);
   }
 
   /** Counts one read or write, with an estimate of its packets' headers. */
   void addTransfer(int payloadBytes) {
     updateDay();
     usedBytes += payloadBytes + (payloadBytes / SEGMENT_BYTES + 1L) * SEGMENT_OVERHEAD_BYTES;
-    if (capBytes != null && usedBytes > storedBytes) {
-      storeUsage(usedBytes + capBytes / WRITES_PER_CAP);
-    }
+    storeAhead();
   }
 
   /** Replaces the usage that was stored ahead by the exact one. */
@@ -90,20 +116,60 @@ final class DataBudget {
       return Long.MAX_VALUE;
     }
     long hour = Math.floorMod(Math.floorDiv(clock.getWallMillis(), HOUR_MILLIS), HOURS_PER_DAY);
-    return (capBytes - IN_FLIGHT_BYTES) / HOURS_PER_DAY * (hour + 1);
+    long reservedBytes = Math.min(capBytes / 2, peakConnectionCount * IN_FLIGHT_BYTES);
+    return (capBytes - reservedBytes) / HOURS_PER_DAY * (hour + 1);
   }
 
+  private long getToday() {
+    return Math.floorDiv(clock.getWallMillis(), HOURS_PER_DAY * HOUR_MILLIS);
+  }
+
+  /**
+   * Continues with today's usage. If the date goes back, or steps to a day that has had usage, one
+   * of the two dates was wrong, so the usage also carries over.
+   */
   private void updateDay() {
-    long today = Math.floorDiv(clock.getWallMillis(), HOURS_PER_DAY * HOUR_MILLIS);
-    if (today != day) {
-      day = today;
-      usedBytes = 0;
-      storedBytes = 0;
+    long today = getToday();
+    long offsetMillis = clock.getWallMillis() - clock.getMonotonicMillis();
+    boolean stepped =
+        clockOffsetMillis == null || Math.abs(offsetMillis - clockOffsetMillis) > HOUR_MILLIS;
+    clockOffsetMillis = offsetMillis;
+    if (today == day) {
+      return;
     }
+    Long recordedBytes = earlierBytesByDay.remove(today);
+    long carriedBytes = today < day || (stepped && recordedBytes != null) ? usedBytes : 0;
+    earlierBytesByDay.put(day, usedBytes);
+    if (earlierBytesByDay.size() >= MAX_DAY_COUNT) {
+      earlierBytesByDay.remove(earlierBytesByDay.keySet().iterator().next());
+    }
+    day = today;
+    usedBytes = Math.max(carriedBytes, recordedBytes == null ? 0 : recordedBytes);
+    storedBytes = 0;
+    peakConnectionCount = 1;
+  }
+
+  /** Returns whether the file has more than the usage, after a write if that is due. */
+  private boolean storeAhead() {
+    if (capBytes != null
+        && usedBytes >= storedBytes
+        && clock.getMonotonicMillis() >= writeRetryMillis) {
+      storeUsage(usedBytes + capBytes / WRITES_PER_CAP);
+    }
+    return capBytes == null || usedBytes < storedBytes;
   }
 
   private void storeUsage(long bytes) {
-    storedBytes = bytes;
-    StateFiles.tryWrite(file, "1 " + day + " " + bytes + "\n", log);
+    StringBuilder text = new StringBuilder();
+    earlierBytesByDay.forEach((earlierDay, total) -> text.append(formatLine(earlierDay, total)));
+    if (StateFiles.tryWrite(file, text + formatLine(day, bytes), log)) {
+      storedBytes = bytes;
+    } else {
+      writeRetryMillis = clock.getMonotonicMillis() + WRITE_RETRY_MILLIS;
+    }
+  }
+
+  private static String formatLine(long dayNumber, long bytes) {
+    return "1 " + dayNumber + " " + bytes + "\n";
   }
 }

@@ -28,6 +28,9 @@ final class GatewayConnection implements Closeable {
   /** For connecting, authenticating and the first frame together. */
   private static final long SETUP_TIMEOUT_MILLIS = 30_000;
 
+  /** For the peer to close its end after this one has stopped sending. */
+  private static final long DRAIN_TIMEOUT_MILLIS = 30_000;
+
   private final SocketChannel channel;
   private final SelectionKey selectionKey;
   private final boolean dialed;
@@ -45,6 +48,8 @@ final class GatewayConnection implements Closeable {
   private @Nullable GatewayCipher sendCipher;
   private @Nullable GatewayCipher receiveCipher;
   private boolean authenticated;
+  private long peerCapBytes = Long.MAX_VALUE;
+  private @Nullable Long drainDeadlineMillis;
   private @Nullable Encounter encounter;
 
   /** Takes ownership of {@code channel}, which is connected or about to connect. */
@@ -90,8 +95,32 @@ final class GatewayConnection implements Closeable {
     return Arrays.equals(peerNonce, other.nonce);
   }
 
+  /**
+   * Stops sending. What the peer has in flight is still received and counted, until it closes.
+   * Returns false if there is nothing to wait for.
+   */
+  boolean tryStartDraining(long nowMillis) {
+    if (authenticated && drainDeadlineMillis == null) {
+      try {
+        channel.shutdownOutput();
+      } catch (IOException reset) {
+        return false;
+      }
+      selectionKey.interestOps(SelectionKey.OP_READ);
+      drainDeadlineMillis = nowMillis + DRAIN_TIMEOUT_MILLIS;
+    }
+    return authenticated;
+  }
+
   /** Receives and transmits, and returns the next deadline. An exception ends the connection. */
   long poll(Node node, long nowMillis) throws IOException {
+    if (drainDeadlineMillis != null) {
+      if (nowMillis >= drainDeadlineMillis) {
+        throw new EOFException("the peer has not closed the connection");
+      }
+      receiveFrames(node);
+      return drainDeadlineMillis;
+    }
     if (channel.finishConnect()) {
       receiveFrames(node);
       transmitFrames(nowMillis);
@@ -123,8 +152,9 @@ final class GatewayConnection implements Closeable {
       input.get(peerNonce);
       receiveCipher = new GatewayCipher(settings.key(), peerNonce, nonce, !dialed);
       sendCipher = new GatewayCipher(settings.key(), nonce, peerNonce, dialed);
-      // An empty first frame proves the key.
-      queueFrame(sendCipher, 0);
+      // The first frame proves the key.
+      ByteBuffer.wrap(frame).putLong(settings.getCapBytes());
+      queueFrame(sendCipher, Long.BYTES);
       flushOutput();
     }
     while (receiveCipher != null && input.remaining() >= Short.BYTES) {
@@ -143,14 +173,21 @@ final class GatewayConnection implements Closeable {
   }
 
   private void handleFrame(Node node, byte[] received) {
+    boolean first = !authenticated;
     authenticated = true;
+    // Release 0.3.0 states no cap.
+    if (first && received.length >= Long.BYTES) {
+      peerCapBytes = ByteBuffer.wrap(received).getLong();
+    }
     if (encounter != null) {
       encounter.handleFrame(received, received.length);
     } else if (dialed) {
-      encounter = node.startEncounter(settings.createLinkProperties());
-    } else if (received.length > 0) {
+      encounter = node.startEncounter(settings.createLinkProperties(peerCapBytes));
+    } else if (!first) {
       // At the encounter limit, the dialer's link repeats its handshake.
-      encounter = node.acceptEncounter(settings.createLinkProperties(), received, received.length);
+      encounter =
+          node.acceptEncounter(
+              settings.createLinkProperties(peerCapBytes), received, received.length);
     }
   }
 

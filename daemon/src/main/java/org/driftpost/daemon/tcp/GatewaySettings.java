@@ -27,9 +27,6 @@ public record GatewaySettings(
   private static final int MIN_KEY_BYTES = 16;
   private static final long MIN_DAILY_CAP_BYTES = 1_000_000;
 
-  /** The link's keepalives follow the duty cycle. This keeps them within a NAT's timeout. */
-  private static final double MIN_DUTY_CYCLE = 0.0005;
-
   public GatewaySettings {
     if (key.length < MIN_KEY_BYTES) {
       throw new RefusedException(
@@ -42,13 +39,14 @@ public record GatewaySettings(
     }
   }
 
-  /** The cap becomes a duty cycle, so that the router prices the link's bytes. */
-  LinkProperties createLinkProperties() {
-    double share =
-        dailyCapBytes == null
-            ? 1
-            : (double) dailyCapBytes / SECONDS_PER_DAY / NOMINAL_BYTES_PER_SECOND;
-    double dutyCycle = Math.max(MIN_DUTY_CYCLE, Math.min(1, share));
+  long getCapBytes() {
+    return dailyCapBytes == null ? Long.MAX_VALUE : dailyCapBytes;
+  }
+
+  /** The lower of the two caps becomes a duty cycle, by which both ends pace and price the link. */
+  LinkProperties createLinkProperties(long peerCapBytes) {
+    long capBytes = Math.min(getCapBytes(), Math.max(MIN_DAILY_CAP_BYTES, peerCapBytes));
+    double dutyCycle = Math.min(1, (double) capBytes / SECONDS_PER_DAY / NOMINAL_BYTES_PER_SECOND);
     return new LinkProperties(LinkKind.GATEWAY, MTU_BYTES, NOMINAL_BYTES_PER_SECOND, dutyCycle);
   }
 }

@@ -25,6 +25,8 @@ public final class GatewayTransport implements Transport {
   /** The packets that open and close a connection, or the retries of one that fails. */
   private static final int CONNECTION_BYTES = 400;
 
+  private static final long DRAIN_POLL_MILLIS = 1000;
+
   private final EventLoop loop;
   private final GatewaySettings settings;
   private final DataBudget budget;
@@ -57,11 +59,13 @@ public final class GatewayTransport implements Transport {
     for (GatewayConnection connection : List.copyOf(connections)) {
       deadlineMillis = Math.min(deadlineMillis, pollConnection(connection, node, nowMillis));
     }
+    budget.recordConnectionCount(countAuthenticated());
     if (budget.isExhausted()) {
       loop.getLog()
-          .logWarning("the gateway has used its data allowance, and waits for the next hour");
-      closeConnections();
-      return nowMillis + budget.getMillisUntilRelease();
+          .logWarning("the gateway has used its data allowance, or cannot record it, and pauses");
+      drainConnections(nowMillis);
+      return nowMillis
+          + (connections.isEmpty() ? budget.getMillisUntilRelease() : DRAIN_POLL_MILLIS);
     }
     for (GatewayPeer peer : peers) {
       InetSocketAddress address = peer.pollAddress(nowMillis);
@@ -78,7 +82,7 @@ public final class GatewayTransport implements Transport {
   public Map<String, Long> getGauges() {
     return Map.of(
         "gateway_connections",
-        connections.stream().filter(GatewayConnection::isAuthenticated).count(),
+        (long) countAuthenticated(),
         "gateway_bytes_today",
         budget.getUsedBytes(),
         "gateway_paused",
@@ -160,6 +164,19 @@ public final class GatewayTransport implements Transport {
     closeConnection(connection);
     // Released reservations may give the other encounters something to send.
     return nowMillis;
+  }
+
+  private int countAuthenticated() {
+    return (int) connections.stream().filter(GatewayConnection::isAuthenticated).count();
+  }
+
+  /** A close would discard the bytes in flight, which are paid for all the same. */
+  private void drainConnections(long nowMillis) throws IOException {
+    for (GatewayConnection connection : List.copyOf(connections)) {
+      if (!connection.tryStartDraining(nowMillis)) {
+        closeConnection(connection);
+      }
+    }
   }
 
   private void closeConnections() throws IOException {

@@ -11,6 +11,8 @@ import org.driftpost.core.platform.Clock;
 import org.driftpost.host.loop.DaemonLog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataBudgetTest implements Clock {
   private static final long CAP_BYTES = 10_000_000;
@@ -18,6 +20,7 @@ class DataBudgetTest implements Clock {
 
   @TempDir Path directory;
   private long wallMillis = 20_000 * 24 * HOUR_MILLIS;
+  private long stepMillis;
 
   @Override
   public long getWallMillis() {
@@ -26,7 +29,7 @@ class DataBudgetTest implements Clock {
 
   @Override
   public long getMonotonicMillis() {
-    return wallMillis;
+    return wallMillis - stepMillis;
   }
 
   @Test
@@ -61,6 +64,45 @@ class DataBudgetTest implements Clock {
     assertThat(budget.isExhausted()).isTrue();
     wallMillis += HOUR_MILLIS;
     assertThat(budget.isExhausted()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-400, -1, 1, 400})
+  void wrongDateRefundsNothingAndCostsNoLaterDay(int errorDays) throws IOException {
+    wallMillis += 23 * HOUR_MILLIS;
+    DataBudget budget = openBudget();
+    budget.addTransfer(5_000_000);
+    budget.close();
+
+    stepClock(errorDays);
+    budget = openBudget();
+    assertThat(budget.getUsedBytes() > 5_000_000).isEqualTo(errorDays < 0);
+    budget.addTransfer(400);
+    stepClock(-errorDays);
+    assertThat(budget.getUsedBytes()).isGreaterThan(5_000_000);
+    budget.addTransfer(400);
+    assertThat(openBudget().getUsedBytes()).isGreaterThan(5_000_000);
+
+    wallMillis += HOUR_MILLIS;
+    assertThat(budget.isExhausted()).isFalse();
+  }
+
+  @Test
+  void gatewayPausesWhileItCannotStoreItsUsage() throws IOException {
+    Path subdirectory = directory.resolve("missing");
+    DaemonLog log = new DaemonLog(new PrintWriter(Writer.nullWriter()));
+    DataBudget budget = new DataBudget(subdirectory.resolve("usage"), CAP_BYTES, this, log);
+    assertThat(budget.isExhausted()).isTrue();
+
+    Files.createDirectory(subdirectory);
+    wallMillis += budget.getMillisUntilRelease();
+
+    assertThat(budget.isExhausted()).isFalse();
+  }
+
+  private void stepClock(int days) {
+    wallMillis += days * 24L * HOUR_MILLIS;
+    stepMillis += days * 24L * HOUR_MILLIS;
   }
 
   private DataBudget openBudget() throws IOException {
