@@ -17,14 +17,12 @@ public final class CopyLoader {
   private final CopyStore store;
   private final CacheState state;
   private final boolean sameStay;
-  private final Label defaultLabel;
   private boolean labelsMixed;
 
-  private CopyLoader(CopyStore store, long stayId, boolean blindRelay, boolean gateway) {
+  private CopyLoader(CopyStore store, long stayId, boolean blindRelay) {
     this.store = store;
     state = new CacheState(store.stateLog);
     sameStay = state.stayId == stayId && !blindRelay;
-    defaultLabel = gateway ? Label.LOCAL : Label.PRIVATE;
   }
 
   /**
@@ -32,11 +30,9 @@ public final class CopyLoader {
    * or no bytes. Copies that were saved in another stay are private.
    *
    * @param blindRelay whether the node is a blind relay, whose copies are all private
-   * @param gateway whether the node is a stationary courier. It has no earlier stay to hide, and
-   *     its remote link sees no private copy, so a copy whose label was lost is local
    */
-  public static byte[] load(CopyStore store, long stayId, boolean blindRelay, boolean gateway) {
-    CopyLoader loader = new CopyLoader(store, stayId, blindRelay, gateway);
+  public static byte[] load(CopyStore store, long stayId, boolean blindRelay) {
+    CopyLoader loader = new CopyLoader(store, stayId, blindRelay);
     store.records.forEach(RecordType.ENVELOPE, loader::loadCounted);
     // Before the merge, whose removals a listener must see as changes to these counts.
     loader.reportCounts();
@@ -58,10 +54,7 @@ public final class CopyLoader {
     int flags = store.counted.getFlags(id);
     boolean authored = (flags & CopyIndex.AUTHORED) != 0;
     // A stay starts with a save, so a newer record was received in that stay.
-    Label label =
-        sameStay && attributes == CacheState.UNKNOWN
-            ? Label.LOCAL
-            : getLabel(attributes, defaultLabel);
+    Label label = sameStay && attributes == CacheState.UNKNOWN ? Label.LOCAL : getLabel(attributes);
     CopyIndex index = store.getCopies(authored ? Label.PRIVATE : label);
     if (index.contains(address)) {
       index = makeSpaceForSecondRecord(index, address, authored);
@@ -117,7 +110,7 @@ public final class CopyLoader {
     CopyIndex index;
     int slot = CopyIndex.ABSENT;
     if (CacheItem.isVaccine(content[offset])) {
-      index = store.getVaccines(getLabel(attributes, Label.PRIVATE));
+      index = store.getVaccines(getLabel(attributes));
       long address = Vaccine.computeAddress(content, offset + 1);
       if (!index.contains(address)) {
         // A vaccine of unknown origin may be this node's own, which must wait for its delay.
@@ -126,7 +119,7 @@ public final class CopyLoader {
         index.setWeight(slot, 1);
       }
     } else {
-      index = store.getCopies(getLabel(attributes, defaultLabel));
+      index = store.getCopies(getLabel(attributes));
       if (!index.contains(Envelope.getAddress(content, offset))) {
         flags &= ~CopyIndex.AUTHORED & (sameStay ? flags : ~CopyIndex.AT_RELAY);
         slot = store.indexEnvelope(index, content, offset, location, flags);
@@ -141,10 +134,10 @@ public final class CopyLoader {
     }
   }
 
-  private Label getLabel(long attributes, Label fallback) {
+  private Label getLabel(long attributes) {
     return sameStay && attributes != CacheState.UNKNOWN
         ? CacheState.getLabel(attributes)
-        : fallback;
+        : Label.PRIVATE;
   }
 
   private void reportCounts() {

@@ -188,6 +188,11 @@ public final class CopyReceiver {
     changeCount++;
   }
 
+  /** Returns a number that changes with each envelope that the node writes. */
+  int getOwnChangeCount() {
+    return ownChangeCount.getAsInt();
+  }
+
   /** Returns a number that {@link #handleChange} changes. */
   public int getChangeCount() {
     return changeCount + ownChangeCount.getAsInt();

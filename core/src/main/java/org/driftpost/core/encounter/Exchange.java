@@ -42,7 +42,11 @@ final class Exchange implements Link.Handler {
   /** Set from this side's hello until the peer's. */
   private @Nullable LinkProof pendingProof;
 
+  /** The peer's hello for the next round, while the owner's limit delays the answer. */
+  private @Nullable Hello delayedHello;
+
   private int roundNumber = -1;
+  private int seenOwnChangeCount;
   private int seenChangeCount;
   private boolean endSent;
   private boolean endReceived;
@@ -70,6 +74,7 @@ final class Exchange implements Link.Handler {
     lapsed |= host.hasStayLapsed();
     host.prepareRound();
     seenChangeCount = node.receiver().getChangeCount();
+    seenOwnChangeCount = node.receiver().getOwnChangeCount();
     roundNumber++;
     pendingProof = getSession().createProof();
     byte[] codes =
@@ -78,6 +83,11 @@ final class Exchange implements Link.Handler {
             : pendingProof.createCodes(node.random());
     int coarseTime = Hello.toCoarseTime(node.clock().getNowSeconds());
     addControlRecord(new Hello(node.role(), roundNumber, coarseTime, codes).encode());
+    Hello hello = delayedHello;
+    delayedHello = null;
+    if (hello != null) {
+      handleHello(hello);
+    }
   }
 
   /** Returns when the next round is due, or {@link Long#MAX_VALUE} while this one is running. */
@@ -88,7 +98,19 @@ final class Exchange implements Link.Handler {
             && endSent
             && endReceived
             && !getSession().giver().hasOpenBatch();
-    return finished ? timer.getDeadlineMillis(hasChanged()) : Long.MAX_VALUE;
+    if (!finished && delayedHello == null) {
+      return Long.MAX_VALUE;
+    }
+    return isPaused()
+        ? timer.getExhaustedDeadlineMillis()
+        : timer.getDeadlineMillis(hasChanged() || delayedHello != null);
+  }
+
+  /** Returns whether the owner's daily limit is used up, and the node has written nothing new. */
+  private boolean isPaused() {
+    return round instanceof PhoneRound phoneRound
+        && seenOwnChangeCount == node.receiver().getOwnChangeCount()
+        && phoneRound.isAirtimeExhausted();
   }
 
   boolean isDrained() {
@@ -154,6 +176,13 @@ final class Exchange implements Link.Handler {
   }
 
   private void handleHello(Hello hello) {
+    if (delayedHello != null) {
+      throw new MalformedDataException("hello before the answer to the previous one");
+    }
+    if (pendingProof == null && isPaused()) {
+      delayedHello = hello;
+      return;
+    }
     if (pendingProof == null) {
       startRound();
     }

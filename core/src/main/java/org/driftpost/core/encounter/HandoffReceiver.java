@@ -1,5 +1,7 @@
 package org.driftpost.core.encounter;
 
+import com.carrotsearch.hppc.LongArrayList;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
@@ -27,6 +29,7 @@ final class HandoffReceiver {
   /** An element is null for a declined item. */
   private final ArrayDeque<@Nullable Handoff[]> openBatches = new ArrayDeque<>();
 
+  private final LongArrayList declinedAddresses = new LongArrayList(0);
   private long nextHandoffId;
 
   HandoffReceiver(NodeParts node, long firstHandoffId, Consumer<byte[]> answers) {
@@ -51,18 +54,40 @@ final class HandoffReceiver {
       storedBits |= handoffs[item] == null ? 0 : 1 << item;
       storeCopy(batch, item, forwarding);
     }
+    reportDeclined();
     node.counters().add(Counter.ENVELOPES_DECLINED, handoffs.length - Integer.bitCount(storedBits));
     node.committer().commit();
     answers.accept(new BatchAnswer(storedBits).encode(RecordKind.ACKNOWLEDGMENT));
   }
 
+  /** Delivers and stores cache copies. */
+  void handleCopies(Batch batch, Forwarding forwarding) {
+    for (int item = 0; item < batch.offsets().length; item++) {
+      node.receiver().deliverIfOwn(batch.buffer(), batch.offsets()[item]);
+      storeCopy(batch, item, forwarding);
+    }
+    reportDeclined();
+  }
+
   /** Gives the item's share to its local copy, which is a new cache copy if there is none. */
-  void storeCopy(Batch batch, int item, Forwarding forwarding) {
+  private void storeCopy(Batch batch, int item, Forwarding forwarding) {
     Share share = batch.getShare(item);
     int slot = node.receiver().storeCached(batch.buffer(), batch.offsets()[item], share.weight());
     if (slot != CopyIndex.ABSENT) {
       forwarding.handleReceived(
           node.copies().getCopies(Label.LOCAL), slot, share, batch.getHint(item));
+    } else if (forwarding.reportsDeclined()) {
+      declinedAddresses.add(Envelope.getAddress(batch.buffer(), batch.offsets()[item]));
+    }
+  }
+
+  /** Lets the giver take back the shares of the copies that were not stored. */
+  private void reportDeclined() {
+    if (!declinedAddresses.isEmpty()) {
+      ByteBuffer record = ByteBuffer.allocate(1 + declinedAddresses.size() * Long.BYTES);
+      record.put(RecordKind.DECLINED).asLongBuffer().put(declinedAddresses.toArray());
+      declinedAddresses.clear();
+      answers.accept(record.array());
     }
   }
 

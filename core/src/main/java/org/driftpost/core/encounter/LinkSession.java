@@ -1,5 +1,6 @@
 package org.driftpost.core.encounter;
 
+import com.carrotsearch.hppc.LongHashSet;
 import java.util.function.Consumer;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.direct.DirectExchange;
@@ -8,14 +9,19 @@ import org.driftpost.core.encounter.wire.Salt;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.routing.MovementTracker;
 
-/** What the rounds of one established link share. A handoff may outlast the round that began it. */
+/**
+ * What the rounds of one established link share. A handoff may outlast the round that began it.
+ *
+ * @param declinedAddresses the copies that the peer has lately received and not stored
+ */
 record LinkSession(
     NodeParts node,
     LinkProperties link,
     byte[] handshakeHash,
     boolean initiator,
     HandoffGiver giver,
-    HandoffReceiver receiver) {
+    HandoffReceiver receiver,
+    LongHashSet declinedAddresses) {
   /** {@code answers} gets the records that answer the peer's steps of a handoff. */
   static LinkSession create(
       NodeParts node,
@@ -28,7 +34,8 @@ record LinkSession(
     long firstReceivedId = Pack.bigEndianToLong(handshakeHash, initiator ? Long.BYTES : 0);
     HandoffGiver giver = new HandoffGiver(node, firstGivenId, answers);
     HandoffReceiver receiver = new HandoffReceiver(node, firstReceivedId, answers);
-    return new LinkSession(node, link, handshakeHash, initiator, giver, receiver);
+    return new LinkSession(
+        node, link, handshakeHash, initiator, giver, receiver, new LongHashSet());
   }
 
   LinkProof createProof() {
@@ -49,6 +56,8 @@ record LinkSession(
   DirectExchange startDirectExchange(int roundNumber) {
     byte[] ownSalt = Salt.deriveDirectSalt(handshakeHash, initiator, roundNumber);
     byte[] peerSalt = Salt.deriveDirectSalt(handshakeHash, !initiator, roundNumber);
-    return node.endpoint().startDirectExchange(ownSalt, peerSalt, link.bytesPerSecond());
+    // A gateway's padded slots are metered.
+    double rate = link.isGateway() ? link.getBudgetedBytesPerSecond() : link.bytesPerSecond();
+    return node.endpoint().startDirectExchange(ownSalt, peerSalt, (long) rate);
   }
 }

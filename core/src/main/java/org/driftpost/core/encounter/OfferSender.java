@@ -1,10 +1,13 @@
 package org.driftpost.core.encounter;
 
 import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongFloatHashMap;
+import com.carrotsearch.hppc.LongHashSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.HandoffLedger;
+import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.Share;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.Offer;
@@ -24,12 +27,20 @@ final class OfferSender {
 
   private static final int MEAN_COPY_BYTES = 150;
 
+  /** A declined copy is sent again after this many rounds, as the peer may have recovered. */
+  private static final int RETRY_ROUND_COUNT = 32;
+
   private final NodeParts node;
   private final HandoffGiver giver;
   private final Forwarding forwarding;
   private final RecordBuilder cached;
   private final RecordBuilder counted;
   private final int pipelineCount;
+  private final LongHashSet declinedAddresses;
+
+  /** The weights that have left in this round, by label and address. */
+  private final LongFloatHashMap[] sentWeights = {new LongFloatHashMap(), new LongFloatHashMap()};
+
   private OfferQueue queue;
 
   /** The positions of the unanswered offer, without its padding. */
@@ -44,6 +55,10 @@ final class OfferSender {
     this.forwarding = forwarding;
     node = session.node();
     giver = session.giver();
+    declinedAddresses = session.declinedAddresses();
+    if (roundNumber % RETRY_ROUND_COUNT == 0) {
+      declinedAddresses.release();
+    }
     queue = forwarding.selectOffered(false);
     remainingBytes = forwarding.getPayloadBudgetBytes();
     LinkProperties link = session.link();
@@ -102,7 +117,9 @@ final class OfferSender {
     for (int i = 0; i < positions.size(); i++) {
       int position = positions.get(i);
       if (answers[i] == Offer.WANTED) {
-        queue.handleWanted(position);
+        if (!declinedAddresses.contains(selection.getAddresses()[position])) {
+          queue.handleWanted(position);
+        }
       } else if (answers[i] == Offer.VACCINATED) {
         queue.handleVaccinated(position);
       } else {
@@ -115,6 +132,22 @@ final class OfferSender {
     }
     if (queue.needsWholeStore()) {
       queue = forwarding.selectOffered(true).continueFrom(queue);
+    }
+  }
+
+  /** Takes back the weight of each sent copy that the peer has not stored. */
+  void handleDeclined(ByteBuffer body) {
+    while (body.hasRemaining()) {
+      long address = body.getLong();
+      for (Label label : Label.VALUES) {
+        float weight = sentWeights[label.ordinal()].remove(address);
+        CopyIndex index = node.copies().getCopies(label);
+        int slot = index.find(address);
+        if (weight > 0 && slot != CopyIndex.ABSENT) {
+          forwarding.handleDeclined(index, slot, weight);
+          declinedAddresses.add(address);
+        }
+      }
     }
   }
 
@@ -155,6 +188,8 @@ final class OfferSender {
     }
     Share share = forwarding.getShare(index, slot);
     forwarding.handleSent(index, slot, share);
+    sentWeights[selection.getLabel(position).ordinal()].addTo(
+        index.getAddress(slot), share.weight());
     Batch.writeAttributes(buffer, offset, share.encode(node.random()), index.getHint(slot));
     record.addBytes(prefixBytes + length);
     remainingBytes -= length;

@@ -40,7 +40,8 @@ final class PhoneExchange implements Round {
     switch (kind) {
       case RecordKind.OFFER -> handleOffer(Offer.decode(body));
       case RecordKind.OFFER_ANSWER -> offers.handleAnswer(body);
-      case RecordKind.COPIES -> handleCopies(Batch.decodeCopies(body));
+      case RecordKind.COPIES -> handoffs.handleCopies(Batch.decodeCopies(body), forwarding);
+      case RecordKind.DECLINED -> offers.handleDeclined(body);
       case RecordKind.BATCH -> handoffs.handleBatch(Batch.decodeHandoffs(body), forwarding);
       case RecordKind.VACCINES -> handleVaccines(body);
       default -> fetcher.handleRecord(kind, body);
@@ -68,13 +69,6 @@ final class PhoneExchange implements Round {
         codes[i] = (byte) (atRelay ? Offer.HELD_AT_RELAY : Offer.HELD);
         forwarding.mergeOffer(index, slots[i], Share.decode(offer.shares()[i]));
       }
-    }
-  }
-
-  private void handleCopies(Batch batch) {
-    for (int item = 0; item < batch.offsets().length; item++) {
-      node.receiver().deliverIfOwn(batch.buffer(), batch.offsets()[item]);
-      handoffs.storeCopy(batch, item, forwarding);
     }
   }
 

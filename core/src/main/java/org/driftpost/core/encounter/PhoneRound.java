@@ -26,6 +26,7 @@ final class PhoneRound implements Round {
   private final boolean enrolled;
   private final ArrayDeque<byte[]> records = new ArrayDeque<>();
   private LinkClass peerClass;
+  private byte[] peerRoutes = {};
   private @Nullable Claim ownClaim;
   private @Nullable Round exchange;
 
@@ -51,6 +52,8 @@ final class PhoneRound implements Round {
       handleSignature(RecordKind.readBytes(body, ZoneKey.SIGNATURE_BYTES));
     } else if (kind == RecordKind.CLAIM) {
       handleClaim(Claim.decode(body, session.node().network().getZoneMap().getZoneCount()));
+    } else if (kind == RecordKind.ROUTES) {
+      peerRoutes = RecordKind.readBytes(body, body.remaining());
     } else if (kind == RecordKind.DIRECT) {
       direct.handleRecord(body.array(), body.position(), body.remaining());
     } else if (exchange != null) {
@@ -68,6 +71,10 @@ final class PhoneRound implements Round {
     if (peerClass == LinkClass.WORKER && proof.verifySignature(signature)) {
       peerClass = LinkClass.RESIDENT;
     }
+    if (session.link().isGateway()) {
+      byte[] routes = session.node().policy().encodeGatewayRoutes();
+      records.add(RecordKind.createRecord(RecordKind.ROUTES, routes));
+    }
     ownClaim = session.node().policy().createClaim(session.link(), peerClass, enrolled);
     ByteBuffer record = ByteBuffer.allocate(1 + Claim.BYTES).put(RecordKind.CLAIM);
     ownClaim.encode(record);
@@ -77,6 +84,11 @@ final class PhoneRound implements Round {
   private void handleClaim(Claim peerClaim) {
     if (ownClaim == null || exchange != null) {
       throw new MalformedDataException("a claim must follow the signature, once in a round");
+    }
+    if (session.link().isGateway()
+        && session.node().policy().applyGatewayRoutes(peerClaim, ByteBuffer.wrap(peerRoutes))) {
+      // The other gateways may hold copies for the new zone.
+      session.node().receiver().handleChange();
     }
     Forwarding forwarding =
         session.node().policy().createForwarding(session.link(), peerClass, ownClaim, peerClaim);
@@ -98,6 +110,10 @@ final class PhoneRound implements Round {
   @Override
   public byte @Nullable [] pollBulk() {
     return exchange == null ? null : exchange.pollBulk();
+  }
+
+  boolean isAirtimeExhausted() {
+    return session.node().policy().isAirtimeExhausted(session.link(), peerClass);
   }
 
   @Override

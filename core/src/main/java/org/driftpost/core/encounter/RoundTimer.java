@@ -18,11 +18,28 @@ final class RoundTimer {
   /** About what a round takes besides its announcements, in both directions. */
   private static final int ROUND_OVERHEAD_BYTES = 500;
 
+  /** The same between gateways, with the direct slots and the TCP headers. */
+  private static final int GATEWAY_ROUND_OVERHEAD_BYTES = 5000;
+
+  /**
+   * Rounds after changes may take this fraction of a gateway's cap, and leave the rest to copies.
+   */
+  private static final int GATEWAY_CAP_DIVISOR = 2;
+
+  /** A gateway may save up that share for this long, so that single messages do not wait. */
+  private static final long GATEWAY_BURST_MILLIS = 30 * 60_000;
+
+  /** The interval while the owner's daily limit is used up. */
+  private static final long EXHAUSTED_INTERVAL_MILLIS = 30 * 60_000;
+
   private final LinkProperties link;
   private long roundStartMillis;
   private long rateLimitMillis = Long.MIN_VALUE;
   private long idleIntervalMillis = MIN_INTERVAL_MILLIS;
   private long roundBytes;
+
+  /** The time until which the earlier rounds have used a gateway's share of its cap. */
+  private long chargedUntilMillis = Long.MIN_VALUE;
 
   RoundTimer(LinkProperties link) {
     this.link = link;
@@ -33,6 +50,7 @@ final class RoundTimer {
     if (rateLimitMillis - nowMillis > BURST_ROUND_COUNT * MIN_INTERVAL_MILLIS) {
       throw new MalformedDataException("the peer starts more than 2 rounds a second");
     }
+    chargedUntilMillis = Math.max(getChargedUntilMillis(), nowMillis - GATEWAY_BURST_MILLIS);
     roundStartMillis = nowMillis;
     roundBytes = 0;
     idleIntervalMillis =
@@ -41,7 +59,10 @@ final class RoundTimer {
 
   /** Counts a record of either side that another round would repeat. */
   void handleRecord(byte kind, int length) {
-    if (kind == RecordKind.PAGE || kind == RecordKind.QUERY || kind == RecordKind.OFFER) {
+    if (kind == RecordKind.PAGE
+        || kind == RecordKind.QUERY
+        || kind == RecordKind.OFFER
+        || kind == RecordKind.ROUTES) {
       roundBytes += length;
     }
   }
@@ -55,12 +76,29 @@ final class RoundTimer {
     long airtimeMillis = roundBytes * 1000 / link.bytesPerSecond() * AIRTIME_DIVISOR;
     if (link.dutyCycle() < 1) {
       // Rounds that may find nothing must not use up the allowance that later encounters need.
-      double allowanceMillis =
-          (roundBytes + ROUND_OVERHEAD_BYTES) * 1000.0 / link.bytesPerSecond() / link.dutyCycle();
-      airtimeMillis =
-          Math.max(airtimeMillis, (long) (allowanceMillis * (changed ? 1 : AIRTIME_DIVISOR)));
+      long allowanceMillis = getAllowanceMillis() * (changed ? 1 : AIRTIME_DIVISOR);
+      if (changed && link.isGateway()) {
+        allowanceMillis = getChargedUntilMillis() - roundStartMillis;
+      }
+      airtimeMillis = Math.max(airtimeMillis, allowanceMillis);
     }
     return roundStartMillis
         + Math.max(airtimeMillis, changed ? MIN_INTERVAL_MILLIS : idleIntervalMillis);
+  }
+
+  /** Returns when the next round is due while the owner's daily limit is used up. */
+  long getExhaustedDeadlineMillis() {
+    return Math.max(roundStartMillis + EXHAUSTED_INTERVAL_MILLIS, getDeadlineMillis(true));
+  }
+
+  private long getChargedUntilMillis() {
+    return chargedUntilMillis + GATEWAY_CAP_DIVISOR * getAllowanceMillis();
+  }
+
+  /** Returns the time in which the duty cycle allows what a repetition of this round takes. */
+  private long getAllowanceMillis() {
+    long bytes =
+        roundBytes + (link.isGateway() ? GATEWAY_ROUND_OVERHEAD_BYTES : ROUND_OVERHEAD_BYTES);
+    return (long) (bytes * 1000.0 / link.bytesPerSecond() / link.dutyCycle());
   }
 }

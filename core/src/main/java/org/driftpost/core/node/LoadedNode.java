@@ -100,9 +100,8 @@ public final class LoadedNode implements EncounterHost {
     movement = new MovementTracker(network, role, records, clock, platform.clock());
     restorePosition();
     copies = new CopyStore(storage, records, clock, network.getZoneMap(), platform, counters);
-    boolean gateway = keyring.isCourier() && preferences.stationaryPosition() != null;
     boolean blindRelay = Policies.isBlindRelay(network, role);
-    byte[] stayState = CopyLoader.load(copies, movement.getStayId(), blindRelay, gateway);
+    byte[] stayState = CopyLoader.load(copies, movement.getStayId(), blindRelay);
     usage = new UsageMeter(platform.clock(), role == Role.PHONE && !keyring.isCourier());
     usage.setLimits(preferences.limits());
     restoreStay(ByteBuffer.wrap(stayState));
@@ -306,21 +305,27 @@ public final class LoadedNode implements EncounterHost {
   }
 
   private void saveState() {
-    ByteBuffer stay = ByteBuffer.allocate(STAY_STATE_BYTES);
+    ByteBuffer stay = ByteBuffer.allocate(STAY_STATE_BYTES + UsageMeter.LEVEL_BYTES);
     stay.putLong(clock.getNowSeconds()).put((byte) (staying ? 1 : 0));
     usage.encodeLevels(stay);
     movement.encodeStay(stay);
+    usage.encodeZoneLevels(stay.put(new byte[STAY_STATE_BYTES - stay.position()]));
     copies.saveState(movement.getStayId(), stay.array());
     stateSavedMillis = platform.clock().getMonotonicMillis();
   }
 
   private void restoreStay(ByteBuffer stay) {
-    if (stay.remaining() == STAY_STATE_BYTES) {
+    if (stay.remaining() >= STAY_STATE_BYTES) {
       long ageMillis = 1000 * Math.abs(clock.getNowSeconds() - stay.getLong());
       staying = stay.get() == 1;
       usage.restoreLevels(stay, ageMillis);
       if (movement.getLatestPosition() == null) {
         movement.restoreStay(stay, ageMillis);
+      }
+      // Release 0.3.0 saved no levels of the zone.
+      if (stay.limit() > STAY_STATE_BYTES) {
+        usage.restoreZoneLevels(
+            ByteBuffer.wrap(stay.array(), STAY_STATE_BYTES, UsageMeter.LEVEL_BYTES));
       }
     }
   }
@@ -399,8 +404,7 @@ public final class LoadedNode implements EncounterHost {
     commit();
     ownCopies.runDueTasks();
     copies.flush();
-    // Unless a courier is stationary, a lost label hides the copy from its gateway link.
-    if (keyring.isCourier() || isStateSaveDue()) {
+    if (isStateSaveDue()) {
       saveState();
     }
   }

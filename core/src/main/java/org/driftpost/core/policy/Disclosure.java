@@ -34,7 +34,7 @@ public record Disclosure(
       boolean privateTravel) {
     boolean resident = peerClass == LinkClass.RESIDENT;
     List<Label> labels = new ArrayList<>(2);
-    if (staying) {
+    if (staying || gateway) {
       labels.add(Label.LOCAL);
     }
     if (resident || gateway) {

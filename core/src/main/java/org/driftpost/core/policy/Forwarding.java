@@ -46,6 +46,14 @@ public interface Forwarding {
   /** Applies that the copy's payload has left with {@code share}. */
   default void handleSent(CopyIndex index, int slot, Share share) {}
 
+  /** Applies that the peer has not stored the copy that was sent with {@code weight}. */
+  default void handleDeclined(CopyIndex index, int slot, float weight) {}
+
+  /** Returns whether the peer may learn which of its copies this node has not stored. */
+  default boolean reportsDeclined() {
+    return false;
+  }
+
   /** Applies the peer's answer that it already holds the copy, offered with {@code weight}. */
   default void handlePeerHolds(CopyIndex index, int slot, float weight, boolean atRelay) {}
 

@@ -42,7 +42,7 @@ final class OfferSelector {
     valuation = round.valuation();
     Claim peer = round.peer();
     LinkBudget budget = round.budget();
-    float[] remoteCosts = round.remoteCosts();
+    float[] onwardCosts = round.onwardCosts();
     float price = budget.getPrice() * getLoadFactor();
     boolean carrier = !peer.resident() || peer.heading().probability() > CARRIER_PROBABILITY;
     transitPrice = price * (budget.fast && carrier ? CARRIER_PRICE_FACTOR : 1);
@@ -53,8 +53,12 @@ final class OfferSelector {
     for (int zone = 0; zone < utilities.length; zone++) {
       // A gateway's bytes are capped, so it gets only what no other gateway is nearer to.
       boolean offRoute =
-          remoteCosts != null
-              && remoteCosts[zone] >= valuation.getCost(zone) - MIN_GATEWAY_PROGRESS;
+          onwardCosts != null
+              && onwardCosts[zone] >= valuation.getCost(zone) - MIN_GATEWAY_PROGRESS;
+      if (onwardCosts != null && !offRoute) {
+        // A hub's own zone is no nearer, so its heading gives it no utility.
+        utilities[zone] = Math.max(utilities[zone], Valuation.HEADING_UTILITY);
+      }
       int minCode = Weight.encode(getPrice(zone) / (utilities[zone] + hubUtility)) - 1;
       minWeightCodes[zone] = offRoute ? Weight.CODE_LIMIT : minCode;
     }

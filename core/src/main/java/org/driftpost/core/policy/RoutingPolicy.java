@@ -1,5 +1,6 @@
 package org.driftpost.core.policy;
 
+import java.nio.ByteBuffer;
 import org.driftpost.core.link.LinkProperties;
 
 /** Every routing, disclosure and eviction decision of one node. Calls only stage changes. */
@@ -12,6 +13,21 @@ public interface RoutingPolicy {
 
   /** Starts a round with a peer that has proved at least the worker key. */
   Forwarding createForwarding(LinkProperties link, LinkClass peerClass, Claim own, Claim peer);
+
+  /** Returns the zones that this node reaches over gateway links, for a peer on such a link. */
+  default byte[] encodeGatewayRoutes() {
+    return new byte[0];
+  }
+
+  /** Applies a gateway's routes before its round starts, and returns whether a zone is new. */
+  default boolean applyGatewayRoutes(Claim peer, ByteBuffer routes) {
+    return false;
+  }
+
+  /** Returns whether the owner's daily limit for {@code link} is used up. */
+  default boolean isAirtimeExhausted(LinkProperties link, LinkClass peerClass) {
+    return false;
+  }
 
   /** Starts a phone's round with a blind relay, which only a network with link classes has. */
   default RelayVisit createRelayVisit(LinkProperties link) {

@@ -36,6 +36,16 @@ public final class UsageMeter {
       wifi = Math.max(0, wifi + wifiChange);
       flash = Math.max(0, flash + flashChange);
     }
+
+    void convertLimits(UsageLimits from, UsageLimits to) {
+      radio = radio * from.radioSeconds() / to.radioSeconds();
+      wifi = wifi * from.wifiSeconds() / to.wifiSeconds();
+      flash = flash * from.flashBytes() / to.flashBytes();
+    }
+
+    void encode(ByteBuffer output) {
+      output.putFloat((float) radio).putFloat((float) wifi).putFloat((float) flash);
+    }
   }
 
   private final Clock clock;
@@ -56,6 +66,9 @@ public final class UsageMeter {
   }
 
   public void setLimits(UsageLimits newLimits) {
+    drainLevels();
+    stayLevels.convertLimits(limits, newLimits);
+    zoneLevels.convertLimits(limits, newLimits);
     limits = newLimits;
     limited = limitedByDefault || !newLimits.equals(UsageLimits.DEFAULT);
   }
@@ -95,8 +108,18 @@ public final class UsageMeter {
 
   public void encodeLevels(ByteBuffer output) {
     drainLevels();
-    output.putFloat((float) stayLevels.radio).putFloat((float) stayLevels.wifi);
-    output.putFloat((float) stayLevels.flash);
+    stayLevels.encode(output);
+  }
+
+  /** Follows {@link #encodeLevels}. */
+  public void encodeZoneLevels(ByteBuffer output) {
+    zoneLevels.encode(output);
+  }
+
+  /** Follows {@link #restoreLevels}, which takes the stay's levels for the zone's. */
+  public void restoreZoneLevels(ByteBuffer input) {
+    zoneLevels = new Levels();
+    zoneLevels.add(input.getFloat(), input.getFloat(), input.getFloat());
   }
 
   public void restoreLevels(ByteBuffer input, long ageMillis) {

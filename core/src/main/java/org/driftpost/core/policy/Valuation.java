@@ -22,7 +22,7 @@ final class Valuation {
   private static final float BASE_UTILITY = 0.1f;
 
   /** The utility of a certain move along the cheapest route to the destination. */
-  private static final float HEADING_UTILITY = 2;
+  static final float HEADING_UTILITY = 2;
 
   /** With this long left, an envelope has half its chance. */
   private static final float HALF_CHANCE_HOURS = 6;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Weighted replication between two phones: offer while a copy's value exceeds the link's price.
  *
  * @param remoteCosts the peer's route costs if it is in another zone
+ * @param onwardCosts the least of those and of the costs of the gateways behind that peer
  */
 record WeightedForwarding(
     CopyStore copies,
@@ -23,6 +24,7 @@ record WeightedForwarding(
     Claim own,
     Claim peer,
     float @Nullable [] remoteCosts,
+    float @Nullable [] onwardCosts,
     boolean linkClasses,
     long seed)
     implements Forwarding {
@@ -46,7 +48,11 @@ record WeightedForwarding(
   /** A bit costs as much as a false match on a radio, where a phone tests some 500 addresses. */
   @Override
   public Listing getListing() {
-    float count = budget.getBytes(Setting.PHONE_ANNOUNCEMENT_SECONDS) / QUERY_VALUE_BYTES;
+    // A query to a gateway in another zone is all padding, and its bytes are metered.
+    float count =
+        remoteCosts != null
+            ? 0
+            : budget.getBytes(Setting.PHONE_ANNOUNCEMENT_SECONDS) / QUERY_VALUE_BYTES;
     int queryCount = linkClasses ? Math.max(MIN_QUERY_COUNT, (int) count) : 0;
     int offerCount = budget.getBytes(FIRST_OFFER_SECONDS) / OFFER_ENTRY_BYTES;
     offerCount = Math.max(MIN_OFFER_COUNT, Math.min(MAX_FIRST_OFFER_COUNT, offerCount));
@@ -111,6 +117,16 @@ record WeightedForwarding(
   public void handleSent(CopyIndex index, int slot, Share share) {
     giveWeight(index, slot, share.weight());
     index.setBackoff(slot, 0);
+  }
+
+  @Override
+  public void handleDeclined(CopyIndex index, int slot, float weight) {
+    index.setWeight(slot, index.getWeight(slot) + weight);
+  }
+
+  @Override
+  public boolean reportsDeclined() {
+    return disclosure.resident() || remoteCosts != null;
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.driftpost.core.policy;
 
 import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
 
+import java.nio.ByteBuffer;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.link.LinkProperties;
@@ -36,6 +37,7 @@ final class ZonedPolicy implements RoutingPolicy {
   private final CopyRules rules;
   private final PeerHistory history;
   private final CacheBudget cacheBudget;
+  private final GatewayRoutes gatewayRoutes;
   private final boolean blindRelay;
   private boolean privateTravel;
   private int stayZone;
@@ -65,6 +67,7 @@ final class ZonedPolicy implements RoutingPolicy {
     CopyRules.NewCopy control = new CopyRules.NewCopy(1, /* adjusted= */ true, CONTROL_WEIGHT);
     rules = new CopyRules(/* caching= */ true, message, control, 2 * count, delaySeconds);
     cacheBudget = new CacheBudget(copies, movement, this::createValuation, getCountedLimitBytes());
+    gatewayRoutes = new GatewayRoutes(platform.clock(), network.getZoneMap().getZoneCount());
     stayZone = movement.getCurrentZone();
     blindRelay = Policies.isBlindRelay(network, role);
     sweepNumber = copies.getNowHour() / WeightAging.SWEEP_HOURS;
@@ -96,7 +99,10 @@ final class ZonedPolicy implements RoutingPolicy {
     int throttle = usage.getThrottle(link, LinkClass.RESIDENT);
     float admissionValue = usage.isFlashExhausted() ? 1 : cacheBudget.getAdmissionValue();
     if (getZone() == NO_ZONE) {
-      return new Claim(!linkClasses, Heading.NONE, admissionValue, throttle, 0);
+      // A gateway whose fix has lapsed must stay on the others' routes.
+      int lastZone = link.isGateway() ? movement.getCurrentZone() : NO_ZONE;
+      Heading heading = lastZone == NO_ZONE ? Heading.NONE : new Heading(lastZone, 1);
+      return new Claim(!linkClasses, heading, admissionValue, throttle, 0);
     }
     // A phone with private travel would erase what its heading attracts.
     Heading predicted = privateTravel ? Heading.NONE : movement.predictHeading();
@@ -126,14 +132,55 @@ final class ZonedPolicy implements RoutingPolicy {
     }
     int peerZone = peer.heading().zone();
     float[] remoteCosts =
-        link.isGateway() && peerZone != NO_ZONE && peerZone != valuation.zone
+        link.isGateway()
+                && peerZone != NO_ZONE
+                && valuation.zone != NO_ZONE
+                && peerZone != valuation.zone
             ? movement.getRoutes().getCosts(peerZone)
             : null;
+    float[] onwardCosts = remoteCosts == null ? null : computeOnwardCosts(peerZone, remoteCosts);
     int throttle = Math.max(usage.getThrottle(link, peerClass), peer.throttle());
     LinkBudget budget = new LinkBudget(network, link, throttle);
     long seed = platform.random().nextLong();
     return new WeightedForwarding(
-        copies, disclosure, valuation, budget, own, peer, remoteCosts, linkClasses, seed);
+        copies,
+        disclosure,
+        valuation,
+        budget,
+        own,
+        peer,
+        remoteCosts,
+        onwardCosts,
+        linkClasses,
+        seed);
+  }
+
+  /** Returns the least costs from the gateway of {@code peerZone}, or from one behind it. */
+  private float[] computeOnwardCosts(int peerZone, float[] peerCosts) {
+    float[] onwardCosts = peerCosts.clone();
+    for (int zone : gatewayRoutes.listZonesBehind(peerZone)) {
+      float[] costs = movement.getRoutes().getCosts(zone);
+      for (int destination = 0; destination < costs.length; destination++) {
+        onwardCosts[destination] = Math.min(onwardCosts[destination], costs[destination]);
+      }
+    }
+    return onwardCosts;
+  }
+
+  @Override
+  public byte[] encodeGatewayRoutes() {
+    return gatewayRoutes.encodeRoutes();
+  }
+
+  @Override
+  public boolean applyGatewayRoutes(Claim peer, ByteBuffer routes) {
+    int peerZone = peer.heading().zone();
+    return peerZone != NO_ZONE && gatewayRoutes.applyRoutes(peerZone, routes);
+  }
+
+  @Override
+  public boolean isAirtimeExhausted(LinkProperties link, LinkClass peerClass) {
+    return usage.getThrottle(link, peerClass) == Claim.MAX_THROTTLE;
   }
 
   @Override

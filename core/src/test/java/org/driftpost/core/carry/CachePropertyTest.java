@@ -175,7 +175,7 @@ class CachePropertyTest {
             network.file.getZoneMap(),
             new Platform(disk, network.clock, random, NodeListener.NONE),
             new Counters());
-    CopyLoader.load(store, stayId, false, false);
+    CopyLoader.load(store, stayId, false);
   }
 
   /** Also checks every payload. */

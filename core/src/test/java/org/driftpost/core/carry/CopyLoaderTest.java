@@ -116,6 +116,6 @@ class CopyLoaderTest {
             network.file.getZoneMap(),
             new Platform(disk, network.clock, network.random, NodeListener.NONE),
             new Counters());
-    CopyLoader.load(store, 0, false, false);
+    CopyLoader.load(store, 0, false);
   }
 }

@@ -9,11 +9,14 @@ import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.keys.TestEnrollment;
 import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.Counters;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two gateways at the ends of a row of eight zones, between which nobody travels. */
@@ -108,6 +111,38 @@ class GatewayRoutingTest {
     linkGateways(REMOTE);
 
     assertThat(farGateway.getCounts()).containsOnlyKeys(TestNetwork.getAddresses(envelopes));
+  }
+
+  @Test
+  void gatewayWhoseFixHasLapsedSendsWhatItHolds() {
+    nearGateway.setFix(0);
+    List<byte[]> envelopes = network.createEnvelopes(5, 2, network.getZone(FAR_SITE));
+    nearGateway.node.setMoving(true);
+    network.clock.advanceSeconds(3600);
+    network.createPeer(0, 0).sendCopies(envelopes, 1).visit(nearGateway);
+
+    linkGateways(REMOTE);
+
+    assertThat(farGateway.getCounts()).containsOnlyKeys(TestNetwork.getAddresses(envelopes));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000000", "2000000", "20000000"})
+  void emptyRoundsTakeLittleOfADailyCapAndDelayNoMessage(int capBytes) {
+    network.connect(nearGateway, "gateway", recipient, "recipient");
+    LinkProperties capped =
+        new LinkProperties(LinkKind.GATEWAY, 4096, 125_000, capBytes / 86_400.0 / 125_000);
+    TestLink link = new TestLink(nearGateway, farGateway, capped).runFor(60, false);
+    nearGateway.send("recipient", "hello");
+    link.runFor(10, false);
+    assertThat(farGateway.getCounts()).hasSize(1);
+
+    link.runFor(86_400, false);
+
+    Counters counters = nearGateway.node.getCounters();
+    assertThat(nearGateway.node.getStatus().encounterCount()).isOne();
+    assertThat(counters.get(Counter.FRAME_BYTES_SENT) + counters.get(Counter.FRAME_BYTES_RECEIVED))
+        .isLessThan(capBytes / 5);
   }
 
   @Test

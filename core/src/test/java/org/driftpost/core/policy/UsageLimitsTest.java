@@ -97,6 +97,54 @@ class UsageLimitsTest {
     assertThat(actual.airtimeSeconds()).isLessThan(1.1 * expected.airtimeSeconds());
   }
 
+  @Test
+  void linkThatStaysUpPausesAtTheLimitExceptForTheOwnersMessages() {
+    TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+    TestDevice phone = network.addPhone(0);
+    TestDevice neighbor = network.addPhone(0);
+    network.connect(neighbor, "neighbor", network.addPhone(0), "friend");
+    network.connect(neighbor, "neighbor", phone, "phone");
+    phone.node.setUsageLimits(new UsageLimits(3600, 2, UsageLimits.DEFAULT.flashBytes()));
+    TestLink link = new TestLink(phone, neighbor, TestLink.WIFI);
+    for (int i = 0; i < 200; i++) {
+      neighbor.send("friend", "message " + i);
+      link.runFor(1, false);
+    }
+    assertThat(getFrameBytes(phone)).isLessThan(2.2 * TestLink.WIFI.bytesPerSecond());
+
+    phone.send("neighbor", "hello");
+    link.runFor(3, false);
+    assertThat(neighbor.receiveTexts()).containsExactly("hello");
+
+    neighbor.send("phone", "reply");
+    phone.node.setUsageLimits(UsageLimits.DEFAULT);
+    link.runFor(3, false);
+    assertThat(phone.receiveTexts()).containsExactly("reply");
+  }
+
+  @Test
+  void restartsBetweenStaysInOneZoneDoNotResetTheLimits() {
+    UsageLimits limits = new UsageLimits(10, 10, UsageLimits.DEFAULT.flashBytes());
+
+    Usage expected = measureDailyUsage(TestLink.WIFI, limits);
+    Usage actual =
+        measureDailyUsage(
+            TestLink.WIFI,
+            limits,
+            phone -> {
+              phone.setFix(0);
+              phone.restart();
+              phone.setFix(0);
+            });
+
+    assertThat(actual.storedCount()).isCloseTo(expected.storedCount(), withinPercentage(10));
+  }
+
+  private static double getFrameBytes(TestDevice phone) {
+    Counters counters = phone.node.getCounters();
+    return counters.get(Counter.FRAME_BYTES_SENT) + counters.get(Counter.FRAME_BYTES_RECEIVED);
+  }
+
   private static Usage measureDailyUsage(LinkProperties link, UsageLimits limits) {
     return measureDailyUsage(link, limits, phone -> {});
   }
@@ -117,11 +165,8 @@ class UsageLimitsTest {
       network.clock.advanceSeconds(24 * 3600 / ENCOUNTERS_PER_DAY);
       afterEncounter.accept(phone);
     }
-    Counters counters = phone.node.getCounters();
-    double frameBytes =
-        counters.get(Counter.FRAME_BYTES_SENT) + counters.get(Counter.FRAME_BYTES_RECEIVED);
     return new Usage(
-        frameBytes / link.bytesPerSecond() / DAY_COUNT,
+        getFrameBytes(phone) / link.bytesPerSecond() / DAY_COUNT,
         phone.storage.getWrittenBytes() / DAY_COUNT,
         phone.getCounts().size());
   }

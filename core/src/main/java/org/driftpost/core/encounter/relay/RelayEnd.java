@@ -232,13 +232,13 @@ final class RelayEnd implements RelaySession {
     return record != null || fast ? record : createBacklogPage();
   }
 
-  /** Returns the next entry that is new in this round, and then on a fast link an earlier one. */
+  /** Returns the next entry that is new in this round, and then one of the backlog. */
   private @Nullable Entry pollStreamedEntry() {
     if (streamOrder == null || remainingStreamCount == 0) {
       return null;
     }
     Entry entry = streamOrder.poll();
-    if (entry == null && fast && allowance.canSendBacklog()) {
+    if (entry == null && allowance.canSendBacklog()) {
       List<Entry> entries = backlog.takeNext(1);
       allowance.chargeBacklog(entries.size());
       return entries.isEmpty() ? null : entries.get(0);

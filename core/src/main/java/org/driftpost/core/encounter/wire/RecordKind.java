@@ -30,6 +30,12 @@ public final class RecordKind {
   public static final byte BLOCK_REQUEST = 20;
   public static final byte REPORT = 21;
 
+  /** Between gateways: the zones that the sender reaches. It precedes the claim. */
+  public static final byte ROUTES = 22;
+
+  /** The addresses of copies that the sender received and did not store. */
+  public static final byte DECLINED = 23;
+
   public static final byte SIGNATURE = 32;
   public static final byte QUERY = 33;
 

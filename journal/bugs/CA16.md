@@ -1,0 +1,14 @@
+# CA16: a peer that stores no copies destroys their weight
+
+**Found by:** an independent test of the carrying core, by a model.
+
+**Symptom:** After two encounters with a phone whose date was wrong, a carrier no longer forwarded a message.
+
+**Cause:** An offer has no expiry, so the peer wanted the copy, and then dropped it silently. The giver halved the weight in every round.
+
+**Fix:** The receiver lists what it has not stored, whatever the reason. The giver takes back what it gave, and does not send that copy again for up
+to 32 rounds. Only residents and gateways get the list, because it depends on the store and the clock.
+
+**Cost:** 8 bytes for each declined copy. A peer of 0.3.0 still takes the weight.
+
+**Test:** `DeclinedCopyTest`.
