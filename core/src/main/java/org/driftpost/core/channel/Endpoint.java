@@ -24,6 +24,7 @@ import org.driftpost.core.channel.contact.PairHandshakes;
 import org.driftpost.core.channel.contact.Reconnections;
 import org.driftpost.core.channel.contact.ReferralNotices;
 import org.driftpost.core.channel.contact.Referrals;
+import org.driftpost.core.channel.contact.SentReports;
 import org.driftpost.core.channel.contact.StoredMessenger;
 import org.driftpost.core.channel.contact.TeamContacts;
 import org.driftpost.core.channel.contact.TeamRosters;
@@ -159,7 +160,15 @@ public final class Endpoint {
     PairHandshakes pairs = new PairHandshakes(context, handshaker, handshakes, devices);
     ContactManager contacts =
         new ContactManager(
-            context, handshaker, resets, scheduler, composer, network, devices, pairs);
+            context,
+            handshaker,
+            resets,
+            scheduler,
+            composer,
+            network,
+            devices,
+            pairs,
+            new SentReports(context, composer));
     Referrals referrals = new Referrals(context, devices, pairs);
     GroupNotices notices = new GroupNotices(context, transmitter);
     TeamRosters rosters = new TeamRosters(context, devices);

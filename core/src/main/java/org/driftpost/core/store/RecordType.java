@@ -26,7 +26,8 @@ public enum RecordType {
   DEVICE_REPORT(30),
 
   /** The type code, the state and the body of a record that the node could not decode. */
-  UNDECODABLE(31);
+  UNDECODABLE(31),
+  SENT_REPORTS(32);
 
   final int code;
 

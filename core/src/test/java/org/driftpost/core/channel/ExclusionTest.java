@@ -3,6 +3,7 @@ package org.driftpost.core.channel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Contact.Membership;
 import org.driftpost.core.testing.MemoryStorage;
@@ -71,6 +72,28 @@ class ExclusionTest extends GroupFixture {
 
     assertThat(newBen.receiveTexts()).containsExactlyInAnyOrder("from alice", "from cai");
     assertThat(ben.receiveTexts()).isEmpty();
+  }
+
+  @Test
+  void removalLeavesAFullOutbox() {
+    TestEndpoint creator = new TestEndpoint(clock, NETWORK, 99, 200_000);
+    endpoints.add(creator);
+    connect(creator, "dawa", ben, "ben");
+    connect(creator, "dawa", cai, "cai");
+    creator.getMessenger().createInvitation("absent");
+    long teamId = creator.getMessenger().createGroup("group", List.of("ben", "cai"), false);
+    exchangeAll(1);
+    endpoints.forEach(GroupFixture::acceptGroup);
+    exchangeAll(RECEIPT_HOURS);
+    assertRefused(
+        "store_full",
+        () -> IntStream.range(0, 10_000).forEach(index -> creator.send("absent", "backlog")));
+
+    creator.getMessenger().setGroupMembers(teamId, List.of("cai"));
+    exchangeAll(1);
+
+    assertThat(listMemberNames(cai)).containsExactly("dawa");
+    assertThat(getMembership(ben)).isEqualTo(Membership.REMOVED);
   }
 
   @Test

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Contact.Problem;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.Referral;
+import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -220,6 +222,71 @@ class ReplacementReportTest extends GroupFixture {
     exchangeAll(2);
 
     assertThat(cai.receiveTexts()).containsExactly("to the team");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void contactWhoseInvitationWasUsedConnectsByATeamOrAnIntroduction(boolean byTeam) {
+    String invitation = ben.getMessenger().createInvitation("eli");
+    createEndpoint().getMessenger().acceptInvitation("ben", invitation);
+    exchangeAll(2);
+    cai.getMessenger().acceptInvitation("ben", invitation);
+    long cancelledId = cai.send("ben", "cancelled");
+    cai.getMessenger().cancelMessage(cancelledId);
+    TestEndpoint.exchangeDirectly(ben, cai);
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Problem.INVITATION_USED);
+    assertThat(getState(cai, cancelledId)).isEqualTo(SentMessage.State.CANCELLED);
+    if (byTeam) {
+      createGroup(false, "ben", "cai");
+    } else {
+      alice.getMessenger().introduceContacts("ben", "cai");
+      exchangeAll(1);
+      ben.confirmContact("cai");
+      cai.confirmContact("ben");
+    }
+    ben.send("cai", "to cai");
+    cai.send("ben", "to ben");
+    exchangeAll(4);
+
+    assertThat(cai.receiveTexts()).containsExactly("to cai");
+    assertThat(ben.receiveTexts()).containsExactly("to ben");
+  }
+
+  @Test
+  void reportIsSentAgainAfterItsRecipientsRestore() {
+    connect(ben, "ben", cai, "cai");
+    MemoryStorage backup = cai.storage.copy();
+    reportBen(dawa);
+    exchangeAll(5 * 24);
+    dawa.restart();
+    restore(cai, backup);
+    exchangeAll(4);
+
+    assertBenIsHeld();
+  }
+
+  @Test
+  void deviceThatAReportedCreatorAddsIsNotConnected() {
+    connect(ben, "ben", cai, "cai");
+    TestEndpoint accomplice = createEndpoint();
+    ben.getMessenger().createGroup("group", List.of("alice", "cai"), false);
+    exchangeAll(1);
+    endpoints.forEach(GroupFixture::acceptGroup);
+    reportBen(dawa);
+    exchangeAll(RECEIPT_HOURS);
+    connect(ben, "ben", accomplice, "eli");
+    ben.getMessenger()
+        .setGroupMembers(ben.getContact("group").id(), List.of("alice", "cai", "eli"));
+    exchangeAll(2);
+    acceptGroup(accomplice);
+    // Alice has no report, and passes the new entry on.
+    alice.send("group", "from alice");
+    exchangeAll(RECEIPT_HOURS);
+    cai.send("group", "from cai");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(cai.getContact("eli").state()).isEqualTo(Contact.State.INTRODUCED);
+    assertThat(accomplice.receiveTexts()).containsExactly("from alice");
   }
 
   private long blockBen() {

@@ -34,7 +34,8 @@ public record ContactManager(
     MessageComposer composer,
     NetworkFile network,
     ContactDevices devices,
-    PairHandshakes pairs)
+    PairHandshakes pairs,
+    SentReports sentReports)
     implements ChannelService {
   private static final int MIN_SECRET_BYTES = 16;
 
@@ -208,10 +209,10 @@ public record ContactManager(
     saveAndSend(channel);
   }
 
-  /** Accepts an introduced contact that is a member of an accepted team. */
-  void connectIntroduced(Channel channel, Invitation invitation) {
+  /** Connects to a member of an accepted team, whose contact has no channel. */
+  void connectDevice(Channel channel, byte[] staticKey, int zone) {
     prepareHandshake();
-    pairs.connect(channel, invitation.staticKey(), invitation.zone());
+    pairs.connect(channel, staticKey, zone);
     saveAndSend(channel);
   }
 
@@ -235,8 +236,7 @@ public record ContactManager(
           replaced,
           "has no replaced device to report to '" + recipient.name + "'");
     }
-    Notice notice = new Notice(Notice.Type.REPLACEMENT, null, "", keyHashes);
-    composer.sendNotices(new Channel[] {recipient}, notice);
+    sentReports.sendReport(recipient, keyHashes);
   }
 
   /**

@@ -223,6 +223,7 @@ public record GroupManager(
       }
     }
     pairs.scanContacts();
+    contacts.sentReports().runDueTasks();
     done &= !notices.takeBacklog();
     int intervalSeconds = done ? Durations.HOUR_SECONDS : Scheduler.RETRY_SECONDS;
     groups().finishScan(channels().keyVersion, nowSeconds, intervalSeconds);

@@ -45,6 +45,9 @@ public final class GroupNotices implements ChannelService {
   /** Leaves the rest to the owner's messages. */
   private static final double OUTBOX_SHARE = 0.5;
 
+  /** An exclusion must not wait for a backlog, because its subject reads on until it arrives. */
+  private static final double EXCLUSION_QUOTA_FACTOR = 1.25;
+
   private static final int MAX_ENTRY_BYTES =
       RecordStore.getRecordBytes(
           OutboxEntry.TYPICAL_OVERHEAD_BYTES
@@ -122,8 +125,8 @@ public final class GroupNotices implements ChannelService {
   }
 
   /**
-   * Sends each due item that has no pending notice. In an idle group, a silent contact gets a
-   * team's exclusions, and only one other notice at a time, whose receipt releases the rest.
+   * Sends each due item that has no pending notice. In an idle group, a silent contact gets the
+   * exclusions, and only one other notice at a time, whose receipt releases the rest.
    */
   void sendDueItems(Channel channel, Encoder encoder) {
     Group group = channel.getGroup();
@@ -134,19 +137,26 @@ public final class GroupNotices implements ChannelService {
       }
       boolean isThrottled = channel.pendingMessages.isEmpty() && isSilent(group, member, contact);
       for (int item : member.getDueItems()) {
-        if (!isThrottled || isExclusion(group, item) || mayProbe(group, member, contact)) {
+        boolean isExclusion = isExclusion(group, member, item);
+        if (!isThrottled || isExclusion || mayProbe(group, member, contact)) {
           store().commitIfStagingIsFull();
-          send(contact, group.id, item, () -> encoder.encode(channel, member, item));
+          send(contact, group.id, item, isExclusion, () -> encoder.encode(channel, member, item));
         }
       }
     }
   }
 
-  private static boolean isExclusion(Group group, int item) {
-    return !group.announceOnly
-        && group.findMember(
-                other -> !other.isActive() && Group.getItem(other.getEntryHash()) == item)
-            != null;
+  /** Returns whether the item is a leave, or ends a device that {@code recipient} has as a peer. */
+  private static boolean isExclusion(Group group, GroupMember recipient, int item) {
+    if (group.announceOnly) {
+      return !group.isOwned() && !group.isActive();
+    }
+    return group.members.stream()
+        .anyMatch(
+            subject ->
+                !subject.isActive()
+                    && subject.term >= recipient.term
+                    && Group.getItem(subject.getEntryHash()) == item);
   }
 
   /** Silent contacts leave half of the notices' share to those that answer. */
@@ -163,9 +173,18 @@ public final class GroupNotices implements ChannelService {
 
   /** Sends a notice once, unless the same item is pending. */
   void send(Channel contact, long groupId, int item, Supplier<byte @Nullable []> encoder) {
-    byte[] body =
-        findPending(contact, groupId, item) == null && hasSpareEntry() ? encoder.get() : null;
-    if (body != null && reserveEntry()) {
+    send(contact, groupId, item, false, encoder);
+  }
+
+  private void send(
+      Channel contact,
+      long groupId,
+      int item,
+      boolean isExclusion,
+      Supplier<byte @Nullable []> encoder) {
+    boolean isDue = findPending(contact, groupId, item) == null && (isExclusion || hasSpareEntry());
+    byte[] body = isDue ? encoder.get() : null;
+    if (body != null && (reserveEntry() || (isExclusion && reserveBeyondQuota()))) {
       OutboxEntry notice = OutboxEntry.createNotice(contact);
       notice.getTransmission().setGroupLink(new Transmission.GroupLink(groupId, false, item));
       transmitter.submit(notice, body, Envelope.MAX_TTL_SECONDS);
@@ -199,6 +218,13 @@ public final class GroupNotices implements ChannelService {
     spareCount = reserved ? spareCount - 1 : 0;
     backlog |= !reserved;
     return reserved;
+  }
+
+  private boolean reserveBeyondQuota() {
+    return outbox().entries.usedBytes + MAX_ENTRY_BYTES
+            <= outbox().getQuotaBytes() * EXCLUSION_QUOTA_FACTOR
+        && store()
+            .reserveSpace(MAX_ENTRY_BYTES + 2 * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
   }
 
   /** Returns whether anything had to wait since the last call, and counts the entries anew. */

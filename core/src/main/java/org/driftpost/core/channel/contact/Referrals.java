@@ -87,6 +87,13 @@ public record Referrals(ChannelContext context, ContactDevices devices, PairHand
       addIntroduced(sender, sender.id, notice);
     } else if (subject.removed) {
       devices.updateBlock(subject, sender.id, key, invitation.zone(), notice.name());
+    } else if (subject.session.state == Session.State.REJECTED && subject.hasDevice(key)) {
+      // Another holder used that device's invitation, so the contact has never had a channel.
+      devices.resetSession(subject);
+      subject.session.setPeerStaticKey(key);
+      subject.setIntroducer(sender.id, sender.name);
+      subject.setReferral(new Referral(sender.id, notice.encode()));
+      devices.holdContact(subject);
     } else if (known != null && !(known.isIntroduced() && known.hasDevice(key))) {
       repeatIntroduction(known, invitation);
     } else if (known != null || mayOffer(sender, subject, key)) {

@@ -9,6 +9,7 @@ import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupMember;
+import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Notice;
@@ -27,6 +28,7 @@ public record TeamContacts(
   /** Stages the changes, and refuses if there is no space or home zone. */
   void updateContacts(Channel channel, DeviceIndex index) {
     Group team = channel.getGroup();
+    boolean mayConnect = isAccepted(channel) && isCreatorTrusted(team, index);
     if (!tryBlockRemovedContacts(channel, index)) {
       return;
     }
@@ -37,17 +39,34 @@ public record TeamContacts(
         updateContact(channel, member, entry, index);
       }
       Channel contact = channels().find(member.contactId);
-      Invitation invitation =
-          contact != null && contact.isIntroduced() ? Referrals.findInvitation(contact) : null;
-      // The team vouches only for the device in its roster.
-      if (contact != null
-          && invitation != null
-          && isAccepted(channel)
-          && member.isActive()
-          && (entry == null || Arrays.equals(entry.staticKey(), invitation.staticKey()))) {
-        contacts.connectIntroduced(contact, invitation);
+      if (contact != null && mayConnect && member.isActive()) {
+        connectMember(contact, entry);
       }
     }
+  }
+
+  /** The team vouches only for the device in its roster. */
+  private void connectMember(Channel contact, @Nullable RosterEntry entry) {
+    Invitation invitation = contact.isIntroduced() ? Referrals.findInvitation(contact) : null;
+    if (invitation != null
+        && (entry == null || Arrays.equals(entry.staticKey(), invitation.staticKey()))) {
+      contacts.connectDevice(contact, invitation.staticKey(), invitation.zone());
+    } else if (entry != null
+        && contact.session.state == Session.State.REJECTED
+        && contact.hasDevice(entry.staticKey())
+        && PairHandshakes.isValid(entry.staticKey(), entry.zone())) {
+      contacts.connectDevice(contact, entry.staticKey(), entry.zone());
+    }
+  }
+
+  /** Returns false if the creator's device is reported or replaced, so that a thief may sign. */
+  private boolean isCreatorTrusted(Group team, DeviceIndex index) {
+    Channel creator = index.find(team.creatorKey);
+    return team.isOwned()
+        || (channels().reports.findReporterId(team.creatorKey) == 0
+            && (creator == null
+                || creator.hasDevice(team.creatorKey)
+                || !ContactDevices.wasReplaced(creator, team.creatorKey)));
   }
 
   /** Declines the contacts that only this team has offered. */
@@ -112,7 +131,10 @@ public record TeamContacts(
         store().requireSpace(0);
         devices.updateBlock(contact, channel.id, entry.staticKey(), entry.zone(), name);
       }
-    } else if (entry.isActive() && !member.matches(contact) && isAccepted(channel)) {
+    } else if (entry.isActive()
+        && !member.matches(contact)
+        && isAccepted(channel)
+        && isCreatorTrusted(team, index)) {
       switchDevice(channel, member, contact, isNewDevice);
       index.addCurrent(contact);
     }

@@ -125,6 +125,8 @@ public record HandshakeHandler(
     if (session.state == Session.State.INITIATED) {
       handshaker.stopSession(session, Session.State.REJECTED, outbox());
       session.receiveChains.clear();
+      // A cancelled message stays in the list until the next scan.
+      session.channel.pendingMessages.removeIf(entry -> entry.hasAnyFlag(OutboxEntry.FINISHED));
       session.channel.pendingMessages.forEach(entry -> outbox().finish(entry, OutboxEntry.REFUSED));
     }
   }

@@ -102,11 +102,12 @@ public final class GroupMember {
 
   /** Returns whether the contact has restored a backup or reconnected since the last call. */
   public boolean detectDataLoss(Session session) {
-    if (session.rootKey == null || session.findHandshake(ReceiveChain.Kind.INVITATION) != null) {
+    int currentMark = session.computeDataMark();
+    if (currentMark == 0) {
       return false;
     }
     int previousMark = sessionMark;
-    sessionMark = (Arrays.hashCode(session.rootKey) + session.recovery.peerInstance) * 2 + 1;
+    sessionMark = currentMark;
     return previousMark != 0 && previousMark != sessionMark;
   }
 

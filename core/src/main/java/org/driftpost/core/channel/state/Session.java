@@ -2,6 +2,7 @@ package org.driftpost.core.channel.state;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.bouncycastle.util.Pack;
@@ -110,6 +111,16 @@ public final class Session {
   }
 
   /** Returns whether the session has ended until the owner acts. */
+  /**
+   * Returns a value that changes when the contact restores a backup or reconnects; 0 until the
+   * first handshake is answered.
+   */
+  public int computeDataMark() {
+    return rootKey == null || findHandshake(ReceiveChain.Kind.INVITATION) != null
+        ? 0
+        : (Arrays.hashCode(rootKey) + recovery.peerInstance) * 2 + 1;
+  }
+
   public boolean isStopped() {
     return state == State.SUPERSEDED || state == State.REJECTED;
   }
