@@ -123,6 +123,39 @@ class GroupTest extends PageFixture {
     }
   }
 
+  @Test
+  void memberThatLeavesWhileMembersAreEditedIsNotAddedAgain() throws Exception {
+    TestPhone office = startPhone("Office");
+    TestPhone sita = startContact(office, "Sita");
+    TestPhone ram = startContact(office, "Ram");
+    startContact(office, "Gita");
+    createTeam(office, sita, ram);
+    page.openChat(office, "Team");
+    page.tap(".chat-title", "");
+    page.tapButtons("group.change_members");
+    page.tap(".choice", "Gita");
+    ram.execute(Route.LEAVE_GROUP, "name", "Team");
+    office.meet(ram);
+
+    page.tapButtons("rename.submit");
+
+    page.waitForText(".members", "Gita");
+    assertThat(page.listTexts(".members").get(0)).contains("Sita").doesNotContain("Ram");
+  }
+
+  @Test
+  void removalAndUnblockSayThatTheContactStaysOutOfOwnGroups() throws Exception {
+    TestPhone office = startPhone("Office");
+    startContact(office, "Sita");
+    page.openChat(office, "Sita");
+    page.tap(".chat-title", "");
+    page.tapButtons("contact.remove");
+    page.waitForText("dialog", "leave the groups that you created");
+    page.tapButtons("remove.submit", "menu.title", "blocked.title");
+    page.tap("#screen .name", "Sita");
+    page.waitForText("dialog", "add them to it again");
+  }
+
   private static void createTeam(TestPhone office, TestPhone sita, TestPhone ram)
       throws IOException {
     office.run(node -> node.getMessenger().createGroup("Team", List.of("Sita", "Ram"), false));

@@ -74,7 +74,8 @@ const BUTTON_FACTORIES = {
   connecting: () => null,
   unanswered: createInvitationButton,
   invitation_used: createRemoveButton,
-  replacement_reported: createKeepButton,
+  replacement_reported: (contact) =>
+    contact.isIntroduced ? createIntroductionButtons(contact) : createKeepButton(contact),
   replacement_offered: (contact) => [
     createKeepButton(contact),
     createDecisionButton('replacement', acceptContact, contact, PRIMARY),
@@ -127,6 +128,7 @@ export function selectNoticeFields(conversation) {
     refusedCount,
     introducer,
     isGroup: Boolean(conversation.group),
+    isIntroduced: conversation.state === 'introduced',
     condition: getNoticeName(conversation),
   };
 }

@@ -1,5 +1,6 @@
 // Choosing the members of a new group, or of one that this node created.
 
+import { callApi } from '../api/client.js';
 import { ApiError } from '../api/errors.js';
 
 import { createElement, createUserText } from '../dom.js';
@@ -91,11 +92,22 @@ export function createGroupScreen() {
 
 export function createMembersScreen(contactId) {
   const { group } = getConversation(contactId);
+  const initialIds = group.member_ids.filter(getConversation);
   return createPickerScreen(
     'group.change_members',
     'rename.submit',
-    group.member_ids.filter(getConversation),
-    async (memberIds) => {
+    initialIds,
+    async (selectedIds) => {
+      // The members can change while this screen is open, so only the owner's edits are applied.
+      const members = await callApi('GET', '/v1/groups', { contact_id: contactId });
+      const keptIds = members
+        .map((member) => member.contact_id)
+        .filter((id) => selectedIds.includes(id) || !initialIds.includes(id));
+      const addedIds = selectedIds.filter((id) => !initialIds.includes(id));
+      const memberIds = [...new Set([...keptIds, ...addedIds])];
+      if (memberIds.length === 0) {
+        throw new ApiError('group_empty');
+      }
       checkTeamSize(memberIds, group.announce_only);
       await changeNode('PUT', '/v1/groups', { contact_id: contactId, member_ids: memberIds });
       await goBack();
