@@ -17,6 +17,16 @@ class BlockTest extends GroupFixture {
   private final TestEndpoint ben = addContact("ben");
   private final TestEndpoint cai = addContact("cai");
 
+  @Test
+  void removedContactsUnsentHandshakeDoesNotUseTheInvitationUp() {
+    String invitation = ben.getMessenger().createInvitation("dawa");
+    cai.getMessenger().acceptInvitation("ben", invitation);
+    cai.getMessenger().removeContact("ben");
+    exchangeAll(2);
+
+    assertThat(ben.getContact("dawa").state()).isEqualTo(Contact.State.INVITED);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void noTeamIntroductionOrNewDeviceBringsARemovedContactBack(boolean deletesHistory) {

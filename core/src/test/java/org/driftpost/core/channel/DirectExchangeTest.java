@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.direct.DirectExchange;
@@ -42,6 +43,33 @@ class DirectExchangeTest extends EndpointPairFixture {
     alice.diskFull = false;
     TestEndpoint.exchangeDirectly(alice, bob);
     assertThat(bob.receiveTexts()).containsExactly("pending");
+  }
+
+  @Test
+  void resetWithinARoundRepeatsNoOfferEntry() {
+    acceptInvitation();
+    TestEndpoint.exchangeDirectly(alice, bob);
+    alice.restore(alice.storage);
+    bob.restore(bob.storage);
+    clock.advanceSeconds(3 * HOUR_SECONDS);
+    List<Integer> entries = new ArrayList<>();
+
+    for (byte[] slot : TestEndpoint.exchangeDirectly(alice, bob)) {
+      ByteBuffer input = ByteBuffer.wrap(slot);
+      for (ByteBuffer record; (record = DirectRecords.getFramed(input)) != null; ) {
+        if (record.remaining() == DirectRecords.OFFER_BYTES
+            && record.get() == DirectRecords.OFFER) {
+          IntStream.generate(record::getInt)
+              .limit(DirectRecords.OFFER_ENTRY_COUNT)
+              .forEach(entries::add);
+        }
+      }
+    }
+
+    assertThat(entries)
+        .hasSizeGreaterThan(2 * DirectRecords.OFFER_ENTRY_COUNT)
+        .doesNotHaveDuplicates();
+    assertChannelWorks();
   }
 
   @Test

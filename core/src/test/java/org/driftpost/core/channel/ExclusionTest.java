@@ -142,6 +142,18 @@ class ExclusionTest extends GroupFixture {
   }
 
   @Test
+  void listMemberLearnsOfASecondRemovalWhileTheFirstIsUnacknowledged() {
+    createGroup(true, "ben", "cai");
+    for (List<String> names : List.of(List.of("cai"), List.of("ben", "cai"), List.of("cai"))) {
+      setMembers(names.toArray(String[]::new));
+      clock.advanceSeconds(1);
+      ben.fetch(alice.takeEnvelopes());
+    }
+
+    assertThat(getMembership(ben)).isEqualTo(Membership.REMOVED);
+  }
+
+  @Test
   void ownerThatHasLostAListEndsItsMemberships() {
     MemoryStorage backup = alice.storage.copy();
     createGroup(true, "ben");

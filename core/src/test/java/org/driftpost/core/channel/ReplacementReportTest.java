@@ -289,6 +289,46 @@ class ReplacementReportTest extends GroupFixture {
     assertThat(accomplice.receiveTexts()).containsExactly("from alice");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void olderOfferDoesNotDisplaceANewerOne(boolean isBlocked) {
+    connect(ben, "ben", cai, "cai");
+    long benId = isBlocked ? blockBen() : cai.getContact("ben").id();
+    TestEndpoint secondDevice = replaceDevice("ben");
+    alice.getMessenger().introduceContacts("ben", "cai");
+    List<byte[]> olderOffer = alice.takeEnvelopes();
+    TestEndpoint thirdDevice = replaceDevice("ben");
+    alice.getMessenger().introduceContacts("ben", "cai");
+    exchangeAll(1);
+    inFlight.addAll(olderOffer);
+    exchangeAll(1);
+    if (isBlocked) {
+      cai.getMessenger().unblockContact(benId);
+    }
+    List.of(secondDevice, thirdDevice).forEach(device -> device.confirmContact("cai"));
+    cai.confirmContact("ben");
+    cai.send("ben", "for ben");
+    exchangeAll(4);
+
+    assertThat(thirdDevice.receiveTexts()).containsExactly("for ben");
+    assertThat(secondDevice.receiveTexts()).isEmpty();
+  }
+
+  @Test
+  void teamDoesNotConnectADeviceThatAnotherIntroducerOffers() {
+    dawa.getMessenger().introduceContacts("ben", "cai");
+    exchangeAll(1);
+    TestEndpoint otherDevice = createEndpoint();
+    otherDevice.getMessenger().acceptInvitation("dawa", dawa.getMessenger().replaceContact("ben"));
+    TestEndpoint.exchangeDirectly(dawa, otherDevice);
+    dawa.getMessenger().introduceContacts("ben", "cai");
+    exchangeAll(1);
+    otherDevice.confirmContact("cai");
+    createGroup(false, "ben", "cai");
+
+    assertThat(cai.getContact("ben").state()).isEqualTo(Contact.State.INTRODUCED);
+  }
+
   private long blockBen() {
     long benId = cai.getContact("ben").id();
     cai.getMessenger().removeContact("ben");

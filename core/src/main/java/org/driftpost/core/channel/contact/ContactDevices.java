@@ -62,6 +62,9 @@ public record ContactDevices(ChannelContext context, ReferralNotices notices, Co
   void updateBlock(Channel blocked, long sourceId, byte[] staticKey, int zone, String name) {
     if (Arrays.equals(Objects.requireNonNull(blocked.restriction).staticKey(), staticKey)) {
       blocked.setRestriction(blocked.restriction.copyWithZone(zone));
+    } else if (channels().reports.findReporterId(staticKey) != 0) {
+      // An introduction that a later one has overtaken must not displace it.
+      addReplacedKey(blocked, staticKey);
     } else if (!wasReplaced(blocked, staticKey)) {
       Invitation previous = Referrals.findInvitation(blocked);
       if (previous != null && !Arrays.equals(previous.staticKey(), staticKey)) {

@@ -135,6 +135,7 @@ public record ContactManager(
       }
     }
     channel.pendingMessages.clear();
+    scheduler.transmitter().withdrawInitiation(channel);
     context.drafts().saveDraft(channel, new byte[0]);
     if (!channel.isIntroduced()) {
       devices.notices().withdrawIntroductions(channel);

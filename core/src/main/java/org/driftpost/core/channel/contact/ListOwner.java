@@ -46,7 +46,7 @@ public record ListOwner(ChannelContext context, GroupNotices notices) implements
       if (selected && !member.isActive()) {
         admit(list, member);
       } else if (!selected && member.isActive()) {
-        remove(member);
+        remove(list, member);
       }
     }
   }
@@ -154,7 +154,7 @@ public record ListOwner(ChannelContext context, GroupNotices notices) implements
     }
     for (GroupMember member : list.members) {
       if (!reporter.answered && member.isActive() && endedTerms.contains(member.term)) {
-        remove(member);
+        remove(list, member);
       }
     }
     reporter.answered = true;
@@ -163,7 +163,7 @@ public record ListOwner(ChannelContext context, GroupNotices notices) implements
       reporter.setActive(false);
       reporter.removeDueItems(item -> true);
     } else if (!ended && !reporter.isActive()) {
-      remove(reporter);
+      remove(list, reporter);
     }
     reporter.term = Math.max(reporter.term, term);
     channels().markChanged(channel);
@@ -199,10 +199,11 @@ public record ListOwner(ChannelContext context, GroupNotices notices) implements
     }
   }
 
-  private void remove(GroupMember member) {
+  private void remove(Group list, GroupMember member) {
     member.setActive(false);
     member.removeDueItems(item -> true);
-    member.addDueItem(LIST_STATUS);
+    // A pending status may end an earlier term.
+    notices.repeat(list, member, LIST_STATUS);
   }
 
   private void repeatNotices(Group list, GroupMember member) {

@@ -9,10 +9,12 @@ import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.HandshakeKeys;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.PendingHandshake;
+import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Transmission;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.CountMarker;
+import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Reset;
@@ -146,6 +148,27 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
         handshake.message,
         handshake,
         false);
+  }
+
+  /** Withdraws message 1, which would use up the invitation of a contact that is being removed. */
+  public void withdrawInitiation(Channel channel) {
+    PendingHandshake handshake = channel.session.findHandshake(ReceiveChain.Kind.INVITATION);
+    if (handshake == null || !handshake.chain.keys.isRatcheted()) {
+      return;
+    }
+    SendChain chain = handshake.chain;
+    long nowSeconds = clock().getNowSeconds();
+    int firstEpoch = Math.max(chain.keys.getFirstEpoch(), Epochs.getOldestLiveEpoch(nowSeconds));
+    for (int epoch = firstEpoch; epoch <= chain.getEpoch(nowSeconds); epoch++) {
+      byte[] epochKey = chain.keys.deriveEpochKey(epoch);
+      for (int zone : zones().getDestinations(channel)) {
+        int space = AddressSpace.pack(epoch, zones().getSpaceZone(zone));
+        for (int index = 0; index < chain.getCount(space); index++) {
+          long secret = computeSecret(epochKey, space, index);
+          carrier().removeOwnEnvelope(AddressSpace.computeAddress(space, secret));
+        }
+      }
+    }
   }
 
   /** Returns whether the largest envelope holds {@code packet}. */
