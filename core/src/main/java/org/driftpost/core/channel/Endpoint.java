@@ -41,6 +41,7 @@ import org.driftpost.core.channel.protocol.ContactSearch;
 import org.driftpost.core.channel.protocol.HandshakeHandler;
 import org.driftpost.core.channel.protocol.Handshaker;
 import org.driftpost.core.channel.protocol.KeyUpdater;
+import org.driftpost.core.channel.protocol.LossCheck;
 import org.driftpost.core.channel.protocol.Maintenance;
 import org.driftpost.core.channel.protocol.MarkerSender;
 import org.driftpost.core.channel.protocol.MessageComposer;
@@ -147,7 +148,8 @@ public final class Endpoint {
 
     addresses = new AddressTable(clock, random, policy, zones, channels);
     MessageHandler messages = new MessageHandler(context, transmitter);
-    ResetHandler resets = new ResetHandler(context, handshaker, transmitter);
+    LossCheck losses = new LossCheck(context, transmitter);
+    ResetHandler resets = new ResetHandler(context, handshaker, transmitter, losses);
     HandshakeHandler handshakes = new HandshakeHandler(context, handshaker, transmitter, resets);
 
     scheduler = new Scheduler(context, transmitter, handshaker, zoneUpdater);
@@ -180,7 +182,7 @@ public final class Endpoint {
     HeldPackets held = new HeldPackets(context);
     MessageRouter router =
         new MessageRouter(
-            context, messages, held, referrals, teams, listOwner, subscriber, notices);
+            context, messages, held, referrals, teams, listOwner, subscriber, notices, losses);
     Reconnections reconnections = new Reconnections(context, handshakes, devices, merger, pairs);
     Receiver.Handlers handlers = new Receiver.Handlers(router, reconnections, subscriber, pairs);
     receiver = new Receiver(context, addresses, zoneUpdater, keyUpdater, handlers);

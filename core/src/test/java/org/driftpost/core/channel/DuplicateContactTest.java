@@ -37,14 +37,15 @@ class DuplicateContactTest extends GroupFixture {
     }
     endpoints.forEach(TestEndpoint::restart);
 
-    assertThat(listNames(alice)).containsExactly("bob", "group");
+    assertThat(listNames(alice)).containsExactly("bob2", "group");
     assertThat(listNames(bob)).containsExactly("Alice", "group");
     assertThat(alice.getMessenger().findContact(invitedId).id()).isEqualTo(contactId);
-    assertThat(listMemberNames(alice)).containsExactly("bob");
+    assertThat(listMemberNames(alice)).containsExactly("bob2");
     assertThat(bob.receiveTexts()).containsExactly("history", "queued for the invitation");
     assertThat(alice.receiveTexts()).containsExactly("during the handshake");
     assertThat(bob.getContact("Alice").missingCount()).isZero();
-    assertDelivers(alice, "bob", bob, "Alice");
+    assertDelivers(alice, "bob2", bob, "Alice");
+    assertDelivers(alice, "bob", bob, "alice");
   }
 
   @ParameterizedTest
@@ -121,6 +122,30 @@ class DuplicateContactTest extends GroupFixture {
       }
 
       assertDelivers(first, getPeerName(first), second, getPeerName(second));
+    }
+  }
+
+  @Test
+  void unblockBetweenTwoCopiesOfAPairHandshakeEndsWithOneKey() {
+    for (int index = 0; index < 4; index++) {
+      TestEndpoint first = addContact("first" + index);
+      TestEndpoint second = addContact("second" + index);
+      alice
+          .getMessenger()
+          .createGroup("team" + index, List.of("first" + index, "second" + index), false);
+      List.of(first, second).forEach(member -> meet(alice, member));
+      List.of(first, second).forEach(DuplicateContactTest::acceptAll);
+      second.takeEnvelopes();
+      second.fetch(first.takeEnvelopes());
+      List<byte[]> reply = second.takeEnvelopes();
+      long contactId = second.getContact("first" + index).id();
+      second.getMessenger().removeContact("first" + index);
+      second.getMessenger().unblockContact(contactId);
+      clock.advanceSeconds(9 * HOUR_SECONDS);
+      second.fetch(first.takeEnvelopes());
+      first.fetch(reply);
+
+      assertDelivers(first, "second" + index, second, "first" + index);
     }
   }
 

@@ -259,6 +259,24 @@ class MessageIdentityTest extends GroupFixture {
   }
 
   @Test
+  void contactsThatBothLostTheirChannelShowNoGap() {
+    alice.send("bob", "1");
+    meet();
+    bob.receiveTexts();
+    deliverWithoutReceipt("bob", "2");
+    long contactId = alice.getContact("bob").id();
+    alice.getMessenger().removeContact("bob");
+    alice.getMessenger().unblockContact(contactId);
+    reconnect(bob, "alice");
+    alice.restore(alice.storage);
+
+    alice.send("bob", "3");
+    meet();
+
+    assertThat(describeConversation(bob, "alice")).containsExactly("1", "2", "3");
+  }
+
+  @Test
   void newDeviceShowsNoGapForWhatItsPredecessorReceived() {
     alice.send("bob", "1");
     alice.takeEnvelopes();
@@ -272,6 +290,58 @@ class MessageIdentityTest extends GroupFixture {
     meet();
 
     assertThat(describeConversation(bob, "alice")).containsExactly("1", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bob", "group"})
+  void lostCancellationOfADeletedMessageIsRepeated(String name) {
+    createGroup(true, "bob");
+    alice.getMessenger().deleteMessage(alice.send(name, "deleted text"));
+    assertThat(alice.containsText("deleted text")).isFalse();
+    for (int day = 0; day < 3; day++) {
+      alice.takeEnvelopes();
+      clock.advanceSeconds(DAY_SECONDS);
+    }
+    alice.restart();
+
+    alice.send(name, "next");
+    exchangeAll(2);
+
+    assertThat(describeConversation(bob, name.equals("bob") ? "alice" : name))
+        .containsExactly("next");
+  }
+
+  @Test
+  void cancelledResendToAListKeepsTheGap() {
+    createGroup(true, "bob");
+    long id = sendShortLived("group", "lost");
+    alice.takeEnvelopes();
+    alice.send("group", "next");
+    exchangeAll(2);
+
+    alice.getMessenger().cancelMessage(alice.getMessenger().resendMessage(id));
+    exchangeAll(2);
+
+    assertThat(describeConversation(bob, "group")).containsExactly("gap of 1", "next");
+  }
+
+  @Test
+  void resendThatAFullOutboxRefusesKeepsItsMessage() {
+    TestEndpoint small = new TestEndpoint(clock, NETWORK, 5, 64_000);
+    small.getMessenger().createInvitation("bob");
+    long id = small.getMessenger().send("bob", new byte[1], TTL_SECONDS, null);
+    assertRefused(
+        "store_full",
+        () -> {
+          while (true) {
+            small.getMessenger().send("bob", new byte[1], TTL_SECONDS, null);
+          }
+        });
+    small.getMessenger().cancelMessage(id);
+
+    assertRefused("store_full", () -> small.getMessenger().resendMessage(id));
+
+    assertThat(getState(small, id)).isEqualTo(State.CANCELLED);
   }
 
   @Test

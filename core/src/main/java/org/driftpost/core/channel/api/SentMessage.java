@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param recipientCount 1, or the members of a group; the state is {@code DELIVERED} once all have
  *     sent a receipt
  * @param deliveredCount how many of them have
- * @param refusedCount how many of them have refused it
+ * @param refusedCount how many of them have refused it, or have lost it in a restore
  */
 public record SentMessage(
     long id,

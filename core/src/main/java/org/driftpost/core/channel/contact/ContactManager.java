@@ -81,7 +81,9 @@ public record ContactManager(
               + contact.name
               + "', which is still connecting; remove that contact to use this one instead");
     }
-    rename(contact, name);
+    channels().renameKeepingName(contact, name);
+    channels().save(contact);
+    channels().markChanged(contact);
     devices.merger().cancelReconnections(contact);
     if (contact.session.rootKey != null && contact.session.state != Session.State.REJECTED) {
       return channels().createReconnection(contact);

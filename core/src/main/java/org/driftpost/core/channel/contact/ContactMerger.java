@@ -24,21 +24,16 @@ public record ContactMerger(ChannelContext context) implements ChannelService {
     }
   }
 
-  /** As {@link #mergeDuplicates}, for a merge that the owner has not asked for by name. */
-  void mergeUnderChosenName(Channel primary) {
+  /** As {@link #mergeDuplicates}, but both names stay valid, the duplicate's as the listed one. */
+  void mergeKeepingNames(Channel primary) {
     String name = primary.name;
     for (Channel other : channels().listDuplicates(primary)) {
-      name = other.isContact() ? selectName(primary, other) : name;
+      name = other.isContact() ? other.name : name;
     }
     mergeDuplicates(primary);
     if (!name.equals(primary.name)) {
-      channels().rename(primary, name);
+      channels().renameKeepingName(primary, name);
     }
-  }
-
-  /** A name that the owner has chosen outranks one from an introducer. */
-  static String selectName(Channel primary, Channel duplicate) {
-    return primary.introducerId != 0 && duplicate.introducerId == 0 ? duplicate.name : primary.name;
   }
 
   /** Ends each channel on which an invitation is to reconnect {@code contact}. */

@@ -14,6 +14,7 @@ import org.driftpost.core.channel.state.GroupProgress;
 import org.driftpost.core.channel.state.InboxEntry;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.TeamOrder;
+import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.RosterEntry;
 import org.jspecify.annotations.Nullable;
 
@@ -74,10 +75,10 @@ public record GroupSender(
     GroupProgress previous = original.getProgress();
     GroupProgress progress = new GroupProgress();
     for (int index : previous.listRecipients()) {
-      if (previous.isDelivered(index) || entry.getProgress().isRecipient(index)) {
+      if (previous.isHeld(index) || entry.getProgress().isRecipient(index)) {
         progress.addRecipient(index);
       }
-      if (previous.isDelivered(index)) {
+      if (previous.isHeld(index)) {
         progress.markAnswered(index, true);
       }
     }
@@ -228,7 +229,9 @@ public record GroupSender(
   private long takeOrderKey(Channel team) {
     Group group = team.getGroup();
     store().requireSpace(group.getMaxEncodedBytes(0));
-    long latestKey = Math.max(group.lastOrderKey, TeamOrder.getKeyAfter(identity().restoreSeconds));
+    // A lost disk's last message may have followed one from a clock that is ahead.
+    long lostKey = TeamOrder.getKeyAfter(identity().restoreSeconds + Packet.MAX_LEAD_SECONDS);
+    long latestKey = Math.max(group.lastOrderKey, lostKey);
     for (InboxEntry entry : inbox().entries.select(candidate -> team.equals(candidate.group))) {
       latestKey = Math.max(latestKey, entry.orderKey);
     }

@@ -12,6 +12,7 @@ import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
+import org.driftpost.core.channel.protocol.LossCheck;
 import org.driftpost.core.channel.protocol.MessageHandler;
 import org.driftpost.core.channel.protocol.PacketHandler;
 import org.driftpost.core.channel.state.Channel;
@@ -37,7 +38,8 @@ public record MessageRouter(
     TeamSync teams,
     ListOwner listOwner,
     ListSubscriber subscriber,
-    GroupNotices notices)
+    GroupNotices notices,
+    LossCheck losses)
     implements ChannelService, PacketHandler {
   /** A pending contact or group. */
   private static final int MAX_ADDED_BYTES = 2048;
@@ -130,7 +132,10 @@ public record MessageRouter(
     }
     Outcome outcome = messages.deliver(sender, null, packet);
     // A repeated notice only asks the owner again, so a restored node applies one that it refuses.
-    if (isNewNotice && outcome != Outcome.DEFERRED && !referrals.applyNotice(sender, packet.body)) {
+    if (isNewNotice
+        && outcome != Outcome.DEFERRED
+        && !losses.applyNotice(sender, packet.body)
+        && !referrals.applyNotice(sender, packet.body)) {
       context.counters().add(Counter.PROTOCOL_ERRORS, 1);
     }
     return outcome;

@@ -59,7 +59,7 @@ public record PairHandshakes(
   void connect(Channel channel, byte[] staticKey, int zone) {
     // A message 1 from before this time may belong to the channel that this node has lost.
     long staleSeconds = Math.max(channel.zones.peerSeconds, identity().restoreSeconds);
-    devices.merger().mergeUnderChosenName(channel);
+    devices.merger().mergeKeepingNames(channel);
     devices.resetSession(channel);
     channel.zones.ignorePacketsBefore(staleSeconds);
     channel.zones.startWithZones(zones().getOwnZones());
@@ -227,7 +227,7 @@ public record PairHandshakes(
 
   private Outcome answer(Channel channel, byte[] key, Packet packet) {
     boolean followsInvitation = channel.session.usedInvitation != null;
-    devices.merger().mergeUnderChosenName(channel);
+    devices.merger().mergeKeepingNames(channel);
     devices.resetSession(channel);
     Session session = channel.session;
     session.setPeerStaticKey(key);
@@ -243,9 +243,8 @@ public record PairHandshakes(
             Objects.requireNonNull(session.findReceiveChain(Kind.INVITATION, 0)), packet);
     session.receiveChains.removeIf(chain -> chain.kind == Kind.INVITATION);
     session.forgetInvitation();
-    if (outcome == Outcome.APPLIED
-        && packet.sealedSeconds <= identity().restoreSeconds + Envelope.MAX_REMAINING_SECONDS) {
-      // The initiator may yet complete the handshake with a reply from this node's lost disk.
+    if (outcome == Outcome.APPLIED && mayHaveAnswered(channel, packet)) {
+      // The initiator may yet complete the handshake with that earlier reply.
       handshaker.startRecovery(session);
     }
     if (outcome == Outcome.APPLIED && followsInvitation) {
@@ -254,6 +253,15 @@ public record PairHandshakes(
     }
     listen(channel);
     return outcome;
+  }
+
+  /** Returns whether a lost disk, or a session that has ended, may have answered message 1. */
+  private boolean mayHaveAnswered(Channel channel, Packet packet) {
+    long sessionId = HandshakeKeys.getSessionId(packet.body);
+    return packet.sealedSeconds <= identity().restoreSeconds + Envelope.MAX_REMAINING_SECONDS
+        || channel.abandonedSessionId == sessionId
+        || channels().getRemoved().stream()
+            .anyMatch(other -> other.abandonedSessionId == sessionId);
   }
 
   private void listen(Channel channel) {

@@ -46,9 +46,9 @@ public record Reconnections(
     merger.cancelReconnections(channel);
     Channel primary = selectPrimary(channel);
     if (!primary.equals(channel)) {
-      String name = ContactMerger.selectName(primary, channel);
+      String name = channel.name;
       transferSession(channel, primary);
-      channels().rename(primary, name);
+      channels().renameKeepingName(primary, name);
     }
     merger.mergeDuplicates(primary);
     if (wasInvited && session.state == Session.State.ANSWERED) {

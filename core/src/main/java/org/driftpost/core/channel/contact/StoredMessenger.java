@@ -103,7 +103,7 @@ public record StoredMessenger(
 
   @Override
   public @Nullable Contact findContact(String name) {
-    Channel channel = channels().find(name);
+    Channel channel = channels().findContact(name);
     return channel == null ? null : views.describe(channel);
   }
 
@@ -412,7 +412,7 @@ public record StoredMessenger(
   private void deleteSent(OutboxEntry entry) {
     store().commitIfStagingIsFull();
     withdraw(entry, composer::withdraw);
-    outbox().remove(entry);
+    outbox().deleteMessage(entry);
   }
 
   private void withdraw(OutboxEntry entry, Consumer<OutboxEntry> withdrawal) {

@@ -1,12 +1,14 @@
 package org.driftpost.core.channel.mailbox;
 
 import com.carrotsearch.hppc.BitMixer;
+import com.carrotsearch.hppc.IntHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.WritingOrder;
 import org.driftpost.core.channel.state.Channel;
@@ -89,6 +91,17 @@ public final class Inbox {
   /** Returns whether any channel has shown the message of this device with {@code firstId}. */
   public boolean hasShown(long deviceHash, long firstId) {
     return shown.containsKey(computeIdentityKey(deviceHash, firstId));
+  }
+
+  /** Returns the low 32 bits of the first IDs of what the contact's device has sent. */
+  public IntHashSet collectShortIds(Channel author) {
+    long deviceHash = author.getDeviceHash();
+    Predicate<InboxEntry> filter =
+        entry -> entry.deviceHash == deviceHash || entry.channel.equals(author);
+    IntHashSet ids = new IntHashSet();
+    Stream.concat(entries.select(filter).stream(), held.stream().filter(filter))
+        .forEach(entry -> ids.add((int) entry.getFirstId()));
+    return ids;
   }
 
   /** Returns whether an entry matches, also a hidden or a held one. */
@@ -301,11 +314,16 @@ public final class Inbox {
     }
   }
 
-  /** A new list number puts the message after every cursor that a client may hold. */
+  /**
+   * A new list number puts the message after every cursor that a client may hold. One from a backup
+   * keeps its number, because the lost disk may have listed it.
+   */
   private boolean release(Predicate<InboxEntry> filter) {
     for (InboxEntry entry : held) {
       if (filter.test(entry)) {
-        entry.setListNumber(identity.takeListNumber());
+        if (!entry.hasAnyFlag(InboxEntry.HANDED_OUT)) {
+          entry.setListNumber(identity.takeListNumber());
+        }
         entry.changeFlags(store, 0, InboxEntry.HELD);
         list(entry);
         channels.markChanged(entry.getConversation());

@@ -53,6 +53,9 @@ public final class Outbox {
   private final List<Long> obsoleteAddresses = new ArrayList<>(0);
   private long cancellationScanSeconds;
 
+  /** The epoch of the first message that was sealed since the start, or 0. */
+  private int startEpoch;
+
   public Outbox(
       ChannelStore store,
       NodeClock clock,
@@ -164,6 +167,17 @@ public final class Outbox {
     pendingByAddress.put(address.computeValue(), entry);
   }
 
+  /**
+   * Notes that the entry is being sealed in {@code epoch}. If the disk was rolled back before this
+   * start, its lost state may have used the same addresses until then.
+   */
+  public void checkAddressReuse(OutboxEntry entry, int epoch) {
+    startEpoch = startEpoch == 0 ? epoch : startEpoch;
+    if (entry.channel.session.loaded && epoch <= startEpoch) {
+      entry.requireReceipt();
+    }
+  }
+
   public void forgetEnvelopes(OutboxEntry entry) {
     withdrawEnvelopes(entry);
     Transmission previous = entry.getTransmission();
@@ -271,11 +285,47 @@ public final class Outbox {
     }
   }
 
+  /** Returns whether {@code contact} has acknowledged the message, and is not known to lack it. */
+  public static boolean isHeldBy(OutboxEntry entry, Channel contact) {
+    if (!entry.isListed() || entry.hasAnyFlag(OutboxEntry.RESENT)) {
+      return false;
+    }
+    if (entry.progress == null) {
+      return entry.channel.equals(contact)
+          && entry.hasAnyFlag(OutboxEntry.DELIVERED)
+          && !entry.isRefused();
+    }
+    return entry.channel.group != null
+        && entry.progress.isHeld(entry.channel.group.findIndex(contact.id));
+  }
+
+  /** Stages that {@code contact} lacks a delivered message, which can then be sent again. */
+  public void handleLoss(Channel contact, int shortId) {
+    OutboxEntry entry = byAcknowledgment.get(shortId);
+    if (entry == null || !isHeldBy(entry, contact)) {
+      return;
+    }
+    if (entry.progress == null) {
+      setFlags(entry, OutboxEntry.REFUSED);
+    } else {
+      entry.progress.markLost(entry.channel.getGroup().findIndex(contact.id));
+      saveIfPossible(entry);
+      channels.markChanged(entry.channel);
+    }
+  }
+
   public void handleVaccine(long address) {
     OutboxEntry entry = pendingByAddress.get(address);
-    if (entry != null && entry.channel.group == null) {
-      entry.channel.markAnswered();
+    if (entry == null || entry.channel.group != null) {
+      return;
+    }
+    entry.channel.markAnswered();
+    if (!entry.needsReceipt) {
       markDelivered(entry, address);
+    } else if (!entry.hasAnyFlag(OutboxEntry.LEFT)) {
+      // The vaccine of another message has erased the only copy.
+      entry.getTransmission().setSessionId(0);
+      channels.requestResendScan(entry.channel);
     }
   }
 
@@ -342,7 +392,7 @@ public final class Outbox {
       boolean isAnsweredCancellation =
           entry.isCancellation() && entry.hasAnyFlag(OutboxEntry.FINISHED);
       if (entry.getStoredSeconds() < storedBeforeSeconds
-          || !(entry.isListed() || isAnsweredCancellation)) {
+          || !(entry.isListed() || entry.isTombstone() || isAnsweredCancellation)) {
         remove(entry);
         identity.requestErasure();
       } else if (entry.expirySeconds + Envelope.MAX_EXPIRY_SLACK_SECONDS < confirmedSeconds) {
@@ -384,6 +434,15 @@ public final class Outbox {
     if (entry.parent != null && entry.hasAnyFlag(OutboxEntry.LEFT)) {
       // Until now, only the copy's record said that the message may reach this member.
       saveIfPossible(entry.parent);
+    }
+  }
+
+  /** Stages the owner's deletion. A cancellation is still repeated until it is acknowledged. */
+  public void deleteMessage(OutboxEntry entry) {
+    boolean needsCancellation = entry.needsCancellation();
+    remove(entry);
+    if (needsCancellation && store.reserveSpace(OutboxEntry.TYPICAL_OVERHEAD_BYTES)) {
+      save(entry.createTombstone(), new byte[0]);
     }
   }
 
@@ -451,7 +510,9 @@ public final class Outbox {
         progress != null
             ? progress.getDeliveredCount()
             : state == SentMessage.State.DELIVERED ? 1 : 0,
-        progress != null ? progress.getRefusedCount() : state == SentMessage.State.REFUSED ? 1 : 0);
+        progress != null
+            ? progress.getRefusedCount()
+            : entry.hasAnyFlag(OutboxEntry.REFUSED) ? 1 : 0);
   }
 
   private QueuedReason getQueuedReason(OutboxEntry entry) {

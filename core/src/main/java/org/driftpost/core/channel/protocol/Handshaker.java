@@ -81,6 +81,7 @@ public record Handshaker(ChannelContext context) implements ChannelService {
   /** Abandons the send chain, and repeats a reset with a new share until the contact answers. */
   public void startRecovery(Session session) {
     byte[] privateKey = random().nextBytes(Fields.KEY_BYTES);
+    session.markKeysFresh();
     session.recovery.startReset(clock().getNowSeconds());
     // The contact lacks the root key until the first handshake has reached it.
     session.handshakes.removeIf(handshake -> handshake.kind != ReceiveChain.Kind.INVITATION);

@@ -113,13 +113,12 @@ public record MessageComposer(ChannelContext context, Transmitter transmitter)
   public @Nullable OutboxEntry findResend(OutboxEntry original) {
     OutboxEntry repeated = outbox().findByKey(original.getResendKey());
     SentMessage.State state = original.getState(clock().getWallSeconds());
-    boolean pending =
-        (state == SentMessage.State.QUEUED || state == SentMessage.State.SENT)
+    boolean needsNoResend =
+        (state == SentMessage.State.QUEUED
+                || state == SentMessage.State.SENT
+                || state == SentMessage.State.DELIVERED)
             && !original.isRefused();
-    if (repeated == null
-        && (original.hasAnyFlag(OutboxEntry.RESENT)
-            || pending
-            || state == SentMessage.State.DELIVERED)) {
+    if (repeated == null && (original.hasAnyFlag(OutboxEntry.RESENT) || needsNoResend)) {
       throw new RefusedException(
           "already_sent", "the message is pending, delivered or already sent again");
     }

@@ -18,7 +18,8 @@ import org.driftpost.core.model.Durations;
  * Chooses the response to each reset. docs/protocol/channels.md has the rules as a table, and
  * journal/recovery-generations.md the model that checks them. The caller saves the channel.
  */
-public record ResetHandler(ChannelContext context, Handshaker handshaker, Transmitter transmitter)
+public record ResetHandler(
+    ChannelContext context, Handshaker handshaker, Transmitter transmitter, LossCheck losses)
     implements ChannelService {
   private static final int FIRST_REPEAT_SECONDS = 6 * Durations.HOUR_SECONDS;
 
@@ -132,6 +133,9 @@ public record ResetHandler(ChannelContext context, Handshaker handshaker, Transm
     if (isAnswer) {
       session.confirmAnswer();
       recovery.confirmGeneration(clock().getEstimatedSeconds());
+    }
+    if (isRestore) {
+      losses.sendQueries(channel);
     }
   }
 

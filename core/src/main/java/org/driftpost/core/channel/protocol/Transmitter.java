@@ -83,6 +83,7 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
     transmission.markSealed(channel.session.id, clock().getNowSeconds(), channel.zones.peer);
     if (context.policy().sendsReceipts()) {
       channel.markUnanswered(clock().getNowSeconds());
+      outbox().checkAddressReuse(entry, chain.getEpoch(clock().getNowSeconds()));
     }
     for (int zone : destinations) {
       if (!Zones.covers(coveredZones, zone)) {

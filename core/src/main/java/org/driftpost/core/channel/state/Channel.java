@@ -21,6 +21,9 @@ public final class Channel {
 
   public String name;
 
+  /** The name before an invitation renamed the contact, which commands still accept; or empty. */
+  public String formerName = "";
+
   /** Whether the contact is removed, and the channel only labels its history. */
   public boolean removed;
 
@@ -29,6 +32,9 @@ public final class Channel {
    * to reconnect. 0 for none.
    */
   public long primaryId;
+
+  /** The latest handshake that this node answered, and gave up before it was confirmed; or 0. */
+  public long abandonedSessionId;
 
   /** The contact who introduced this one, or 0, and its name at that time. */
   public long introducerId;
@@ -187,6 +193,8 @@ public final class Channel {
   /** Forgets the contact's device: its keys, its zones and every handshake with it. */
   public void forgetDevice() {
     receiveOrder.startSession(getDeviceHash());
+    PendingHandshake reply = session.findHandshake(ReceiveChain.Kind.REPLY);
+    abandonedSessionId = reply == null ? abandonedSessionId : reply.sessionId;
     session = new Session(this);
     referral = null;
     restriction = null;

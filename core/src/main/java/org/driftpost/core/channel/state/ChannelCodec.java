@@ -59,6 +59,7 @@ final class ChannelCodec {
     int version = Fields.getVersion(input, VERSION);
     Channel channel = new Channel(input.getLong(), Fields.getString(input));
     Session session = channel.session;
+    session.loaded = true;
     channel.introducerName = Fields.getString(input);
     int flags = input.get();
     session.firstInitiator = (flags & FIRST_INITIATOR) != 0;
@@ -127,7 +128,8 @@ final class ChannelCodec {
     Fields.putLongList(output, channel.receiveOrder.cancelledKeys);
     Fields.putVarints(output, channel.sendOrder.sessionStream);
     channel.zones.encodeExtension(output);
-    Fields.putVarints(output, channel.primaryId);
+    Fields.putVarints(output, channel.primaryId, channel.abandonedSessionId);
+    Fields.putString(output, channel.formerName);
   }
 
   private static void decodeExtension(Channel channel, ByteBuffer input, int flags, int version) {
@@ -157,6 +159,8 @@ final class ChannelCodec {
     if (version > 3) {
       channel.zones.decodeExtension(input);
       channel.primaryId = Fields.getLongVarint(input);
+      channel.abandonedSessionId = Fields.getLongVarint(input);
+      channel.formerName = Fields.getString(input);
     } else {
       channel.zones.migrateFormerZones();
     }

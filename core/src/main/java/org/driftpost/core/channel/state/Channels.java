@@ -155,13 +155,25 @@ public final class Channels {
     return byNameKey.get(ContactNames.getKey(name));
   }
 
+  /** As {@link #find(String)}, but also finds a contact by its former name. */
+  public @Nullable Channel findContact(String name) {
+    Channel channel = find(name);
+    String key = ContactNames.getKey(name);
+    return channel != null || key.isEmpty()
+        ? channel
+        : all.stream()
+            .filter(other -> key.equals(ContactNames.getKey(other.formerName)))
+            .findFirst()
+            .orElse(null);
+  }
+
   /** Also finds a removed channel. */
   public @Nullable Channel find(long id) {
     return byId.get(id);
   }
 
   public Channel get(String name) {
-    Channel channel = find(name);
+    Channel channel = findContact(name);
     if (channel == null) {
       throw new RefusedException("unknown_contact", "there is no contact named '" + name + "'");
     }
@@ -203,7 +215,7 @@ public final class Channels {
     if (name == null) {
       return channel -> true;
     }
-    Channel live = find(name);
+    Channel live = findContact(name);
     if (live != null) {
       return live::equals;
     }
@@ -227,9 +239,29 @@ public final class Channels {
 
   public void rename(Channel channel, String newName) {
     String name = checkName(newName, channel);
+    releaseFormerName(name);
     byNameKey.remove(ContactNames.getKey(channel.name));
     byNameKey.put(ContactNames.getKey(name), channel);
     channel.name = name;
+    channel.formerName = "";
+  }
+
+  /** As {@link #rename}, but the name that programs may still use goes on finding the contact. */
+  public void renameKeepingName(Channel channel, String newName) {
+    String formerName = channel.formerName.isEmpty() ? channel.name : channel.formerName;
+    rename(channel, newName);
+    channel.formerName = formerName.equals(channel.name) ? "" : formerName;
+  }
+
+  /** A name that passes to another contact must not find its former holder again later. */
+  private void releaseFormerName(String name) {
+    for (Channel other : all) {
+      if (!other.formerName.isEmpty()
+          && ContactNames.getKey(other.formerName).equals(ContactNames.getKey(name))) {
+        other.formerName = "";
+        save(other);
+      }
+    }
   }
 
   /** Returns {@code name}, with a numeric suffix if it is in use. */
@@ -275,6 +307,7 @@ public final class Channels {
     channel.sendOrder.savedSequence = channel.sendOrder.lastSequence;
     channel.needsMigration = false;
     if (isNew && !byId.containsKey(channel.id)) {
+      releaseFormerName(channel.name);
       index(channel);
     }
   }
@@ -309,6 +342,7 @@ public final class Channels {
     channel.referral = offer;
     channel.receiveOrder.hideMissingBefore(Long.MAX_VALUE);
     channel.replacedKeyHashes = block == null ? Fields.NO_LONGS : channel.replacedKeyHashes;
+    channel.formerName = "";
     channel.removed = true;
     removed.add(channel);
     try {

@@ -49,6 +49,16 @@ public final class GroupProgress {
     return delivered.get(index);
   }
 
+  /** Returns whether the member has acknowledged the message, and has not lost it since. */
+  public boolean isHeld(int index) {
+    return index >= 0 && delivered.get(index) && !refused.get(index);
+  }
+
+  /** The member stays delivered, and also counts among those that need a resend. */
+  public void markLost(int index) {
+    refused.set(index);
+  }
+
   public boolean isCovered(int index) {
     return covered.get(index);
   }

@@ -2,6 +2,7 @@ package org.driftpost.core.channel.state;
 
 import java.nio.ByteBuffer;
 import org.bouncycastle.util.Pack;
+import org.driftpost.core.channel.api.MessageQuery;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
@@ -22,6 +23,9 @@ public final class Identity {
   /** No node lists more than 2 to this power messages a second, on average. */
   private static final int LIST_NUMBER_RATE_BITS = 10;
 
+  /** More list numbers than a lost disk has used, if its clock does not bound them. */
+  private static final long LOST_LIST_NUMBER_COUNT = 1 << 16;
+
   private final ChannelStore store;
   private int recordId = -1;
   public byte[] privateKey = new byte[0];
@@ -41,6 +45,9 @@ public final class Identity {
 
   /** The highest number of an inbox or outbox entry so far. */
   private long lastListNumber;
+
+  /** The number after which those since the latest restore begin, or 0. */
+  private long restoreListNumber;
 
   public int retentionDays = Messenger.DEFAULT_RETENTION_DAYS;
 
@@ -128,7 +135,13 @@ public final class Identity {
   /** Skips every list number that the state before the restore can have used. */
   public void startRestore(long nowSeconds) {
     restoreSeconds = nowSeconds;
-    raiseListNumber(nowSeconds << LIST_NUMBER_RATE_BITS);
+    long clockNumber = nowSeconds << LIST_NUMBER_RATE_BITS;
+    // If the backup's numbers are ahead of the clock, the time only keeps its restores apart.
+    lastListNumber =
+        clockNumber > lastListNumber + LOST_LIST_NUMBER_COUNT
+            ? clockNumber
+            : lastListNumber + (1 + nowSeconds % Durations.HOUR_SECONDS) * LOST_LIST_NUMBER_COUNT;
+    restoreListNumber = lastListNumber;
   }
 
   public void finishRestore() {
@@ -147,6 +160,16 @@ public final class Identity {
     restoreSeconds = nowSeconds;
     saveBodyIfPossible();
     return true;
+  }
+
+  /**
+   * Returns {@code query}, unless it pages forward from a number that only a lost disk with a later
+   * clock can have assigned. Everything since the restore follows such a cursor.
+   */
+  public MessageQuery resolveCursor(MessageQuery query) {
+    return query.forward() && restoreListNumber != 0 && query.cursor() > lastListNumber
+        ? MessageQuery.selectAfter(query.contactName(), restoreListNumber, query.maxCount())
+        : query;
   }
 
   public long takeListNumber() {
@@ -214,6 +237,7 @@ public final class Identity {
     output.put((byte) VERSION).put(privateKey).putInt((int) restoreSeconds).putLong(lastListNumber);
     output.putShort((short) retentionDays).put(Pack.intToBigEndian(urgentSeconds));
     output.putInt((int) resendFloorSeconds).putInt((int) legacyResendFloorSeconds);
+    output.putLong(restoreListNumber);
   }
 
   private long encodeState() {
@@ -240,6 +264,7 @@ public final class Identity {
     deduplicationFloorSeconds = state >>> 32;
     resendFloorSeconds = version > 3 ? Fields.getSeconds(input) : 0;
     legacyResendFloorSeconds = version > 3 ? Fields.getSeconds(input) : deduplicationFloorSeconds;
+    restoreListNumber = version > 3 ? input.getLong() : restoreSeconds << LIST_NUMBER_RATE_BITS;
     erasedEpoch = (int) (state >>> 16) & 0xffff;
     restorePending = (state & RESTORE_PENDING) != 0;
     erasurePending = (state & ERASURE_PENDING) != 0;

@@ -57,12 +57,12 @@ public final class MessageIndex<E extends MessageEntry> {
     usedBytes += store.getRecordBytes(entry.recordId);
   }
 
-  /** Adds {@code entry}, which has the highest list number so far. */
   public void addEntry(E entry) {
-    assert entries.isEmpty()
-            || entries.get(entries.size() - 1).getListNumber() <= entry.getListNumber()
-        : "list numbers must ascend";
-    entries.add(entry);
+    int index = entries.size();
+    while (index > 0 && entries.get(index - 1).getListNumber() > entry.getListNumber()) {
+      index--;
+    }
+    entries.add(index, entry);
   }
 
   public void removeRecord(E entry) {
@@ -91,7 +91,7 @@ public final class MessageIndex<E extends MessageEntry> {
   public <T> List<T> listMessages(MessageQuery query, Predicate<E> filter, Function<E, T> reader) {
     List<T> messages = new ArrayList<>();
     int step = query.forward() ? 1 : -1;
-    for (int index = findStartIndex(query);
+    for (int index = findStartIndex(identity.resolveCursor(query));
         index >= 0 && index < entries.size() && messages.size() < query.maxCount();
         index += step) {
       E entry = entries.get(index);

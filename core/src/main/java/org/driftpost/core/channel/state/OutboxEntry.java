@@ -35,10 +35,14 @@ public final class OutboxEntry extends MessageEntry {
   /** The bytes of a record with one envelope, apart from the name and the text. */
   public static final int TYPICAL_OVERHEAD_BYTES = 80;
 
+  /** No other entry has all of these flags, because a notice is never resent. */
+  private static final int TOMBSTONE = NOTICE | CANCELLED | RESENT;
+
   private static final int VERSION = 4;
   private static final int OPTION_URGENT = 1;
   private static final int OPTION_REPEAT = 2;
   private static final int OPTION_LEFT_EARLIER = 4;
+  private static final int OPTION_NEEDS_RECEIPT = 8;
   private static final int FIXED_BYTES = 1 + 3 * 8 + 2 * 4;
 
   /** Version 1 has its latest envelope here, between the expiry and the creation time. */
@@ -65,6 +69,9 @@ public final class OutboxEntry extends MessageEntry {
   /** Whether the message has the position of an earlier one that it repeats. */
   public boolean repeat;
 
+  /** Whether a vaccine at one of its addresses may be that of another message. */
+  public boolean needsReceipt;
+
   /** In a resend, the {@link #getPosition} of the first send. */
   private long firstPosition;
 
@@ -79,6 +86,10 @@ public final class OutboxEntry extends MessageEntry {
     OutboxEntry entry = new OutboxEntry(channel);
     entry.state = NOTICE;
     return entry;
+  }
+
+  public void requireReceipt() {
+    needsReceipt = true;
   }
 
   public void setUrgent(boolean urgent) {
@@ -151,15 +162,30 @@ public final class OutboxEntry extends MessageEntry {
         && !channel.removed;
   }
 
+  /** Returns an entry that keeps only the number of this cancelled message, which is deleted. */
+  public OutboxEntry createTombstone() {
+    OutboxEntry tombstone = new OutboxEntry(channel);
+    tombstone.state = TOMBSTONE;
+    tombstone.messageId = messageId;
+    tombstone.transmission = null;
+    tombstone.setLifetime(createdSeconds, expirySeconds);
+    tombstone.copyPosition(this);
+    return tombstone;
+  }
+
+  public boolean isTombstone() {
+    return (state & TOMBSTONE) == TOMBSTONE;
+  }
+
   /** Returns whether it is the notice that takes the number of a cancelled message. */
   public boolean isCancellation() {
-    return hasAnyFlag(NOTICE) && sequence > 0;
+    return hasAnyFlag(NOTICE) && sequence > 0 && !isTombstone();
   }
 
   /** Returns whether it is cancelled, and a later message would show its number as a gap. */
   public boolean needsCancellation() {
     return hasAnyFlag(CANCELLED)
-        && isListed()
+        && (isListed() || isTombstone())
         && !repeat
         && !channel.removed
         && stream >= channel.sendOrder.baseStream
@@ -197,10 +223,10 @@ public final class OutboxEntry extends MessageEntry {
     return createdSeconds;
   }
 
-  /** Returns whether a recipient refused the message, and it has not been sent again. */
+  /** Returns whether a recipient refused or lost the message, and it has not been sent again. */
   public boolean isRefused() {
-    return (hasAnyFlag(REFUSED) || (progress != null && progress.getRefusedCount() > 0))
-        && !hasAnyFlag(DELIVERED | RESENT);
+    return (progress == null ? hasAnyFlag(REFUSED) : progress.getRefusedCount() > 0)
+        && !hasAnyFlag(RESENT);
   }
 
   public SentMessage.State getState(long wallSeconds) {
@@ -220,7 +246,7 @@ public final class OutboxEntry extends MessageEntry {
   public void encode(ByteBuffer output, byte[] text) {
     output.put((byte) VERSION).putLong(channel.id).putLong(messageId).putLong(idempotencyHash);
     output.putInt((int) expirySeconds).putInt((int) createdSeconds);
-    Fields.putString(output, channel.name);
+    Fields.putString(output, isTombstone() ? "" : channel.name);
     Fields.putVariable(output, text);
     Fields.putVarints(output, stream, sequence, progress == null ? 0 : 1);
     if (progress != null) {
@@ -231,7 +257,8 @@ public final class OutboxEntry extends MessageEntry {
         output,
         (urgent ? OPTION_URGENT : 0)
             | (repeat ? OPTION_REPEAT : 0)
-            | (leftEarlier ? OPTION_LEFT_EARLIER : 0));
+            | (leftEarlier ? OPTION_LEFT_EARLIER : 0)
+            | (needsReceipt ? OPTION_NEEDS_RECEIPT : 0));
     Origin.encodeOptional(origin, output);
     if (origin != null) {
       output.putLong(firstPosition);
@@ -272,6 +299,7 @@ public final class OutboxEntry extends MessageEntry {
     int options = version > 2 ? Fields.getVarint(input) : 0;
     entry.urgent = (options & OPTION_URGENT) != 0;
     entry.repeat = (options & OPTION_REPEAT) != 0;
+    entry.needsReceipt = (options & OPTION_NEEDS_RECEIPT) != 0;
     entry.leftEarlier = (options & OPTION_LEFT_EARLIER) != 0;
     if (version > 3) {
       entry.origin = Origin.decodeOptional(input);

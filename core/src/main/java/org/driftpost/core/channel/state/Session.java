@@ -106,6 +106,9 @@ public final class Session {
   public @Nullable KeyUpdate keyUpdate;
   public long keyUpdateDueSeconds;
 
+  /** Whether its keys come from the disk, which may have been rolled back unnoticed. Not stored. */
+  public boolean loaded;
+
   Session(Channel channel) {
     this.channel = channel;
   }
@@ -170,6 +173,10 @@ public final class Session {
     invitationSecret = null;
     usedInvitation =
         new UsedInvitation(sessionId, new SendChain(Invitation.createRejectionChain(secret)));
+  }
+
+  public void markKeysFresh() {
+    loaded = false;
   }
 
   public void forgetInvitation() {

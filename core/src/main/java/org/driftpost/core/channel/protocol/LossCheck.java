@@ -1,0 +1,86 @@
+package org.driftpost.core.channel.protocol;
+
+import com.carrotsearch.hppc.IntHashSet;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.mailbox.Outbox;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.OutboxEntry;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Origin;
+import org.driftpost.core.envelope.Envelope;
+
+/**
+ * Finds the delivered messages that a restored contact's backup lacks. The author lists them in a
+ * query, and the contact reports those of which it has no record. Every method only stages.
+ */
+public record LossCheck(ChannelContext context, Transmitter transmitter) implements ChannelService {
+  private static final byte QUERY = 8;
+  private static final byte REPORT = 9;
+
+  /** The low 32 bits of a message's first ID, and of the ID of its latest send. */
+  private static final int ITEM_BYTES = 2 * Integer.BYTES;
+
+  private static final int MAX_NOTICE_ITEM_COUNT = (Messenger.MAX_MESSAGE_BYTES - 1) / ITEM_BYTES;
+
+  /** Bounds the airtime that one restore costs each contact. */
+  private static final int MAX_MESSAGE_COUNT = 1000;
+
+  /** Asks {@code contact} about the newest messages that it has acknowledged. */
+  void sendQueries(Channel contact) {
+    long oldestSeconds = clock().getWallSeconds() - Origin.MAX_RESEND_AGE_SECONDS;
+    List<OutboxEntry> held =
+        outbox()
+            .entries
+            .select(
+                entry ->
+                    entry.getWrittenSeconds() > oldestSeconds && Outbox.isHeldBy(entry, contact));
+    int firstIndex = Math.max(0, held.size() - MAX_MESSAGE_COUNT);
+    for (int end = held.size(); end > firstIndex; end -= MAX_NOTICE_ITEM_COUNT) {
+      ByteBuffer body = ByteBuffer.allocate(Messenger.MAX_MESSAGE_BYTES).put(QUERY);
+      for (OutboxEntry entry :
+          held.subList(Math.max(firstIndex, end - MAX_NOTICE_ITEM_COUNT), end)) {
+        body.putInt((int) entry.getFirstId()).putInt((int) entry.messageId);
+      }
+      sendNotice(contact, body);
+    }
+  }
+
+  /** Returns false if {@code body} is neither a query nor a report. */
+  public boolean applyNotice(Channel sender, byte[] body) {
+    ByteBuffer input = ByteBuffer.wrap(body);
+    int code = input.hasRemaining() ? input.get() : 0;
+    if (code == QUERY) {
+      answerQuery(sender, input);
+    }
+    while (code == REPORT && input.remaining() >= Integer.BYTES) {
+      outbox().handleLoss(sender, input.getInt());
+    }
+    return code == QUERY || code == REPORT;
+  }
+
+  private void answerQuery(Channel author, ByteBuffer input) {
+    IntHashSet knownIds = inbox().collectShortIds(author);
+    ByteBuffer body = ByteBuffer.allocate(Messenger.MAX_MESSAGE_BYTES).put(REPORT);
+    while (input.remaining() >= ITEM_BYTES) {
+      int firstId = input.getInt();
+      int messageId = input.getInt();
+      if (!knownIds.contains(firstId) && !knownIds.contains(messageId)) {
+        body.putInt(messageId);
+      }
+    }
+    if (body.position() > 1) {
+      sendNotice(author, body);
+    }
+  }
+
+  /** It takes no space from the outbox's history, which is what it asks about. */
+  private void sendNotice(Channel contact, ByteBuffer body) {
+    if (store().records.canStage(4 * Envelope.MAX_BYTES)
+        && store().reserveSpace(4 * Envelope.MAX_BYTES)) {
+      transmitter.submit(
+          OutboxEntry.createNotice(contact), Fields.toArray(body), Envelope.MAX_TTL_SECONDS);
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package org.driftpost.core.channel;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.driftpost.core.channel.api.MessageQuery;
+import org.driftpost.core.channel.api.ReceivedMessage;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restore or a rollback neither repeats a message nor hides its loss. */
+class RestoreRepeatTest extends GroupFixture {
+  @BeforeEach
+  void addBob() {
+    bob = addContact("bob");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bob", "team", "list"})
+  void messageThatOnlyTheLostDiskHadCanBeSentAgain(String kind) {
+    String name = kind.equals("bob") ? "bob" : "group";
+    if (name.equals("group")) {
+      createGroup(kind.equals("list"), "bob");
+    }
+    alice.send(name, "in the backup");
+    exchangeAll(RECEIPT_HOURS);
+    MemoryStorage backup = bob.storage.copy();
+    long id = alice.send(name, "lost");
+    exchangeAll(RECEIPT_HOURS);
+    inFlight.clear();
+
+    restore(bob, backup);
+    exchangeAll(4);
+    alice.restart();
+
+    assertThat(getState(alice, id)).isEqualTo(State.DELIVERED);
+    assertThat(alice.getMessenger().listOutbox(name, 9))
+        .map(SentMessage::refusedCount)
+        .containsExactly(0, 1);
+    assertThat(alice.resendRefusedMessages(name)).isEqualTo(1);
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(describeConversation(bob, kind.equals("bob") ? "alice" : name))
+        .containsExactly("in the backup", "lost");
+    assertThat(alice.resendRefusedMessages(name)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cursorFromAClockThatWasAheadSkipsNothing(boolean backupIsAhead) {
+    MemoryStorage backup = bob.storage.copy();
+    long correctMillis = clock.getWallMillis();
+    clock.setWallMillis(correctMillis + 600_000);
+    bob.restore(backup);
+    clock.setWallMillis(correctMillis);
+    backup = backupIsAhead ? bob.storage.copy() : backup;
+    long cursor = deliverAndPage("first", 0);
+
+    clock.advanceSeconds(60);
+    bob.restore(backup);
+
+    assertThat(listAfter(deliverAndPage("second", cursor))).isEmpty();
+  }
+
+  @Test
+  void messageThatWasHeldInTheBackupIsNotListedAsNewAgain() {
+    long correctMillis = clock.getWallMillis();
+    clock.setWallMillis(correctMillis + HOUR_SECONDS * 1000L);
+    alice.send("bob", "held");
+    List<byte[]> envelopes = alice.takeEnvelopes();
+    clock.setWallMillis(correctMillis);
+    bob.fetch(envelopes);
+    MemoryStorage backup = bob.storage.copy();
+    clock.advanceSeconds(HOUR_SECONDS);
+    bob.fetch(envelopes);
+    long cursor = listAfter(0).get(0).sequenceNumber();
+
+    bob.restore(backup);
+    bob.runDueTasks();
+
+    assertThat(listAfter(cursor)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void vaccineOfALostMessageIsNoReceiptAfterARollback(boolean hasLeft) {
+    MemoryStorage image = alice.storage.copy();
+    alice.envelopes.clear();
+    alice.send("bob", "lost");
+    List<byte[]> lost = alice.takeEnvelopes();
+    bob.fetch(lost);
+    assertThat(bob.receiveTexts()).containsExactly("lost");
+    alice.storage = image;
+    alice.restart();
+    clock.advanceSeconds(60);
+
+    long id = alice.send("bob", "new");
+    long address = Envelope.getAddress(lost.get(0), 0);
+    assertThat(Envelope.getAddress(alice.envelopes.get(0), 0)).isEqualTo(address);
+    if (hasLeft) {
+      alice.takeEnvelopes();
+      alice.restart();
+    }
+    alice.removeOwnEnvelope(address);
+    alice.endpoint.handleVaccine(address);
+
+    assertThat(getState(alice, id)).isNotEqualTo(State.DELIVERED);
+    exchangeAll(hasLeft ? 60 : RECEIPT_HOURS);
+    assertThat(bob.receiveTexts()).containsExactly("new");
+  }
+
+  @Test
+  void teamMessageAfterARestoreFollowsThoseOfTheLostDisk() {
+    createGroup(false, "bob");
+    MemoryStorage backup = alice.storage.copy();
+    long correctMillis = clock.getWallMillis();
+    clock.setWallMillis(correctMillis + 30_000);
+    bob.send("group", "ahead");
+    List<byte[]> ahead = bob.takeEnvelopes();
+    clock.setWallMillis(correctMillis);
+    alice.fetch(ahead);
+    alice.send("group", "lost");
+    bob.fetch(alice.takeEnvelopes());
+    clock.advanceSeconds(5);
+    alice.restore(backup);
+
+    alice.send("group", "new");
+    exchangeAll(6);
+
+    assertThat(describeConversation(bob, "group")).containsExactly("ahead", "lost", "new");
+  }
+
+  /** Returns the cursor after the page, which must hold only {@code text}. */
+  private long deliverAndPage(String text, long cursor) {
+    for (int count = 0; count < 3; count++) {
+      bob.fetch(alice.takeEnvelopes());
+      alice.fetch(bob.takeEnvelopes());
+    }
+    alice.send("bob", text);
+    TestEndpoint.exchangeDirectly(alice, bob);
+    List<ReceivedMessage> page = listAfter(cursor);
+    assertThat(page).map(message -> new String(message.text(), UTF_8)).containsExactly(text);
+    return page.get(0).sequenceNumber();
+  }
+
+  private List<ReceivedMessage> listAfter(long cursor) {
+    return bob.getMessenger().listInbox(MessageQuery.selectAfter(null, cursor, 9));
+  }
+}
