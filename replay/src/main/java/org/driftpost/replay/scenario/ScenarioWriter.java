@@ -3,14 +3,18 @@ package org.driftpost.replay.scenario;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Position;
+import org.driftpost.core.model.RefusedException;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a scenario directory. scenario.toml comes last, so a partial directory never loads. */
@@ -23,6 +27,20 @@ public final class ScenarioWriter implements Closeable {
     BROADCAST,
     NAME
   }
+
+  /** The required columns of each table. */
+  private static final Map<String, String> HEADERS_BY_FILE_NAME =
+      Map.of(
+          "nodes.csv",
+          "node,role,storage_bytes,area,x_m,y_m",
+          "channels.csv",
+          "node_a,node_b",
+          "encounters.csv",
+          "start_s,end_s,node_a,node_b,link,x_m,y_m",
+          "messages.csv",
+          "time_s,sender,recipient,size_bytes",
+          "faults.csv",
+          "time_s,node,fault");
 
   private final List<OptionalColumn> optionalColumns;
   private final Path directory;
@@ -40,14 +58,43 @@ public final class ScenarioWriter implements Closeable {
   public ScenarioWriter(Path directory, OptionalColumn... columns) throws IOException {
     optionalColumns = List.of(columns);
     this.directory = Files.createDirectories(directory);
-    Files.deleteIfExists(directory.resolve(ScenarioSettings.FILE_NAME));
+    if (!Files.deleteIfExists(directory.resolve(ScenarioSettings.FILE_NAME))) {
+      checkNoForeignFiles(directory);
+    }
     Files.deleteIfExists(directory.resolve("faults.csv"));
     String name = formatOptional(OptionalColumn.NAME, "name");
-    nodes = openCsv("nodes.csv", "node,role,storage_bytes,area,x_m,y_m" + name);
-    channels = openCsv("channels.csv", "node_a,node_b");
-    encounters = openCsv("encounters.csv", "start_s,end_s,node_a,node_b,link,x_m,y_m");
+    nodes = openCsv("nodes.csv", name);
+    channels = openCsv("channels.csv", "");
+    encounters = openCsv("encounters.csv", "");
     String broadcast = formatOptional(OptionalColumn.BROADCAST, "broadcast");
-    messages = openCsv("messages.csv", "time_s,sender,recipient,size_bytes" + broadcast);
+    messages = openCsv("messages.csv", broadcast);
+  }
+
+  /** Returns whether writing a scenario to {@code directory} would replace {@code file}. */
+  public static boolean wouldReplace(Path directory, Path file) throws IOException {
+    for (String name : HEADERS_BY_FILE_NAME.keySet()) {
+      Path output = directory.resolve(name);
+      if (Files.exists(output) && Files.isSameFile(output, file)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** An interrupted run leaves no settings either, but only empty files or its own headers. */
+  private static void checkNoForeignFiles(Path directory) throws IOException {
+    for (Map.Entry<String, String> entry : HEADERS_BY_FILE_NAME.entrySet()) {
+      Path file = directory.resolve(entry.getKey());
+      if (Files.exists(file)) {
+        try (InputStream input = Files.newInputStream(file)) {
+          byte[] start = input.readNBytes(entry.getValue().length());
+          if (!entry.getValue().startsWith(new String(start, StandardCharsets.ISO_8859_1))) {
+            throw new RefusedException(
+                file + " is not part of a scenario, and would be replaced; choose another --out");
+          }
+        }
+      }
+    }
   }
 
   /** Writes the next node, with the default storage, and returns its number. */
@@ -93,7 +140,7 @@ public final class ScenarioWriter implements Closeable {
 
   public void writeFaults(List<FaultRow> rows) throws IOException {
     rows.sort(Comparator.comparingInt(FaultRow::timeSeconds));
-    try (Writer faults = openCsv("faults.csv", "time_s,node,fault")) {
+    try (Writer faults = openCsv("faults.csv", "")) {
       for (FaultRow row : rows) {
         faults.write(row.timeSeconds() + "," + row.node() + "," + toText(row.kind()) + "\n");
       }
@@ -138,9 +185,9 @@ public final class ScenarioWriter implements Closeable {
     return optionalColumns.contains(column) ? "," + value : "";
   }
 
-  private Writer openCsv(String name, String header) throws IOException {
+  private Writer openCsv(String name, String optionalHeader) throws IOException {
     Writer writer = Files.newBufferedWriter(directory.resolve(name));
-    writer.write(header + "\n");
+    writer.write(HEADERS_BY_FILE_NAME.get(name) + optionalHeader + "\n");
     return writer;
   }
 

@@ -32,7 +32,7 @@ final class RecordedTrace {
 
   /** A missing value or a rounded number would merge several devices into one. */
   private static final Pattern NOT_AN_ID =
-      Pattern.compile("(?i)nan|n/a|null|#.*|\\d(?:[.,]\\d+)?e\\+\\d+");
+      Pattern.compile("(?i)nan?|n/a|null|none|-1|#.*|\\d(?:[.,]\\d+)?e\\+\\d+");
 
   /** Orders integers by value. */
   private static final Comparator<String> ID_ORDER =
@@ -160,14 +160,17 @@ final class RecordedTrace {
     List<Interval> list = new ArrayList<>();
     double start = Double.NaN;
     for (Map.Entry<Double, Integer> event : pairEvents.entrySet()) {
-      if (Double.isNaN(start) && (event.getValue() & UP) != 0) {
+      boolean wasUp = !Double.isNaN(start);
+      if (!wasUp && (event.getValue() & UP) != 0) {
         start = event.getKey();
       }
-      // With both states at one time, the connection stays up only if a later event takes it down.
+      // With both states at one time, the next event shows the result, and else the state before.
       Map.Entry<Double, Integer> next = pairEvents.higherEntry(event.getKey());
+      int nextStates = next == null ? UP | DOWN : next.getValue();
       boolean staysUp =
-          event.getValue() == UP
-              || (event.getValue() != DOWN && next != null && next.getValue() == DOWN);
+          event.getValue() == (UP | DOWN)
+              ? nextStates == DOWN || (nextStates != UP && wasUp)
+              : event.getValue() == UP;
       if (!Double.isNaN(start) && (!staysUp || next == null)) {
         list.add(new Interval(start, staysUp ? lastSeconds : event.getKey()));
         start = Double.NaN;

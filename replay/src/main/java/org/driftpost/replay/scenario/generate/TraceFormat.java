@@ -28,6 +28,10 @@ public enum TraceFormat {
     this.columnPatterns = List.of(columnPatterns);
   }
 
+  String getExampleHeader() {
+    return this == ONE ? "time event a b state" : layout;
+  }
+
   @Override
   public String toString() {
     return name().toLowerCase(Locale.ROOT);
@@ -35,11 +39,11 @@ public enum TraceFormat {
 
   private static final class Names {
     static final String UNIT = "(s|sec|secs|seconds)?";
-    static final String DEVICE = "(node|id|host|device|user|person)?";
+    static final String DEVICE = "(node|id|host|device|user|person|p|peer|phone|mac|badge|tag)?";
     static final String TIME = "(t|time|timestamp|datetime)" + UNIT;
     static final String FIRST = DEVICE + "(a|i|1)(id)?|src|source|u";
     static final String SECOND = DEVICE + "(b|j|2)(id)?|dst|target|v";
-    static final String START = "(t|time|contact)?(start|begin|up)(time)?" + UNIT;
-    static final String END = "(t|time|contact)?(end|stop|down)(time)?" + UNIT;
+    static final String START = "(t|time|contact)?(start|begin|up|first)(time|seen)?" + UNIT;
+    static final String END = "(t|time|contact)?(end|stop|down|last)(time|seen)?" + UNIT;
   }
 }

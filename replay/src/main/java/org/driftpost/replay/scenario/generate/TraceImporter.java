@@ -42,6 +42,9 @@ public record TraceImporter(
       throw new RefusedException("--link must be radio or wifi");
     }
     RecordedTrace trace = new RecordedTrace(file, format, unitSeconds);
+    if (ScenarioWriter.wouldReplace(outputDirectory, file)) {
+      throw new RefusedException("the scenario would replace " + file + "; choose another --out");
+    }
     int nodeCount = trace.listIds().size();
     List<EncounterRow> rows = trace.listEncounters(link, instantSeconds);
     int durationSeconds = rows.stream().mapToInt(EncounterRow::endSeconds).max().orElseThrow();

@@ -10,11 +10,16 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
@@ -50,6 +55,17 @@ final class TraceRowReader {
   private static final Pattern ROW_NUMBER_KEY =
       Pattern.compile("|unnamed0|index|no|row(id|name|number)?s?");
 
+  private static final DateTimeFormatter ISO_TIME =
+      new DateTimeFormatterBuilder()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+          .optionalStart()
+          .parseLenient()
+          .appendOffset("+HH", "Z")
+          .optionalEnd()
+          .parseDefaulting(ChronoField.OFFSET_SECONDS, 0)
+          .toFormatter(Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
+
   private final Path file;
   private final TraceFormat format;
   private final double unitSeconds;
@@ -58,8 +74,8 @@ final class TraceRowReader {
   private int lineNumber;
   private boolean semicolonSeparated;
 
-  /** 0 without a header. */
-  private int headerFieldCount;
+  /** Empty without a header. */
+  private List<String> header = List.of();
 
   TraceRowReader(Path file, TraceFormat format, double unitSeconds) {
     this.unitSeconds = unitSeconds;
@@ -110,8 +126,8 @@ final class TraceRowReader {
       return value >= MIN_EPOCH_MILLIS ? value / 1000 : value * unitSeconds;
     }
     try {
-      String iso = text.replace(' ', 'T');
-      return Instant.parse(iso.matches(".*T[\\d:.]+") ? iso + "Z" : iso).toEpochMilli() / 1000.0;
+      String iso = text.replaceFirst("(?<=^\\S{10}) ", "T").replace(" ", "");
+      return OffsetDateTime.parse(iso, ISO_TIME).toInstant().toEpochMilli() / 1000.0;
     } catch (DateTimeParseException | ArithmeticException e) {
       throw createError(quote(text) + " is not a time such as 120.5 or 2024-05-31T08:00:00");
     }
@@ -142,7 +158,7 @@ final class TraceRowReader {
     lineNumber++;
     fields = splitLine(line);
     semicolonSeparated = line.indexOf(';') >= 0;
-    if (!isComment(line) && !fields.stream().allMatch(String::isEmpty)) {
+    if (!isComment(line) && !fields.stream().allMatch(String::isEmpty) && !fields.equals(header)) {
       rowHandler.run();
     }
   }
@@ -164,39 +180,75 @@ final class TraceRowReader {
         && (isComment(head.get(count)) || isTitle(splitLine(head.get(count))))) {
       count++;
     }
-    for (int line = head.size() - 1; line >= 0; line--) {
-      if ((line < count || !isComment(head.get(line)))
-          && applyHeader(
-              splitLine(head.get(line).replaceFirst("^[#%\\s]+", "")), isComment(head.get(line)))) {
-        return Math.max(count, line + 1);
+    int fieldCount = count < head.size() ? splitLine(head.get(count)).size() : 0;
+    for (int line = count - 1; line >= 0; line--) {
+      String text = head.get(line);
+      List<String> names = splitLine(text.replaceFirst("^[#%\\s]+", ""));
+      // A longer comment is a sentence, unless it has a word for each field of the rows.
+      boolean fits = names.size() == fieldIndexes.length || names.size() == fieldCount;
+      if ((fits || !isComment(text)) && applyHeader(names, isComment(text))) {
+        return count;
+      }
+    }
+    // A title may start with a number.
+    for (int line = count; line < head.size(); line++) {
+      if (!isComment(head.get(line)) && applyHeader(splitLine(head.get(line)), false)) {
+        if (head.subList(count, line).stream().anyMatch(this::isDataRow)) {
+          lineNumber = line + 1;
+          throw createError("the header follows rows of data; move it to the top");
+        }
+        return line + 1;
       }
     }
     return count;
   }
 
+  private boolean isDataRow(String line) {
+    List<String> values = splitLine(line).stream().filter(value -> !value.isEmpty()).toList();
+    return !isComment(line)
+        && values.size() >= fieldIndexes.length
+        && values.stream().filter(TraceRowReader::isTime).count() >= 2;
+  }
+
   /** Skips a first column of row numbers that the header, if there is one, has no field for. */
-  private void skipRowNumbers(List<String> lines) {
-    List<List<String>> rows =
-        lines.stream()
-            .filter(line -> !line.isBlank() && !isComment(line))
-            .map(this::splitLine)
-            .toList();
-    if (rows.size() < MIN_NUMBERED_ROWS
-        || rows.get(0).size() <= Math.max(headerFieldCount, fieldIndexes.length)) {
+  private void skipRowNumbers(List<String> head) {
+    List<String> lines = head.stream().filter(line -> !line.isBlank() && !isComment(line)).toList();
+    List<List<String>> rows = lines.stream().map(this::splitLine).toList();
+    if (rows.isEmpty() || rows.get(0).size() <= Math.max(header.size(), fieldIndexes.length)) {
       return;
     }
     int first = rows.get(0).get(0).equals("0") ? 0 : 1;
-    if (IntStream.range(0, rows.size())
-        .anyMatch(row -> !rows.get(row).get(0).equals(Integer.toString(first + row)))) {
+    boolean isNumbered =
+        rows.size() >= MIN_NUMBERED_ROWS
+            && IntStream.range(0, rows.size())
+                .allMatch(row -> rows.get(row).get(0).equals(Integer.toString(first + row)));
+    if (!isNumbered && !hasRowNames(lines, rows)) {
       return;
     }
-    if (format == TraceFormat.INTERVALS && headerFieldCount == 0) {
+    if (format == TraceFormat.INTERVALS && header.isEmpty()) {
       throw new MalformedDataException(
           file
               + ": the first column may hold row numbers or device IDs; add a header that names "
               + format.layout);
     }
     Arrays.setAll(fieldIndexes, column -> fieldIndexes[column] + 1);
+  }
+
+  /** R writes a distinct name before each row, by default in quotes, and no label for it. */
+  private boolean hasRowNames(List<String> lines, List<List<String>> rows) {
+    int nameIndex = header.size();
+    if (header.isEmpty()
+        || rows.stream()
+            .anyMatch(row -> row.size() != nameIndex + 1 || row.get(nameIndex).isEmpty())
+        || rows.stream().map(row -> row.get(0)).distinct().count() < rows.size()) {
+      return false;
+    }
+    if (lines.stream().allMatch(line -> line.startsWith("\"") && !line.endsWith("\""))) {
+      return true;
+    }
+    throw new MalformedDataException(
+        "%s: the rows have %s fields and the header %s, so the first may be a row name; name every column"
+            .formatted(file, nameIndex + 1, nameIndex));
   }
 
   private boolean isTitle(List<String> line) {
@@ -212,7 +264,10 @@ final class TraceRowReader {
     return DIGIT.matcher(field).lookingAt() || NUMBER.matcher(field).matches();
   }
 
-  /** Unnamed columns take the header's other fields, in order. A comment must name them all. */
+  /**
+   * Unnamed columns take the header's other fields in order, unless some would be left over. A
+   * comment must name them all.
+   */
   private boolean applyHeader(List<String> names, boolean comment) {
     if (names.size() < fieldIndexes.length || names.stream().anyMatch(TraceRowReader::isTime)) {
       return false;
@@ -233,19 +288,30 @@ final class TraceRowReader {
                 .findFirst()
                 .orElse(-1));
     unclaimed.removeAll(Arrays.stream(indexes).boxed().toList());
-    if (comment
-        ? names.size() > indexes.length || !unclaimed.isEmpty()
-        : unclaimed.size() == names.size()) {
+    List<Integer> unnamed =
+        IntStream.range(0, indexes.length).filter(column -> indexes[column] < 0).boxed().toList();
+    if (comment ? !unnamed.isEmpty() : unclaimed.size() == names.size()) {
       return false;
     }
+    // These name two devices or two times, whichever pair is left.
+    if (unnamed.size() == 2 && keys.contains("from") && keys.contains("to")) {
+      unclaimed.clear();
+      unclaimed.addAll(List.of(keys.indexOf("from"), keys.indexOf("to")));
+    }
+    boolean isAmbiguous = !unnamed.isEmpty() && unclaimed.size() > unnamed.size();
     Arrays.setAll(
         fieldIndexes, column -> indexes[column] >= 0 ? indexes[column] : unclaimed.remove(0));
-    headerFieldCount = names.size();
+    header = names;
     if (format == TraceFormat.INTERVALS
         && keys.get(fieldIndexes[3]).matches("duration.*|length.*")) {
       throw new MalformedDataException(
           "%s: the header has %s, but the format needs an end time"
               .formatted(file, quote(names.get(fieldIndexes[3]))));
+    }
+    if (isAmbiguous) {
+      throw new MalformedDataException(
+          "%s: the header %s has extra columns, so it must name the needed ones: %s"
+              .formatted(file, quote(String.join(",", names)), format.getExampleHeader()));
     }
     return true;
   }

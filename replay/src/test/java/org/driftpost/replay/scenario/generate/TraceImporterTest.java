@@ -55,6 +55,12 @@ class TraceImporterTest {
         "SOCIOPATTERNS!t i j~1 40 7 30~2 60 7 30~3 60 30 7~4 140 30 200",
         "SOCIOPATTERNS!0,40,7,30~1,60,7,30~2,60,30,7~3,140,30,200",
         "INTERVALS!Unnamed: 0,from,to,start,end~0,7,30,0,40~1,30,200,100,120",
+        "INTERVALS!id,from,to,start,end~5,7,30,0,40~9,30,200,100,120",
+        "INTERVALS!node_a,node_b,rssi,first_seen,last_seen~7,30,-60,0,40~30,200,-70,100,120",
+        "SOCIOPATTERNS!\"t\" \"i\" \"j\"~\"9\" 40 7 30~\"4\" 60 7 30~\"17\" 140 30 200",
+        "SOCIOPATTERNS!# i j t weight~7 30 40 1~7 30 60 1~30 200 140 1",
+        "INTERVALS!a,b,start,end~7,30,0,40~a,b,start,end~30,200,100,120",
+        "INTERVALS!7,30,2024-05-31T08:00Z,2024-05-31 09:00:40+01~30,200,2024-05-31T09:01:40+0100,2024-05-31 02:32:00 -0530",
         "ONE!120.0 CONN 200 30 down~# comment~0.1 CONN 7 30 up~1 CONN 30 7 UP~9 C M1 7 30 100~20 CONN 7 30 down~20 CONN 7 30 up~40 CONN 7 30 down~40 CONN 30 7 down~100 CONN 30 200 up"
       })
   void recordedVariantsGiveTheSameEncounters(TraceFormat format, String text) throws IOException {
@@ -78,6 +84,11 @@ class TraceImporterTest {
         "SOCIOPATTERNS!t;i;j~740;1;2~1.480;1;2!decimal or a thousands separator",
         "SOCIOPATTERNS!t,i,j~#N/A,1,2~40,1,2!is not a time",
         "SOCIOPATTERNS!20 1 2~40 1!line 2: field 3 is missing",
+        "INTERVALS!a,b,rssi,t0,t9~1,2,-60,0,5!must name the needed ones",
+        "SOCIOPATTERNS!t i j~9 40 7 30~4 60 7 30!may be a row name",
+        "SOCIOPATTERNS!20 1 2~40 1 NA!\"NA\" is not a device's ID",
+        "INTERVALS!7,30,0,40~a,b,start,end~30,200,100,120!line 2: the header follows rows",
+        "INTERVALS!1,2,2024-02-30T08:00,2024-03-02T08:00!is not a time",
         "ONE!20 1 2!unknown event",
         "ONE!20 CONN 1 2 down!no contact"
       })
@@ -97,6 +108,34 @@ class TraceImporterTest {
                 .importTrace(trace, directory))
         .startsWith("217 phones")
         .endsWith("11.5 days");
+  }
+
+  @Test
+  void connectionThatGoesDownAndUpAtOneTimeStaysUp() throws IOException {
+    Scenario scenario =
+        importTrace(
+            TraceFormat.ONE, "0 CONN 1 2 up~10 CONN 1 2 down~10 CONN 1 2 up~900 CONN 2 3 down");
+    assertThat(ScenarioFiles.readAll(scenario.openEncounters()))
+        .containsExactly(new EncounterRow(0, 900, 0, 1, LinkType.RADIO, null));
+  }
+
+  @Test
+  void importReplacesNeitherItsInputNorAFileOfTheUser() throws IOException {
+    TraceImporter importer = new TraceImporter(TraceFormat.INTERVALS, LinkType.RADIO, 1, 1, 10, 1);
+    Path trace = Files.writeString(directory.resolve("trace"), "7 30 0 40");
+    Path output = Files.createDirectory(directory.resolve("field"));
+    Path nodes = Files.writeString(output.resolve("nodes.csv"), "badge,owner");
+
+    assertThatThrownBy(() -> importer.importTrace(trace, output)).hasMessageContaining("nodes.csv");
+    assertThat(nodes).hasContent("badge,owner");
+
+    Files.delete(nodes);
+    importer.importTrace(trace, output);
+    Files.delete(output.resolve("scenario.toml"));
+    importer.importTrace(trace, output);
+    Path input = Files.writeString(output.resolve("encounters.csv"), "7 30 0 40");
+    assertThatThrownBy(() -> importer.importTrace(input, output)).hasMessageContaining("replace");
+    assertThat(input).hasContent("7 30 0 40");
   }
 
   @Test
