@@ -2,7 +2,9 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.driftpost.core.channel.api.Contact;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +37,28 @@ class GroupInvitationTest extends GroupFixture {
     ben.confirmContact("group");
     exchangeAll(1);
     assertThat(ben.receiveTexts()).containsExactly("after the addition");
+  }
+
+  /** The entries that precede its own are dropped, and one of the later ones is outdated. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void memberThatRemovedTheTeamRegainsItsRosterInAnyOrder(int shuffleSeed) {
+    TestEndpoint cai = addContact("cai");
+    TestEndpoint dawa = addContact("dawa");
+    createGroup(false, "ben", "cai", "dawa");
+    ben.getMessenger().removeContact("group");
+    exchangeAll(RECEIPT_HOURS);
+    setMembers("ben", "cai", "dawa");
+    List<byte[]> envelopes = alice.takeEnvelopes();
+    setMembers("ben", "dawa");
+    Collections.shuffle(envelopes, new Random(shuffleSeed));
+    envelopes.addAll(0, alice.takeEnvelopes());
+
+    envelopes.forEach(envelope -> ben.fetch(List.of(envelope)));
+    acceptGroup(ben);
+    exchangeAll(6 * RECEIPT_HOURS, cai, dawa);
+
+    assertThat(listMemberNames(ben)).containsExactlyInAnyOrder("alice", "dawa");
   }
 
   @ParameterizedTest

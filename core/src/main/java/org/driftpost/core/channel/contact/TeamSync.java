@@ -208,11 +208,14 @@ public record TeamSync(
     boolean canMerge = team.signatureKey.length > 0 && team.members.size() < Group.MAX_TEAM_INDEXES;
     if (!isReply) {
       notices.repeat(team, peer, INVENTORY_REPLY);
-    } else if (!differs || peerLacksEntry || !canMerge) {
-      peer.answered = true;
-
-    } else {
-      // The filter hid an entry, or the peer relied on a receipt for one that this node dropped.
+      return;
+    }
+    boolean isSettled = !differs || peerLacksEntry || !canMerge;
+    peer.answered |= isSettled;
+    if (!isSettled || (differs && canMerge && !team.isRosterComplete())) {
+      // The filter hid an entry, or the peer relied on a receipt for one that this node dropped. An
+      // outdated entry of this node looks like one that the peer lacks, and explains no missing
+      // one.
       notices.repeat(team, peer, INVENTORY);
     }
   }
