@@ -24,7 +24,7 @@ public final class FixtureGenerator {
   /** The text of the message that has not arrived. Released fixtures hold it. */
   static final String PENDING_TEXT = "in the relay box";
 
-  private static final String RELAYS =
+  static final String RELAYS =
       """
       name,latitude,longitude,workers
       Market,-3.37,36.68,260
@@ -153,7 +153,7 @@ public final class FixtureGenerator {
   }
 
   /** A restore marker is valid in no copy, and the node recreates the other files. */
-  private static void deleteDisposableFiles(Path root) throws IOException {
+  static void deleteDisposableFiles(Path root) throws IOException {
     try (Stream<Path> files = Files.walk(root)) {
       for (Path file : files.toList()) {
         if (String.valueOf(file.getFileName())

@@ -22,6 +22,7 @@ import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
+import org.driftpost.host.storage.Backup;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.KeyWrapper;
 import org.driftpost.host.storage.SecureRandomSource;
@@ -50,15 +51,15 @@ final class FixtureNode implements Closeable {
   private final StoreFiles store;
 
   FixtureNode(Path path, long wallMillis) throws IOException {
+    this(path, new FixedClock(wallMillis));
+  }
+
+  FixtureNode(Path path, Clock clock) throws IOException {
     store =
         DataDirectory.find(path).openStore(KeyWrapper.fromSecret(() -> PASSPHRASE.getBytes(UTF_8)));
     node =
         Node.open(
-            new Platform(
-                store.getStorage(),
-                new FixedClock(wallMillis),
-                new SecureRandomSource(),
-                NodeListener.NONE));
+            new Platform(store.getStorage(), clock, new SecureRandomSource(), NodeListener.NONE));
   }
 
   static void copyRelease(Path release, Path root) throws IOException {
@@ -87,12 +88,16 @@ final class FixtureNode implements Closeable {
     return openCopy(root, name);
   }
 
-  private static long readOpeningMillis(Path root) throws IOException {
+  static long readOpeningMillis(Path root) throws IOException {
     return Long.parseLong(Files.readString(root.resolve("wall-millis.txt")).strip()) + 60_000;
   }
 
   void sendText(String name, String text) {
     node.getMessenger().send(name, text.getBytes(UTF_8), Envelope.MAX_TTL_SECONDS, text);
+  }
+
+  byte[] createArchive() throws IOException {
+    return Backup.createArchive(store);
   }
 
   long getContactId(String name) {
