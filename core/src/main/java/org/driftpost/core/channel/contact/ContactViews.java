@@ -36,15 +36,7 @@ public record ContactViews(ChannelContext context) implements ChannelService {
   }
 
   Contact describe(Channel channel) {
-    Referral replacement = channel.isIntroduced() || channel.removed ? null : channel.referral;
-    DeviceRestriction unconfirmed =
-        channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED) ? channel.restriction : null;
-    long reporterId =
-        replacement != null
-            ? replacement.introducerId()
-            : channel.reporterId != 0
-                ? channel.reporterId
-                : unconfirmed != null ? unconfirmed.sourceId() : 0;
+    long reporterId = getReporterId(channel);
     return new Contact(
         channel.id,
         channel.name,
@@ -61,6 +53,34 @@ public record ContactViews(ChannelContext context) implements ChannelService {
         ContactManager.hasInvitation(channel),
         ContactDevices.listReplacedKeys(channel).length > 0 && !channel.removed,
         channel.group == null ? null : describeGroup(channel.group));
+  }
+
+  /** Returns the latest revision among the channels from which {@link #describe} takes values. */
+  long getRevision(Channel channel) {
+    long revision = Math.max(channel.revision, findRevision(channel.introducerId));
+    revision = Math.max(revision, findRevision(getReporterId(channel)));
+    if (channel.group != null) {
+      for (GroupMember member : channel.group.members) {
+        revision = Math.max(revision, findRevision(member.contactId));
+      }
+    }
+    return revision;
+  }
+
+  private long findRevision(long contactId) {
+    Channel channel = channels().find(contactId);
+    return channel == null ? 0 : channel.revision;
+  }
+
+  private static long getReporterId(Channel channel) {
+    Referral replacement = channel.isIntroduced() || channel.removed ? null : channel.referral;
+    DeviceRestriction unconfirmed =
+        channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED) ? channel.restriction : null;
+    return replacement != null
+        ? replacement.introducerId()
+        : channel.reporterId != 0
+            ? channel.reporterId
+            : unconfirmed != null ? unconfirmed.sourceId() : 0;
   }
 
   private Contact.Group describeGroup(Group group) {

@@ -100,7 +100,7 @@ public final class Conversations implements ChannelService {
     boolean complete = !channels().canListChangesSince(sinceRevision);
     List<Channel> selected = channels().listContacts();
     selected.addAll(channels().getRemoved());
-    selected.removeIf(channel -> !complete && channel.revision <= sinceRevision);
+    selected.removeIf(channel -> !complete && contacts.getRevision(channel) <= sinceRevision);
     Map<Channel, Summary> summaries = summarize(selected);
     selected.sort(
         Comparator.comparingLong(
@@ -111,7 +111,8 @@ public final class Conversations implements ChannelService {
     for (Channel channel : selected) {
       Summary summary = Objects.requireNonNull(summaries.get(channel));
       MessageEntry last = summary.getLastEntry();
-      if (last != null || !channel.removed) {
+      // A listing of changes must report each removal.
+      if (last != null || !channel.removed || !complete) {
         conversations.add(
             new Conversation(
                 contacts.describe(channel),
