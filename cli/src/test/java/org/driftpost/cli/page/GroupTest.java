@@ -156,6 +156,61 @@ class GroupTest extends PageFixture {
     page.waitForText("dialog", "add them to it again");
   }
 
+  @Test
+  void replacementNamesTheGroupMessagesThatTheOldPhoneCanRead() throws Exception {
+    TestPhone office = startPhone("Office");
+    TestPhone sita = startContact(office, "Sita");
+    TestPhone ram = startContact(office, "Ram");
+    createTeam(office, sita, ram);
+    office.run(node -> node.getMessenger().createGroup("News", List.of("Sita", "Ram"), true));
+    office.send("Team", "has arrived");
+    office.meet(ram);
+    office.send("Team", "team 1", "team 2");
+    office.send("News", "list");
+    office.send("Sita", "for another contact");
+    TestPhone carrier = startPhone("Carrier");
+    office.meet(carrier);
+    office.send("Ram", "direct");
+    page.openChat(office, "Ram");
+    page.tap(".chat-title", "");
+
+    page.tapButtons("contact.replace");
+
+    page.waitForTexts("dialog .quote", "team 1", "team 2", "list");
+    page.waitForText("dialog", "also if you deleted it here");
+    office.meet(carrier);
+    page.waitForTexts("dialog .quote", "team 1", "team 2", "list", "direct");
+  }
+
+  @Test
+  void removedContactThatWroteInATeamLeavesTheScreen() throws Exception {
+    TestPhone office = startPhone("Office");
+    TestPhone sita = startContact(office, "Sita");
+    createTeam(office, sita, startContact(office, "Ram"));
+    sita.send("Team", "in the team");
+    sita.deliver(office, "private");
+    page.openChat(office, "Sita");
+    page.tap(".chat-title", "");
+
+    page.tapButtons("contact.remove", "remove.submit");
+
+    page.waitForTexts("#home .name", "Team", "Ram");
+  }
+
+  @Test
+  void renamedCreatorIsShownInItsTeamAtOnce() throws Exception {
+    TestPhone office = startPhone("Office");
+    TestPhone sita = startContact(office, "Sita");
+    createTeam(office, sita, startContact(office, "Ram"));
+    page.openChat(sita, "Team");
+    page.tap(".chat-title", "");
+    page.waitForText("#screen p", "Introduced by Office");
+
+    sita.execute(Route.RENAME_CONTACT, "name", "Office", "new_name", "Depot");
+
+    page.waitForText("#screen p", "Introduced by Depot");
+  }
+
   private static void createTeam(TestPhone office, TestPhone sita, TestPhone ram)
       throws IOException {
     office.run(node -> node.getMessenger().createGroup("Team", List.of("Sita", "Ram"), false));

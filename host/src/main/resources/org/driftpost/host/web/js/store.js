@@ -120,6 +120,14 @@ export async function changeNode(method, path, parameters) {
   return result;
 }
 
+/** Runs the async `load` after each change of a message, until `element` has left the document. */
+export function watchMessages(element, load) {
+  const loadOnce = coalesceCalls(() => load().catch(ignoreApiError));
+  const removeListener = messagesChanged.addListener(() =>
+    element.isConnected ? loadOnce() : removeListener(),
+  );
+}
+
 export function startPolling() {
   let pollCount = 0;
   setInterval(() => {

@@ -1,17 +1,42 @@
 // What a contact's old phone can still read after it is replaced.
 
 import { callApi } from '../api/client.js';
-import { createUserText } from '../dom.js';
+import { createElement, createRenderer, createUserText } from '../dom.js';
+import { getConversation, watchMessages } from '../store.js';
 import { createParagraph } from '../widgets/controls.js';
 
-const MAX_QUOTED_COUNT = 3;
+/** Resolves to the direct and group messages that have left for the contact and are unconfirmed. */
+async function listExposedMessages(contactId) {
+  const exposed = [];
+  const isExposed = (recipient) => recipient.contact_id === contactId && recipient.state === 'sent';
+  const messages = await callApi('GET', '/v1/outbox', { state: 'sent' });
+  for (const { id, contact_id: conversationId, to, text } of messages) {
+    const conversation = getConversation(conversationId);
+    if (conversationId === contactId) {
+      exposed.push({ text });
+    } else if (!conversation || conversation.group) {
+      const recipients = await callApi('GET', '/v1/messages/recipients', { id });
+      if (recipients.some(isExposed)) {
+        exposed.push({ text, groupName: to });
+      }
+    }
+  }
+  return exposed;
+}
 
-/** Resolves to paragraphs that name the messages which have left and are not confirmed. */
-export async function describeExposedMessages({ name }) {
-  const messages = await callApi('GET', '/v1/outbox', { contact: name, state: 'sent' });
-  return [
+/** Resolves to an element that names those messages, also ones that leave while it is shown. */
+export async function describeExposedMessages({ contact_id: contactId }) {
+  const element = createElement('div');
+  const renderMessages = createRenderer(element, (messages) => [
     createParagraph('exposed.text'),
     messages.length > 0 && createParagraph('exposed.sent', { count: messages.length }),
-    messages.slice(-MAX_QUOTED_COUNT).map(({ text }) => createUserText('p.text.quote', text)),
-  ];
+    messages.map(({ text, groupName }) => [
+      groupName && createUserText('p.author', groupName),
+      createUserText('p.text.quote', text),
+    ]),
+  ]);
+  const loadMessages = async () => renderMessages(await listExposedMessages(contactId));
+  await loadMessages();
+  watchMessages(element, loadMessages);
+  return element;
 }

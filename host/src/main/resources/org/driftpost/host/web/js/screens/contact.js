@@ -39,7 +39,7 @@ async function confirmReplacement({ contact_id, name }) {
     values: { name },
     children: [
       createParagraph('replace.text', { name }),
-      await describeExposedMessages({ name }),
+      await describeExposedMessages({ contact_id }),
       createParagraph('replace.others', { name }),
     ],
     isDanger: true,
