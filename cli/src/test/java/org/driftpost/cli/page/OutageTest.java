@@ -51,7 +51,7 @@ class OutageTest extends PageFixture {
       page.waitForText("#connection", "not answering");
       page.pressBack();
       page.openChat("Clinic");
-      page.waitForText(".composer .error", "Not sent yet");
+      page.waitForText(".composer .error", "may have been sent already");
       assertThat(page.listTexts("[name=text]:read-only")).containsExactly("20 doses");
       page.runScript("document.querySelector('.composer').requestSubmit()");
     } finally {

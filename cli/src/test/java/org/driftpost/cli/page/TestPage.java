@@ -17,6 +17,7 @@ import javax.imageio.ImageIO;
 import org.openqa.selenium.JavascriptException;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.WebElement;
+import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.logging.LogEntry;
 
@@ -56,6 +57,7 @@ final class TestPage {
       """;
 
   private final ChromeDriver browser = TestBrowser.getBrowser();
+  private final String firstTabHandle = browser.getWindowHandle();
   private PollAction pollAction = () -> {};
 
   /** Work that runs before each check of a condition. */
@@ -84,6 +86,15 @@ final class TestPage {
   void openChat(String name) throws Exception {
     tap("#home .name", name);
     waitForText("#screen h1", name);
+  }
+
+  /** Opens and selects an empty tab, and returns its handle. */
+  String openTab() {
+    return browser.switchTo().newWindow(WindowType.TAB).getWindowHandle();
+  }
+
+  void selectTab(String handle) {
+    browser.switchTo().window(handle);
   }
 
   void reload() {
@@ -213,6 +224,12 @@ final class TestPage {
 
   /** Leaves the page, and returns its script errors. A refusal or an outage is not one. */
   List<String> close() {
+    for (String handle : browser.getWindowHandles()) {
+      if (!handle.equals(firstTabHandle)) {
+        browser.switchTo().window(handle).close();
+      }
+    }
+    selectTab(firstTabHandle);
     runScript("location.protocol === 'http:' && localStorage.clear()");
     browser.get("about:blank");
     return browser.manage().logs().get("browser").getAll().stream()

@@ -14,6 +14,8 @@ export function startTransport(onChange) {
   };
 }
 
+export async function awaitSession() {}
+
 /** Resolves to the response's `{status, body}`. */
 export function sendRequest(method, path, parameters) {
   const id = nextRequestId++;

@@ -30,6 +30,19 @@ function setConnectionError(code) {
   }
 }
 
+/** Resolves once a request would be dispatched at once. After an ApiError, none was dispatched. */
+export async function awaitConnection() {
+  const timeoutId = setTimeout(() => setConnectionError('stalled'), STALL_MILLIS);
+  try {
+    await transport.awaitSession();
+  } catch (error) {
+    setConnectionError(error.code);
+    throw error;
+  } finally {
+    clearTimeout(timeoutId);
+  }
+}
+
 /** As `callApi`, for an operation that is slow by design or waits for the user. */
 export async function callSlowApi(method, path, parameters = {}) {
   const { status, body } = await transport.sendRequest(method, path, parameters);

@@ -13,6 +13,11 @@ export function isOutage(error) {
   return ['unavailable', 'unauthorized'].includes(error.code);
 }
 
+/** Returns whether `error` means that the request changed nothing. */
+export function isRefusal(error) {
+  return !isOutage(error) && !['internal', 'storage_failed'].includes(error.code);
+}
+
 /** Returns the user's text for a failure. The API's own messages are English and technical. */
 export function describeError(error) {
   if (!(error instanceof ApiError)) {

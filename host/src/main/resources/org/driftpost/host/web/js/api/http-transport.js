@@ -6,6 +6,7 @@ import { ApiError } from './errors.js';
 import { computeHmac, createRandomHex, takeKeyFromUrl } from './login-key.js';
 
 const RECONNECT_DELAY_MILLIS = 1000;
+const EVENTS_NAME = 'driftpost-events';
 
 let tokenPromise = null;
 
@@ -42,6 +43,10 @@ async function runInSession(request) {
   }
 }
 
+export function awaitSession() {
+  return runInSession(() => {});
+}
+
 /** Resolves to the response's `{status, body}`. */
 export function sendRequest(method, path, parameters) {
   const hasBody = ['POST', 'PUT'].includes(method);
@@ -57,10 +62,30 @@ export function sendRequest(method, path, parameters) {
   });
 }
 
-/** Calls `onChange` for each event and each lost connection. EventSource cannot send a token. */
+/**
+ * Calls `onChange` for each event and each lost connection. EventSource cannot send a token.
+ * A browser opens only 6 connections to one origin, so one tab reads the stream for all of them.
+ */
 async function watchEvents(onChange) {
+  const tabs = new BroadcastChannel(EVENTS_NAME);
+  const handleEvent = (isDisconnected) => {
+    tokenPromise = isDisconnected ? null : tokenPromise;
+    onChange();
+  };
+  const publishEvent = (isDisconnected) => {
+    tabs.postMessage(isDisconnected);
+    handleEvent(isDisconnected);
+  };
+  const relayEvents = () => {
+    // The previous holder of the lock may have lost the daemon.
+    tokenPromise = null;
+    return runInSession((headers) => readEvents(headers, () => publishEvent(false))).catch(() =>
+      publishEvent(true),
+    );
+  };
+  tabs.onmessage = ({ data }) => handleEvent(data);
   for (;;) {
-    await runInSession((headers) => readEvents(headers, onChange)).catch(onChange);
+    await navigator.locks.request(EVENTS_NAME, relayEvents);
     await waitMillis(RECONNECT_DELAY_MILLIS);
   }
 }

@@ -25,6 +25,20 @@ async function estimateRemainingLetters(text) {
   return Math.floor(fittingCount) - [...text].length;
 }
 
+/** Returns what is known about a send that did not end as the field suggests, or ''. */
+function describeOutcome(draft) {
+  const { text, pendingText, dispatched } = draft;
+  if (text === pendingText && (!draft.isUnconfirmed() || dispatched.text === text)) {
+    const key = draft.isUnconfirmed() ? 'composer.unconfirmed' : 'composer.waiting';
+    return getConnectionError() ? translate(key) : '';
+  }
+  const isContinued = pendingText !== null && !getConnectionError() && text.startsWith(pendingText);
+  if (!dispatched || isContinued) {
+    return '';
+  }
+  return translate(dispatched.isStored ? 'composer.sent' : 'composer.maybe_sent', dispatched);
+}
+
 export class Composer {
   constructor(draft, canBeUrgent, onSent) {
     const label = translate('composer.placeholder');
@@ -40,6 +54,7 @@ export class Composer {
       createIcon('send'),
     );
     this.error = createElement('p.error', { role: 'alert' });
+    this.outcome = createElement('p.error.outcome', { role: 'alert' });
     this.counter = createElement('p.remaining');
     this.urgentButton = createIconButton('composer.urgent', 'urgent', () => draft.toggleUrgent());
     this.urgentNote = createElement('p.urgent-note');
@@ -50,7 +65,8 @@ export class Composer {
       this.input,
       this.sendButton,
     );
-    this.element = createElement('form.composer', {}, this.error, this.urgentNote, this.counter, row);
+    const notes = [this.outcome, this.error, this.urgentNote, this.counter];
+    this.element = createElement('form.composer', {}, notes, row);
 
     this.input.oninput = () => draft.setText(this.input.value);
     this.input.onkeydown = (event) => this.handleKey(event);
@@ -64,7 +80,7 @@ export class Composer {
 
   close() {
     this.removers.forEach((removeListener) => removeListener());
-    this.draft.save();
+    this.draft.close();
   }
 
   handleKey(event) {
@@ -96,7 +112,7 @@ export class Composer {
       input.value = draft.text;
     }
     // A request that the node has not answered yet cannot be taken back.
-    const isStalled = draft.isSending && getConnectionError() === 'stalled';
+    const isStalled = draft.isSending() && getConnectionError() === 'stalled';
     input.readOnly = !draft.idempotencyKey || isStalled;
     input.style.height = 'auto';
     input.style.height = `${input.scrollHeight}px`;
@@ -108,7 +124,8 @@ export class Composer {
     const { draft, remainingLetterCount } = this;
     const isTooLong = remainingLetterCount < 0;
     this.sendButton.disabled =
-      !draft.idempotencyKey || draft.isSending || isTooLong || BLANK_TEXT.test(draft.text);
+      !draft.idempotencyKey || draft.isSending() || isTooLong || BLANK_TEXT.test(draft.text);
+    this.urgentButton.disabled = draft.isSending();
     this.urgentButton.setAttribute('aria-pressed', draft.isUrgent);
     this.urgentNote.textContent = draft.isUrgent ? translate('composer.urgent.text') : '';
     this.counter.classList.toggle('exceeded', isTooLong);
@@ -118,9 +135,8 @@ export class Composer {
         : translate(isTooLong ? 'composer.too_long' : 'composer.remaining', {
             count: Math.abs(remainingLetterCount),
           });
-    if (draft.isSending && !draft.isWithdrawn && getConnectionError()) {
-      this.error.textContent = translate('composer.waiting');
-    } else if (draft.text !== getStoredPart(draft.text)) {
+    this.outcome.textContent = describeOutcome(draft);
+    if (draft.text !== getStoredPart(draft.text)) {
       this.error.textContent = translate('composer.partly_saved');
     } else {
       this.error.textContent = draft.sendError ? describeError(draft.sendError) : '';
