@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.api.Contact;
@@ -106,15 +108,16 @@ class RecoveryTest extends EndpointPairFixture {
     for (int encounter = 0; encounter < SendChain.RECOVERY_INDEX_COUNT; encounter++) {
       TestEndpoint.exchangeDirectly(bob, carrier);
       assertThat(bob.envelopes)
-          .singleElement()
+          .hasSize(encounter == 0 ? 1 : 2)
+          .first()
           .matches(envelope -> heldAddresses.contains(Envelope.getAddress(envelope, 0)));
       clock.advanceSeconds(120);
     }
     List<byte[]> envelopes = bob.takeEnvelopes();
 
     assertThat(envelopes)
-        .singleElement()
-        .matches(envelope -> !heldAddresses.contains(Envelope.getAddress(envelope, 0)));
+        .hasSize(2)
+        .allMatch(envelope -> !heldAddresses.contains(Envelope.getAddress(envelope, 0)));
     assertThat(alice.fetch(envelopes)).isEqualTo(1);
     assertRecoversWithin(1);
   }
@@ -326,6 +329,54 @@ class RecoveryTest extends EndpointPairFixture {
       alice.fetch(bob.takeEnvelopes());
     }
 
-    assertThat(alice.usedAddresses).hasSize(count).doesNotHaveDuplicates();
+    assertThat(alice.usedAddresses).hasSizeBetween(count, 2 * count).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void recoveryPassesACarrierThatHoldsAnEarlierResetAtEachSharedAddress() {
+    TestEndpoint bystander = new TestEndpoint(clock, NETWORK, 3);
+    MemoryStorage backup = bob.storage.copy();
+    Map<Long, byte[]> carried = new LinkedHashMap<>();
+    for (int restore = 0; restore < 30; restore++) {
+      bob.restore(backup);
+      bob.send("alice", "restore " + restore);
+      for (int encounter = 0; encounter < 2 * MAX_ROUND_TRIPS; encounter++) {
+        for (TestEndpoint endpoint : List.of(bob, alice)) {
+          TestEndpoint.exchangeDirectly(endpoint, bystander);
+          for (byte[] envelope : endpoint.envelopes) {
+            long address = Envelope.getAddress(envelope, 0);
+            if (carried.putIfAbsent(address, envelope) == null) {
+              endpoint.endpoint.handleEnvelopeSent(address);
+            }
+          }
+          endpoint.carry(List.copyOf(carried.values()));
+        }
+        clock.advanceSeconds(120);
+      }
+
+      assertThat(alice.receiveTexts()).containsExactly("restore " + restore);
+    }
+  }
+
+  @Test
+  void restoredNodeDoesNotTakeAResetUnderANewerKeyForTheContactsRestore() {
+    MemoryStorage backup = bob.storage.copy();
+    for (int day = 0; day < 7; day++) {
+      alice.send("bob", "order");
+      exchangeEnvelopes(24);
+    }
+    List<byte[]> envelopes = new ArrayList<>();
+    for (int day = 0; day < 12; day++) {
+      alice.send("bob", "order");
+      clock.advanceSeconds(DAY_SECONDS);
+      envelopes.addAll(alice.takeEnvelopes());
+    }
+    bob.restore(backup);
+
+    assertThat(bob.fetch(envelopes)).isPositive();
+
+    assertThat(bob.getContact("alice").problem()).isNull();
+    exchangeEnvelopes(RECEIPT_HOURS);
+    assertChannelWorks();
   }
 }

@@ -196,11 +196,7 @@ public final class AddressTable {
     long nowSeconds = clock.getNowSeconds();
     List<ReceiveWindow> windows =
         AddressRanking.listWindows(zones, chains, nowSeconds, untilSeconds);
-    for (ReceiveWindow window : windows) {
-      if (!window.isReusable()) {
-        local.addWindow(window);
-      }
-    }
+    windows.forEach(local::addWindow);
     for (ReceiveChain chain : chains) {
       if (chain.kind == ReceiveChain.Kind.RECOVERY) {
         addBackupAddresses(chain, nowSeconds, untilSeconds);
@@ -262,6 +258,15 @@ public final class AddressTable {
       match = find(local.list, address);
     }
     return match != null ? match : find(previousFollowing, address);
+  }
+
+  /** Records an envelope at an address that stays outstanding. */
+  public void markHandled(ReceiveWindow window, int index, long envelopeHash) {
+    boolean wasCrowded = window.isCrowded();
+    window.markHandled(envelopeHash, index);
+    if (!wasCrowded) {
+      local.addWindow(window);
+    }
   }
 
   /** Retires an index. The caller saves the channel. */

@@ -3,6 +3,7 @@ package org.driftpost.core.channel.address;
 import com.carrotsearch.hppc.LongArrayList;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.ReceiveWindow;
+import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.CountMarker;
 
@@ -28,6 +29,16 @@ final class LocalAddresses {
   private int collectedCount;
 
   void addWindow(ReceiveWindow window) {
+    if (window.isReusable()) {
+      if (window.isCrowded() && extraCount < MAX_EXTRA_COUNT) {
+        extraCount += SendChain.OVERFLOW_INDEX_COUNT;
+        addRange(
+            window,
+            SendChain.RECOVERY_INDEX_COUNT,
+            SendChain.FIRST_OVERFLOW_INDEX + SendChain.OVERFLOW_INDEX_COUNT);
+      }
+      return;
+    }
     window.setLocalEnd(0);
     extendWindow(window);
     if (!window.complete) {

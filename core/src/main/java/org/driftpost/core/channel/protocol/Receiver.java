@@ -69,7 +69,7 @@ public record Receiver(
     }
     Channel channel = window.chain.channel;
     if (window.isReusable()) {
-      window.markHandled(hash);
+      addresses.markHandled(window, match.index(), hash);
     } else {
       addresses.retire(window, match.index());
       applyPreviousEpochCount(window, packet);

@@ -44,6 +44,8 @@ public record ResetHandler(
     boolean isKnown =
         reset.id().generation() == recovery.peerId.generation()
             && !reset.id().isAfter(recovery.peerId);
+    // The contact has not restored anything: this node's own backup lacks the key.
+    isKnown |= recovery.isUnconfirmed() && (int) reset.id().generation() == recovery.peerInstance;
     if (!isKnown
         && reset.type() != Reset.Type.NOTICE
         && (previous == null || !previous.id().equals(reset.id()))) {

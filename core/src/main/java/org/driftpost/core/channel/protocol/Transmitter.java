@@ -257,6 +257,13 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
         continue;
       }
       unsentResets.addEnvelope(address, channel.session, pending);
+      if (pending.isRepeated() || channel.session.hasCrowdedWindow()) {
+        int overflowIndex = chain.drawOverflowIndex(random());
+        unsentResets.addOverflowEnvelope(
+            sendHandshakeAt(chain, packet, zone, getSpace(chain, zone), overflowIndex, priority),
+            channel.session,
+            pending);
+      }
       if (isAnswer && pending.sendCount > 0) {
         // The envelopes of a lost disk may occupy all of today's addresses.
         int nextSpace = AddressSpace.addEpochs(space, 1);

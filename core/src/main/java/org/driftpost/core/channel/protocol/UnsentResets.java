@@ -1,7 +1,9 @@
 package org.driftpost.core.channel.protocol;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.driftpost.core.channel.state.PendingHandshake;
 import org.driftpost.core.channel.state.Session;
 
@@ -14,7 +16,7 @@ public final class UnsentResets implements ChannelService {
   /** Leaves an encounter the time to take the envelope. */
   private static final int ENCOUNTER_SECONDS = 60;
 
-  private record Entry(Session session, PendingHandshake reset) {}
+  private record Entry(Session session, PendingHandshake reset, boolean isOverflow) {}
 
   private final ChannelContext context;
 
@@ -36,7 +38,14 @@ public final class UnsentResets implements ChannelService {
   }
 
   void addEnvelope(long address, Session session, PendingHandshake reset) {
-    unoffered.put(address, new Entry(session, reset));
+    unoffered.put(address, new Entry(session, reset, false));
+  }
+
+  /**
+   * Adds a further envelope of the latest reset, which is withdrawn only together with the first.
+   */
+  void addOverflowEnvelope(long address, Session session, PendingHandshake reset) {
+    unoffered.put(address, new Entry(session, reset, true));
   }
 
   public void handleEncounter() {
@@ -54,9 +63,13 @@ public final class UnsentResets implements ChannelService {
     if (offered.isEmpty() || clock().getNowSeconds() < offeredSeconds + ENCOUNTER_SECONDS) {
       return;
     }
+    Set<PendingHandshake> retracted = new HashSet<>();
     offered.forEach(
         (address, entry) -> {
-          if (entry.session().handshakes.contains(entry.reset()) && entry.reset().retractSend()) {
+          if (entry.isOverflow()
+              ? retracted.contains(entry.reset())
+              : entry.session().handshakes.contains(entry.reset()) && entry.reset().retractSend()) {
+            retracted.add(entry.reset());
             carrier().removeOwnEnvelope(address);
             channels().markActive(entry.session().channel, 0);
           }

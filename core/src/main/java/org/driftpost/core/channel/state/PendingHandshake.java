@@ -60,6 +60,11 @@ public final class PendingHandshake {
     dueSeconds = seconds;
   }
 
+  /** Returns whether an earlier envelope was sealed, and has not brought an answer. */
+  public boolean isRepeated() {
+    return sendCount + retractedCount > 0;
+  }
+
   public void countSend(long nextDueSeconds) {
     sendCount++;
     dueSeconds = nextDueSeconds;

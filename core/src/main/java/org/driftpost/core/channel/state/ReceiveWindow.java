@@ -18,7 +18,8 @@ public final class ReceiveWindow {
   /** In the stored count: the first gap precedes the bitmap, and its index follows it. */
   private static final int HAS_DISTANT_GAP = 1 << 30;
 
-  private static final int MAX_HANDLED_COUNT = 64;
+  /** More than carriers hold for one space, so that no envelope is handled again and again. */
+  private static final int MAX_HANDLED_COUNT = 2 * SendChain.OVERFLOW_INDEX_COUNT;
 
   public final ReceiveChain chain;
   public final int space;
@@ -44,6 +45,9 @@ public final class ReceiveWindow {
 
   /** The hashes of the envelopes that a recovery chain has handled. Not stored. */
   private @Nullable LongHashSet handledHashes;
+
+  /** One bit for each of the first indexes at which such an envelope was. Not stored. */
+  private int handledIndexes;
 
   /** How many addresses the contact is known to have used. */
   public int knownCount;
@@ -146,7 +150,13 @@ public final class ReceiveWindow {
     return handledHashes != null && handledHashes.contains(envelopeHash);
   }
 
-  public void markHandled(long envelopeHash) {
+  /** Returns whether the contact may have found the space's first addresses occupied. */
+  public boolean isCrowded() {
+    return Integer.bitCount(handledIndexes) >= SendChain.CROWDED_INDEX_COUNT;
+  }
+
+  public void markHandled(long envelopeHash, int index) {
+    handledIndexes |= index < SendChain.FIRST_OVERFLOW_INDEX ? 1 << index : 0;
     if (handledHashes == null || handledHashes.size() == MAX_HANDLED_COUNT) {
       handledHashes = new LongHashSet();
     }

@@ -24,6 +24,15 @@ public final class SendChain {
   /** Further addresses for answers and notices, which only a node with a recent reset tests. */
   public static final int ANSWER_INDEX_COUNT = 12;
 
+  /**
+   * Addresses after those, for when carriers hold earlier resets at the others. A node tests them
+   * in a space in which it has seen {@link #CROWDED_INDEX_COUNT} addresses in use.
+   */
+  public static final int OVERFLOW_INDEX_COUNT = 256;
+
+  public static final int FIRST_OVERFLOW_INDEX = RECOVERY_INDEX_COUNT + ANSWER_INDEX_COUNT;
+  public static final int CROWDED_INDEX_COUNT = RECOVERY_INDEX_COUNT - 1;
+
   /** Counts are kept for several epochs, because a corrected clock returns to an earlier one. */
   private static final int MAX_COUNTED_SPACES = 128;
 
@@ -42,6 +51,11 @@ public final class SendChain {
 
   private int directEpoch = -1;
   private long directAddress;
+
+  /** The latest overflow index, and the odd step to the next one. Not stored. */
+  private int overflowOffset;
+
+  private int overflowStep;
 
   public SendChain(KeyChain keys) {
     this.keys = keys;
@@ -136,6 +150,16 @@ public final class SendChain {
       setCount(space, getCount(space) & ((1 << RECOVERY_INDEX_COUNT) - 1));
     }
     return drawUnusedIndex(space, RECOVERY_INDEX_COUNT, ANSWER_INDEX_COUNT, random);
+  }
+
+  /** Returns the overflow indexes in a random cycle, which differs from that of a lost disk. */
+  public int drawOverflowIndex(RandomSource random) {
+    if (overflowStep == 0) {
+      overflowOffset = random.nextInt(OVERFLOW_INDEX_COUNT);
+      overflowStep = random.nextInt(OVERFLOW_INDEX_COUNT) | 1;
+    }
+    overflowOffset = (overflowOffset + overflowStep) % OVERFLOW_INDEX_COUNT;
+    return FIRST_OVERFLOW_INDEX + overflowOffset;
   }
 
   private int drawUnusedIndex(int space, int firstIndex, int count, RandomSource random) {

@@ -198,6 +198,13 @@ public final class Session {
     return chains;
   }
 
+  /** Returns whether carriers hold many of the contact's resets, and so probably of this end's. */
+  public boolean hasCrowdedWindow() {
+    return receiveChains.stream()
+        .flatMap(chain -> chain.windows.stream())
+        .anyMatch(ReceiveWindow::isCrowded);
+  }
+
   public void scheduleHandshakes(long dueSeconds) {
     handshakes.forEach(handshake -> handshake.schedule(dueSeconds));
   }
