@@ -68,6 +68,34 @@ class RestoreRepeatTest extends GroupFixture {
     assertThat(listAfter(deliverAndPage("second", cursor))).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void messageFromBeforeAClockWasSetBackIsRefused(boolean restoredBeforeCorrection) {
+    MemoryStorage backup = bob.storage.copy();
+    long correctMillis = clock.getWallMillis();
+    clock.setWallMillis(correctMillis + 2 * HOUR_SECONDS * 1000L);
+    long id = alice.send("bob", "once");
+    inFlight.addAll(alice.takeEnvelopes());
+    bob.fetch(inFlight);
+    assertThat(bob.receiveTexts()).containsExactly("once");
+    if (restoredBeforeCorrection) {
+      bob.restore(backup);
+      clock.setWallMillis(correctMillis);
+      bob.runDueTasks();
+      clock.advanceSeconds(3 * HOUR_SECONDS);
+    } else {
+      clock.setWallMillis(correctMillis);
+      bob.restore(backup);
+      bob.fetch(inFlight);
+    }
+    bob.restart();
+
+    exchangeAll(RECEIPT_HOURS + 3);
+
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(getState(alice, id)).isEqualTo(State.REFUSED);
+  }
+
   @Test
   void messageThatWasHeldInTheBackupIsNotListedAsNewAgain() {
     long correctMillis = clock.getWallMillis();

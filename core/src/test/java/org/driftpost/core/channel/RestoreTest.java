@@ -207,8 +207,12 @@ class RestoreTest extends EndpointPairFixture {
     } else {
       bob.fetch(envelopes);
     }
-    assertThat(bob.getMessenger().listInbox(null, 9)).hasSize(1 - shownCount);
-    assertThat(bob.receiveTexts()).hasSize(1 - shownCount);
+    // A direct exchange shows that the clocks disagree, and bob's may be the one that was set back.
+    int expectedCount = direct ? 0 : 1 - shownCount;
+    assertThat(bob.getMessenger().listInbox(null, 9)).hasSize(expectedCount);
+    assertThat(bob.receiveTexts()).hasSize(expectedCount);
+    assertThat(alice.getOutboxStates())
+        .containsExactly(direct ? SentMessage.State.REFUSED : SentMessage.State.SENT);
   }
 
   @Test

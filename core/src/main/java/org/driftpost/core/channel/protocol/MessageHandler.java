@@ -6,6 +6,7 @@ import org.driftpost.core.channel.protocol.PacketHandler.Outcome;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.InboxEntry;
 import org.driftpost.core.channel.state.ReceiveOrder;
+import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.TeamOrder;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Packet;
@@ -77,10 +78,20 @@ public record MessageHandler(ChannelContext context, Transmitter transmitter)
 
   /** Returns whether this node may have shown the message, and has since lost that record. */
   private boolean mayBeDuplicate(Channel channel, Packet packet) {
-    boolean leftAfterRestore = channel.session.isOwnInstance(packet.recipientInstance);
-    return packet.expirySeconds <= identity().deduplicationFloorSeconds
-        || (!leftAfterRestore
-            && packet.createdSeconds - packet.maxSenderLeadSeconds <= identity().restoreSeconds);
+    Session session = channel.session;
+    if (packet.expirySeconds <= identity().deduplicationFloorSeconds) {
+      return true;
+    }
+    if (session.isOwnInstance(packet.recipientInstance)) {
+      return false;
+    }
+    boolean leftBeforeNotice =
+        session.recovery.isRecentlyRestored(clock().getConfirmedSeconds())
+            && (packet.hasEarlierKeys || packet.recipientInstance != 0);
+    // The clock of the restore may have been behind that of the lost disk.
+    long lostSeconds =
+        Math.max(identity().restoreSeconds, leftBeforeNotice ? identity().aheadClockSeconds : 0);
+    return packet.createdSeconds - packet.maxSenderLeadSeconds <= lostSeconds;
   }
 
   private Outcome refuseMessage(Channel channel, Channel conversation, Packet packet, long stream) {

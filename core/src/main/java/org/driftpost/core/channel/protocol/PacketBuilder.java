@@ -61,8 +61,12 @@ public record PacketBuilder(ChannelContext context, KeyUpdater keyUpdater)
             || packet.messageId
                 != HandshakeKeys.deriveMessageId(
                     session, true, packet.stream, packet.sequence, packet.createdSeconds);
-    if (packet.createdSeconds <= session.recovery.peerRestoreSeconds + Packet.MAX_LEAD_SECONDS) {
-      packet.recipientInstance = entry.getTransmission().recipientInstance;
+    if (session.recovery.needsInstance(packet.createdSeconds)) {
+      int instance = entry.getTransmission().recipientInstance;
+      // Without an instance, the contact would judge by the clocks whether a copy left too early.
+      boolean mayPredateNotice =
+          instance == 0 && packet.createdSeconds <= session.recovery.peerRestoreNoticeSeconds;
+      packet.recipientInstance = mayPredateNotice ? ~session.getPeerInstance() : instance;
     }
     Group group = message.channel.group;
     if (group != null) {

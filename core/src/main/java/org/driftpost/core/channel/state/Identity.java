@@ -43,6 +43,9 @@ public final class Identity {
   /** When the latest restore took effect, or 0. */
   public long restoreSeconds;
 
+  /** The latest time that a clock ahead of this one has shown since that restore, or 0. */
+  public long aheadClockSeconds;
+
   /** The highest number of an inbox or outbox entry so far. */
   private long lastListNumber;
 
@@ -144,6 +147,14 @@ public final class Identity {
     restoreListNumber = lastListNumber;
   }
 
+  /** Stages that the lost disk's clock may have reached {@code seconds}, as another clock has. */
+  public void raiseAheadClock(long seconds) {
+    if (seconds > aheadClockSeconds) {
+      aheadClockSeconds = seconds;
+      saveBodyIfPossible();
+    }
+  }
+
   public void finishRestore() {
     restorePending = false;
     saveBody();
@@ -157,6 +168,7 @@ public final class Identity {
     if (restoreSeconds <= nowSeconds) {
       return false;
     }
+    aheadClockSeconds = Math.max(aheadClockSeconds, restoreSeconds);
     restoreSeconds = nowSeconds;
     saveBodyIfPossible();
     return true;
@@ -237,7 +249,7 @@ public final class Identity {
     output.put((byte) VERSION).put(privateKey).putInt((int) restoreSeconds).putLong(lastListNumber);
     output.putShort((short) retentionDays).put(Pack.intToBigEndian(urgentSeconds));
     output.putInt((int) resendFloorSeconds).putInt((int) legacyResendFloorSeconds);
-    output.putLong(restoreListNumber);
+    output.putLong(restoreListNumber).putInt((int) aheadClockSeconds);
   }
 
   private long encodeState() {
@@ -265,6 +277,7 @@ public final class Identity {
     resendFloorSeconds = version > 3 ? Fields.getSeconds(input) : 0;
     legacyResendFloorSeconds = version > 3 ? Fields.getSeconds(input) : deduplicationFloorSeconds;
     restoreListNumber = version > 3 ? input.getLong() : restoreSeconds << LIST_NUMBER_RATE_BITS;
+    aheadClockSeconds = version > 3 ? Fields.getSeconds(input) : 0;
     erasedEpoch = (int) (state >>> 16) & 0xffff;
     restorePending = (state & RESTORE_PENDING) != 0;
     erasurePending = (state & ERASURE_PENDING) != 0;

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Generations;
+import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Reset;
 import org.driftpost.core.channel.wire.ResetId;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,22 @@ public final class Recovery {
   /** Returns whether the contact has yet to confirm this node's latest restore. */
   public boolean isUnconfirmed() {
     return staleUntilSeconds == Epochs.NEVER;
+  }
+
+  /**
+   * Returns whether a packet from before the contact knew of this end's restore can still arrive.
+   */
+  public boolean isRecentlyRestored(long confirmedSeconds) {
+    return confirmedSeconds <= staleUntilSeconds;
+  }
+
+  /**
+   * Returns whether the contact may take a message of this time for one from before its restore.
+   */
+  public boolean needsInstance(long createdSeconds) {
+    return createdSeconds <= peerRestoreSeconds + Packet.MAX_LEAD_SECONDS
+        || (peerRestoreNoticeSeconds != 0
+            && createdSeconds <= peerRestoreNoticeSeconds + STALE_RESET_SECONDS);
   }
 
   public void confirmGeneration(long nowSeconds) {

@@ -111,6 +111,9 @@ public final class Packet {
   /** The recipient's instance that the sender knew before any copy left, or 0. */
   public int recipientInstance;
 
+  /** Not transmitted: whether it came under keys that an earlier disk of this node may have had. */
+  public boolean hasEarlierKeys;
+
   /** Not transmitted: the most by which the sender's clock is ahead, as far as that matters. */
   public long maxSenderLeadSeconds = MAX_LEAD_SECONDS;
 
