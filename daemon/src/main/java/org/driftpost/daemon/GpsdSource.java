@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
@@ -19,6 +21,7 @@ import org.driftpost.host.api.Json;
 import org.driftpost.host.api.StatedPosition;
 import org.driftpost.host.loop.EventLoop;
 import org.driftpost.host.loop.Transport;
+import org.driftpost.host.udp.HostLookup;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the node the fixes in gpsd's TPV reports, and reconnects whenever gpsd goes away. */
@@ -32,7 +35,8 @@ public final class GpsdSource implements Transport {
   private static final long RECONNECT_MILLIS = 2000;
 
   private final EventLoop loop;
-  private final InetSocketAddress address;
+  private final int port;
+  private final HostLookup lookup;
   private final ByteBuffer input = ByteBuffer.allocate(MAX_LINE_BYTES);
   private @Nullable SocketChannel channel;
   private boolean watching;
@@ -40,18 +44,26 @@ public final class GpsdSource implements Transport {
 
   public GpsdSource(EventLoop loop, InetSocketAddress address) {
     this.loop = loop;
-    this.address = address;
+    port = address.getPort();
+    lookup = new HostLookup(address.getHostString(), loop::wakeUp);
   }
 
   @Override
   public long poll(Node node, long nowMillis) throws IOException {
     try {
       if (channel == null && reconnectMillis <= nowMillis) {
+        InetAddress[] hosts = lookup.pollAddresses();
+        if (hosts == null) {
+          return Long.MAX_VALUE;
+        }
+        if (hosts.length == 0) {
+          throw new UnknownHostException("the host name of gpsd does not resolve");
+        }
         channel = SocketChannel.open();
         // The client only reads, so nothing else would reveal that a remote gpsd has lost power.
         channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
         channel.configureBlocking(false).register(loop.getSelector(), SelectionKey.OP_CONNECT);
-        channel.connect(address);
+        channel.connect(new InetSocketAddress(hosts[0], port));
       }
       if (channel != null && channel.finishConnect()) {
         readReports(channel, node);

@@ -19,6 +19,7 @@ import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.host.udp.SocketAddresses;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Parses the values of options. A bad value is a usage error that shows the expected form. */
@@ -108,10 +109,22 @@ public final class Converters {
     return now -> time;
   }
 
+  /** Accepts HOST:PORT without the lookup of a name, so that the daemon starts out of range. */
+  static final class RemoteAddress implements ITypeConverter<InetSocketAddress> {
+    @Override
+    public InetSocketAddress convert(String value) {
+      InetSocketAddress address = parseAddress(value, false);
+      if (address.getPort() == 0) {
+        throw new TypeConversionException("'" + value + "' needs a port above 0");
+      }
+      return address;
+    }
+  }
+
   /** Accepts HOST:PORT. */
-  static InetSocketAddress parseAddress(String value, boolean resolveHost) {
+  private static InetSocketAddress parseAddress(String value, boolean resolveHost) {
     try {
-      return resolveHost ? SocketAddresses.parse(value) : SocketAddresses.parseUnresolved(value);
+      return resolveHost ? SocketAddresses.parse(value) : SocketAddresses.parseDeferred(value);
     } catch (MalformedDataException e) {
       throw new TypeConversionException(e.getMessage());
     }

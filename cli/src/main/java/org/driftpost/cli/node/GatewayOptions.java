@@ -10,25 +10,11 @@ import java.util.List;
 import org.driftpost.cli.CommandSupport;
 import org.driftpost.daemon.tcp.GatewaySettings;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.TypeConversionException;
 
 /** The options of {@code driftpost run} for TCP links between gateways. See docs/gateways.md. */
 final class GatewayOptions extends CommandSupport {
   private static final long BYTES_PER_MEGABYTE = 1_000_000;
-
-  /** Accepts HOST:PORT without a lookup, so that a gateway starts during an outage. */
-  static final class PeerConverter implements ITypeConverter<InetSocketAddress> {
-    @Override
-    public InetSocketAddress convert(String value) {
-      InetSocketAddress address = Converters.parseAddress(value, false);
-      if (address.getPort() == 0) {
-        throw new TypeConversionException("'" + value + "' needs a port above 0");
-      }
-      return address;
-    }
-  }
 
   @Option(
       names = "--gateway-listen",
@@ -39,7 +25,7 @@ final class GatewayOptions extends CommandSupport {
   @Option(
       names = "--gateway-peer",
       paramLabel = "HOST:PORT",
-      converter = PeerConverter.class,
+      converter = Converters.RemoteAddress.class,
       description = "A gateway to stay connected to. Repeatable; one side is enough.")
   private final List<InetSocketAddress> peers = new ArrayList<>();
 

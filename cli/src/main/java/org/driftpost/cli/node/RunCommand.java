@@ -64,6 +64,7 @@ public final class RunCommand extends CommandSupport implements Callable<Integer
   @Option(
       names = "--peer",
       paramLabel = "HOST:PORT",
+      converter = Converters.RemoteAddress.class,
       description = "A node to meet whenever it is reachable. Repeatable; one side is enough.")
   private final List<InetSocketAddress> peers = new ArrayList<>();
 
@@ -83,6 +84,7 @@ public final class RunCommand extends CommandSupport implements Callable<Integer
   @Option(
       names = "--gpsd",
       paramLabel = "HOST:PORT",
+      converter = Converters.RemoteAddress.class,
       description = "Take positions from gpsd, which usually listens on 127.0.0.1:2947.")
   private @Nullable InetSocketAddress gpsdAddress;
 

@@ -107,6 +107,15 @@ class GatewayTest {
   }
 
   @Test
+  void daemonStartsWhileNoNameResolves() throws Exception {
+    // The resolver rejects an empty label without a query.
+    try (DaemonProcess unused =
+        town.startProcess("--peer=relay..invalid:47481", "--gpsd=gps..invalid:2947")) {
+      waitUntil("the start", () -> getGauge(town, "gpsd_connected") == 0);
+    }
+  }
+
+  @Test
   void incompleteOptionsAreRefused() throws IOException {
     town.checkFailure(2, "--gateway-key-file", "run", "--gateway-peer=localhost:1");
     String shortKey = "--gateway-key-file=" + Files.write(root.resolve("key"), new byte[3]);

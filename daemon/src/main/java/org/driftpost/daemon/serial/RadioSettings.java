@@ -90,15 +90,15 @@ public record RadioSettings(
     return band == null ? DEFAULT_DUTY_CYCLE_PERCENT : band.dutyCyclePercent();
   }
 
-  /** Returns the sub-band that holds the whole signal, or null outside EU868. */
+  /** Returns the sub-band that holds the whole signal, or null if all of it is outside EU868. */
   private static @Nullable Band findBand(@Nullable Long frequencyHertz, Modulation modulation) {
     Band whole = BANDS[BANDS.length - 1];
+    int halfWidth = modulation instanceof Modulation.Lora lora ? lora.bandwidthHertz() / 2 : 0;
     if (frequencyHertz == null
-        || frequencyHertz < whole.lowHertz()
-        || frequencyHertz > whole.highHertz()) {
+        || frequencyHertz + halfWidth < whole.lowHertz()
+        || frequencyHertz - halfWidth > whole.highHertz()) {
       return null;
     }
-    int halfWidth = modulation instanceof Modulation.Lora lora ? lora.bandwidthHertz() / 2 : 0;
     for (Band band : BANDS) {
       if (frequencyHertz - halfWidth >= band.lowHertz()
           && frequencyHertz + halfWidth <= band.highHertz()) {

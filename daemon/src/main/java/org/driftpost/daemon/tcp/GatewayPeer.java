@@ -2,9 +2,8 @@ package org.driftpost.daemon.tcp;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import org.driftpost.host.udp.HostLookup;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway that this one dials: when to try next, and at which address. */
@@ -13,8 +12,7 @@ final class GatewayPeer {
   private static final long MAX_RETRY_MILLIS = 60_000;
 
   private final InetSocketAddress address;
-  private final Runnable wakeUp;
-  private @Nullable CompletableFuture<InetAddress[]> lookup;
+  private final HostLookup lookup;
   private @Nullable GatewayConnection connection;
   private long retryMillis = Long.MIN_VALUE;
   private long retryIntervalMillis = FIRST_RETRY_MILLIS;
@@ -22,7 +20,7 @@ final class GatewayPeer {
 
   GatewayPeer(InetSocketAddress address, Runnable wakeUp) {
     this.address = address;
-    this.wakeUp = wakeUp;
+    lookup = new HostLookup(address.getHostString(), wakeUp);
   }
 
   /** Returns an address if it is time to dial. The caller then calls {@link #handleAttempt}. */
@@ -37,16 +35,10 @@ final class GatewayPeer {
     if (connection != null || nowMillis < retryMillis) {
       return null;
     }
-    if (lookup == null) {
-      // A lookup blocks for seconds during an outage, which the node's thread must not.
-      lookup = CompletableFuture.supplyAsync(this::resolveHost);
-      var unused = lookup.thenRun(wakeUp);
-    }
-    if (!lookup.isDone()) {
+    InetAddress[] hosts = lookup.pollAddresses();
+    if (hosts == null) {
       return null;
     }
-    InetAddress[] hosts = lookup.join();
-    lookup = null;
     if (hosts.length == 0) {
       handleAttempt(null, nowMillis);
       return null;
@@ -67,14 +59,6 @@ final class GatewayPeer {
   }
 
   long getDeadlineMillis() {
-    return connection == null && lookup == null ? retryMillis : Long.MAX_VALUE;
-  }
-
-  private InetAddress[] resolveHost() {
-    try {
-      return InetAddress.getAllByName(address.getHostString());
-    } catch (UnknownHostException e) {
-      return new InetAddress[0];
-    }
+    return connection == null && !lookup.isRunning() ? retryMillis : Long.MAX_VALUE;
   }
 }

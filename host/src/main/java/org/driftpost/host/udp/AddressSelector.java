@@ -4,27 +4,27 @@ import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses which of the machine's current addresses to listen on. */
 interface AddressSelector {
   List<LocalAddress> selectAddresses(List<LocalAddress> available);
 
-  /** Selects one IPv4 address of each named interface. */
+  /** Selects one IPv4 address in each subnet of each named interface. */
   static AddressSelector forInterfaces(Collection<String> names) {
+    List<LocalAddress> selected = new ArrayList<>();
     return available -> {
-      Set<String> remainingNames = new HashSet<>(names);
-      List<LocalAddress> selected = new ArrayList<>();
+      // An address in use stays, since its encounters would end.
+      selected.retainAll(available);
       for (LocalAddress local : available) {
         if (local.address() instanceof Inet4Address
-            && remainingNames.remove(local.interfaceName())) {
+            && names.contains(local.interfaceName())
+            && selected.stream().noneMatch(local::isInSubnetOf)) {
           selected.add(local);
         }
       }
-      return selected;
+      return List.copyOf(selected);
     };
   }
 
@@ -37,6 +37,7 @@ interface AddressSelector {
     private final InetAddress configured;
     private @Nullable String interfaceName;
     private @Nullable List<LocalAddress> initialAddresses;
+    private @Nullable LocalAddress substitute;
 
     Following(InetAddress configured) {
       this.configured = configured;
@@ -53,17 +54,29 @@ interface AddressSelector {
           return List.of(local);
         }
       }
+      LocalAddress best = null;
       for (LocalAddress local : available) {
         boolean followed =
             interfaceName == null
                 ? !initialAddresses.contains(local)
                 : interfaceName.equals(local.interfaceName());
-        if (followed && hasSameScope(local.address())) {
-          interfaceName = local.interfaceName();
-          return List.of(local);
+        if (followed
+            && hasSameScope(local.address())
+            && (best == null || getPreference(local) > getPreference(best))) {
+          best = local;
         }
       }
-      return List.of();
+      substitute = best;
+      if (best == null) {
+        return List.of();
+      }
+      interfaceName = best.interfaceName();
+      return List.of(best);
+    }
+
+    /** Prefers a routable address, and then the one in use. */
+    private int getPreference(LocalAddress local) {
+      return (local.address().isLinkLocalAddress() ? 0 : 2) + (local.equals(substitute) ? 1 : 0);
     }
 
     private boolean hasSameScope(InetAddress address) {

@@ -54,7 +54,9 @@ final class Dialer implements Closeable {
     try {
       UdpSocket socket = new UdpSocket(loop, new InetSocketAddress(localAddress, 0), false);
       sockets.put(peer, socket);
-      socket.connect(peer);
+      if (!isStaticPeer(peer)) {
+        socket.connect(peer);
+      }
       socket.addSession(encounter, peer);
     } catch (IOException e) {
       encounter.close();
@@ -67,6 +69,17 @@ final class Dialer implements Closeable {
     UdpSocket socket = sockets.remove(peer);
     if (socket != null) {
       socket.close();
+    }
+  }
+
+  /**
+   * A peer that listens on a wildcard address may answer from another address than the dialed one,
+   * so a static peer's socket takes any source until the dialed one has answered.
+   */
+  void receiveDatagrams() {
+    for (UdpSocket socket : getSockets()) {
+      socket.receiveDatagrams(socket::handleFromOtherAddress);
+      socket.connectIfAnswered();
     }
   }
 

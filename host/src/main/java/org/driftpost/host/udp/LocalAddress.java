@@ -1,5 +1,6 @@
 package org.driftpost.host.udp;
 
+import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.InterfaceAddress;
 import java.net.NetworkInterface;
@@ -24,6 +25,17 @@ record LocalAddress(String interfaceName, InetAddress address, int prefixLength)
       // Java reports a machine without any configured interface in this way.
     }
     return addresses;
+  }
+
+  boolean isInSubnetOf(LocalAddress other) {
+    return interfaceName.equals(other.interfaceName)
+        && prefixLength == other.prefixLength
+        && getPrefix().equals(other.getPrefix());
+  }
+
+  private BigInteger getPrefix() {
+    byte[] bytes = address.getAddress();
+    return new BigInteger(1, bytes).shiftRight(bytes.length * Byte.SIZE - prefixLength);
   }
 
   private static void addAddresses(NetworkInterface device, List<LocalAddress> addresses) {

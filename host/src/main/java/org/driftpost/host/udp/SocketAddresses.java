@@ -9,12 +9,13 @@ import org.driftpost.core.model.MalformedDataException;
 /** Converts between socket addresses and the text {@code HOST:PORT}. */
 public final class SocketAddresses {
   private static final Pattern FORMAT = Pattern.compile("(\\[.+]|[^:\\s]+):(\\d{1,5})");
+  private static final Pattern IP_LITERAL = Pattern.compile("\\[.+]|[\\d.]+");
   private static final int MAX_PORT = 65535;
 
   private SocketAddresses() {}
 
   /** Parses {@code text} without a lookup. An IPv6 host is in brackets. */
-  public static InetSocketAddress parseUnresolved(String text) {
+  private static InetSocketAddress parseUnresolved(String text) {
     Matcher matcher = FORMAT.matcher(text);
     if (!matcher.matches() || Integer.parseInt(matcher.group(2)) > MAX_PORT) {
       throw new MalformedDataException(
@@ -33,7 +34,16 @@ public final class SocketAddresses {
     return address;
   }
 
+  /** Parses {@code text}, and leaves a host name unresolved, unlike an IP address. */
+  public static InetSocketAddress parseDeferred(String text) {
+    InetSocketAddress parsed = parseUnresolved(text);
+    return IP_LITERAL.matcher(parsed.getHostString()).matches() ? parse(text) : parsed;
+  }
+
   public static String format(InetSocketAddress address) {
+    if (address.isUnresolved()) {
+      return address.getHostString() + ":" + address.getPort();
+    }
     String host = address.getAddress().getHostAddress();
     return (address.getAddress() instanceof Inet6Address ? "[" + host + "]" : host)
         + ":"

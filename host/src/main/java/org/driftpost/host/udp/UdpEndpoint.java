@@ -48,9 +48,7 @@ final class UdpEndpoint implements Closeable {
             listener.addSession(encounter, source);
           }
         });
-    for (UdpSocket socket : dialer.getSockets()) {
-      socket.receiveDatagrams((source, frame, length) -> {});
-    }
+    dialer.receiveDatagrams();
     long deadlineMillis = discovery == null ? Long.MAX_VALUE : discovery.poll(node, nowMillis);
     deadlineMillis = Math.min(deadlineMillis, dialer.poll(node, nowMillis));
     for (UdpSocket socket : getSockets()) {

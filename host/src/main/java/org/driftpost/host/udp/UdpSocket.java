@@ -40,6 +40,7 @@ final class UdpSocket implements Closeable {
   private final ByteBuffer buffer = ByteBuffer.allocate(UdpTransport.LINK.mtuBytes() + 1);
 
   private int transmitCount;
+  private boolean otherAddressAnswered;
 
   /** Binds to {@code address}; if {@code shared}, other processes may bind to it too. */
   UdpSocket(EventLoop loop, InetSocketAddress address, boolean shared) throws IOException {
@@ -76,6 +77,29 @@ final class UdpSocket implements Closeable {
   /** Restricts the socket to one peer, so that ICMP errors end its encounter at once. */
   void connect(InetSocketAddress peer) throws IOException {
     channel.connect(peer);
+  }
+
+  /** Connects a dialing socket once its peer has answered from the dialed address. */
+  void connectIfAnswered() {
+    for (UdpSession session : List.copyOf(sessions.values())) {
+      if (session.isAnswered() && !otherAddressAnswered && !channel.isConnected()) {
+        try {
+          connect(session.peer);
+        } catch (IOException e) {
+          closeSession(session.peer);
+        }
+      }
+    }
+  }
+
+  /** Passes a datagram from the dialed port of another address to a dialing socket's encounter. */
+  void handleFromOtherAddress(InetSocketAddress source, byte[] frame, int length) {
+    for (UdpSession session : List.copyOf(sessions.values())) {
+      if (session.peer.getPort() == source.getPort()) {
+        otherAddressAnswered = true;
+        session.handleFrame(frame, length);
+      }
+    }
   }
 
   void broadcast(byte[] frame, InetSocketAddress target) throws IOException {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.driftpost.core.Node;
 import org.driftpost.core.encounter.Encounter;
@@ -44,7 +45,7 @@ public final class UdpTransport implements Transport {
 
   private final Map<LocalAddress, UdpEndpoint> endpoints = new LinkedHashMap<>();
   private volatile InetSocketAddress localAddress;
-  private List<InetSocketAddress> staticPeers = List.of();
+  private List<StaticPeer> staticPeers = List.of();
   private long nextScanMillis = Long.MIN_VALUE;
 
   /**
@@ -93,16 +94,20 @@ public final class UdpTransport implements Transport {
     return endpoints.values().stream().anyMatch(UdpEndpoint::isDiscovering);
   }
 
-  /** Replaces the peers with which the node keeps trying to hold an encounter. */
+  /**
+   * Replaces the peers with which the node keeps trying to hold an encounter. An unresolved one is
+   * dialed whenever its name resolves.
+   */
   public void setStaticPeers(List<InetSocketAddress> peers) throws IOException {
     if (peers.size() > MAX_STATIC_PEERS) {
       throw new RefusedException(peers.size() + " peers exceed the limit of " + MAX_STATIC_PEERS);
     }
     InetAddress local = localAddress.getAddress();
     for (InetSocketAddress peer : peers) {
+      InetAddress host = peer.isUnresolved() ? local : peer.getAddress();
       if (peer.getPort() == 0
-          || peer.getAddress().getClass() != local.getClass()
-          || (local.isLoopbackAddress() && !peer.getAddress().isLoopbackAddress())) {
+          || host.getClass() != local.getClass()
+          || (local.isLoopbackAddress() && !host.isLoopbackAddress())) {
         throw new RefusedException(
             "peer "
                 + SocketAddresses.format(peer)
@@ -111,10 +116,9 @@ public final class UdpTransport implements Transport {
                 + "; give its port, and set --listen to an address on its network");
       }
     }
-    staticPeers = List.copyOf(peers);
-    for (UdpEndpoint endpoint : endpoints.values()) {
-      applyStaticPeers(endpoint);
-    }
+    staticPeers =
+        peers.stream().map(peer -> new StaticPeer(loop, peer)).collect(Collectors.toList());
+    applyStaticPeers();
   }
 
   @Override
@@ -129,6 +133,12 @@ public final class UdpTransport implements Transport {
       }
     }
     long deadlineMillis = selector == null ? Long.MAX_VALUE : nextScanMillis;
+    for (StaticPeer peer : staticPeers) {
+      if (peer.updateAddress(localAddress.getAddress(), nowMillis)) {
+        applyStaticPeers();
+      }
+      deadlineMillis = Math.min(deadlineMillis, peer.getDeadlineMillis());
+    }
     for (UdpEndpoint endpoint : List.copyOf(endpoints.values())) {
       deadlineMillis = Math.min(deadlineMillis, endpoint.poll(node, nowMillis));
     }
@@ -173,7 +183,7 @@ public final class UdpTransport implements Transport {
     UdpEndpoint endpoint = new UdpEndpoint(loop, socketAddress, discoveryPort);
     endpoints.put(address, endpoint);
     localAddress = endpoint.localAddress;
-    applyStaticPeers(endpoint);
+    applyStaticPeers();
   }
 
   private void closeEndpointsExcept(List<LocalAddress> keptAddresses) throws IOException {
@@ -184,11 +194,20 @@ public final class UdpTransport implements Transport {
     }
   }
 
-  private void applyStaticPeers(UdpEndpoint endpoint) throws IOException {
-    // Nodes may share one list of peers, which then includes each of them.
-    List<InetSocketAddress> peers = new ArrayList<>(staticPeers);
-    peers.removeIf(peer -> isOwnAddress(peer, endpoint.localAddress));
-    endpoint.dialer.setStaticPeers(peers);
+  private void applyStaticPeers() throws IOException {
+    List<InetSocketAddress> peers = new ArrayList<>();
+    for (StaticPeer peer : staticPeers) {
+      InetSocketAddress address = peer.getAddress();
+      // Nodes may share one list of peers, which then includes each of them.
+      if (address != null
+          && endpoints.values().stream()
+              .noneMatch(own -> isOwnAddress(address, own.localAddress))) {
+        peers.add(address);
+      }
+    }
+    for (UdpEndpoint endpoint : endpoints.values()) {
+      endpoint.dialer.setStaticPeers(peers);
+    }
   }
 
   private Stream<Encounter> findEncounters(Function<UdpEndpoint, List<UdpSocket>> getSockets) {

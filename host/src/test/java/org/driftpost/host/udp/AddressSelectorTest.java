@@ -33,10 +33,32 @@ class AddressSelectorTest {
   }
 
   @Test
-  void namedInterfacesGiveOneIpv4AddressEach() {
+  void namedInterfacesGiveOneIpv4AddressForEachSubnet() {
     AddressSelector selector = AddressSelector.forInterfaces(List.of("wlan0", "eth0", "wlan1"));
     assertThat(selector.selectAddresses(List.of(linkLocal, home, visit, office, mobile)))
-        .containsExactly(home, office);
+        .containsExactly(home, visit, office);
+  }
+
+  @Test
+  void addedAddressDoesNotReplaceTheOneInUse() throws UnknownHostException {
+    AddressSelector selector = AddressSelector.forInterfaces(List.of("wlan0"));
+    LocalAddress alias = createAddress("wlan0", "10.1.0.6");
+    selector.selectAddresses(List.of(home));
+
+    assertThat(selector.selectAddresses(List.of(alias, home))).containsExactly(home);
+    assertThat(selector.selectAddresses(List.of(alias))).containsExactly(alias);
+  }
+
+  @Test
+  void substituteIsRoutableIfPossibleAndStays() throws UnknownHostException {
+    AddressSelector selector = new AddressSelector.Following(home.address());
+    LocalAddress automatic = createAddress("wlan0", "169.254.3.3");
+    LocalAddress alias = createAddress("wlan0", "10.3.0.6");
+    selector.selectAddresses(List.of(home));
+
+    assertThat(selector.selectAddresses(List.of(automatic))).containsExactly(automatic);
+    assertThat(selector.selectAddresses(List.of(automatic, visit))).containsExactly(visit);
+    assertThat(selector.selectAddresses(List.of(alias, visit))).containsExactly(visit);
   }
 
   private static LocalAddress createAddress(String name, String literal)
