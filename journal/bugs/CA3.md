@@ -11,4 +11,4 @@ stream, and the upload is spent. The cipher is now also created for each round, 
 
 **Cost:** One more visit. The relay sees the link end, as it does when a phone leaves or changes its zone.
 
-**Test:** `BlockKeyTest.fixAtAnotherSiteEndsARelayLink`.
+**Test:** `BlockKeyTest.fixAtAnotherSiteEndsARelayLink` and `KeyRotationTest.relayLinkThatOutlastsASwitchUsesTheNewKey`.

@@ -9,6 +9,7 @@ pace assumed at least 5.4 MB a day.
 
 **Fix:** The first frame states the cap, and both ends use the lower one. Between zones the query has its least size, the slots follow the cap, and
 rounds are paced by the true cap, with a burst of half an hour's share.
+That pace first held up a backlog too, although the allowance was free, so a round that was mostly copies is now followed at once.
 
 **Cost:** In a busy village a gateway with a cap of 1 MB starts a round every 15 minutes; with 10 MB, every 90 s. A hub of 0.3.0 still ignores the
 cap.

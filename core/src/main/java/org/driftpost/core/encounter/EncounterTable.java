@@ -13,10 +13,10 @@ public final class EncounterTable {
   public static final int CAPACITY = 32;
 
   /**
-   * A relay also keeps this many links that have had their upload: the phones of one subnet. A
-   * replaced phone would return at once, with a whole upload, and replace the next.
+   * A node also keeps this many {@linkplain LinkEncounter#isPersistent persistent} links, enough
+   * for the phones of one subnet. A replaced peer would return at once, and replace the next.
    */
-  private static final int UPLOADED_CAPACITY = 256;
+  private static final int PERSISTENT_CAPACITY = 256;
 
   /** The age from which an idle encounter can be replaced. It bounds the rate of handshakes. */
   private static final long MIN_IDLE_AGE_MILLIS = 2_000;
@@ -101,11 +101,11 @@ public final class EncounterTable {
       return List.of();
     }
     List<Entry> visits = new ArrayList<>(entries);
-    visits.removeIf(entry -> entry.encounter().hasUpload());
+    visits.removeIf(entry -> entry.encounter().isPersistent());
     if (visits.size() >= CAPACITY) {
       return visits;
     }
-    return entries.size() < CAPACITY + UPLOADED_CAPACITY ? List.of() : entries;
+    return entries.size() < CAPACITY + PERSISTENT_CAPACITY ? List.of() : entries;
   }
 
   private @Nullable Encounter findReplaceable(List<Entry> competitors) {

@@ -132,9 +132,9 @@ public final class LinkEncounter implements Encounter {
     return link.isEstablished();
   }
 
-  /** Returns whether this node is a blind relay, and has had the upload of the peer's visit. */
-  boolean hasUpload() {
-    return exchange.hasUpload();
+  /** Returns whether the peer is a gateway, or a phone whose upload this relay has had. */
+  boolean isPersistent() {
+    return (properties.isGateway() && link.isEstablished()) || exchange.hasUpload();
   }
 
   /** Returns whether the peer has proved that it is a phone. */

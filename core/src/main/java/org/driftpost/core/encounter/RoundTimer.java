@@ -37,6 +37,7 @@ final class RoundTimer {
   private long rateLimitMillis = Long.MIN_VALUE;
   private long idleIntervalMillis = MIN_INTERVAL_MILLIS;
   private long roundBytes;
+  private long payloadBytes;
 
   /** The time until which the earlier rounds have used a gateway's share of its cap. */
   private long chargedUntilMillis = Long.MIN_VALUE;
@@ -53,17 +54,20 @@ final class RoundTimer {
     chargedUntilMillis = Math.max(getChargedUntilMillis(), nowMillis - GATEWAY_BURST_MILLIS);
     roundStartMillis = nowMillis;
     roundBytes = 0;
+    payloadBytes = 0;
     idleIntervalMillis =
         Math.min(MAX_INTERVAL_MILLIS, 2 * (afterChange ? MIN_INTERVAL_MILLIS : idleIntervalMillis));
   }
 
-  /** Counts a record of either side that another round would repeat. */
+  /** Counts a record of either side: one that another round would repeat, or copies. */
   void handleRecord(byte kind, int length) {
     if (kind == RecordKind.PAGE
         || kind == RecordKind.QUERY
         || kind == RecordKind.OFFER
         || kind == RecordKind.ROUTES) {
       roundBytes += length;
+    } else if (kind == RecordKind.COPIES || kind == RecordKind.BATCH) {
+      payloadBytes += length;
     }
   }
 
@@ -74,6 +78,9 @@ final class RoundTimer {
    */
   long getDeadlineMillis(boolean changed) {
     long airtimeMillis = roundBytes * 1000 / link.bytesPerSecond() * AIRTIME_DIVISOR;
+    if (hasGatewayBacklog()) {
+      return roundStartMillis + MIN_INTERVAL_MILLIS;
+    }
     if (link.dutyCycle() < 1) {
       // Rounds that may find nothing must not use up the allowance that later encounters need.
       long allowanceMillis = getAllowanceMillis() * (changed ? 1 : AIRTIME_DIVISOR);
@@ -92,7 +99,14 @@ final class RoundTimer {
   }
 
   private long getChargedUntilMillis() {
-    return chargedUntilMillis + GATEWAY_CAP_DIVISOR * getAllowanceMillis();
+    return chargedUntilMillis
+        + (hasGatewayBacklog() ? 0 : GATEWAY_CAP_DIVISOR * getAllowanceMillis());
+  }
+
+  /** Returns whether this round was mostly copies. Only the host's cap paces such rounds. */
+  private boolean hasGatewayBacklog() {
+    return link.isGateway()
+        && payloadBytes > AIRTIME_DIVISOR * (roundBytes + GATEWAY_ROUND_OVERHEAD_BYTES);
   }
 
   /** Returns the time in which the duty cycle allows what a repetition of this round takes. */

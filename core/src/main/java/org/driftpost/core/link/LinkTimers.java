@@ -4,6 +4,9 @@ package org.driftpost.core.link;
 final class LinkTimers {
   private static final long BASE_TIMEOUT_MILLIS = 10_000;
 
+  /** A satellite link may be far slower than its nominal rate: two frames at 2,400 bit/s. */
+  private static final long MIN_GATEWAY_TIMEOUT_MILLIS = 30_000;
+
   /** A sender on a half-duplex channel hears nothing during its burst, nor during other links'. */
   private static final int TIMEOUT_FRAMES = 96;
 
@@ -30,7 +33,10 @@ final class LinkTimers {
     long frameMillis = 1000L * properties.mtuBytes() / properties.bytesPerSecond();
     double timeoutFrames =
         Math.max(TIMEOUT_FRAMES, ALLOWANCE_FRAMES / properties.getBoundedDutyCycle());
-    timeoutMillis = BASE_TIMEOUT_MILLIS + (long) (timeoutFrames * frameMillis);
+    timeoutMillis =
+        Math.max(
+            properties.isGateway() ? MIN_GATEWAY_TIMEOUT_MILLIS : 0,
+            BASE_TIMEOUT_MILLIS + (long) (timeoutFrames * frameMillis));
     firstProbeMillis = BASE_PROBE_MILLIS + PROBE_FRAMES * frameMillis;
     maxProbeMillis = timeoutMillis / PROBES_PER_TIMEOUT;
     probeIntervalMillis = firstProbeMillis;

@@ -63,8 +63,9 @@ final class PeerHistory {
     }
   }
 
+  /** Returns whether no phone could lately have taken an envelope to this zone's relays. */
   boolean isWithoutPhones() {
-    return Math.abs(clock.getNowSeconds() - workerSeconds) >= isolationSeconds;
+    return Math.abs(clock.getNowSeconds() - residentSeconds) >= isolationSeconds;
   }
 
   boolean isWithoutResidents() {

@@ -12,6 +12,8 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.driftpost.core.encounter.relay.BlockCipher;
+import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.keys.EnrollmentStatus.State;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.KeyGeneration;
@@ -23,6 +25,7 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelayCredential;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.testing.RecordLog;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
@@ -117,6 +120,27 @@ class KeyRotationTest {
         .map(ZoneKey::generation)
         .containsExactly(3, 2, 1, 0);
     assertThat(keyring.getZoneKeys(0, endSeconds)).map(ZoneKey::generation).containsExactly(3);
+  }
+
+  @Test
+  void relayLinkThatOutlastsASwitchUsesTheNewKey() {
+    publishRotation(startUpdate(), 600);
+    TestDevice phone = createDevice(VILLAGE);
+    RecordLog log = new RecordLog();
+    TestDevice relay = new TestDevice(file, Role.RELAY, 8_000_000, network.clock, 1, log);
+    relay.moveTo(0);
+    TestLink link = new TestLink(phone, relay, TestLink.WIFI).runFor(700, false);
+    log.clear();
+
+    link.runFor(400, false);
+
+    ZoneKey newKey = TestEnrollment.loadKeyring(phone).getZoneKeys(0, getNowSeconds()).get(0);
+    assertThat(newKey.generation()).isOne();
+    BlockCipher cipher =
+        new BlockCipher(List.of(newKey), file.getZoneMap().findSite(getPosition(0)));
+    assertThat(log.listBodies(RecordKind.UPLOAD))
+        .isNotEmpty()
+        .allMatch(upload -> cipher.openIndex(upload.array(), 1) != null);
   }
 
   @Test

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import org.driftpost.core.Node;
 import org.driftpost.core.carry.SharedStorage;
 import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.keys.TestEnrollment;
 import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
@@ -143,6 +145,38 @@ class GatewayRoutingTest {
     assertThat(nearGateway.node.getStatus().encounterCount()).isOne();
     assertThat(counters.get(Counter.FRAME_BYTES_SENT) + counters.get(Counter.FRAME_BYTES_RECEIVED))
         .isLessThan(capBytes / 5);
+  }
+
+  @Test
+  void backlogCrossesACappedLinkWithoutWaitingForIdleRounds() {
+    List<byte[]> envelopes = network.createEnvelopes(3000, 6, network.getZone(FAR_SITE));
+    network.createPeer(0, 0).sendCopies(envelopes, 1).visit(nearGateway);
+    LinkProperties capped = new LinkProperties(LinkKind.GATEWAY, 4096, 125_000, 0.0001);
+
+    new TestLink(nearGateway, farGateway, capped).runFor(60, false);
+
+    assertThat(farGateway.getCounts()).hasSameSizeAs(envelopes);
+  }
+
+  @Test
+  void hubKeepsMoreGatewayLinksThanOtherEncounters() {
+    int linkCount = Node.MAX_ENCOUNTER_COUNT + 2;
+    for (int i = 0; i < linkCount; i++) {
+      new TestLink(nearGateway, addGateway(FAR_SITE), REMOTE).runFor(1, false);
+    }
+
+    assertThat(nearGateway.node.getStatus().encounterCount()).isEqualTo(linkCount);
+  }
+
+  @Test
+  void gatewayLinkOutlastsOneFrameAt2400BitsPerSecond() {
+    Encounter encounter =
+        nearGateway.node.startEncounter(new LinkProperties(LinkKind.GATEWAY, 4096, 125_000));
+
+    network.clock.advanceSeconds(2 * 4096 * 8 / 2400);
+    encounter.handleTimeout();
+
+    assertThat(encounter.isClosed()).isFalse();
   }
 
   @Test

@@ -226,6 +226,19 @@ class RelayLinkTest {
   }
 
   @Test
+  void authorThatMeetsOnlyPhonesWithoutTheZoneKeyCountsAsIsolated() {
+    network.connect(phone, "phone", network.addPhone(0), "neighbor");
+    phone.send("neighbor", "hello");
+
+    for (int hour = 0; hour < 13; hour++) {
+      network.clock.advanceSeconds(HOUR_SECONDS);
+      network.createPeer(4, 0).visit(phone);
+    }
+
+    assertThat(visitRelay(phone, 0, TestLink.WIFI)).isNotEmpty();
+  }
+
+  @Test
   void phoneRequestsOnlyOnASlowLinkAndDelaysItsOwnVaccine() {
     TestDevice relay = network.addDevice(Role.RELAY, 0, 1_000_000, log);
     ScriptedUploader.upload(network, 0, relay, network.sealMessages(phone, 1, 1));

@@ -1,6 +1,7 @@
 package org.driftpost.core.encounter.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.driftpost.core.link.LinkKind;
@@ -133,6 +134,23 @@ class LongRelayLinkTest {
     network.meet(phone, relay);
 
     assertThat(phone.receiveTexts()).hasSize(1);
+  }
+
+  /** A known limit: an allowance that followed the store would show the store to the relay. */
+  @Test
+  void burstOnAnOpenLinkIsExpectedToMissTheRelay() {
+    TestDevice gateway = network.addPhone(0);
+    TestLink link = new TestLink(gateway, relay, UDP).runFor(5, false);
+    List<byte[]> envelopes = network.createEnvelopes(300, 2, 0);
+    network.createPeer(0, 0).sendCopies(envelopes, 1).visit(gateway);
+
+    link.runFor(660, false);
+
+    List<byte[]> uploaded = log.listUploadedEnvelopes(network.createCipher(0));
+    assertThat(uploaded).isNotEmpty();
+    assertThatThrownBy(() -> assertThat(uploaded).hasSameSizeAs(envelopes))
+        .as("expected to fail")
+        .isInstanceOf(AssertionError.class);
   }
 
   /** A block has space for 6 envelopes of the largest size. */
