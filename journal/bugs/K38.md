@@ -6,7 +6,7 @@
 
 **Cause.** Loading and the periodic tasks had no boundary for each record or channel, and the changes that an exception interrupted stayed staged for the next commit.
 
-**Fix.** An undecodable record is quarantined, and counts as damage. A bug in a channel's tasks, packets or scan aborts the store like a crash, and the reloaded node suspends that channel, names it in the status, and retries it hourly. Catching the exception and going on was rejected, because it would commit half-changed state. The API aborts likewise before it answers 500, and repeats a request that only met another channel's failure. A record of a later version still stops the start, so that a downgrade cannot run on half of the data.
+**Fix.** An undecodable record is quarantined, and counts as damage. A bug in a channel's tasks, packets or scan aborts the store like a crash, and the reloaded node suspends that channel, names it in the status, and retries it hourly. Catching the exception and going on was rejected, because it would commit half-changed state. The API aborts likewise before it answers 500, and repeats a request that only met a channel's failure. If a commit has happened since the request began, it does not repeat it, and answers `internal_partial`. A record of a later version still stops the start, so that a downgrade cannot run on half of the data. The rekeying after a restore is not isolated, since a channel that skipped it would reuse addresses.
 
 **Cost.** Each failure reloads the node and ends its open encounters, hourly while it lasts. A new record type.
 

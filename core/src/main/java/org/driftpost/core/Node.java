@@ -55,6 +55,9 @@ public final class Node implements AutoCloseable {
   private Enroller enroller;
   private long resumedMillis;
 
+  /** The commits of the stores that a reload has replaced. */
+  private long earlierCommitCount;
+
   /** Set when the stored network file or enrollment is newer than that of {@link #loaded}. */
   private boolean networkUpdated;
 
@@ -118,6 +121,7 @@ public final class Node implements AutoCloseable {
       if (previous.isFailed()) {
         SharedStorage storage = new SharedStorage(platform.storage());
         load(storage, storage.openRecordStore(platform.listener()), false);
+        earlierCommitCount += previous.records.getCommitCount();
       } else {
         load(previous.storage, previous.records, false);
       }
@@ -248,6 +252,13 @@ public final class Node implements AutoCloseable {
    */
   public void abortChanges(RuntimeException bug) {
     loaded.records.abort(bug);
+  }
+
+  /**
+   * Returns a number that grows with each commit. Unlike other calls, it never reloads the node.
+   */
+  public long getCommitCount() {
+    return earlierCommitCount + loaded.records.getCommitCount();
   }
 
   /** Optional, for a host that is about to wait: compacts a full store before the next send. */

@@ -80,13 +80,17 @@ class StoredRecordTest {
                   body[offset] ^= (byte) 0xa5;
                   return body;
                 });
-        assertCarolCanBeWrittenTo(storage);
+        assertCarolCanBeWrittenTo(storage.copy(), false);
+        assertCarolCanBeWrittenTo(storage, true);
       }
     }
   }
 
-  private void assertCarolCanBeWrittenTo(MemoryStorage storage) {
+  private void assertCarolCanBeWrittenTo(MemoryStorage storage, boolean isRestore) {
     try (Node node = openNode(storage)) {
+      if (isRestore) {
+        node.handleRestore();
+      }
       try {
         node.runDueTasks();
       } catch (ChannelFailureException e) {

@@ -52,6 +52,8 @@ public final class RecordStore {
   /** Whether the staged changes quarantine a record whose loss is a rollback. */
   private boolean quarantinePending;
 
+  private long commitCount;
+
   private Runnable protectedCommitHook = () -> {};
 
   private RecordStore(SegmentLog log, NodeListener listener) {
@@ -167,6 +169,10 @@ public final class RecordStore {
     remove(id);
     tryPut(-1, RecordType.UNDECODABLE, body.array());
     quarantinePending |= RecordType.isProtected(typeCode);
+  }
+
+  public long getCommitCount() {
+    return commitCount;
   }
 
   public int getUndecodableCount() {
@@ -315,6 +321,7 @@ public final class RecordStore {
     }
     log.commit(staged);
     quarantinePending = false;
+    commitCount++;
     staged = new StagedChanges(log.segments);
     listener.onCommitted();
     log.collectGarbage();

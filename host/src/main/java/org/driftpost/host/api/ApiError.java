@@ -34,6 +34,8 @@ public final class ApiError extends RuntimeException {
       String reason = cause == null ? "" : String.valueOf(cause.getMessage());
       return new ApiError(
           507, "storage_failed", message.contains(reason) ? message : message + ": " + reason);
+    } else if (exception instanceof PartialRequestException) {
+      return new ApiError(INTERNAL_STATUS_CODE, "internal_partial", message);
     } else if (exception instanceof RuntimeException) {
       return new ApiError(
           INTERNAL_STATUS_CODE, "internal", "internal error; the log has the details");

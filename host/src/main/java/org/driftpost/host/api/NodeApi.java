@@ -31,18 +31,21 @@ public final class NodeApi {
   /** Returns the result, which is on disk by then if the operation changes anything. */
   public JsonNode execute(Route route, ObjectNode values) throws IOException {
     while (true) {
+      long commitCount = node.getCommitCount();
       try {
         return dispatchRequest(route, values);
-      } catch (ChannelFailureException e) {
-        // The failed channel is now suspended. A large batch may have committed its first part.
-        if (route == Route.EXECUTE_BATCH) {
+      } catch (RuntimeException e) {
+        if (ApiError.convertException(e).getStatusCode() != ApiError.INTERNAL_STATUS_CODE) {
           throw e;
         }
-      } catch (RuntimeException e) {
-        if (ApiError.convertException(e).getStatusCode() == ApiError.INTERNAL_STATUS_CODE) {
-          node.abortChanges(e);
+        node.abortChanges(e);
+        if (node.getCommitCount() != commitCount) {
+          throw new PartialRequestException(e);
         }
-        throw e;
+        // Nothing took effect, and a failed channel is now suspended, so the request can run again.
+        if (!(e instanceof ChannelFailureException)) {
+          throw e;
+        }
       }
     }
   }

@@ -1,8 +1,10 @@
 package org.driftpost.host.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
@@ -16,9 +18,10 @@ import org.junit.jupiter.api.Test;
 /** What the API does about a bug, which the listener injects where an envelope is sealed. */
 class InternalErrorTest implements NodeListener, ApiHost {
   private boolean sealingFails;
+  private boolean failsAfterCommit;
 
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
-  private final TestDevice alice = network.addDevice(Role.PHONE, 0, 1_000_000, this);
+  private final TestDevice alice = network.addDevice(Role.PHONE, 0, 48_000, this);
   private final TestDevice bob = network.addPhone(0);
   private final NodeApi api = new NodeApi(this);
 
@@ -50,6 +53,33 @@ class InternalErrorTest implements NodeListener, ApiHost {
     assertThat(alice.node.getMessenger().findContact("carol")).isNull();
     assertThat(api.execute(Route.GET_STATUS, Json.createObject()).path("warnings").toString())
         .contains("contact_suspended", "suspended list");
+  }
+
+  @Test
+  void batchThatHasCommittedAPrefixSaysSoAndIsNotRepeated() {
+    network.connect(alice, "alice", bob, "bob");
+    ObjectNode batch = Json.createObject().put("path", "/v1/messages");
+    ArrayNode requests = batch.putArray("requests");
+    for (int index = 0; index < 50; index++) {
+      requests.addObject().put("to", "bob").put("text", "text " + index);
+    }
+    failsAfterCommit = true;
+
+    assertThatThrownBy(() -> api.execute(Route.EXECUTE_BATCH, batch))
+        .isInstanceOfSatisfying(
+            RuntimeException.class,
+            error ->
+                assertThat(ApiError.convertException(error).toJson().toString())
+                    .contains("internal_partial"));
+    assertThat(alice.node.getMessenger().listOutbox(null, 999))
+        .extracting(message -> new String(message.text(), UTF_8))
+        .isNotEmpty()
+        .doesNotHaveDuplicates();
+  }
+
+  @Override
+  public void onCommitted() {
+    sealingFails |= failsAfterCommit;
   }
 
   @Override

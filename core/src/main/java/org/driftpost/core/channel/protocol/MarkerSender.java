@@ -22,7 +22,9 @@ public record MarkerSender(ChannelContext context, Transmitter transmitter)
     implements ChannelService {
   /** Stages the markers that are due. Cheap if no channel has sealed anything since. */
   public void sendDueMarkers() {
-    channels().markerCandidates.removeIf(this::sendMarkers);
+    channels()
+        .markerCandidates
+        .removeIf(channel -> channels().callIsolated(channel, false, () -> sendMarkers(channel)));
   }
 
   /** Makes the channel's markers due again, after an erasure of this node's envelopes. */

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.model.MalformedDataException;
 
 /**
  * The keys that authenticate resets. Each key update adds one and retires the oldest, so a stolen
@@ -86,6 +87,10 @@ public final class RecoveryKeys {
   void decode(ByteBuffer input) {
     int count = Fields.getUnsignedByte(input);
     currentIndex = Fields.getUnsignedByte(input);
+    if (currentIndex >= count) {
+      throw new MalformedDataException(
+          "currentIndex " + currentIndex + " exceeds " + count + " recovery keys");
+    }
     keys.clear();
     while (keys.size() < count) {
       keys.add(Fields.getVariable(input));
