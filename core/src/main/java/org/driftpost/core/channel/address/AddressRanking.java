@@ -155,7 +155,9 @@ final class AddressRanking {
     for (ReceiveChain chain : chains) {
       // A sender that has used today's recovery addresses goes on to tomorrow's.
       int endEpoch = chain.kind.isPermanent() ? Epochs.getEpoch(untilSeconds) + 1 : lastEpoch;
-      for (int epoch = firstEpoch; epoch <= endEpoch; epoch++) {
+      for (int epoch = chain.getSendingEpoch(firstEpoch);
+          epoch <= chain.getSendingEpoch(endEpoch);
+          epoch++) {
         IntArrayList receivingZones = zones.getReceivingZones(chain.channel, epoch);
         for (int index = 0; index < receivingZones.size(); index++) {
           ReceiveWindow window = chain.getWindow(epoch, receivingZones.get(index));

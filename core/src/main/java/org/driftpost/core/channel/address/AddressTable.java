@@ -331,7 +331,9 @@ public final class AddressTable {
     // Any zone's window has the epoch's direct address; the home zone's is already cached.
     int zone = zones.getSpaceZone(Zones.getHome(zones.getOwnZones()));
     for (ReceiveChain chain : channel.session.receiveChains) {
-      for (int epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
+      for (int epoch = chain.getSendingEpoch(firstEpoch);
+          epoch <= chain.getSendingEpoch(lastEpoch);
+          epoch++) {
         ReceiveWindow window = chain.getWindow(epoch, zone);
         if (window != null && chain.kind != ReceiveChain.Kind.LIST) {
           direct.add(window.getDirectAddress(), window, 0);

@@ -188,10 +188,16 @@ public final class Maintenance implements ChannelService {
   private boolean advanceChannel(Channel channel, int oldestEpoch) {
     Session session = channel.session;
     int today = Epochs.getEpoch(clock().getNowSeconds());
-    if (session.sendChain != null && session.sendChain.keys.getFirstEpoch() > today + 1) {
+    // During the first handshake, both ends use the chain's first epoch until that day comes.
+    boolean isConnecting =
+        session.findHandshake(ReceiveChain.Kind.INVITATION) != null
+            || session.findHandshake(ReceiveChain.Kind.REPLY) != null;
+    if (!isConnecting
+        && session.sendChain != null
+        && session.sendChain.keys.getFirstEpoch() > today + 1) {
       // A wrong clock was confirmed and later corrected: today's keys are gone.
       session.handshakes.clear();
-      session.receiveChains.removeIf(chain -> chain.keys.getFirstEpoch() > today + 1);
+
       recoverSession(session);
       channels().save(channel);
       return true;

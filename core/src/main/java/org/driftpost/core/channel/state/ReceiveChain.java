@@ -109,6 +109,14 @@ public final class ReceiveChain {
     return isNew;
   }
 
+  /**
+   * Returns the epoch that the contact sends in during {@code epoch}. A chain that was created
+   * under a date that was too late stays in its first epoch until that date.
+   */
+  public int getSendingEpoch(int epoch) {
+    return Math.max(epoch, keys.getFirstEpoch());
+  }
+
   public boolean hasEnded() {
     return lastEpoch != UNLIMITED_EPOCH;
   }
@@ -118,10 +126,10 @@ public final class ReceiveChain {
     return channel.session.receiveChains.contains(this);
   }
 
-  /** Erases the keys and windows before {@code epoch}; returns whether there were any keys. */
-  boolean eraseBefore(int epoch) {
+  /** Erases the windows before {@code epoch}, and their keys; returns whether it erased a key. */
+  boolean eraseBefore(int epoch, boolean keepsKeys) {
     windows.removeIf(window -> window.getEpoch() < epoch);
-    return keys.eraseBefore(epoch);
+    return !keepsKeys && keys.eraseBefore(epoch);
   }
 
   void encode(ByteBuffer output) {

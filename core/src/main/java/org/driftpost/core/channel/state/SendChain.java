@@ -183,9 +183,13 @@ public final class SendChain {
 
   /** Erases the keys and counts before {@code epoch}, and returns whether there were any keys. */
   public boolean eraseBefore(int epoch) {
+    return eraseBefore(epoch, false);
+  }
+
+  boolean eraseBefore(int epoch, boolean keepsKeys) {
     counts.keySet().removeIf(space -> AddressSpace.getEpoch(space) < epoch);
     markers.keySet().retainAll(counts.keySet());
-    return keys.eraseBefore(epoch);
+    return !keepsKeys && keys.eraseBefore(epoch);
   }
 
   int getEncodedBytes() {

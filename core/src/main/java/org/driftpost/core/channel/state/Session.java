@@ -355,11 +355,18 @@ public final class Session {
   /** Erases the keys of the epochs before {@code epoch}, and returns whether there were any. */
   public boolean eraseKeysBefore(int epoch) {
     boolean erased = receiveChains.removeIf(chain -> chain.lastEpoch < epoch);
+    // The record holds the secrets of an unfinished first handshake, so erasing their keys would
+    // protect nothing. Under a date that is too late, it would end the handshake for good.
+    PendingHandshake first = findHandshake(ReceiveChain.Kind.INVITATION);
     for (ReceiveChain chain : receiveChains) {
-      erased |= chain.eraseBefore(epoch);
+      boolean keepsKeys =
+          chain.kind == ReceiveChain.Kind.INVITATION
+              ? invitationSecret != null
+              : chain.kind == ReceiveChain.Kind.REPLY && first != null;
+      erased |= chain.eraseBefore(epoch, keepsKeys);
     }
     for (PendingHandshake handshake : handshakes) {
-      erased |= handshake.chain.eraseBefore(epoch);
+      erased |= handshake.chain.eraseBefore(epoch, handshake.equals(first));
     }
     if (recoverySendChain != null) {
       recoverySendChain.eraseBefore(epoch);
@@ -370,7 +377,8 @@ public final class Session {
     if (keyUpdate != null && keyUpdate.nextSendKeys != null) {
       erased |= keyUpdate.nextSendKeys.eraseBefore(epoch);
     }
-    return (sendChain != null && sendChain.eraseBefore(epoch)) || erased;
+    boolean isEarly = first != null && first.sessionId == id;
+    return (sendChain != null && sendChain.eraseBefore(epoch, isEarly)) || erased;
   }
 
   /** Writes the fields that version 2 of the channel record adds. */
