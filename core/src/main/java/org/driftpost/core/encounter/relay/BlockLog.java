@@ -205,6 +205,15 @@ final class BlockLog {
     return (long) blockCount * BLOCK_BYTES + (long) indexCount * INDEX_RECORD_BYTES - omittedBytes;
   }
 
+  /** Returns whether {@code addedCount} blocks fit without displacing any. */
+  boolean hasSpace(int addedCount) {
+    return getBytes() + (long) addedCount * (BLOCK_BYTES + INDEX_RECORD_BYTES) <= getLimitBytes();
+  }
+
+  private long getLimitBytes() {
+    return node.copies().getCacheBudgetBytes() - node.copies().getCacheBytes(Label.PRIVATE);
+  }
+
   long getLastSequence() {
     return lastSequence;
   }
@@ -258,8 +267,7 @@ final class BlockLog {
 
   /** Appends the {@code position}th block of an upload. Returns null without space for it. */
   private @Nullable Entry tryAppend(byte[] upload, int position, long linkNumber) {
-    long limitBytes =
-        node.copies().getCacheBudgetBytes() - node.copies().getCacheBytes(Label.PRIVATE);
+    long limitBytes = getLimitBytes();
     if (!node.copies().hasDiskSpace() || !reserveSpace(limitBytes)) {
       return null;
     }

@@ -84,6 +84,7 @@ final class RelayEnd implements RelaySession {
   private int remainingHeldCount;
   private int backlogPageCount;
   private boolean firstStream;
+  private boolean streamFinished;
   private boolean uploadFinished;
 
   RelayEnd(
@@ -142,8 +143,12 @@ final class RelayEnd implements RelaySession {
     uploads.clear();
   }
 
+  /** In a full log, the upload would displace blocks that the stream has yet to send. */
   private void commitIfUploadFinished() {
-    if (indexOrder == null && remainingUploadCount == 0 && !uploads.isEmpty()) {
+    if (indexOrder == null
+        && remainingUploadCount == 0
+        && !uploads.isEmpty()
+        && (streamFinished || log.hasSpace(uploads.size()))) {
       uploadFinished = true;
       commit();
     }
@@ -161,6 +166,7 @@ final class RelayEnd implements RelaySession {
 
   private void startStream() {
     firstStream = streamOrder == null;
+    streamFinished = false;
     backlog.startRound(streamOrder, sentEntries);
     sentEntries.clear();
     heldEntries.stream().filter(Entry::isDropped).forEach(droppedEntries::add);
@@ -228,6 +234,10 @@ final class RelayEnd implements RelaySession {
         allowance.chargeBacklog(firstStream ? 1 : 0);
         record = createBlockRecord(entry);
       }
+    }
+    if (record == null && !streamFinished) {
+      streamFinished = true;
+      commitIfUploadFinished();
     }
     return record != null || fast ? record : createBacklogPage();
   }
