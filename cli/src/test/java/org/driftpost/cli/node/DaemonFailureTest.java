@@ -71,7 +71,7 @@ class DaemonFailureTest {
 
   @Test
   void waitingReceiveNeedsNoPassphraseAfterTheDaemonStops() throws Exception {
-    String response = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n[]";
+    String response = "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 2\r\n\r\n[]";
     TestNode.Result result =
         runAgainstDyingDaemon(createEncryptedNode(), response, "receive", "--wait=3s");
     assertThat(result).isEqualTo(new TestNode.Result(0, "", ""));
