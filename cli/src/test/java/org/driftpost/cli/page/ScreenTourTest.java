@@ -206,7 +206,13 @@ class ScreenTourTest extends PageFixture {
   }
 
   private void enterScreen(String key) throws Exception {
+    page.waitForText("button[data-key='" + key + "']", "");
+    // A dialog's button replaces that dialog, and any other adds a history entry.
+    page.runScript(
+        "window.previousDialog = document.querySelector('dialog');"
+            + " window.expectedDepth = history.state.depth + (previousDialog ? 0 : 1)");
     page.tapButtons(key);
+    page.waitForScript("!previousDialog?.isConnected && history.state.depth === expectedDepth");
     checkScreen(key);
   }
 
@@ -217,9 +223,11 @@ class ScreenTourTest extends PageFixture {
     }
   }
 
-  private void leaveScreens(int count) {
+  private void leaveScreens(int count) throws Exception {
     for (int index = 0; index < count; index++) {
+      page.runScript("window.expectedDepth = history.state.depth - 1");
       page.pressBack();
+      page.waitForScript("history.state.depth === expectedDepth");
     }
   }
 
