@@ -299,4 +299,63 @@ class ContactTest extends PageFixture {
 
     assertThat(clinic.listField(Route.LIST_INBOX, "text")).contains("Hello again");
   }
+
+  @Test
+  void removalOfAnUnansweredInvitationClaimsNoBlock() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    TestPhone clinic = startPhone("Clinic");
+    String invitation = nurse.invite("Clinic");
+    page.openChat(nurse, "Clinic");
+    page.tap(".chat-title", "");
+    page.tapButtons("contact.remove");
+    page.waitForText("dialog", "No phone is blocked");
+    page.tapButtons("remove.submit");
+    page.waitForText("#home .empty", "Add a contact");
+    assertThat(nurse.execute(Route.LIST_BLOCKED_CONTACTS)).isEmpty();
+
+    clinic.accept("Nurse", invitation);
+    clinic.meet(nurse);
+    page.openChat(clinic, "Nurse");
+    page.waitForText(".notice", "may have been withdrawn");
+  }
+
+  @Test
+  void refusedAcceptanceKeepsTheIntroducedName() throws Exception {
+    TestPhone office = startPhone("Office");
+    TestPhone sita = startContact(office, "Sita");
+    startContact(office, "Ram");
+    office.execute(Route.INTRODUCE_CONTACTS, "first", "Sita", "second", "Ram");
+    office.meet(sita);
+    sita.close();
+    sita.getCommands().resetClockToEpoch();
+    sita.start();
+    page.openChat(sita, "Ram");
+    page.tapButtons("introduction.submit");
+    page.type("name", "Ram Thapa");
+    page.tapButtons("introduction.submit");
+
+    page.waitForText("dialog .error", "date on this phone looks wrong");
+    assertThat(sita.listField(Route.LIST_CONTACTS, "name")).containsExactly("Office", "Ram");
+  }
+
+  @Test
+  void slowReplacementDialogDoesNotOpenOverAnotherScreen() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    startContact(nurse, "Clinic");
+    page.openChat(nurse, "Clinic");
+    page.tap(".chat-title", "");
+    page.waitForText(".menu-item", "Replace");
+    Runnable resume = nurse.pause();
+    try {
+      page.runScript("window.button = document.querySelector('[data-key=\"contact.replace\"]')");
+      page.tapButtons("contact.replace");
+      page.pressBack();
+      page.waitForText(".composer", "");
+    } finally {
+      resume.run();
+    }
+
+    page.waitForScript("!button.disabled");
+    assertThat(page.listTexts("dialog")).isEmpty();
+  }
 }

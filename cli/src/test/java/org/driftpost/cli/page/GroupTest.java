@@ -2,9 +2,11 @@ package org.driftpost.cli.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.driftpost.host.api.Route;
 import org.junit.jupiter.api.Test;
@@ -209,6 +211,94 @@ class GroupTest extends PageFixture {
     sita.execute(Route.RENAME_CONTACT, "name", "Office", "new_name", "Depot");
 
     page.waitForText("#screen p", "Introduced by Depot");
+  }
+
+  @Test
+  void openDetailsFollowEachMember() throws Exception {
+    TestPhone office = startPhone("Office");
+    TestPhone sita = startContact(office, "Sita");
+    TestPhone ram = startContact(office, "Ram");
+    createTeam(office, sita, ram);
+    office.send("Team", "We start at 9.");
+    page.openChat(office, "Team");
+    page.tap(".text", "We start");
+    page.waitForTexts(".recipients li", "Sita\nWaiting", "Ram\nWaiting");
+
+    office.meet(sita);
+    page.waitForText(".recipients li", "Sita\nDelivered");
+    office.meet(ram);
+
+    page.waitForText("dialog", "It reached every member");
+  }
+
+  @Test
+  void teamMessagesOfOneSecondAreNotLate() throws Exception {
+    TestPhone office = startPhone("Office");
+    TestPhone sita = startContact(office, "Sita");
+    TestPhone ram = startContact(office, "Ram");
+    createTeam(office, sita, ram);
+    Instant time = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    // The writers' keys break the tie, so each of them arrives first once.
+    for (List<TestPhone> writers : List.of(List.of(sita, ram), List.of(ram, sita))) {
+      time = time.plusSeconds(60);
+      for (TestPhone writer : writers) {
+        sendToTeamAt(writer, time);
+      }
+      for (TestPhone writer : writers) {
+        writer.meet(office);
+        office.execute(Route.MARK_READ, "contact", "Team", "all", true);
+      }
+    }
+
+    page.openChat(office, "Team");
+    page.waitForTexts(".text", "a", "a", "a", "a");
+    assertThat(page.listTexts(".meta")).noneMatch(meta -> meta.contains("late"));
+  }
+
+  @Test
+  void replacementInATeamNamesItsCreator() throws Exception {
+    TestPhone office = startPhone("Office");
+    TestPhone sita = startContact(office, "Sita");
+    TestPhone ram = startContact(office, "Ram");
+    createTeam(office, sita, ram);
+    sita.meet(ram);
+    TestPhone newPhone = startPhone("Ram");
+    newPhone.accept(
+        "Office", office.execute(Route.REPLACE_CONTACT, "name", "Ram").path("uri").asText());
+    newPhone.meet(office);
+    office.meet(sita);
+
+    page.openChat(sita, "Ram");
+    page.waitForText(".notice", "Office says that Ram");
+  }
+
+  @Test
+  void creatorIsToldWhatBecomesOfARemovedGroup() throws Exception {
+    TestPhone office = startPhone("Office");
+    createTeam(office, startContact(office, "Sita"), startContact(office, "Ram"));
+    office.run(node -> node.getMessenger().createGroup("News", List.of("Sita"), true));
+    page.openChat(office, "Team");
+    page.tap(".chat-title", "");
+    page.tapButtons("group.remove");
+    page.waitForText("dialog", "nobody can add or remove members");
+    page.tapButtons("remove.submit");
+    page.openChat("News");
+    page.tap(".chat-title", "");
+    page.tapButtons("group.remove");
+    page.waitForText("dialog", "ends for all its members");
+  }
+
+  /** Repeats the send if the clock has passed {@code time} before it. */
+  private static void sendToTeamAt(TestPhone writer, Instant time) throws IOException {
+    while (true) {
+      writer.execute(Route.SET_CLOCK, "time", time.toString());
+      String id = writer.send("Team", "a");
+      JsonNode message = writer.execute(Route.LIST_OUTBOX, "id", id).path(0);
+      if (message.path("created").asText().equals(time.toString())) {
+        return;
+      }
+      writer.execute(Route.DELETE_MESSAGE, "id", id);
+    }
   }
 
   private static void createTeam(TestPhone office, TestPhone sita, TestPhone ram)

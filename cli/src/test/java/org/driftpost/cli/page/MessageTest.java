@@ -230,6 +230,9 @@ class MessageTest extends PageFixture {
     nurse.meet(restored);
     page.openChat(nurse, "Clinic");
     page.waitForText(".notice", "lacks 2 of your messages");
+    page.tap(".text", "first");
+    page.waitForText("dialog", "may have read it before");
+    page.tapButtons("action.close");
     page.tapButtons("lost.resend");
     page.waitForAbsence("#screen .notice");
     nurse.meet(restored);
@@ -241,5 +244,49 @@ class MessageTest extends PageFixture {
     assertThat(page.listTexts(".composer")).isEmpty();
     page.tapButtons("take_back.submit", "take_back.submit");
     page.waitForText(".composer", "");
+  }
+
+  @Test
+  void openDetailsFollowTheMessage() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    TestPhone clinic = startContact(nurse, "Clinic");
+    String id = nurse.send("Clinic", "20 doses");
+    page.openChat(nurse, "Clinic");
+    page.tap(".text", "20 doses");
+    page.waitForText("dialog", "Do not send");
+
+    nurse.meet(clinic);
+
+    page.waitForTexts("dialog h2", "Delivered");
+    assertThat(page.listTexts("dialog .menu-item")).containsExactly("Copy", "Delete", "Close");
+    nurse.execute(Route.DELETE_MESSAGE, "id", id);
+    page.waitForAbsence("dialog");
+  }
+
+  @Test
+  void expiredMessageMayHaveArrivedOnlyIfItLeft() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    startContact(nurse, "Clinic");
+    nurse.send("Clinic", "has left");
+    nurse.meet(startPhone("Carrier"));
+    nurse.send("Clinic", "never left");
+    nurse.execute(Route.SET_CLOCK, "time", Instant.now().plus(Duration.ofDays(4)).toString());
+    page.openChat(nurse, "Clinic");
+
+    page.tap(".text", "never left");
+    page.waitForText("dialog", "so it has not arrived");
+    page.tapButtons("action.close");
+    page.tap(".history .text", "has left");
+    page.waitForText("dialog", "It may have arrived");
+  }
+
+  @Test
+  void spacesAreNoBackupPassword() throws Exception {
+    page.open(startPhone("Nurse"));
+    page.tapButtons("menu.title", "backup.title");
+    page.type("passphrase", " ".repeat(8));
+    page.type("repetition", " ".repeat(8));
+    page.tapButtons("backup.submit");
+    page.waitForText(".error", "at least 8 letters");
   }
 }

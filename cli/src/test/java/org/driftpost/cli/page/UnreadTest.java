@@ -130,4 +130,37 @@ class UnreadTest extends PageFixture {
     page.waitForText(".text", "<399>");
     page.waitForAbsence(".jump-buttons button");
   }
+
+  @Test
+  void viewStaysAtTheReplyBelowManyUnreadMessages() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    TestPhone clinic = startContact(nurse, "Clinic");
+    clinic.deliver(nurse, createNumberedTexts(40));
+    page.openChat(nurse, "Clinic");
+    page.waitForText(".divider", "");
+    page.sendText("reply");
+
+    nurse.meet(clinic);
+    page.waitForText(".outgoing .meta", "Delivered");
+    clinic.deliver(nurse, "answer");
+    page.waitForText(".text", "answer");
+
+    assertThat(
+            page.runScript(
+                "const view = document.querySelector('.history');"
+                    + " return view.scrollHeight - view.scrollTop - view.clientHeight < 2"))
+        .isEqualTo(true);
+  }
+
+  @Test
+  void removedContactsMessagesAreNotCountedAsUnread() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    startContact(nurse, "Driver").deliver(nurse, "earlier");
+    startContact(nurse, "Clinic").deliver(nurse, "later");
+
+    nurse.execute(Route.REMOVE_CONTACT, "name", "Clinic");
+
+    assertThat(nurse.execute(Route.GET_UNREAD).path("unread_count").asInt()).isOne();
+    assertThat(nurse.listField(Route.GET_UNREAD, "text")).containsExactly("earlier");
+  }
 }

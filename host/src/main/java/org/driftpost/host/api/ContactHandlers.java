@@ -55,7 +55,15 @@ record ContactHandlers(Messenger messenger, Parameters parameters) {
       }
       messenger.renameContact(contact.id(), parameters.getText("new_name"));
     }
-    messenger.confirmContact(contact.id());
+    try {
+      messenger.confirmContact(contact.id());
+    } catch (RefusedException refusal) {
+      // A refusal must change nothing.
+      if (parameters.has("new_name")) {
+        messenger.renameContact(contact.id(), contact.name());
+      }
+      throw refusal;
+    }
     return describeContact(contact.id());
   }
 

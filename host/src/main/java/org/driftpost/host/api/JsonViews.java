@@ -172,7 +172,13 @@ public final class JsonViews {
         .put("recipient_count", message.recipientCount())
         .put("delivered_count", message.deliveredCount())
         .put("refused_count", message.refusedCount())
-        .put("urgent", message.urgent());
+        .put("urgent", message.urgent())
+        .put("has_left", message.hasLeft())
+        .put("can_cancel", message.state() == SentMessage.State.QUEUED)
+        .put(
+            "can_resend",
+            (RESENDABLE_STATES.contains(message.state()) || message.refusedCount() > 0)
+                && !message.resent());
   }
 
   static ObjectNode toJson(SentMessage.Recipient recipient) {
@@ -197,12 +203,7 @@ public final class JsonViews {
     if (received != null) {
       return view.put("direction", "in").setAll(toJson(received));
     } else if (sent != null) {
-      view.put("direction", "out").setAll(toJson(sent));
-      return view.put("can_cancel", sent.state() == SentMessage.State.QUEUED)
-          .put(
-              "can_resend",
-              (RESENDABLE_STATES.contains(sent.state()) || sent.refusedCount() > 0)
-                  && !sent.resent());
+      return view.put("direction", "out").setAll(toJson(sent));
     }
     return view.put("type", "gap").put("missing_count", item.missingCount());
   }

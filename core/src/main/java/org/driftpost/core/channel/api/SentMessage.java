@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *     sent a receipt
  * @param deliveredCount how many of them have
  * @param refusedCount how many of them have refused it, or have lost it in a restore
+ * @param hasLeft false if no copy of this or of an earlier send has left this node
  */
 public record SentMessage(
     long id,
@@ -27,7 +28,8 @@ public record SentMessage(
     boolean urgent,
     int recipientCount,
     int deliveredCount,
-    int refusedCount) {
+    int refusedCount,
+    boolean hasLeft) {
   /** The state of a message for one contact. */
   public record Recipient(long contactId, String name, State state) {}
 

@@ -74,6 +74,7 @@ public record ContactDevices(ChannelContext context, ReferralNotices notices, Co
     }
     blocked.setLabel(blocked.name.isEmpty() ? name : blocked.name);
     channels().save(blocked);
+    channels().markChanged(blocked);
   }
 
   /** Returns an offer without a name or a secret, whose acceptance starts a pair handshake. */

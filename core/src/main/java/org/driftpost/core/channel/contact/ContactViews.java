@@ -72,7 +72,18 @@ public record ContactViews(ChannelContext context) implements ChannelService {
     return channel == null ? 0 : channel.revision;
   }
 
-  private static long getReporterId(Channel channel) {
+  /** A team's roster is its creator's word. */
+  private long getReporterId(Channel channel) {
+    long sourceId = getReplacementSourceId(channel);
+    Channel source = channels().find(sourceId);
+    Group team = source != null && source.isTeam() ? source.getGroup() : null;
+    GroupMember creator = team == null ? null : team.findMember(team::isCreator);
+    return creator != null && channels().find(creator.contactId) != null
+        ? creator.contactId
+        : sourceId;
+  }
+
+  private static long getReplacementSourceId(Channel channel) {
     Referral replacement = channel.isIntroduced() || channel.removed ? null : channel.referral;
     DeviceRestriction unconfirmed =
         channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED) ? channel.restriction : null;

@@ -271,6 +271,7 @@ public record StoredMessenger(
     channel.receiveOrder.hideMissingBefore(Long.MAX_VALUE);
     // A block, or a group that was left, outlives its history and needs no name.
     channel.setLabel(channel.removed ? "" : channel.name);
+    channels().markChanged(channel);
     if (store().reserveSpace(0)) {
       channels().save(channel);
     }
@@ -360,14 +361,14 @@ public record StoredMessenger(
   @Override
   public int getUnreadCount() {
 
-    return inbox().entries.select(StoredMessenger::isUnread).size();
+    return inbox().entries.select(StoredMessenger::isShownAsUnread).size();
   }
 
   @Override
   public @Nullable ReceivedMessage findNewestUnread() {
 
     List<ReceivedMessage> newest =
-        listInbox(MessageQuery.selectNewest(null, 1), StoredMessenger::isUnread);
+        listInbox(MessageQuery.selectNewest(null, 1), StoredMessenger::isShownAsUnread);
     return newest.isEmpty() ? null : newest.get(0);
   }
 
@@ -478,6 +479,11 @@ public record StoredMessenger(
 
   private static boolean isUnread(InboxEntry entry) {
     return entry.isListed() && entry.hasAnyFlag(InboxEntry.UNREAD);
+  }
+
+  /** A removed contact has no conversation in which its messages could be read. */
+  private static boolean isShownAsUnread(InboxEntry entry) {
+    return isUnread(entry) && !entry.getConversation().removed;
   }
 
   private static RefusedException createUnknownMessage(long messageId) {

@@ -17,6 +17,7 @@ import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.InboxEntry;
 import org.driftpost.core.channel.state.MessageIndex;
+import org.driftpost.core.channel.state.TeamOrder;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Origin;
 import org.driftpost.core.channel.wire.Packet;
@@ -125,7 +126,7 @@ public final class Inbox {
         !visible
             ? InboxEntry.HANDED_OUT | InboxEntry.HIDDEN
             : InboxEntry.UNREAD
-                | (orderKey < entry.getConversation().readOrderKey ? InboxEntry.LATE : 0)
+                | (isLate(entry) ? InboxEntry.LATE : 0)
                 | (isTooEarly(entry) ? InboxEntry.HELD : 0));
     entries.saveRecord(entry, body);
     index(entry);
@@ -330,6 +331,13 @@ public final class Inbox {
       }
     }
     return held.removeIf(entry -> !entry.hasAnyFlag(InboxEntry.HELD));
+  }
+
+  private static boolean isLate(InboxEntry entry) {
+    Channel conversation = entry.getConversation();
+    return entry.orderKey < conversation.readOrderKey
+        && !(conversation.isTeam()
+            && TeamOrder.isConcurrent(entry.orderKey, conversation.readOrderKey));
   }
 
   private boolean isTooEarly(InboxEntry entry) {

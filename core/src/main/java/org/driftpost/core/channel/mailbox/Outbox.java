@@ -512,7 +512,8 @@ public final class Outbox {
             : state == SentMessage.State.DELIVERED ? 1 : 0,
         progress != null
             ? progress.getRefusedCount()
-            : entry.hasAnyFlag(OutboxEntry.REFUSED) ? 1 : 0);
+            : entry.hasAnyFlag(OutboxEntry.REFUSED) ? 1 : 0,
+        entry.hasEverLeft());
   }
 
   private QueuedReason getQueuedReason(OutboxEntry entry) {

@@ -229,6 +229,11 @@ public final class OutboxEntry extends MessageEntry {
         && !hasAnyFlag(RESENT);
   }
 
+  /** Returns whether a copy of this or of an earlier send of the message may have left. */
+  public boolean hasEverLeft() {
+    return leftEarlier || hasAnyFlag(LEFT | DELIVERED | REFUSED);
+  }
+
   public SentMessage.State getState(long wallSeconds) {
     if (hasAnyFlag(DELIVERED | REFUSED)) {
       return hasAnyFlag(DELIVERED) ? SentMessage.State.DELIVERED : SentMessage.State.REFUSED;

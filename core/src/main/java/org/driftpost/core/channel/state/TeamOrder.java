@@ -32,6 +32,13 @@ public final class TeamOrder {
     return position << WRITER_BITS | Fields.hash64(writerKey) >>> (Long.SIZE - WRITER_BITS);
   }
 
+  /** Returns whether two writers wrote in the same second, so that neither was the earlier. */
+  public static boolean isConcurrent(long firstKey, long secondKey) {
+    long difference = firstKey ^ secondKey;
+    return difference >>> (SUBSECOND_BITS + WRITER_BITS) == 0
+        && (difference & ((1 << WRITER_BITS) - 1)) != 0;
+  }
+
   /** Returns whether release 0.2.0 stored the key, which then holds a counter and no time. */
   public static boolean isLamportKey(long orderKey) {
     return orderKey < 1L << (Integer.SIZE + Short.SIZE);

@@ -120,12 +120,16 @@ export async function changeNode(method, path, parameters) {
   return result;
 }
 
-/** Runs the async `load` after each change of a message, until `element` has left the document. */
+/**
+ * Runs the async `load` after each change of a message, until `element` has left the document.
+ * Returns a function that requests a further run.
+ */
 export function watchMessages(element, load) {
   const loadOnce = coalesceCalls(() => load().catch(ignoreApiError));
   const removeListener = messagesChanged.addListener(() =>
     element.isConnected ? loadOnce() : removeListener(),
   );
+  return loadOnce;
 }
 
 export function startPolling() {

@@ -14,7 +14,7 @@ import {
 } from '../widgets/controls.js';
 import { openFormDialog } from '../widgets/dialog.js';
 import { showToast } from '../widgets/toast.js';
-import { describeExposedMessages } from './exposed-messages.js';
+import { openReplacementDialog } from './exposed-messages.js';
 import { getCondition, hasEndedMembership, isReadOnlyList } from './states.js';
 
 const PRIMARY = { style: 'primary' };
@@ -44,16 +44,11 @@ function createIntroductionButtons(contact) {
 
 /** Each decision sends messages to another device, so it states its risk and asks first. */
 function createDecisionButton(key, decide, contact, options) {
-  const openDialog = async () =>
-    openFormDialog(key, {
-      values: contact,
-      children: [
-        createParagraph(`${key}.text`, contact),
-        REPLACING_KEYS.includes(key) && (await describeExposedMessages(contact)),
-      ],
-      isDanger: true,
-      action: () => decide(contact),
-    });
+  const dialogOptions = { values: contact, isDanger: true, action: () => decide(contact) };
+  const openDialog = () =>
+    REPLACING_KEYS.includes(key)
+      ? openReplacementDialog(key, contact.contact_id, dialogOptions)
+      : openFormDialog(key, { ...dialogOptions, children: createParagraph(`${key}.text`, contact) });
   return createButton(`${key}.submit`, openDialog, options);
 }
 

@@ -4,6 +4,7 @@ import { callApi } from '../api/client.js';
 import { createElement, createRenderer, createUserText } from '../dom.js';
 import { getConversation, watchMessages } from '../store.js';
 import { createParagraph } from '../widgets/controls.js';
+import { openFormDialog } from '../widgets/dialog.js';
 
 /** Resolves to the direct and group messages that have left for the contact and are unconfirmed. */
 async function listExposedMessages(contactId) {
@@ -24,8 +25,12 @@ async function listExposedMessages(contactId) {
   return exposed;
 }
 
-/** Resolves to an element that names those messages, also ones that leave while it is shown. */
-export async function describeExposedMessages({ contact_id: contactId }) {
+/**
+ * As `openFormDialog`, with the text `KEY.text`, those messages, and `footer`. It also names the
+ * messages that leave while it is open.
+ */
+export async function openReplacementDialog(key, contactId, { footer, ...options }) {
+  const { hash } = location;
   const element = createElement('div');
   const renderMessages = createRenderer(element, (messages) => [
     createParagraph('exposed.text'),
@@ -37,6 +42,10 @@ export async function describeExposedMessages({ contact_id: contactId }) {
   ]);
   const loadMessages = async () => renderMessages(await listExposedMessages(contactId));
   await loadMessages();
-  watchMessages(element, loadMessages);
-  return element;
+  // The user may have gone elsewhere during the load.
+  if (location.hash === hash && !document.querySelector('dialog')) {
+    const children = [createParagraph(`${key}.text`, options.values), element, footer];
+    openFormDialog(key, { ...options, children });
+    watchMessages(element, loadMessages);
+  }
 }

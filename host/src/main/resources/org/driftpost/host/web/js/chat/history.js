@@ -29,6 +29,8 @@ export class History {
     // Where the next load goes: 'unread', 'end', or null to stay.
     this.target = null;
     this.isAtEnd = true;
+    // The items above the end when the user last saw it. Following the end never returns to them.
+    this.passedItems = [];
     this.list = createElement('ol#messages', { 'aria-label': translate('chat.messages') });
     this.empty = createElement('p.empty', { hidden: true }, translate('chat.empty'));
     this.element = createElement('div.history', {}, this.empty, this.list);
@@ -93,9 +95,11 @@ export class History {
     const anchorIndex = page.items.findIndex(({ cursor }) =>
       anchors.some(([shown]) => cursor === shown),
     );
+    const passedItems = !target && this.isAtEnd ? this.passedItems : [];
+    const passedCursors = new Set(passedItems.map(({ cursor }) => cursor));
     const firstUnread = page.items
       .slice(target ? 0 : Math.max(0, anchorIndex))
-      .find(({ unread }) => unread);
+      .find(({ unread, cursor }) => unread && !passedCursors.has(cursor));
     if (target === 'end') {
       this.dividerCursor = null;
     } else if (
@@ -144,6 +148,9 @@ export class History {
 
   updatePosition() {
     this.isAtEnd = !this.page.has_later && this.getDistanceToEnd() < END_TOLERANCE_PIXELS;
+    if (this.isAtEnd && !document.hidden) {
+      this.passedItems = this.page.items;
+    }
     this.checkVisibleMessages();
   }
 

@@ -1,10 +1,9 @@
 // The details of one message, and the actions on it.
 
 import { callApi } from '../api/client.js';
-import { ignoreApiError } from '../api/errors.js';
-import { createElement, createUserText, setChildren } from '../dom.js';
+import { createElement, createUserText } from '../dom.js';
 import { formatDayAndTime, translate } from '../i18n.js';
-import { changeNode, getConversation } from '../store.js';
+import { changeNode, getConversation, watchMessages } from '../store.js';
 import { copyText } from '../widgets/codes.js';
 import { createParagraph } from '../widgets/controls.js';
 import { openFormDialog, openMenuDialog } from '../widgets/dialog.js';
@@ -43,9 +42,8 @@ export function getResendKey({ delivered_count: deliveredCount }) {
   return deliveredCount > 0 ? 'message.resend_others' : 'message.resend';
 }
 
-/** Creates a list of a group message's members, those that lack it first. It loads by itself. */
-function createRecipientList({ id }) {
-  const list = createElement('ul.recipients');
+/** Creates a list of a group message's members, those that lack it first. */
+function createRecipientList(recipients) {
   const hasMessage = ({ state }) => state === 'delivered';
   const createRow = ({ name, state }) =>
     createElement(
@@ -54,34 +52,40 @@ function createRecipientList({ id }) {
       createIcon(MESSAGE_STATE_ICONS[state]),
       createElement('span', {}, createUserText('span', name), createElement('small', {}, translate(`state.${state}`))),
     );
-  const showRecipients = (recipients) => {
-    const sorted = [...recipients.filter((each) => !hasMessage(each)), ...recipients.filter(hasMessage)];
-    const count = sorted.length - MAX_LISTED_RECIPIENT_COUNT;
-    setChildren(
-      list,
-      sorted.slice(0, MAX_LISTED_RECIPIENT_COUNT).map(createRow),
-      count > 0 && createElement('li', {}, translate('message.more_recipients', { count })),
-    );
-  };
-  callApi('GET', '/v1/messages/recipients', { id }).then(showRecipients, ignoreApiError);
-  return list;
+  const sorted = [...recipients.filter((each) => !hasMessage(each)), ...recipients.filter(hasMessage)];
+  const count = sorted.length - MAX_LISTED_RECIPIENT_COUNT;
+  return createElement(
+    'ul.recipients',
+    {},
+    sorted.slice(0, MAX_LISTED_RECIPIENT_COUNT).map(createRow),
+    count > 0 && createElement('li', {}, translate('message.more_recipients', { count })),
+  );
 }
 
-export function openMessageMenu(message) {
+function getStateTextKey({ state, queued_reason: reason, has_left: hasLeft }, isGroup) {
+  if (state === 'queued') {
+    return `queued.${reason}`;
+  }
+  if (state === 'unconfirmed' && !hasLeft) {
+    return 'state.unconfirmed.unsent';
+  }
+  const hasGroupText = isGroup && ['delivered', 'refused'].includes(state);
+  return `state.${state}.${hasGroupText ? 'group' : 'text'}`;
+}
+
+/** Returns the arguments of `openMenuDialog`. `recipients` is null unless it went to a group. */
+function describeMessage(message, recipients) {
   const { id, state, text } = message;
   const isOutgoing = message.direction === 'out';
   const details = [
     createUserText('p.text.quote', text),
     createParagraph('message.written', { time: formatDayAndTime(message.created) }),
-    isOutgoing &&
-      createParagraph(
-        state === 'queued' ? `queued.${message.queued_reason}` : `state.${state}.text`,
-      ),
+    isOutgoing && createParagraph(getStateTextKey(message, recipients !== null)),
     ['queued', 'sent'].includes(state) &&
       createParagraph('message.expires', { time: formatDayAndTime(message.expires) }),
-    isOutgoing && getConversation(message.contact_id).group && createRecipientList(message),
+    recipients && createRecipientList(recipients),
   ];
-  openMenuDialog(translate(isOutgoing ? `state.${state}` : 'message.received'), details, [
+  const items = [
     message.can_resend && {
       key: getResendKey(message),
       icon: 'repeat',
@@ -99,5 +103,37 @@ export function openMessageMenu(message) {
       isDanger: true,
       action: () => confirmDeletion(message),
     },
-  ]);
+  ];
+  return [translate(isOutgoing ? `state.${state}` : 'message.received'), details, items];
+}
+
+/** Keeps the dialog of a sent message current, and closes it once that is deleted or sent again. */
+function followMessage(dialog, message, initialRecipients) {
+  const { id } = message;
+  let shownJson = JSON.stringify([message, initialRecipients]);
+  const loadMessage = async () => {
+    const [current] = await callApi('GET', '/v1/outbox', { id }).catch((error) =>
+      error.code === 'unknown_message' ? [] : Promise.reject(error),
+    );
+    if (!current || current.resent) {
+      return dialog.close();
+    }
+    const recipients = initialRecipients && (await callApi('GET', '/v1/messages/recipients', { id }));
+    const values = [{ ...message, ...current }, recipients];
+    // New elements would swallow a tap.
+    if (JSON.stringify(values) !== shownJson) {
+      shownJson = JSON.stringify(values);
+      dialog.update(...describeMessage(...values));
+    }
+  };
+  watchMessages(dialog.element, loadMessage)();
+}
+
+export function openMessageMenu(message) {
+  const isOutgoing = message.direction === 'out';
+  const recipients = isOutgoing && getConversation(message.contact_id).group ? [] : null;
+  const dialog = openMenuDialog(...describeMessage(message, recipients));
+  if (isOutgoing) {
+    followMessage(dialog, message, recipients);
+  }
 }

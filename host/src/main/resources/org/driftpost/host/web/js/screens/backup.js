@@ -14,7 +14,7 @@ export function createBackupScreen() {
     createInput(name, { type: 'password', autocomplete: 'new-password' }),
   );
   const saveBackup = async () => {
-    if (passphrase.value.length < MIN_PASSPHRASE_LENGTH) {
+    if ([...passphrase.value.trim().replace(/\s+/g, ' ')].length < MIN_PASSPHRASE_LENGTH) {
       throw new ApiError('passphrase_short');
     }
     if (passphrase.value !== repetition.value) {

@@ -1,7 +1,7 @@
 // A contact's details, and the actions on the contact.
 
 import { forgetDraft } from '../chat/draft.js';
-import { describeExposedMessages } from '../chat/exposed-messages.js';
+import { openReplacementDialog } from '../chat/exposed-messages.js';
 import { getCondition, hasEndedMembership } from '../chat/states.js';
 import { createElement, createUserText } from '../dom.js';
 import { formatDayAndTime, translate } from '../i18n.js';
@@ -34,14 +34,10 @@ function openRenameDialog({ contact_id, name, group }) {
   });
 }
 
-async function confirmReplacement({ contact_id, name }) {
-  openFormDialog('replace', {
+function confirmReplacement({ contact_id, name }) {
+  return openReplacementDialog('replace', contact_id, {
     values: { name },
-    children: [
-      createParagraph('replace.text', { name }),
-      await describeExposedMessages({ contact_id }),
-      createParagraph('replace.others', { name }),
-    ],
+    footer: createParagraph('replace.others', { name }),
     isDanger: true,
     action: () => changeNode('POST', '/v1/replacements', { contact_id }),
     onDone: (invitation) => openScreen('invitation', invitation.contact_id),
@@ -68,7 +64,23 @@ function confirmLeaving({ contact_id, name }) {
   });
 }
 
-export function confirmRemoval({ contact_id, name, group }) {
+/** Only a phone that this one has known can be blocked. */
+function isBlockable({ group, problem, safety_number: number, has_replaced_phone: isReplaced }) {
+  return !group && problem !== 'invitation_used' && (Boolean(number) || isReplaced);
+}
+
+function getRemovalTextKey(contact) {
+  const { group } = contact;
+  if (!group) {
+    return isBlockable(contact) ? 'remove.text' : 'remove.unblocked';
+  }
+  if (!group.owned || hasEndedMembership(contact)) {
+    return 'group.remove.text';
+  }
+  return group.announce_only ? 'group.remove.own_list' : 'group.remove.own_team';
+}
+
+export function confirmRemoval({ contact_id, name }) {
   const names = listConversations()
     .filter((other) => other.introduced_by_id === contact_id)
     .map((other) => other.name);
@@ -78,7 +90,7 @@ export function confirmRemoval({ contact_id, name, group }) {
   openFormDialog('remove', {
     values,
     children: [
-      createParagraph(group ? 'group.remove.text' : 'remove.text', values),
+      createParagraph(getRemovalTextKey(getConversation(contact_id)), values),
       names.length > 0 && createChoice(checkbox, translate('remove.introduced', values)),
     ],
     isDanger: true,
@@ -86,8 +98,8 @@ export function confirmRemoval({ contact_id, name, group }) {
       changeNode('DELETE', '/v1/contacts', {
         contact_id,
         delete_messages: true,
-        // Only a contact whose phone is known gets a block, which the owner finds by its name.
-        keep_name: !group && Boolean(getConversation(contact_id).safety_number),
+        // The owner finds a block by its name.
+        keep_name: isBlockable(getConversation(contact_id)),
         remove_introduced: checkbox.checked,
       }).then(() => forgetDraft(contact_id)),
   });

@@ -1,6 +1,6 @@
 // Modal dialogs. Back, Escape and a tap outside close them.
 
-import { createElement } from '../dom.js';
+import { createElement, setChildren } from '../dom.js';
 import { translate } from '../i18n.js';
 import { goBack, pushDialogEntry } from '../router.js';
 import { createChoice, createForm, createMenuItem } from './controls.js';
@@ -36,15 +36,24 @@ export function openFormDialog(key, { values, children, isDanger, action, onDone
   );
 }
 
-/** Shows `children` and a menu of `{key, icon, action, isDanger}`; falsy `items` are left out. */
+/**
+ * Shows `children` and a menu of `{key, icon, action, isDanger}`; falsy `items` are left out.
+ * Returns the dialog's `element`, `close`, and `update`, which takes new values of the parameters.
+ */
 export function openMenuDialog(title, children, items) {
   const createItem = ({ key, icon, action, isDanger }) =>
     createMenuItem(key, icon, () => close().then(action), { isDanger });
-  const allItems = [...items.filter(Boolean), { key: 'action.close', icon: 'back' }];
-  const close = openDialog(title, [
-    children,
-    createElement('div.menu', {}, allItems.map(createItem)),
-  ]);
+  const createContent = (content, menuItems) => {
+    const allItems = [...menuItems.filter(Boolean), { key: 'action.close', icon: 'back' }];
+    return [content, createElement('div.menu', {}, allItems.map(createItem))];
+  };
+  const element = createElement('div', {}, createContent(children, items));
+  const close = openDialog(title, element);
+  const update = (newTitle, newChildren, newItems) => {
+    element.previousSibling.textContent = newTitle;
+    setChildren(element, createContent(newChildren, newItems));
+  };
+  return { element, close, update };
 }
 
 /** As `openFormDialog`, for one of `choices`, each `[value, label]`. `action` gets the value. */
