@@ -37,8 +37,10 @@ final class LinkTimers {
         Math.max(
             properties.isGateway() ? MIN_GATEWAY_TIMEOUT_MILLIS : 0,
             BASE_TIMEOUT_MILLIS + (long) (timeoutFrames * frameMillis));
-    firstProbeMillis = BASE_PROBE_MILLIS + PROBE_FRAMES * frameMillis;
     maxProbeMillis = timeoutMillis / PROBES_PER_TIMEOUT;
+    // TCP loses no frame, and each early probe costs metered headers.
+    firstProbeMillis =
+        properties.isGateway() ? maxProbeMillis : BASE_PROBE_MILLIS + PROBE_FRAMES * frameMillis;
     probeIntervalMillis = firstProbeMillis;
     lastReceiveMillis = nowMillis;
     lastTransmitMillis = nowMillis;

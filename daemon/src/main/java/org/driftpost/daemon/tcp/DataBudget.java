@@ -22,8 +22,9 @@ final class DataBudget {
   private static final int HOURS_PER_DAY = 24;
   private static final int WRITES_PER_CAP = 100;
 
-  /** A peer's window, which may still arrive after the pause begins. */
-  private static final long IN_FLIGHT_BYTES = 36L * GatewaySettings.MTU_BYTES;
+  /** What a connection may take after a pause begins: its first bytes, and the peer's window. */
+  static final long IN_FLIGHT_BYTES =
+      GatewayConnection.GRANTED_BYTES + 36L * GatewaySettings.MTU_BYTES;
 
   private static final int SEGMENT_BYTES = 1400;
 
@@ -117,7 +118,8 @@ final class DataBudget {
     }
     long hour = Math.floorMod(Math.floorDiv(clock.getWallMillis(), HOUR_MILLIS), HOURS_PER_DAY);
     long reservedBytes = Math.min(capBytes / 2, peakConnectionCount * IN_FLIGHT_BYTES);
-    return (capBytes - reservedBytes) / HOURS_PER_DAY * (hour + 1);
+    return Math.min(
+        capBytes - reservedBytes, (capBytes - IN_FLIGHT_BYTES) / HOURS_PER_DAY * (hour + 1));
   }
 
   private long getToday() {

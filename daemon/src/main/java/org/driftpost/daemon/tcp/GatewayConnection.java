@@ -21,6 +21,12 @@ final class GatewayConnection implements Closeable {
     private static final long serialVersionUID = 1;
   }
 
+  /**
+   * The payload that a new connection gets whatever the allowance, enough for a round with some
+   * copies. Otherwise several peers could spend each hour's share on their first records.
+   */
+  static final int GRANTED_BYTES = 12_000;
+
   private static final int NONCE_BYTES = 32;
   private static final int MAX_SEALED_BYTES = GatewaySettings.MTU_BYTES + GatewayCipher.TAG_BYTES;
   private static final int BUFFER_BYTES = 4 * (Short.BYTES + MAX_SEALED_BYTES);
@@ -48,6 +54,7 @@ final class GatewayConnection implements Closeable {
   private @Nullable GatewayCipher sendCipher;
   private @Nullable GatewayCipher receiveCipher;
   private boolean authenticated;
+  private long transferredBytes;
   private long peerCapBytes = Long.MAX_VALUE;
   private @Nullable Long drainDeadlineMillis;
   private @Nullable Encounter encounter;
@@ -93,6 +100,11 @@ final class GatewayConnection implements Closeable {
   /** Returns whether {@code other} is the far end of this connection. */
   boolean isConnectedTo(GatewayConnection other) {
     return Arrays.equals(peerNonce, other.nonce);
+  }
+
+  /** Returns whether the connection is new, and may go on although the allowance is used up. */
+  boolean isGranted(long nowMillis) {
+    return transferredBytes < GRANTED_BYTES && nowMillis < startMillis + SETUP_TIMEOUT_MILLIS;
   }
 
   /**
@@ -196,7 +208,10 @@ final class GatewayConnection implements Closeable {
       encounter.handleTimeout();
     }
     boolean drained = false;
-    while (!drained && encounter != null && sendCipher != null && !budget.isExhausted()) {
+    while (!drained
+        && encounter != null
+        && sendCipher != null
+        && (isGranted(nowMillis) || !budget.isExhausted())) {
       if (output.remaining() < Short.BYTES + MAX_SEALED_BYTES && !flushOutput()) {
         break;
       }
@@ -227,6 +242,7 @@ final class GatewayConnection implements Closeable {
   private void countTransfer(int byteCount) {
     // Otherwise anyone who reaches the port could use up the cap.
     if (byteCount > 0 && (dialed || authenticated)) {
+      transferredBytes += byteCount;
       budget.addTransfer(byteCount);
     }
   }

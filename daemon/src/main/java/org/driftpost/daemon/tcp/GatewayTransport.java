@@ -64,8 +64,8 @@ public final class GatewayTransport implements Transport {
       loop.getLog()
           .logWarning("the gateway has used its data allowance, or cannot record it, and pauses");
       drainConnections(nowMillis);
-      return nowMillis
-          + (connections.isEmpty() ? budget.getMillisUntilRelease() : DRAIN_POLL_MILLIS);
+      long delayMillis = connections.isEmpty() ? budget.getMillisUntilRelease() : DRAIN_POLL_MILLIS;
+      return Math.min(deadlineMillis, nowMillis + delayMillis);
     }
     for (GatewayPeer peer : peers) {
       InetSocketAddress address = peer.pollAddress(nowMillis);
@@ -173,7 +173,7 @@ public final class GatewayTransport implements Transport {
   /** A close would discard the bytes in flight, which are paid for all the same. */
   private void drainConnections(long nowMillis) throws IOException {
     for (GatewayConnection connection : List.copyOf(connections)) {
-      if (!connection.tryStartDraining(nowMillis)) {
+      if (!connection.isGranted(nowMillis) && !connection.tryStartDraining(nowMillis)) {
         closeConnection(connection);
       }
     }

@@ -9,11 +9,13 @@ import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.driftpost.core.Node;
 import org.driftpost.core.model.Counter;
+import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestNetwork;
 import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.loop.EventLoop;
@@ -88,6 +90,38 @@ class GatewayTransportTest {
 
       assertThat(node.getCounters().get(Counter.ENCOUNTERS)).isOne();
       assertThat(transport.getGauges().get("gateway_paused")).isZero();
+    }
+  }
+
+  @Test
+  void connectionFinishesItsFirstRoundBeyondTheAllowance() throws IOException {
+    long day = network.clock.getWallMillis() / 86_400_000;
+    long hourlyBytes = (1_000_000 - DataBudget.IN_FLIGHT_BYTES) / 24;
+    Files.writeString(
+        directory.resolve("gateway-usage"), "1 " + day + " " + (hourlyBytes - 1000) + "\n");
+    InetSocketAddress loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    DaemonLog log = new DaemonLog(new PrintWriter(Writer.nullWriter()));
+    TestDevice hubDevice = network.addPhone(1);
+    network.connect(hubDevice, "hub", network.addPhone(0), "recipient");
+    hubDevice.send("recipient", "hello");
+    try (EventLoop loop = new EventLoop(node, network.clock, log);
+        GatewayTransport hub =
+            new GatewayTransport(
+                loop, new GatewaySettings(loopback, List.of(), KEY, null), directory);
+        GatewayTransport transport =
+            new GatewayTransport(
+                loop,
+                new GatewaySettings(null, List.of(hub.getListenAddress()), KEY, 1_000_000L),
+                directory)) {
+      while (node.getStatus().envelopeCount() == 0
+          && (transport.getGauges().get("gateway_paused") == 0
+              || transport.getGauges().get("gateway_connections") > 0)) {
+        hub.poll(hubDevice.node, 0);
+        transport.poll(node, 0);
+      }
+
+      assertThat(transport.getGauges().get("gateway_paused")).isOne();
+      assertThat(node.getStatus().envelopeCount()).isOne();
     }
   }
 
