@@ -21,7 +21,7 @@ The rejected options in this table were rejected by calculation, not built.
 | Checksums | One per commit: a bad byte loses the whole commit. | One per entry, masked by salt and position. Without a salt, a stranger could put a valid entry inside an envelope and wait for a torn write. |
 | Torn or damaged last commit | Treating both as torn, which silently undoes a delivery. | An unsynced 12-byte seal after the fsync. |
 | What damage costs | Rekeying every channel for any bad byte. | Markers count the entries that are not envelopes, so recovery knows what kind it lost. |
-| Failed fsync | Rewriting the last commit at each open: it needs space, and a crash in between loses an acknowledged commit. | Truncating at once. A kill between the failed fsync and the truncation remains a stated limit. |
+| Failed fsync | Rewriting the last commit at each open: it needs space, and a crash in between loses an acknowledged commit. | Truncating at once. After a kill in between, [recovery rewrites the segment](bugs/K9.md). |
 | Version and cap | A header, whose loss makes a file unreadable. | The file name. |
 
 The [measured costs](#measured-costs) are below. Near the cap, random removal writes 9 times the

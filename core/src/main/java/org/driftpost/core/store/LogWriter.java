@@ -28,6 +28,8 @@ final class LogWriter {
   private final SegmentTable segments;
   private final RecordIndex index;
 
+  private final long diskLimitBytes;
+
   private Segment head;
   private int syncedBytes;
   private boolean headNameSynced;
@@ -48,6 +50,10 @@ final class LogWriter {
     storage = segments.storage;
     budget = segments.budget;
     index = segments.index;
+    // A copy that was put back adds old segments, and only a compaction can remove them.
+    long diskBytes = segments.getDiskBytes();
+    boolean overfull = diskBytes + budget.maxSegmentBytes > budget.capacityBytes;
+    diskLimitBytes = budget.capacityBytes + (overfull ? diskBytes : 0);
     head = segments.getHead();
     syncedBytes = head.sizeBytes;
     headNameSynced = head.sizeBytes > 0;
@@ -222,7 +228,7 @@ final class LogWriter {
   }
 
   private void flushBuffer() throws IOException {
-    if (segments.getDiskBytes() + bufferedBytes > budget.capacityBytes) {
+    if (segments.getDiskBytes() + bufferedBytes > diskLimitBytes) {
       throw new IOException("The write would exceed the capacity of " + budget.capacityBytes);
     }
     storage.append(head.name, buffer, 0, bufferedBytes);

@@ -11,8 +11,8 @@ import org.driftpost.core.platform.Storage;
 import org.driftpost.core.platform.Watermark;
 
 /**
- * Rebuilds the index from the log. It appends nothing, so it works on a full disk, and each of its
- * steps may be interrupted and repeated.
+ * Rebuilds the index from the log. It needs no free space, and each of its steps may be interrupted
+ * and repeated.
  */
 final class Recovery {
   private final SegmentTable segments;
@@ -24,6 +24,9 @@ final class Recovery {
   private boolean protectedEntryLost;
   private boolean rollbackPending;
   private int expectedSegmentCount;
+
+  /** Whether the last commit marker is a seal, which follows only a successful sync. */
+  private boolean sealed;
 
   Recovery(SegmentTable segments) {
     this.segments = segments;
@@ -60,12 +63,15 @@ final class Recovery {
     if (!discardUncommittedTail()) {
       return false;
     }
+    boolean headDurable = tryMakeHeadDurable();
     for (Segment segment : segments.getAll()) {
       replaySegment(segment);
     }
+    // The first commit then compacts it.
+    segments.getHead().damaged |= !headDurable;
     for (Segment segment : retiredSegments) {
       // A damaged copy leaves the original in use.
-      if (damagedRegionCount == 0 && segment.liveBytes == 0) {
+      if (damagedRegionCount == 0 && headDurable && segment.liveBytes == 0) {
         segments.delete(segment);
       }
     }
@@ -89,6 +95,24 @@ final class Recovery {
     return protectedEntryLost || rollbackPending;
   }
 
+  /** Rewrites a last commit whose sync may have failed just before a kill. */
+  private boolean tryMakeHeadDurable() throws IOException {
+    Storage storage = segments.storage;
+    Segment head = segments.getHead();
+    long logEnd = head.toPosition(head.sizeBytes);
+    if (sealed || watermark.equals(Watermark.NONE) || logEnd <= watermark.commitEnd()) {
+      return true;
+    }
+    if (!SegmentRewriter.tryRewrite(storage, head)) {
+      new ReserveFile(storage).delete();
+      if (!SegmentRewriter.tryRewrite(storage, head)) {
+        return false;
+      }
+    }
+    storage.writeWatermark(new Watermark(logEnd, watermark.protectedEnd()));
+    return true;
+  }
+
   private boolean discardUncommittedTail() throws IOException {
     for (int i = segments.getAll().size() - 1; i >= 0; i--) {
       Segment segment = segments.getAll().get(i);
@@ -109,6 +133,7 @@ final class Recovery {
       int kind = scanner.getKind();
       if (kind == EntryFormat.COMMIT && scanner.getDamageEnd() <= scanner.getSyncedBytes()) {
         committedBytes = scanner.getEnd();
+        sealed = scanner.getSyncedBytes() == scanner.getStart();
       } else if (kind == EntryFormat.COMMIT || kind == EntryFormat.END) {
         committedBytes = Math.max(committedBytes, scanner.getSyncedBytes());
       }

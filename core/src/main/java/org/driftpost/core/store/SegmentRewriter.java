@@ -6,7 +6,7 @@ import java.util.zip.CRC32;
 import org.driftpost.core.platform.Storage;
 
 /**
- * Writes a segment again after recovery failed to sync it. Its last commit may then be readable
+ * Writes a segment again whose sync has failed, or may have. Its last commit may then be readable
  * without being on disk, and a second sync would report success. That commit cannot be dropped
  * either, since it may have been acknowledged. A checksummed copy makes the rewrite atomic.
  */
@@ -24,6 +24,22 @@ final class SegmentRewriter {
   /** Requests the rewrite with an empty copy. Power loss may drop it, along with the page cache. */
   static void requestRewrite(Storage storage, Segment segment) throws IOException {
     storage.append(segment.name + COPY_SUFFIX, new byte[0], 0, 0);
+  }
+
+  /** Rewrites the segment now. Returns false, with nothing changed, without space for the copy. */
+  static boolean tryRewrite(Storage storage, Segment segment) throws IOException {
+    String copyName = segment.name + COPY_SUFFIX;
+    byte[] copy = appendChecksum(readFile(storage, segment.name));
+    try {
+      storage.append(copyName, copy, 0, copy.length);
+    } catch (IOException diskIsFull) {
+      if (storage.listFiles().contains(copyName)) {
+        storage.delete(copyName);
+      }
+      return false;
+    }
+    rewriteSegment(storage, segment.name, copyName);
+    return true;
   }
 
   /** Performs the requested or interrupted rewrites. */
@@ -57,8 +73,7 @@ final class SegmentRewriter {
       throws IOException {
     byte[] segment = readFile(storage, name);
     if (!isCompleteCopy(copy, copy.length)) {
-      copy = Arrays.copyOf(segment, segment.length + EntryFormat.CHECKSUM_BYTES);
-      EntryFormat.writeChecksum(new CRC32(), copy, 0, copy.length, 0);
+      copy = appendChecksum(segment);
       storage.truncate(copyName, 0);
       storage.append(copyName, copy, 0, copy.length);
     }
@@ -73,6 +88,12 @@ final class SegmentRewriter {
     }
     storage.syncDirectory();
     storage.append(copyName, SYNCED_MARKER, 0, SYNCED_MARKER.length);
+    return copy;
+  }
+
+  private static byte[] appendChecksum(byte[] segment) {
+    byte[] copy = Arrays.copyOf(segment, segment.length + EntryFormat.CHECKSUM_BYTES);
+    EntryFormat.writeChecksum(new CRC32(), copy, 0, copy.length, 0);
     return copy;
   }
 

@@ -45,6 +45,33 @@ class StoreDamageTest {
   }
 
   @Test
+  void segmentsOfAnOldCopyThatExceedTheCapacityAreCompacted() throws IOException {
+    int capacityBytes = 100_000;
+    RecordStore store = RecordStore.create(storage, capacityBytes, 0, NodeListener.NONE);
+    int recordCount = 70;
+    MemoryStorage oldCopy = storage;
+    for (int index = 0; index < 5 * recordCount; index++) {
+      store.put(index < recordCount ? -1 : index % recordCount, RecordType.INBOX, new byte[1000]);
+      store.commit();
+      oldCopy = index == recordCount ? storage.copy() : oldCopy;
+    }
+    for (String name : oldCopy.listFiles()) {
+      byte[] content = new byte[(int) oldCopy.getSize(name)];
+      oldCopy.read(name, 0, content, 0, content.length);
+      assertThat(storage.listFiles()).doesNotContain(name);
+      storage.append(name, content, 0, content.length);
+    }
+    assertThat(storage.getTotalBytes()).isGreaterThan(capacityBytes);
+
+    RecordStore merged = RecordStore.open(storage, NodeListener.NONE);
+    merged.setState(0, 1);
+    merged.commit();
+    assertThat(storage.getTotalBytes()).isLessThanOrEqualTo(capacityBytes);
+    assertThat(listStates(RecordStore.open(storage, NodeListener.NONE), RecordType.INBOX))
+        .hasSize(recordCount);
+  }
+
+  @Test
   void identitySurvivesTheLossOfAnyBlock() throws IOException {
     createStore(1_000_000);
     String name = storage.listFiles().get(0);

@@ -182,6 +182,7 @@ public final class HttpApiServer implements Closeable {
       case WATCH_EVENTS -> events.serveClient(exchange);
       case WIPE_NODE -> wipeNode(request, exchange);
       case EXPORT_BACKUP -> sendBackup(exchange);
+      case SAVE_BACKUP -> exchange.sendJson(200, saveBackup(parameters.getText("passphrase")));
       case LIST_INBOX, LIST_OUTBOX -> sendMessages(request, exchange);
       case GET_METRICS ->
           exchange.sendBytes(200, Metrics.CONTENT_TYPE, executeOnNode(request).binaryValue());
@@ -220,6 +221,16 @@ public final class HttpApiServer implements Closeable {
   }
 
   /** The node goes on during the transfer, and the archive is never in memory. */
+  /** The node goes on while the file is written. */
+  private JsonNode saveBackup(String passphrase) {
+    long wallMillis = callNode(host::getWallMillis);
+    try (StoreSnapshot snapshot = callNode(() -> host.getStore().openSnapshot())) {
+      return executor.runWithoutTimeout(() -> host.saveBackup(snapshot, wallMillis, passphrase));
+    } catch (IOException e) {
+      throw ApiError.convertException(e);
+    }
+  }
+
   private void sendBackup(ApiExchange exchange) throws IOException {
     try (StoreSnapshot snapshot = callNode(() -> host.getStore().openSnapshot())) {
       snapshot.writeArchive(exchange.startChunked("application/zip"));

@@ -30,6 +30,7 @@ import org.driftpost.host.storage.DirectoryWiper;
 import org.driftpost.host.storage.KeyWrapper;
 import org.driftpost.host.storage.SecretSource;
 import org.driftpost.host.storage.StoreFiles;
+import org.driftpost.host.storage.StoreSnapshot;
 import org.driftpost.host.storage.StoredNode;
 import org.driftpost.host.udp.SocketAddresses;
 import org.driftpost.host.udp.UdpTransport;
@@ -62,6 +63,7 @@ public final class HostedNode implements ApiHost, Closeable {
       NetworkFile network,
       Consumer<Node> setUp)
       throws IOException {
+    FileSystemCheck.checkDirectory(path);
     return StoredNode.create(
         path, createKeyWrapper(secret), new HostClock(path), role, storageBytes, network, setUp);
   }
@@ -69,6 +71,7 @@ public final class HostedNode implements ApiHost, Closeable {
   /** Creates a data directory from a backup, and tells the node that its state is old. */
   public static void restore(Path path, byte @Nullable [] secret, Backup backup)
       throws IOException {
+    FileSystemCheck.checkDirectory(path);
     StoredNode.restore(path, createKeyWrapper(secret), new HostClock(path), backup);
   }
 
@@ -167,7 +170,6 @@ public final class HostedNode implements ApiHost, Closeable {
   public JsonNode executeHostRoute(Route route, Parameters parameters) throws IOException {
     return switch (route) {
       case SET_PEERS -> setPeers(parameters);
-      case SAVE_BACKUP -> saveBackup(parameters.getText("passphrase"));
       case WIPE_NODE -> wipeNode();
       case EXPORT_BACKUP -> new BinaryNode(Backup.createArchive(getStore()));
       case GET_METRICS ->
@@ -181,15 +183,19 @@ public final class HostedNode implements ApiHost, Closeable {
     return directory;
   }
 
-  /** Saves the file beside the data directory, where a wipe or a lost store leaves it. */
-  private JsonNode saveBackup(String passphrase) throws IOException {
+  /**
+   * Saves the file beside the data directory, where a wipe or a lost store leaves it. Any thread
+   * may call this.
+   */
+  public JsonNode saveBackup(StoreSnapshot snapshot, long wallMillis, String passphrase)
+      throws IOException {
     if (passphrase.isEmpty()) {
       throw new MalformedDataException("parameter 'passphrase' must not be empty");
     }
-    String time = Instant.ofEpochSecond(getWallMillis() / 1000).toString().replace(":", "");
+    String time = Instant.ofEpochSecond(wallMillis / 1000).toString().replace(":", "");
     Path file = Path.of(directory + "-" + time + ".backup");
     byte[] secret = Normalizer.normalize(passphrase, Normalizer.Form.NFC).getBytes(UTF_8);
-    new Backup(Backup.createArchive(getStore())).writeFile(file, secret);
+    Backup.writeFile(file, secret, snapshot);
     return Json.createObject().put("file", file.toString());
   }
 

@@ -80,9 +80,22 @@ public record Backup(byte[] archive) {
 
   /** Writes a new file; an existing one is an error. */
   public void writeFile(Path file, byte[] secret) throws IOException {
-    ByteArrayOutputStream content = new ByteArrayOutputStream(archive.length + COPY_BYTES);
-    write(content, secret);
-    PrivateFiles.createFile(file, content.toByteArray());
+    PrivateFiles.createFile(file, output -> write(output, secret));
+  }
+
+  /**
+   * Writes a new file without holding the archive in memory. One call runs at a time, because the
+   * key's derivation takes half of the smallest heap.
+   */
+  public static synchronized void writeFile(Path file, byte[] secret, StoreSnapshot snapshot)
+      throws IOException {
+    PassphraseCipher cipher = PassphraseCipher.create(secret);
+    PrivateFiles.createFile(
+        file,
+        output -> {
+          output.write(FILE_HEADER);
+          snapshot.writeArchive(cipher.startEncryption(output));
+        });
   }
 
   /** Writes the content of a backup file, and leaves {@code output} open. */

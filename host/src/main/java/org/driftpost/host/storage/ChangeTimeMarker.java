@@ -4,9 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -14,20 +15,27 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Tells a store from a copy of it where files have no birth time, and in a store of release 0.1.0.
- * The marker records the inode number and status-change time of an empty anchor file, which no
- * copying tool can set, but which chmod and link change too.
+ * The marker records the inode number and status-change time of each anchor, which no copying tool
+ * can set. One unchanged anchor is enough: a hard link changes no directory, and neither chmod nor
+ * touch changes a symbolic link.
  */
 record ChangeTimeMarker(Path directory) {
   private static final String MARKER_NAME = ".restore-marker";
   private static final String ANCHOR_PREFIX = ".anchor-";
   private static final int VERSION = 1;
 
+  /** The microseconds that end the description of a change time without a fraction. */
+  private static final String NO_FRACTION = "000000";
+
   /** Returns false if the directory is a copy, or was never marked. */
   boolean isIntact() throws IOException {
-    byte[] marker = PrivateFiles.readIfIntact(directory.resolve(MARKER_NAME));
+    String marker = new String(PrivateFiles.readIfIntact(directory.resolve(MARKER_NAME)), UTF_8);
     for (Path anchor : listAnchors()) {
-      if (Arrays.equals(marker, describeAnchor(anchor))) {
-        return true;
+      String description = describeAnchor(anchor);
+      for (String recorded : marker.split("\n", -1)) {
+        if (isSameAnchor(recorded, description)) {
+          return true;
+        }
       }
     }
     return false;
@@ -36,9 +44,17 @@ record ChangeTimeMarker(Path directory) {
   /** Marks the directory as the original. An interruption leaves the old marker or the new one. */
   void renew() throws IOException {
     List<Path> oldAnchors = listAnchors();
-    Path anchor = directory.resolve(ANCHOR_PREFIX + UUID.randomUUID());
-    PrivateFiles.createFile(anchor, new byte[0]);
-    PrivateFiles.replaceFile(directory.resolve(MARKER_NAME), describeAnchor(anchor));
+    String name = ANCHOR_PREFIX + UUID.randomUUID();
+    PrivateFiles.createDirectory(directory.resolve(name));
+    List<String> lines = new ArrayList<>(List.of(describeAnchor(directory.resolve(name))));
+    try {
+      Path link = directory.resolve(name + ".link");
+      lines.add(describeAnchor(Files.createSymbolicLink(link, link.getFileSystem().getPath(name))));
+    } catch (IOException | UnsupportedOperationException ignored) {
+      // Not every file system has symbolic links.
+    }
+    PrivateFiles.replaceFile(
+        directory.resolve(MARKER_NAME), String.join("\n", lines).getBytes(UTF_8));
     for (Path oldAnchor : oldAnchors) {
       Files.delete(oldAnchor);
     }
@@ -55,11 +71,19 @@ record ChangeTimeMarker(Path directory) {
     return PrivateFiles.listFiles(directory, ANCHOR_PREFIX + "*");
   }
 
-  private static byte[] describeAnchor(Path anchor) throws IOException {
-    Map<String, Object> attributes = Files.readAttributes(anchor, "unix:ino,ctime");
+  /** An update of Java or Android may add or remove the fraction of a second. */
+  private static boolean isSameAnchor(String recorded, String current) {
+    boolean comparesSeconds = recorded.endsWith(NO_FRACTION) || current.endsWith(NO_FRACTION);
+    return recorded.length() == current.length()
+        && recorded.regionMatches(
+            0, current, 0, current.length() - (comparesSeconds ? NO_FRACTION.length() : 0));
+  }
+
+  private static String describeAnchor(Path anchor) throws IOException {
+    Map<String, Object> attributes =
+        Files.readAttributes(anchor, "unix:ino,ctime", LinkOption.NOFOLLOW_LINKS);
     long changeMicros =
         attributes.get("ctime") instanceof FileTime time ? time.to(TimeUnit.MICROSECONDS) : 0;
-    return (VERSION + " " + anchor.getFileName() + " " + attributes.get("ino") + " " + changeMicros)
-        .getBytes(UTF_8);
+    return VERSION + " " + anchor.getFileName() + " " + attributes.get("ino") + " " + changeMicros;
   }
 }

@@ -8,6 +8,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Erases a node's data directory. Each step may be interrupted, and the wipe repeated. */
@@ -17,22 +18,25 @@ public final class DirectoryWiper {
   /** The files that a node creates beside its store. Any other file belongs to the user. */
   private static final String OWN_FILES =
       "{api-token,api-address,api-port-index,metrics-token,"
-          + "clock-override,radio-airtime,gateway-usage}{,.new}";
+          + "clock-override,radio-airtime,gateway-usage,invite-export-*}{,.new}";
+
+  /** The files by which a store differs from a directory of the user with the same name. */
+  private static final String STORE_FILES = "{v[0-9]*-*-*-*.log,.encryption-key*,.watermark*}";
 
   private static final int CHUNK_BYTES = 1 << 20;
 
   private DirectoryWiper() {}
 
   /** Returns whether {@code path} holds a store, or the remains of one. */
-  public static boolean hasNodeFiles(Path path) {
-    return listStorePaths(path).stream().anyMatch(Files::exists);
+  public static boolean hasNodeFiles(Path path) throws IOException {
+    return !listStorePaths(path).isEmpty();
   }
 
   /** Returns whether another directory has a hard link to a file of the store, and so keeps it. */
   public static boolean sharesFiles(Path path) throws IOException {
     Path store = path.resolve(DataDirectory.STORE_NAME);
     if (Files.isDirectory(store)) {
-      for (Path file : PrivateFiles.listFiles(store, "{*.log,.encryption-key*}")) {
+      for (Path file : PrivateFiles.listFiles(store, STORE_FILES)) {
         if (PrivateFiles.hasOtherLink(file)) {
           return true;
         }
@@ -48,7 +52,7 @@ public final class DirectoryWiper {
   public static void detachStore(Path path) throws IOException {
     Path store = path.resolve(DataDirectory.STORE_NAME);
     Path detached = path.resolve(DETACHED_STORE_NAME);
-    if (Files.exists(store)) {
+    if (isStore(store)) {
       eraseStore(detached);
       Files.move(store, detached, StandardCopyOption.ATOMIC_MOVE);
       PrivateFiles.syncDirectory(path);
@@ -71,11 +75,24 @@ public final class DirectoryWiper {
     PrivateFiles.syncDirectory(path);
   }
 
-  private static List<Path> listStorePaths(Path path) {
-    return List.of(
-        path.resolve(DataDirectory.STORE_NAME),
-        path.resolve(DataDirectory.STAGING_NAME),
-        path.resolve(DETACHED_STORE_NAME));
+  private static List<Path> listStorePaths(Path path) throws IOException {
+    List<Path> stores = new ArrayList<>();
+    for (String name : List.of(DataDirectory.STORE_NAME, DataDirectory.STAGING_NAME)) {
+      if (isStore(path.resolve(name))) {
+        stores.add(path.resolve(name));
+      }
+    }
+    if (Files.exists(path.resolve(DETACHED_STORE_NAME))) {
+      stores.add(path.resolve(DETACHED_STORE_NAME));
+    }
+    return stores;
+  }
+
+  /** An empty directory counts, since it would block the creation of a node. */
+  private static boolean isStore(Path directory) throws IOException {
+    return Files.isDirectory(directory)
+        && (!PrivateFiles.listFiles(directory, STORE_FILES).isEmpty()
+            || PrivateFiles.listFiles(directory, "*").isEmpty());
   }
 
   private static void eraseKeys(Path store) throws IOException {

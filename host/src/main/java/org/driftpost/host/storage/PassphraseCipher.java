@@ -1,9 +1,12 @@
 package org.driftpost.host.storage;
 
+import java.io.IOException;
+import java.io.OutputStream;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
+import javax.crypto.CipherOutputStream;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.bouncycastle.crypto.generators.Argon2BytesGenerator;
@@ -74,9 +77,7 @@ public final class PassphraseCipher {
   }
 
   byte[] encrypt(byte[] plaintext) {
-    byte[] header = new SecureRandomSource().nextBytes(HEADER_BYTES);
-    header[0] = VERSION;
-    System.arraycopy(salt, 0, header, 1, SALT_BYTES);
+    byte[] header = createHeader();
     byte[] sealed = Arrays.copyOf(header, HEADER_BYTES + plaintext.length + TAG_BYTES);
     try {
       createCipher(Cipher.ENCRYPT_MODE, header)
@@ -85,6 +86,24 @@ public final class PassphraseCipher {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("AES/GCM failed", e);
     }
+  }
+
+  /** Returns a stream that seals what it is given. Closing it ends the sealed bytes. */
+  OutputStream startEncryption(OutputStream output) throws IOException {
+    byte[] header = createHeader();
+    output.write(header);
+    try {
+      return new CipherOutputStream(output, createCipher(Cipher.ENCRYPT_MODE, header));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("AES/GCM failed", e);
+    }
+  }
+
+  private byte[] createHeader() {
+    byte[] header = new SecureRandomSource().nextBytes(HEADER_BYTES);
+    header[0] = VERSION;
+    System.arraycopy(salt, 0, header, 1, SALT_BYTES);
+    return header;
   }
 
   byte[] decrypt(byte[] sealed, String description) {

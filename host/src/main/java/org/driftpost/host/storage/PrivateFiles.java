@@ -5,8 +5,11 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
@@ -30,6 +33,11 @@ public final class PrivateFiles {
   private static final Set<PosixFilePermission> DIRECTORY_MODE =
       PosixFilePermissions.fromString("rwx------");
 
+  /** Writes the content of a new file. It may close {@code output}. */
+  interface ContentWriter {
+    void writeContent(OutputStream output) throws IOException;
+  }
+
   private PrivateFiles() {}
 
   /** Creates the directory and its missing parents. An existing one is made private if empty. */
@@ -50,16 +58,28 @@ public final class PrivateFiles {
 
   /** Writes and syncs a new file. An existing file is an error, and stays unchanged. */
   public static void createFile(Path file, byte[] content) throws IOException {
-    writeNewFile(file, content);
+    createFile(file, output -> output.write(content));
+  }
+
+  static void createFile(Path file, ContentWriter writer) throws IOException {
+    writeNewFile(file, writer);
     syncParent(file);
   }
 
-  private static void writeNewFile(Path file, byte[] content) throws IOException {
+  private static void writeNewFile(Path file, ContentWriter writer) throws IOException {
     FileChannel channel = openChannel(file, CREATE_NEW, WRITE);
     try (channel) {
-      writeFully(channel, ByteBuffer.wrap(content), 0);
+      OutputStream output =
+          new BufferedOutputStream(Channels.newOutputStream(channel)) {
+            @Override
+            public void close() {
+              // The channel is needed for the sync.
+            }
+          };
+      writer.writeContent(output);
+      output.flush();
       channel.force(true);
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       Files.deleteIfExists(file);
       throw e;
     }
@@ -73,7 +93,7 @@ public final class PrivateFiles {
   static void replaceFile(Path file, String temporaryName, byte[] content) throws IOException {
     Path temporary = file.resolveSibling(temporaryName);
     Files.deleteIfExists(temporary);
-    writeNewFile(temporary, content);
+    writeNewFile(temporary, output -> output.write(content));
     Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
     syncParent(file);
   }

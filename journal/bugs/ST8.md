@@ -1,0 +1,13 @@
+# ST8: a node cannot be read or saved after an ext4 error
+
+**Found by.** an independent test of the store, by a model
+
+**Symptom.** `backup export` and `outbox` failed with `Read-only file system`.
+
+**Cause.** After the error, the mount stays writable by `access(2)`, while each open for writing fails.
+
+**Fix.** The directory counts as read-only if opening a file for writing fails that way. A snapshot and a read-only view open no file for writing.
+
+**Cost.** One more `open` for each command.
+
+**Test.** `ReadOnlyDiskTest.directoryInWhichNoFileOpensForWritingIsReadOnly`
