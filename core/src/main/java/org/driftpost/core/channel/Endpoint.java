@@ -16,6 +16,7 @@ import org.driftpost.core.channel.contact.GroupMessageMigration;
 import org.driftpost.core.channel.contact.GroupNotices;
 import org.driftpost.core.channel.contact.GroupSender;
 import org.driftpost.core.channel.contact.HeldPackets;
+import org.driftpost.core.channel.contact.ListDelivery;
 import org.driftpost.core.channel.contact.ListOwner;
 import org.driftpost.core.channel.contact.ListSender;
 import org.driftpost.core.channel.contact.ListSubscriber;
@@ -186,8 +187,15 @@ public final class Endpoint {
     Reconnections reconnections = new Reconnections(context, handshakes, devices, merger, pairs);
     Receiver.Handlers handlers = new Receiver.Handlers(router, reconnections, subscriber, pairs);
     receiver = new Receiver(context, addresses, zoneUpdater, keyUpdater, handlers);
-    direct = new DirectDelivery(context, addresses, receiver, handshakes, packets);
     GroupSender sender = new GroupSender(context, transmitter, lists, notices);
+    direct =
+        new DirectDelivery(
+            context,
+            addresses,
+            receiver,
+            handshakes,
+            packets,
+            new ListDelivery(context, sender, notices));
     sender.reserveRecipientIndexes();
     TeamContacts teamContacts = new TeamContacts(context, referrals, devices, pairs, contacts);
     groups =

@@ -264,12 +264,15 @@ class GroupMessageTest extends GroupFixture {
   }
 
   @Test
-  void queuedMessageOfARemovedMemberLeavesOnceItIsAddedAgain() {
+  void queuedMessageOfARemovedMemberCanBeResentOnceItIsAddedAgain() {
     createGroup(false, "ben", "carol");
     setMembers("carol");
     ben.send("group", "hello");
     ben.fetch(alice.takeEnvelopes());
     setMembers("ben", "carol");
+    exchangeAll(RECEIPT_HOURS);
+    acceptGroup(ben);
+    assertThat(ben.resendRefusedMessages("group")).isEqualTo(1);
     exchangeAll(RECEIPT_HOURS);
     assertThat(describeInbox(carol)).containsExactly("group: hello");
   }

@@ -89,6 +89,24 @@ class QuotaTest extends EndpointPairFixture {
   }
 
   @Test
+  void expiredMessagesBehindAnUnexpiredOneLeaveAFullInbox() {
+    bob = new TestEndpoint(clock, NETWORK, 2, SMALL_CAPACITY_BYTES);
+    importChannel();
+    alice.send("bob", "default TTL");
+    for (int index = 0; index < 300; index++) {
+      alice.getMessenger().send("bob", new byte[200], HOUR_SECONDS, null);
+    }
+    assertThat(bob.fetch(alice.takeEnvelopes())).isLessThan(300);
+    clock.advanceSeconds(2 * HOUR_SECONDS);
+    long id = alice.getMessenger().send("bob", new byte[230], TTL_SECONDS, null);
+
+    TestEndpoint.exchangeDirectly(alice, bob);
+
+    assertThat(bob.deliveredIds).contains(id);
+    assertThat(bob.receiveTexts()).hasSize(2).startsWith("default TTL");
+  }
+
+  @Test
   void oneContactCannotFillTheInbox() {
     bob = new TestEndpoint(clock, NETWORK, 2, SMALL_CAPACITY_BYTES);
     TestEndpoint flooder = new TestEndpoint(clock, NETWORK, 3);

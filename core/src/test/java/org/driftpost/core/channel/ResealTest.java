@@ -38,7 +38,7 @@ class ResealTest extends GroupFixture {
     restore(alice, alice.storage);
     alice.restart();
 
-    exchangeAll(2 * RECEIPT_HOURS);
+    exchangeAll(RECEIPT_HOURS);
 
     assertThat(bob.receiveTexts()).containsExactly("pending");
   }

@@ -177,7 +177,8 @@ public final class JsonViews {
         .put("can_cancel", message.state() == SentMessage.State.QUEUED)
         .put(
             "can_resend",
-            (RESENDABLE_STATES.contains(message.state()) || message.refusedCount() > 0)
+            (RESENDABLE_STATES.contains(message.state())
+                    || message.refusedCount() + message.missedCount() > 0)
                 && !message.resent());
   }
 

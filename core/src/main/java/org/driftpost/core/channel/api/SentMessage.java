@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param deliveredCount how many of them have
  * @param refusedCount how many of them have refused it, or have lost it in a restore
  * @param hasLeft false if no copy of this or of an earlier send has left this node
+ * @param missedCount the further present members of a group that it was for, but was not sent to
  */
 public record SentMessage(
     long id,
@@ -29,7 +30,8 @@ public record SentMessage(
     int recipientCount,
     int deliveredCount,
     int refusedCount,
-    boolean hasLeft) {
+    boolean hasLeft,
+    int missedCount) {
   /** The state of a message for one contact. */
   public record Recipient(long contactId, String name, State state) {}
 
@@ -44,10 +46,10 @@ public record SentMessage(
     UNCONFIRMED,
     /**
      * The recipient will not deliver it: it restored a backup and cannot exclude a duplicate, or
-     * its invitation was used by someone else.
+     * its invitation was used by someone else, or this node was removed from the team.
      */
     REFUSED,
-    /** It was withdrawn, or its contact was removed, before a copy left. */
+    /** It was withdrawn, or its contact or member was removed, before a copy left. */
     CANCELLED
   }
 

@@ -191,8 +191,10 @@ public record ContactManager(
     prepareHandshake();
     // The rest of a roster must not add this contact to what was written before the unblock.
     for (OutboxEntry entry : outbox().entries.select(outbox()::isPending)) {
-      if (entry.progress != null && entry.progress.awaitsRoster) {
-        entry.progress.awaitsRoster = false;
+      if (entry.progress != null
+          && entry.progress.awaitsRoster
+          && !entry.progress.isExcluded(channel.id)) {
+        entry.progress.excludeContact(channel.id);
         outbox().saveProgress(entry);
       }
     }

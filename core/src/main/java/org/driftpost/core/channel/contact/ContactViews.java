@@ -2,11 +2,13 @@ package org.driftpost.core.channel.contact;
 
 import com.carrotsearch.hppc.LongHashSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Contact.State;
 import org.driftpost.core.channel.api.SentMessage;
@@ -17,6 +19,7 @@ import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupMember;
+import org.driftpost.core.channel.state.GroupProgress;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.Referral;
 import org.driftpost.core.channel.state.Session;
@@ -138,14 +141,26 @@ public record ContactViews(ChannelContext context) implements ChannelService {
       return recipients;
     }
 
-    for (int index : entry.progress.listRecipients()) {
+    GroupProgress progress = entry.progress;
+    int[] indexes =
+        Stream.of(
+                progress.listRecipients(),
+                progress.listDropped(),
+                outbox().listMissedMembers(entry))
+            .flatMapToInt(Arrays::stream)
+            .distinct()
+            .sorted()
+            .toArray();
+    for (int index : indexes) {
       long contactId = index < group.members.size() ? group.members.get(index).contactId : 0;
       Channel contact = channels().find(contactId);
       recipients.add(
           new Recipient(
               contactId,
               contact == null ? "" : contact.name,
-              entry.progress.getState(index, state)));
+              progress.isRecipient(index)
+                  ? progress.getState(index, state)
+                  : SentMessage.State.CANCELLED));
     }
     return recipients;
   }

@@ -45,6 +45,9 @@ public final class GroupNotices implements ChannelService {
   /** Leaves the rest to the owner's messages. */
   private static final double OUTBOX_SHARE = 0.5;
 
+  /** One part in this many of that share is for contacts that have acknowledged all of theirs. */
+  private static final int RESERVED_SHARE_DIVISOR = 8;
+
   /** An exclusion must not wait for a backlog, because its subject reads on until it arrives. */
   private static final double EXCLUSION_QUOTA_FACTOR = 1.25;
 
@@ -182,9 +185,10 @@ public final class GroupNotices implements ChannelService {
       int item,
       boolean isExclusion,
       Supplier<byte @Nullable []> encoder) {
-    boolean isDue = findPending(contact, groupId, item) == null && (isExclusion || hasSpareEntry());
+    boolean isDue =
+        findPending(contact, groupId, item) == null && (isExclusion || hasSpareEntry(contact));
     byte[] body = isDue ? encoder.get() : null;
-    if (body != null && (reserveEntry() || (isExclusion && reserveBeyondQuota()))) {
+    if (body != null && (reserveEntry(contact) || (isExclusion && reserveBeyondQuota()))) {
       OutboxEntry notice = OutboxEntry.createNotice(contact);
       notice.getTransmission().setGroupLink(new Transmission.GroupLink(groupId, false, item));
       transmitter.submit(notice, body, Envelope.MAX_TTL_SECONDS);
@@ -213,8 +217,11 @@ public final class GroupNotices implements ChannelService {
   }
 
   /** Makes space for one notice or copy of a list's message, and returns whether it may be sent. */
-  boolean reserveEntry() {
-    boolean reserved = hasSpareEntry() && outbox().reserveSpace(1, Messenger.MAX_MESSAGE_BYTES);
+  boolean reserveEntry(Channel contact) {
+    if (!hasSpareEntry(contact)) {
+      return false;
+    }
+    boolean reserved = outbox().reserveSpace(1, Messenger.MAX_MESSAGE_BYTES);
     spareCount = reserved ? spareCount - 1 : 0;
     backlog |= !reserved;
     return reserved;
@@ -240,6 +247,16 @@ public final class GroupNotices implements ChannelService {
     long limitSeconds = clock().getEstimatedSeconds() - ContactViews.UNANSWERED_SECONDS;
     long changeSeconds = group.announceOnly ? Group.getVersionSeconds(member.term) : member.term;
     return changeSeconds <= limitSeconds && contact.isUnansweredSince(limitSeconds);
+  }
+
+  /** Contacts that are out of reach must not fill the share, or those after them get nothing. */
+  private boolean hasSpareEntry(Channel contact) {
+    boolean hasSpare =
+        hasSpareEntry()
+            && (spareCount > getMaxEntryCount() / RESERVED_SHARE_DIVISOR
+                || contact.pendingMessages.stream().noneMatch(this::isPaced));
+    backlog |= !hasSpare;
+    return hasSpare;
   }
 
   private boolean hasSpareEntry() {

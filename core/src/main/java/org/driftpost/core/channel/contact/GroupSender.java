@@ -1,6 +1,7 @@
 package org.driftpost.core.channel.contact;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.channel.protocol.ChannelContext;
@@ -82,6 +83,12 @@ public record GroupSender(
         progress.markAnswered(index, true);
       }
     }
+    Arrays.stream(outbox().listMissedMembers(original)).forEach(progress::addRecipient);
+    for (int index : previous.listDropped()) {
+      if (!progress.isRecipient(index)) {
+        progress.dropRecipient(index);
+      }
+    }
     if (progress.listOutstanding().length == 0) {
       throw MessageComposer.createBlocked(
           channel, "each present member that it was for has the message");
@@ -129,6 +136,13 @@ public record GroupSender(
       // address.
       return;
     }
+    if (channel.isTeam()
+        && (group.isCatchingUp()
+            ? group.membership == Contact.Membership.LEFT
+            : group.membership == Contact.Membership.REMOVED)) {
+      stopMessage(entry);
+      return;
+    }
     if (group.announceOnly && !group.isCatchingUp() && entry.getTransmission().sessionId == 0) {
       lists.seal(entry);
     }
@@ -136,7 +150,7 @@ public record GroupSender(
     for (int index : progress.listOutstanding()) {
       GroupMember member = group.members.get(index);
       // A removal that a catch-up reports may be followed by an addition.
-      boolean excluded = group.isCatchingUp() ? isBlocked(member) : !isRecipient(member);
+      boolean excluded = group.isCatchingUp() ? member.isBlocked(channels()) : !isRecipient(member);
       changed |= excluded && progress.dropRecipient(index);
     }
     if (group.isCatchingUp()) {
@@ -149,6 +163,29 @@ public record GroupSender(
     if (changed) {
       outbox().saveProgress(entry);
     }
+  }
+
+  /**
+   * Ends a team's message that can reach no further member. Members do not accept one from a
+   * removed author, and do not answer the catch-up of one that has left.
+   */
+  private void stopMessage(OutboxEntry entry) {
+    GroupProgress progress = entry.getProgress();
+    boolean isRemoved = entry.channel.getGroup().membership == Contact.Membership.REMOVED;
+    if (!isRemoved && entry.hasAnyFlag(OutboxEntry.LEFT)) {
+      // It comes from the backup, so it may have arrived.
+      new ArrayList<>(progress.copies.values()).forEach(outbox()::remove);
+      return;
+    }
+    for (int index : progress.listOutstanding()) {
+      if (isRemoved) {
+        progress.markAnswered(index, false);
+      } else {
+        progress.dropRecipient(index);
+      }
+    }
+    progress.awaitsRoster = false;
+    outbox().saveProgress(entry);
   }
 
   private void updateCopies(OutboxEntry entry) {
@@ -179,16 +216,24 @@ public record GroupSender(
   private void sendCopy(OutboxEntry entry, int index, Channel contact) {
     byte[] text = entry.readText(store());
     store().commitIfStagingIsFull();
-    if (entry.channel.isTeam() ? outbox().reserveSpace(1, text.length) : notices.reserveEntry()) {
+    if (entry.channel.isTeam()
+        ? outbox().reserveSpace(1, text.length)
+        : notices.reserveEntry(contact)) {
       entry.getProgress().uncover(index, entry.hasAnyFlag(OutboxEntry.LEFT));
-      OutboxEntry copy = entry.createCopy(contact);
-      // The copy must not claim to be new to a restored member that an earlier one has reached.
-      if (entry.getProgress().getState(index, State.SENT) == State.SENT
-          || (entry.getTransmission().loaded && entry.hasAnyFlag(OutboxEntry.LEFT))) {
-        copy.addInitialFlags(OutboxEntry.SENT);
-      }
-      transmitter.enqueue(copy, text);
+      transmitter.enqueue(createCopy(entry, index, contact), text);
     }
+  }
+
+  static OutboxEntry createCopy(OutboxEntry entry, int index, Channel contact) {
+    OutboxEntry copy = entry.createCopy(contact);
+    GroupProgress progress = entry.getProgress();
+    // The copy must not claim to be new to a restored member that an earlier one has reached.
+    if (progress.isSent(index)
+        || (entry.hasAnyFlag(OutboxEntry.LEFT)
+            && (progress.isCovered(index) || entry.getTransmission().loaded))) {
+      copy.addInitialFlags(OutboxEntry.SENT);
+    }
+    return copy;
   }
 
   /**
@@ -202,6 +247,8 @@ public record GroupSender(
       RosterEntry member = team.members.get(index).getEntry();
       if (member != null
           && isRecipient(team.members.get(index))
+          && !progress.isExcluded(team.members.get(index).contactId)
+          && !progress.isDropped(index)
           && member.version() <= team.expectedVersion) {
         progress.addRecipient(index);
       }
@@ -211,19 +258,14 @@ public record GroupSender(
   }
 
   /** What this node wrote before it left still goes out. */
-  private boolean canSendTo(Group group, GroupMember member) {
+  boolean canSendTo(Group group, GroupMember member) {
     return group.membership != Contact.Membership.REMOVED
         && member.isActive()
         && isRecipient(member);
   }
 
   private boolean isRecipient(GroupMember member) {
-    return member.isCurrent() && !member.isSelf() && !isBlocked(member);
-  }
-
-  private boolean isBlocked(GroupMember member) {
-    Channel contact = channels().find(member.contactId);
-    return contact != null && contact.removed;
+    return member.isRecipient(channels());
   }
 
   private long takeOrderKey(Channel team) {

@@ -1,9 +1,9 @@
 package org.driftpost.core.channel.contact;
 
-import com.carrotsearch.hppc.IntArrayList;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.protocol.ChannelContext;
@@ -11,6 +11,7 @@ import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.Transmitter;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.Group;
+import org.driftpost.core.channel.state.GroupMember;
 import org.driftpost.core.channel.state.GroupProgress;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.SendChain;
@@ -20,7 +21,6 @@ import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Generations;
 import org.driftpost.core.channel.wire.Packet;
-import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.envelope.Envelope;
@@ -92,7 +92,7 @@ public record ListSender(ChannelContext context, Transmitter transmitter, ListOw
     int[] indexes = IntStream.range(0, list.members.size()).toArray();
     return list.getMaxEncodedBytes(0)
         + list.members.size() * (Integer.BYTES + 1)
-        + (2 + listZones(list, indexes).size())
+        + (2 + listZones(list, indexes).length)
             * (RecordStore.getRecordBytes(Envelope.MAX_BYTES) + Transmission.ENVELOPE_BYTES);
   }
 
@@ -105,7 +105,8 @@ public record ListSender(ChannelContext context, Transmitter transmitter, ListOw
             .filter(
                 index ->
                     list.members.get(index).deviceHash != 0
-                        && list.members.get(index).firstEpoch <= epoch)
+                        && list.members.get(index).firstEpoch <= epoch
+                        && !needsProofOfAge(entry, list.members.get(index)))
             .toArray();
     Packet packet = createPacket(entry, text);
     // A placeholder of the signature's length, for the size check.
@@ -121,25 +122,28 @@ public record ListSender(ChannelContext context, Transmitter transmitter, ListOw
         Ed25519.sign(
             list.signatureKey,
             computeSignedDigest(encodeContent(list, packet), list.keyId, epoch, index));
-    for (int zone : listZones(list, covered).toArray()) {
+    for (int zone : listZones(list, covered)) {
       transmitter.sendListPacket(entry, packet, chain.keys, epoch, zone, index);
     }
   }
 
-  /** Returns one zone for each address space in which one of these members receives. */
-  private IntArrayList listZones(Group list, int[] indexes) {
-    IntArrayList destinations = new IntArrayList();
-    BitSet spaceZones = new BitSet();
+  /** Only a copy can tell a member that has just restored a backup that the message is new. */
+  private boolean needsProofOfAge(OutboxEntry entry, GroupMember member) {
+    Channel contact = channels().find(member.contactId);
+    return contact != null
+        && contact.session.recovery.peerInstance != 0
+        && contact.session.recovery.mayPrecedeRestore(entry.createdSeconds);
+  }
+
+  private int[] listZones(Group list, int[] indexes) {
+    List<Channel> contacts = new ArrayList<>();
     for (int index : indexes) {
-      Channel member = channels().find(list.members.get(index).contactId);
-      for (int zone : member == null ? Packet.NO_IDS : zones().getDestinations(member)) {
-        if (zone != Zones.NONE && !spaceZones.get(zones().getSpaceZone(zone))) {
-          spaceZones.set(zones().getSpaceZone(zone));
-          destinations.add(zone);
-        }
+      Channel contact = channels().find(list.members.get(index).contactId);
+      if (contact != null) {
+        contacts.add(contact);
       }
     }
-    return destinations;
+    return zones().getDestinations(contacts);
   }
 
   private static Packet createPacket(OutboxEntry entry, byte[] text) {

@@ -93,11 +93,31 @@ public record MessageRouter(
   }
 
   private boolean releasePacket(Channel sender, Packet packet) {
+    if (predatesAdmission(sender, packet)) {
+      boolean isRefused =
+          store().reserveSpace(0) && receipts().requestRefusal(sender, packet.messageId);
+      if (isRefused) {
+        channels().save(sender);
+      }
+      return isRefused;
+    }
     Outcome outcome = store().reserveSpace(0) ? route(sender, packet) : null;
     if (outcome != null) {
       channels().save(sender);
     }
     return outcome != null && outcome != Outcome.DEFERRED;
+  }
+
+  /** A message from before its author was added again has ended as refused, if the author knew. */
+  private boolean predatesAdmission(Channel sender, Packet packet) {
+    Channel channel = packet.group == null ? null : findGroup(sender, packet);
+    GroupMember member = channel == null ? null : channel.getGroup().findByDevice(sender);
+    RosterEntry entry = member == null ? null : member.getEntry();
+    return entry != null
+        && entry.isActive()
+        && entry.namedVersion() != 0
+        && packet.createdSeconds < Group.getVersionSeconds(entry.version())
+        && inbox().find(sender, packet.messageId) == null;
   }
 
   /** Returns null, with nothing changed, if the packet is not valid yet. */

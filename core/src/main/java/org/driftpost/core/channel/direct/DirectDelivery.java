@@ -2,6 +2,7 @@ package org.driftpost.core.channel.direct;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.mailbox.Receipts;
 import org.driftpost.core.channel.protocol.ChannelContext;
@@ -31,7 +32,8 @@ public record DirectDelivery(
     AddressTable addresses,
     Receiver receiver,
     HandshakeHandler handshakes,
-    PacketBuilder packets)
+    PacketBuilder packets,
+    DirectLists lists)
     implements ChannelService {
   /** Returns the answer to an offer of {@code chain}, or null if it exceeds {@code maxBytes}. */
   @Nullable Packet createAnswer(ReceiveChain chain, int maxBytes) {
@@ -82,6 +84,7 @@ public record DirectDelivery(
     for (; !unsent.isEmpty(); unsent.remove()) {
       OutboxEntry entry = unsent.getFirst();
       if (entry.isPending(clock().getWallSeconds())
+          && (entry.parent == null || entry.parent.isPending(clock().getWallSeconds()))
           && !entry.isWithheld()
           && !putMessage(offer, entry, output)) {
         return;
@@ -107,10 +110,13 @@ public record DirectDelivery(
       index =
           transmission.index | (entry.hasAnyFlag(OutboxEntry.SENT) ? DirectRecords.HAS_LEFT : 0);
     }
-    Packet packet = packets.createMessage(entry, entry.readText(store()));
+    OutboxEntry stored = entry.recordId < 0 ? Objects.requireNonNull(entry.parent) : entry;
+    Packet packet = packets.createMessage(entry, stored.readText(store()));
     boolean fits = putItem(offer, packet, space, index, output);
-    if (fits) {
+    if (fits && stored.equals(entry)) {
       outbox().setFlags(entry, OutboxEntry.SENT_DIRECTLY);
+    } else if (fits) {
+      outbox().handleDirectCopy(entry);
     }
     return fits;
   }

@@ -2,8 +2,10 @@ package org.driftpost.core.channel.direct;
 
 import java.nio.ByteBuffer;
 import org.driftpost.core.channel.protocol.Maintenance;
+import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.wire.DirectRecords;
 import org.driftpost.core.channel.wire.DirectSlots;
+import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +110,7 @@ public final class DirectExchange {
     byte type = record.get();
     if (type == DirectRecords.OFFER) {
       receiver.handleOffer(record);
+      receiver.matches.values().forEach(window -> offerListMessages(window.chain.channel));
       return false;
     }
     int entry = Fields.getUnsignedByte(record);
@@ -115,6 +118,14 @@ public final class DirectExchange {
     return type == DirectRecords.RECEIPTS
         ? sender.handleReceipts(entry, ciphertext)
         : type == DirectRecords.PACKETS && receiver.handlePackets(entry, ciphertext);
+  }
+
+  private void offerListMessages(Channel contact) {
+    if (!delivery.lists().createCopies(contact).isEmpty()) {
+      sender.requestOffer(contact);
+      // A slow link has no slots for a second offer's packets, so the next round starts with it.
+      delivery.channels().markActive(contact, Epochs.NEVER);
+    }
   }
 
   private static void putRecord(ByteBuffer slot, byte[] record) {

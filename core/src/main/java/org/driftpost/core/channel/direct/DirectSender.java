@@ -119,9 +119,13 @@ final class DirectSender {
   }
 
   private void queuePackets(DirectOffer offer) {
-    List<OutboxEntry> pending = offer.session().channel.pendingMessages;
-    unsentMessages.put(
-        offer, offer.handshake() == null ? new ArrayDeque<>(pending) : new ArrayDeque<>());
+    Channel channel = offer.session().channel;
+    ArrayDeque<OutboxEntry> unsent = new ArrayDeque<>();
+    if (offer.handshake() == null) {
+      unsent.addAll(channel.pendingMessages);
+      unsent.addAll(delivery.lists().createCopies(channel));
+    }
+    unsentMessages.put(offer, unsent);
     packetsDue.add(offer);
   }
 
@@ -150,6 +154,12 @@ final class DirectSender {
         selected.add(channel);
       }
     }
+    List<Channel> owners = delivery.lists().listOwners();
+    owners.removeAll(selected);
+    int spareCount = Math.min(owners.size(), ENTRY_COUNT - selected.size());
+    Collections.rotate(
+        owners, spareCount < owners.size() ? delivery.random().nextInt(owners.size()) : 0);
+    selected.addAll(owners.subList(0, spareCount));
     return selected;
   }
 

@@ -5,6 +5,7 @@ import com.carrotsearch.hppc.IntHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -133,9 +134,9 @@ public final class Inbox {
     return entry;
   }
 
-  /** Stages the listing of the held messages that are due; returns whether there were any. */
-  public boolean releaseHeld() {
-    return !held.isEmpty() && release(entry -> !isTooEarly(entry));
+  /** Stages the listing of the held messages that are due, and returns them. */
+  public List<InboxEntry> releaseHeld() {
+    return held.isEmpty() ? Collections.emptyList() : release(entry -> !isTooEarly(entry));
   }
 
   /** Returns the listed and the held messages that match. */
@@ -187,10 +188,16 @@ public final class Inbox {
     }
   }
 
-  /** Stages the deletion of every message that matches, and returns whether there was any. */
+  /**
+   * Stages the deletion of every message that matches, and returns whether there was any. A held
+   * message stays, like one in transit, unless its conversation is removed or a lost disk has
+   * listed it.
+   */
   public boolean deleteMessages(Predicate<InboxEntry> filter) {
-    release(filter);
-    List<InboxEntry> selected = selectMessages(filter);
+    release(
+        filter.and(
+            entry -> entry.getConversation().removed || entry.hasAnyFlag(InboxEntry.HANDED_OUT)));
+    List<InboxEntry> selected = selectMessages(filter.and(InboxEntry::isListed));
     for (InboxEntry entry : selected) {
       store.commitIfStagingIsFull();
       delete(entry);
@@ -219,6 +226,7 @@ public final class Inbox {
     long quotaBytes = (long) (store.records.getLiveLimitBytes() * STORE_SHARE);
     if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE
         || entries.usedBytes + recordBytes > quotaBytes) {
+      receivable.stream().filter(this::isExpired).forEach(this::markHandedOut);
       freeSpace(channel, recordBytes, quotaBytes);
       retireAfterDowntime(channel, recordBytes, quotaBytes);
     }
@@ -248,9 +256,11 @@ public final class Inbox {
   /** Gives up only as many unreceived messages as needed, since the date may yet be corrected. */
   private void retireAfterDowntime(Channel channel, int recordBytes, long quotaBytes) {
     for (InboxEntry entry : new ArrayList<>(receivable)) {
-      if (entry.expirySeconds > clock.getEstimatedSeconds()
-          || !store.records.canStage(recordBytes)) {
+      if (!store.records.canStage(recordBytes)) {
         return;
+      }
+      if (entry.expirySeconds > clock.getEstimatedSeconds()) {
+        continue;
       }
       if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE) {
         if (entry.channel.equals(channel)) {
@@ -319,7 +329,8 @@ public final class Inbox {
    * A new list number puts the message after every cursor that a client may hold. One from a backup
    * keeps its number, because the lost disk may have listed it.
    */
-  private boolean release(Predicate<InboxEntry> filter) {
+  private List<InboxEntry> release(Predicate<InboxEntry> filter) {
+    List<InboxEntry> released = new ArrayList<>(0);
     for (InboxEntry entry : held) {
       if (filter.test(entry)) {
         if (!entry.hasAnyFlag(InboxEntry.HANDED_OUT)) {
@@ -327,10 +338,12 @@ public final class Inbox {
         }
         entry.changeFlags(store, 0, InboxEntry.HELD);
         list(entry);
+        released.add(entry);
         channels.markChanged(entry.getConversation());
       }
     }
-    return held.removeIf(entry -> !entry.hasAnyFlag(InboxEntry.HELD));
+    held.removeIf(entry -> !entry.hasAnyFlag(InboxEntry.HELD));
+    return released;
   }
 
   private static boolean isLate(InboxEntry entry) {

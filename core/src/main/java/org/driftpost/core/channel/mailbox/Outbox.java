@@ -3,8 +3,11 @@ package org.driftpost.core.channel.mailbox;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.api.SentMessage.QueuedReason;
@@ -12,6 +15,8 @@ import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.Group;
+import org.driftpost.core.channel.state.GroupMember;
 import org.driftpost.core.channel.state.GroupProgress;
 import org.driftpost.core.channel.state.Groups;
 import org.driftpost.core.channel.state.Identity;
@@ -21,6 +26,7 @@ import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.Transmission;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Durations;
 import org.driftpost.core.model.RefusedException;
@@ -513,7 +519,46 @@ public final class Outbox {
         progress != null
             ? progress.getRefusedCount()
             : entry.hasAnyFlag(OutboxEntry.REFUSED) ? 1 : 0,
-        entry.hasEverLeft());
+        entry.hasEverLeft(),
+        listMissedMembers(entry).length);
+  }
+
+  /**
+   * Returns the present members that a message was for, but is not sent to: those that were removed
+   * and added again, and those whose earlier addition this node had not heard of.
+   */
+  public int[] listMissedMembers(OutboxEntry entry) {
+    Group group = entry.channel.group;
+    GroupProgress progress = entry.progress;
+    if (group == null || progress == null || !group.isActive()) {
+      return Packet.NO_IDS;
+    }
+    IntStream candidates =
+        group.announceOnly || (progress.awaitsRoster && isPending(entry))
+            ? Arrays.stream(progress.listDropped())
+            : IntStream.range(0, group.members.size());
+    return candidates
+        .filter(index -> index < group.members.size() && !progress.isRecipient(index))
+        .filter(
+            index -> {
+              GroupMember member = group.members.get(index);
+              return (progress.isDropped(index)
+                      || (member.wasUnknownAt(entry.getWrittenSeconds())
+                          && !progress.isExcluded(member.contactId)))
+                  && member.isRecipient(channels);
+            })
+        .toArray();
+  }
+
+  /** Stages that an unstored {@code copy} of a list's message was given to its member. */
+  public void handleDirectCopy(OutboxEntry copy) {
+    OutboxEntry message = Objects.requireNonNull(copy.parent);
+    setFlags(message, OutboxEntry.SENT_DIRECTLY);
+    int index = message.channel.getGroup().findIndex(copy.channel.id);
+    if (!message.getProgress().isSent(index) && !message.getProgress().isCovered(index)) {
+      message.getProgress().markSent(index);
+      saveIfPossible(message);
+    }
   }
 
   private QueuedReason getQueuedReason(OutboxEntry entry) {

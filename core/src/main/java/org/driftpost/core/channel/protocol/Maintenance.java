@@ -2,6 +2,7 @@ package org.driftpost.core.channel.protocol;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.InboxEntry;
@@ -64,7 +65,11 @@ public final class Maintenance implements ChannelService {
     if (identity().restorePending && store().records.hasDiskSpace()) {
       finishRestore();
     }
-    if (inbox().releaseHeld()) {
+    List<InboxEntry> released = inbox().releaseHeld();
+    if (!released.isEmpty()) {
+      released.stream()
+          .filter(entry -> !entry.channel.removed)
+          .forEach(receipts()::requestAcknowledgment);
       // No cursor may pass a list number that a crash could give to another message.
       store().commitNow();
     }

@@ -117,7 +117,8 @@ public record MessageComposer(ChannelContext context, Transmitter transmitter)
         (state == SentMessage.State.QUEUED
                 || state == SentMessage.State.SENT
                 || state == SentMessage.State.DELIVERED)
-            && !original.isRefused();
+            && !original.isRefused()
+            && outbox().listMissedMembers(original).length == 0;
     if (repeated == null && (original.hasAnyFlag(OutboxEntry.RESENT) || needsNoResend)) {
       throw new RefusedException(
           "already_sent", "the message is pending, delivered or already sent again");

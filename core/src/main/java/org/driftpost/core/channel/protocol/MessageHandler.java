@@ -53,6 +53,10 @@ public record MessageHandler(ChannelContext context, Transmitter transmitter)
     } else {
       order.markCancelled(stream, packet.sequence);
     }
+    if (entry.hasAnyFlag(InboxEntry.HELD)) {
+      // A receipt or a vaccine would say that it was shown. Its release sends the receipt.
+      return Outcome.REFUSED;
+    }
     receipts().requestAcknowledgment(entry);
     return Outcome.APPLIED;
   }
@@ -98,6 +102,11 @@ public record MessageHandler(ChannelContext context, Transmitter transmitter)
     // The sender seals the message again when it learns of the restore, and may then prove it new.
     boolean isFinal =
         packet.sealedSeconds != packet.createdSeconds || !channel.session.recovery.isUnconfirmed();
+    // In place of a list's shared envelope, a restored member gets a copy, which decides.
+    isFinal &=
+        packet.signature == null
+            || channel.session.recovery.ownId.generation() == 0
+            || packet.createdSeconds - packet.maxSenderLeadSeconds > identity().restoreSeconds;
     if (isFinal && Receipts.hasMaxRefusals(channel)) {
       transmitter.sendReceipt(channel);
     }

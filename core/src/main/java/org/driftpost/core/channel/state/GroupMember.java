@@ -95,6 +95,25 @@ public final class GroupMember {
     return !ended && !isSelf();
   }
 
+  /** Returns whether a new message to the group is for this member. */
+  public boolean isRecipient(Channels channels) {
+    return isCurrent() && !isSelf() && !isBlocked(channels);
+  }
+
+  public boolean isBlocked(Channels channels) {
+    Channel contact = channels.find(contactId);
+    return contact != null && contact.removed;
+  }
+
+  /**
+   * Returns whether its entry was signed before {@code seconds}, by any clock, and arrived later.
+   */
+  public boolean wasUnknownAt(long seconds) {
+    return entry != null
+        && term > seconds
+        && Group.getVersionSeconds(entry.version()) + Packet.MAX_LEAD_SECONDS < seconds;
+  }
+
   /** Returns whether {@code contact}, with its current device, is this member. */
   public boolean matches(Channel contact) {
     return entry == null ? contactId == contact.id : contact.hasDevice(entry.staticKey());

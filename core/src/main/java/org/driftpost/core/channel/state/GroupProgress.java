@@ -4,12 +4,16 @@ import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.wire.Fields;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a message to a group for each member, by the member's index. */
 public final class GroupProgress {
+  private static final int AWAITS_ROSTER = 1;
+  private static final int HAS_EXTENSION = 2;
+
   /** The copies on the members' own channels, by contact ID. Not stored. */
   public final Map<Long, OutboxEntry> copies = new LinkedHashMap<>();
 
@@ -18,6 +22,11 @@ public final class GroupProgress {
 
   /** Whether the roster was incomplete, so that further recipients may become known. */
   public boolean awaitsRoster;
+
+  /**
+   * The contacts that were blocked at the writing, and were unblocked before the roster arrived.
+   */
+  public long[] excludedIds = Fields.NO_LONGS;
 
   /** The number of recipients in a record of release 0.2.0, and otherwise 0. Not stored. */
   public int version2RecipientCount;
@@ -32,8 +41,19 @@ public final class GroupProgress {
   /** Those that can open one of a list's shared envelopes, and so need no copy of their own. */
   private final BitSet covered = new BitSet();
 
+  private final BitSet dropped = new BitSet();
+
   public int[] listRecipients() {
     return recipients.stream().toArray();
+  }
+
+  /** Returns the members that left the recipients before any copy could reach them. */
+  public int[] listDropped() {
+    return dropped.stream().toArray();
+  }
+
+  public boolean isDropped(int index) {
+    return dropped.get(index);
   }
 
   /** Returns the recipients that have neither acknowledged nor refused the message. */
@@ -59,13 +79,17 @@ public final class GroupProgress {
     refused.set(index);
   }
 
+  public boolean isSent(int index) {
+    return sent.get(index);
+  }
+
   public boolean isCovered(int index) {
     return covered.get(index);
   }
 
   /** Returns the highest member index among the recipients, plus 1. */
   public int getIndexLimit() {
-    return recipients.length();
+    return Math.max(recipients.length(), dropped.length());
   }
 
   public int getRecipientCount() {
@@ -80,6 +104,14 @@ public final class GroupProgress {
     return refused.cardinality();
   }
 
+  public void excludeContact(long contactId) {
+    excludedIds = LongStream.concat(LongStream.of(excludedIds), LongStream.of(contactId)).toArray();
+  }
+
+  public boolean isExcluded(long contactId) {
+    return LongStream.of(excludedIds).anyMatch(id -> id == contactId);
+  }
+
   public void addRecipient(int index) {
     recipients.set(index);
   }
@@ -87,7 +119,8 @@ public final class GroupProgress {
   /** Drops a recipient that is no longer a member, unless the message may reach it. */
   public boolean dropRecipient(int index) {
     recipients.set(index, sent.get(index) || covered.get(index));
-    return !recipients.get(index);
+    dropped.set(index, !recipients.get(index));
+    return dropped.get(index);
   }
 
   public void markSent(int index) {
@@ -120,7 +153,7 @@ public final class GroupProgress {
         : state;
   }
 
-  private boolean isOutstanding(int index) {
+  public boolean isOutstanding(int index) {
     return !delivered.get(index) && !refused.get(index);
   }
 
@@ -129,29 +162,42 @@ public final class GroupProgress {
   }
 
   public int getMaxEncodedBytes() {
-    return 8
-        + 1
-        + 5
-            * (Fields.MAX_VARINT_BYTES
-                + Math.max(recipients.length(), sent.length()) / Byte.SIZE
-                + 1);
+    int setBytes =
+        Fields.MAX_VARINT_BYTES + Math.max(getIndexLimit(), sent.length()) / Byte.SIZE + 1;
+    return 8 + 1 + 6 * setBytes + 1 + excludedIds.length * Long.BYTES;
   }
 
   void encode(ByteBuffer output) {
-    output.putLong(orderKey).put((byte) (awaitsRoster ? 1 : 0));
+    boolean hasExtension = !dropped.isEmpty() || excludedIds.length > 0;
+    output
+        .putLong(orderKey)
+        .put((byte) ((awaitsRoster ? AWAITS_ROSTER : 0) | (hasExtension ? HAS_EXTENSION : 0)));
     for (BitSet set : getSets()) {
-      byte[] bytes = set.toByteArray();
-      Fields.putVarint(output, bytes.length);
-      output.put(bytes);
+      encodeSet(output, set);
     }
+    if (hasExtension) {
+      encodeSet(output, dropped);
+      Fields.putLongList(output, excludedIds);
+    }
+  }
+
+  private static void encodeSet(ByteBuffer output, BitSet set) {
+    byte[] bytes = set.toByteArray();
+    Fields.putVarint(output, bytes.length);
+    output.put(bytes);
   }
 
   static GroupProgress decode(ByteBuffer input) {
     GroupProgress progress = new GroupProgress();
     progress.orderKey = input.getLong();
-    progress.awaitsRoster = input.get() != 0;
+    int flags = input.get();
+    progress.awaitsRoster = (flags & AWAITS_ROSTER) != 0;
     for (BitSet set : progress.getSets()) {
       set.or(decodeSet(input));
+    }
+    if ((flags & HAS_EXTENSION) != 0) {
+      progress.dropped.or(decodeSet(input));
+      progress.excludedIds = Fields.getLongList(input);
     }
     return progress;
   }

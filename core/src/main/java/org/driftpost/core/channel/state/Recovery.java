@@ -87,9 +87,17 @@ public final class Recovery {
    * Returns whether the contact may take a message of this time for one from before its restore.
    */
   public boolean needsInstance(long createdSeconds) {
-    return createdSeconds <= peerRestoreSeconds + Packet.MAX_LEAD_SECONDS
+    return mayPrecedeRestore(createdSeconds)
         || (peerRestoreNoticeSeconds != 0
             && createdSeconds <= peerRestoreNoticeSeconds + STALE_RESET_SECONDS);
+  }
+
+  /**
+   * Returns whether the two clocks alone leave it open if the message followed the contact's
+   * restore.
+   */
+  public boolean mayPrecedeRestore(long createdSeconds) {
+    return createdSeconds <= peerRestoreSeconds + Packet.MAX_LEAD_SECONDS;
   }
 
   public void confirmGeneration(long nowSeconds) {

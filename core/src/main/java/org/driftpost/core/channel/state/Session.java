@@ -58,6 +58,11 @@ public final class Session {
   /** More chains than crossed and repeated handshakes need; the oldest is dropped beyond it. */
   private static final int MAX_RECEIVE_CHAINS = 12;
 
+  /**
+   * A list has a chain for each key under which a message may be in transit. A byte counts them.
+   */
+  private static final int MAX_LIST_CHAINS = Byte.MAX_VALUE;
+
   private static final int HAS_KEY_UPDATE = 1;
   private static final int HAS_USED_INVITATION = 2;
 
@@ -419,7 +424,7 @@ public final class Session {
   }
 
   private void dropChainIfFull() {
-    if (receiveChains.size() >= MAX_RECEIVE_CHAINS) {
+    if (receiveChains.size() >= (channel.group == null ? MAX_RECEIVE_CHAINS : MAX_LIST_CHAINS)) {
       receiveChains.stream().filter(this::isDroppable).findFirst().ifPresent(receiveChains::remove);
     }
   }

@@ -1,0 +1,52 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.testing.SettableClock;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A message from a clock that is ahead is acknowledged only once it is shown. */
+class HeldMessageTest extends EndpointPairFixture {
+  private final SettableClock aheadClock =
+      new SettableClock(clock.getWallMillis() + 1000L * HOUR_SECONDS);
+
+  @BeforeEach
+  void sendEarlyMessage() {
+    alice = new TestEndpoint(aheadClock, NETWORK, 1);
+    importChannel();
+    alice.send("bob", "hello");
+    bob.fetch(alice.takeEnvelopes());
+    TestEndpoint.exchangeDirectly(alice, bob);
+  }
+
+  @Test
+  void receiptFollowsTheRelease() {
+    assertThat(bob.vaccines).isEmpty();
+    assertThat(alice.getOutboxStates()).containsExactly(State.SENT);
+    bob.restart();
+
+    passHours(RECEIPT_HOURS);
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+    assertThat(alice.getOutboxStates()).containsExactly(State.DELIVERED);
+  }
+
+  @Test
+  void deletingTheConversationLeavesTheMessageThatItHasNotShown() {
+    bob.getMessenger().deleteConversation(bob.getContact("alice").id());
+
+    passHours(1);
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  private void passHours(int hourCount) {
+    for (int hour = 0; hour < hourCount; hour++) {
+      clock.advanceSeconds(HOUR_SECONDS);
+      aheadClock.advanceSeconds(HOUR_SECONDS);
+      alice.fetch(bob.takeEnvelopes());
+    }
+  }
+}

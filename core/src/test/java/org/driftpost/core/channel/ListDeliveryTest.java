@@ -1,0 +1,143 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.channel.state.OutboxEntry;
+import org.driftpost.core.envelope.Envelope;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each member of a list gets its messages, by the shared envelope or otherwise. */
+class ListDeliveryTest extends GroupFixture {
+  @ParameterizedTest
+  @ValueSource(longs = {2700, 1_000_000})
+  void ownerGivesAPendingMessageToAMemberThatItMeets(long bytesPerSecond) {
+    List<String> names = importMembers(200);
+    bob = addContact("bob");
+    names.add("bob");
+    createGroup(true, names.toArray(String[]::new));
+    long id = alice.send("group", "hello");
+    alice.takeEnvelopes();
+    alice.bytesPerSecond = bytesPerSecond;
+    bob.bytesPerSecond = bytesPerSecond;
+
+    TestEndpoint.exchangeDirectly(alice, bob);
+    TestEndpoint.exchangeDirectly(alice, bob);
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+    assertThat(listStates(alice, id)).contains("bob DELIVERED");
+    assertThat(alice.envelopes).as("copies for carriers").isEmpty();
+  }
+
+  @Test
+  void ownerGivesNothingToAFormerOrALaterMember() {
+    bob = addContact("bob");
+    TestEndpoint carol = addContact("carol");
+    addContact("dana");
+    createGroup(true, "bob", "dana");
+    alice.send("group", "hello");
+    alice.takeEnvelopes();
+    setMembers("carol", "dana");
+
+    for (int round = 0; round < 3; round++) {
+      TestEndpoint.exchangeDirectly(alice, bob);
+      TestEndpoint.exchangeDirectly(alice, carol);
+      acceptGroup(carol);
+    }
+
+    assertThat(bob.deliveredIds).isEmpty();
+    assertThat(carol.deliveredIds).isEmpty();
+  }
+
+  @Test
+  void memberOpensTheMessagesOfManyKeys() {
+    List<String> names = importMembers(30);
+    bob = addContact("bob");
+    names.add("bob");
+    createGroup(true, names.toArray(String[]::new));
+    List<byte[]> envelopes = new ArrayList<>();
+    while (names.size() > 1) {
+      names.remove(0);
+      setMembers(names.toArray(String[]::new));
+      alice.send("group", "message " + names.size());
+      envelopes.addAll(alice.takeEnvelopes());
+    }
+    List<byte[]> shared = selectShared(envelopes);
+    envelopes.removeAll(shared);
+
+    bob.carry(envelopes);
+    bob.restart();
+    bob.carry(shared);
+
+    assertThat(bob.receiveTexts()).hasSize(30);
+  }
+
+  @Test
+  void lastMemberGetsEachKeyWhileTheOthersAreOutOfReach() {
+    alice = new TestEndpoint(clock, NETWORK, 1, 1_000_000);
+    endpoints.set(0, alice);
+    List<String> names = importMembers(120);
+    bob = addContact("bob");
+    names.add("bob");
+    createGroup(true, names.toArray(String[]::new));
+
+    for (int change = 0; change < 4; change++) {
+      names.remove(0);
+      setMembers(names.toArray(String[]::new));
+      alice.send("group", "message " + change);
+      exchangeAll(RECEIPT_HOURS);
+
+      assertThat(bob.receiveTexts()).containsExactly("message " + change);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restoredMemberShowsAMessageWrittenAfterTheOwnerKnewOfTheRestore(boolean hasOtherMember) {
+    bob = addContact("bob");
+    addContact("carol");
+    createGroup(true, hasOtherMember ? new String[] {"bob", "carol"} : new String[] {"bob"});
+    bob.restore(bob.storage);
+    TestEndpoint.exchangeDirectly(alice, bob);
+    TestEndpoint.exchangeDirectly(alice, bob);
+    clock.advanceSeconds(1);
+    long id = alice.send("group", "hello");
+
+    bob.fetch(selectShared(alice.envelopes));
+    clock.advanceSeconds(13 * HOUR_SECONDS);
+    alice.fetch(bob.takeEnvelopes());
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+    assertThat(getState(alice, id)).isEqualTo(State.DELIVERED);
+  }
+
+  /** Returns those of {@code envelopes} that are on a list's chain. */
+  private List<byte[]> selectShared(List<byte[]> envelopes) {
+    Set<Long> addresses = new HashSet<>();
+    for (OutboxEntry entry : alice.endpoint.channels.get("group").pendingMessages) {
+      entry.getAddresses().forEach(address -> addresses.add(address.computeValue()));
+    }
+    return envelopes.stream()
+        .filter(envelope -> addresses.contains(Envelope.getAddress(envelope, 0)))
+        .toList();
+  }
+
+  /** Gives alice {@code count} contacts that never answer, and returns their names. */
+  private List<String> importMembers(int count) {
+    List<String> names = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      byte[] secret = new byte[32];
+      secret[0] = (byte) index;
+      names.add("absent " + index);
+      alice.getMessenger().importChannel(names.get(index), secret, true, 0);
+    }
+    return names;
+  }
+}

@@ -1,0 +1,123 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A member that will not get a team's message has a final state, and can be sent it again. */
+class MemberStateTest extends GroupFixture {
+  private TestEndpoint carol;
+
+  @BeforeEach
+  void createTeam() {
+    bob = addContact("bob");
+    carol = addContact("carol");
+    createGroup(false, "bob", "carol");
+    exchangeAll(RECEIPT_HOURS);
+  }
+
+  @Test
+  void memberThatWasRemovedAndAddedAgainIsListedAndGetsAResend() {
+    long id = alice.send("group", "hello");
+    setMembers("bob");
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(listStates(alice, id)).containsExactly("bob DELIVERED", "carol CANCELLED");
+    assertRefused("already_sent", () -> alice.getMessenger().resendMessage(id));
+
+    setMembers("bob", "carol");
+    exchangeAll(1);
+    acceptGroup(carol);
+    alice.restart();
+    assertThat(alice.getMessenger().findSentMessage(id).missedCount()).isEqualTo(1);
+    long resendId = alice.getMessenger().resendMessage(id);
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(carol.receiveTexts()).containsExactly("hello");
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+    assertThat(listStates(alice, resendId)).containsExactly("bob DELIVERED", "carol DELIVERED");
+  }
+
+  @Test
+  void messageOfARemovedAuthorIsRefusedAndAppearsOnlyByAResend() {
+    setMembers("carol");
+    exchangeAll(2, bob);
+    long id = bob.send("group", "hello");
+    exchangeAll(2);
+    assertThat(getState(bob, id)).isEqualTo(State.REFUSED);
+    assertThat(listStates(bob, id)).containsExactlyInAnyOrder("alice REFUSED", "carol REFUSED");
+
+    setMembers("bob", "carol");
+    exchangeAll(2);
+    acceptGroup(bob);
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(carol.receiveTexts()).isEmpty();
+    assertThat(alice.receiveTexts()).isEmpty();
+
+    bob.getMessenger().resendMessage(id);
+    exchangeAll(2);
+    assertThat(carol.receiveTexts()).containsExactly("hello");
+    assertThat(alice.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void leaveDuringACatchUpCancelsTheMessagesThatWaitForIt() {
+    MemoryStorage backup = bob.storage.copy();
+    restore(bob, backup);
+    long id = bob.send("group", "hello");
+
+    bob.getMessenger().leaveGroup(bob.getContact("group").id());
+
+    assertThat(getState(bob, id)).isEqualTo(State.CANCELLED);
+    assertThat(listStates(bob, id)).containsExactlyInAnyOrder("alice CANCELLED", "carol CANCELLED");
+  }
+
+  @Test
+  void memberWhoseEarlierAdditionWasUnknownIsListedAndGetsAResend() {
+    TestEndpoint dana = addContact("dana");
+    setMembers("bob", "carol", "dana");
+    exchangeAll(2, bob);
+    acceptGroup(dana);
+    long id = bob.send("group", "hello");
+    exchangeAll(2 * RECEIPT_HOURS);
+    addContact("later");
+    setMembers("bob", "carol", "dana", "later");
+    exchangeAll(2);
+
+    assertThat(listStates(bob, id))
+        .containsExactlyInAnyOrder("alice DELIVERED", "carol DELIVERED", "dana CANCELLED");
+    bob.getMessenger().resendMessage(id);
+    exchangeAll(2);
+    assertThat(dana.receiveTexts()).containsExactly("hello");
+    assertThat(carol.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void unblockWhileTheRosterIsIncompleteExcludesOnlyThatContact() {
+    TestEndpoint dana = addContact("dana");
+    connect(dana, "dana", carol, "carol");
+    long carolId = dana.getContact("carol").id();
+    dana.getMessenger().removeContact("carol");
+    alice.takeEnvelopes();
+    setMembers("bob", "carol", "dana");
+    List<byte[]> notices = alice.takeEnvelopes();
+    inFlight.addAll(notices);
+    for (int count = 1; dana.getMessenger().findContact("group") == null; count++) {
+      dana.fetch(notices.subList(0, count));
+    }
+    acceptGroup(dana);
+    long id = dana.send("group", "hello");
+    assertThat(listStates(dana, id)).hasSize(1);
+
+    dana.getMessenger().unblockContact(carolId);
+    dana.restart();
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+    assertThat(carol.receiveTexts()).isEmpty();
+    assertThat(listStates(dana, id)).containsExactlyInAnyOrder("alice DELIVERED", "bob DELIVERED");
+  }
+}
