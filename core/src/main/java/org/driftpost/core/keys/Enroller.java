@@ -68,7 +68,7 @@ public final class Enroller {
     Enrollment enrollment = Objects.requireNonNull(code.enrollment);
     NetworkFile network = keyring.getNetwork();
     boolean newer = network.isPlaceholder() || network.isSupersededBy(code.getNetwork());
-    if (!newer && enrollment.isRevokedIn(network)) {
+    if (enrollment.isRevokedIn(newer ? code.getNetwork() : network)) {
       throw refuseCode("is revoked; ask the operator for a new one");
     }
     byte[] body = enrollment.encode();
@@ -79,7 +79,10 @@ public final class Enroller {
       requireSpace(enrollmentBytes, "the enrollment");
     }
     records.putSingle(RecordType.ENROLLMENT, body);
-    issuer.removeTickets();
+    // A one-time code grants the enrollment that its issuer had when it created the code.
+    if (!keyring.hasSameHolder(enrollment)) {
+      issuer.removeTickets();
+    }
     if (keyring.getPendingTicket(nowSeconds.getAsLong()) != null) {
       stageTicketState(CodeState.FINISHED);
     } else {

@@ -7,6 +7,7 @@ import org.driftpost.core.network.FieldWriter;
 import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.KeySet;
+import org.driftpost.core.network.MovedHomes;
 import org.driftpost.core.network.NetworkFile;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,12 @@ record Enrollment(
         .filter(keys -> keys.generation() == generation.number())
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns the home site, which {@code network} may have moved since the code was issued. */
+  Position findHome(NetworkFile network) {
+    Position moved = MovedHomes.findHome(network, holderNumber, holderKey);
+    return moved == null ? home : moved;
   }
 
   /** Returns whether the operator has revoked the holder in {@code network}. */

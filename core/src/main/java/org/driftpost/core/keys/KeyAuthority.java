@@ -26,7 +26,8 @@ public final class KeyAuthority {
   public EnrollmentCode issueCode(KeyHolder holder) {
     ZoneMap map = network.getZoneMap();
     List<KeySet> keySets = new ArrayList<>();
-    for (KeyGeneration generation : network.getKeySchedule().generations()) {
+    // While keys are derived, generation 0 lets the phone take the update that ends this.
+    for (KeyGeneration generation : network.getKeySchedule().addFirstGeneration().generations()) {
       if (holder.kind() != KeyHolder.Kind.RELAY) {
         keySets.add(secrets.deriveKeySet(holder, generation, map));
       }

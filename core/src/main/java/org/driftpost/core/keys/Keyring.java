@@ -3,6 +3,7 @@ package org.driftpost.core.keys;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,6 +50,7 @@ public final class Keyring {
   private final SortedMap<Integer, byte[]> workerKeys = new TreeMap<>();
 
   private final @Nullable Enrollment enrollment;
+  private final @Nullable Position home;
   @Nullable HeldTicket heldTicket;
 
   /** {@code random} is null for a simulated peer, which does not recognize a link to itself. */
@@ -58,6 +60,7 @@ public final class Keyring {
     this.network = network;
     this.role = role;
     enrollment = records.readSingle(RecordType.ENROLLMENT, Enrollment::decode).orElse(null);
+    home = enrollment == null ? null : enrollment.findHome(network);
     heldTicket = records.readSingle(RecordType.HELD_TICKET, HeldTicket::decode).orElse(null);
     records.readAll(RecordType.REPLACED_KEYS, HeldKeys::decode).forEach(this::addHeldKeys);
     // A relay's code of release 0.2.0 has secrets that are no longer used.
@@ -166,6 +169,11 @@ public final class Keyring {
         .anyMatch(generation -> generation.verifySignature(zone, message, signature));
   }
 
+  /** Returns whether the node is enrolled with a code of the same holder as {@code other}. */
+  boolean hasSameHolder(Enrollment other) {
+    return enrollment != null && Arrays.equals(enrollment.holderKey(), other.holderKey());
+  }
+
   public boolean isCourier() {
     return enrollment != null && enrollment.kind() == KeyHolder.Kind.COURIER;
   }
@@ -177,21 +185,18 @@ public final class Keyring {
 
   /** Returns the zone of the home position, or -1 on a relay or an unenrolled phone. */
   public int getEnrolledZone() {
-    return enrollment == null || role == Role.RELAY
-        ? -1
-        : network.getZoneMap().findZone(enrollment.home());
+    return home == null || role == Role.RELAY ? -1 : network.getZoneMap().findZone(home);
   }
 
   /** Returns the site of the enrollment code's village, or null without an enrollment. */
   public @Nullable Position getHomePosition() {
-    return enrollment == null ? null : enrollment.home();
+    return home;
   }
 
   EnrollmentStatus getStatus(long nowSeconds, @Nullable CodeState issuedCode) {
     KeySchedule schedule = network.getKeySchedule();
     int generation = schedule.isEmpty() ? 0 : schedule.getCurrentGeneration(nowSeconds).number();
-    Village village =
-        enrollment == null ? null : network.getZoneMap().findVillage(enrollment.home());
+    Village village = home == null ? null : network.getZoneMap().findVillage(home);
     return new EnrollmentStatus(
         getState(nowSeconds),
         isCourier(),

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class TicketIssuer {
   private static final int TICKET_LIFETIME_SECONDS = 3600;
 
-  /** Bounds the work per claim. A further ticket replaces the oldest. */
+  /** Bounds the work per claim. A further ticket replaces the oldest redeemed one. */
   private static final int MAX_TICKET_COUNT = 64;
 
   private static final byte[] UNCLAIMED = {};
@@ -74,11 +74,23 @@ public final class TicketIssuer {
     List<IssuedTicket> tickets = new ArrayList<>(issuedTickets);
     tickets.removeIf(issued -> issued.ticket.hasExpired(now));
     if (tickets.size() == MAX_TICKET_COUNT) {
-      tickets.remove(0);
+      tickets.remove(getOldestRedeemed(tickets));
     }
     tickets.add(new IssuedTicket(ticket, UNCLAIMED));
     stageTickets(tickets);
     return new EnrollmentCode(ticket);
+  }
+
+  private static IssuedTicket getOldestRedeemed(List<IssuedTicket> tickets) {
+    for (IssuedTicket issued : tickets) {
+      if (Arrays.equals(issued.claimantKey, CONFIRMED)) {
+        return issued;
+      }
+    }
+    throw new RefusedException(
+        "this phone has "
+            + tickets.size()
+            + " open one-time codes; wait until one is used or has expired");
   }
 
   /** Returns the state of the newest code, or null without one. */
@@ -108,7 +120,8 @@ public final class TicketIssuer {
       }
       byte[] key = ticket.openMessage(Message.CLAIM, handshakeHash, claim);
       if (key != null) {
-        if (issued.claimantKey.length > 0 && !Arrays.equals(issued.claimantKey, key)) {
+        boolean used = issued.claimantKey.length > 0 && !Arrays.equals(issued.claimantKey, key);
+        if (used || keyring.getState(nowSeconds.getAsLong()) == EnrollmentStatus.State.REVOKED) {
           return ticket.sealMessage(Message.REFUSAL, handshakeHash, key);
         }
         byte[] reply = sealReply(ticket, key);

@@ -51,7 +51,10 @@ public record KeyGeneration(
   }
 
   private byte @Nullable [] decryptRecord(int holderNumber, byte[] key) {
-    byte[] record = records.get(holderNumber);
+    return unsealRecord(key, records.get(holderNumber));
+  }
+
+  static byte @Nullable [] unsealRecord(byte[] key, byte @Nullable [] record) {
     return record == null ? null : Siv.open(Kdf.derive(key, RECORD_LABEL), new byte[0], record);
   }
 

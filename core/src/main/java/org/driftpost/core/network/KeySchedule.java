@@ -64,7 +64,7 @@ public record KeySchedule(List<KeyGeneration> generations) {
   }
 
   /** Returns this schedule, or generation 0 without keys if it is empty. */
-  KeySchedule addFirstGeneration() {
+  public KeySchedule addFirstGeneration() {
     return isEmpty() ? new KeySchedule(Collections.singletonList(new KeyGeneration(0, 0))) : this;
   }
 

@@ -3,6 +3,7 @@ package org.driftpost.core.network;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -32,7 +33,10 @@ public final class NetworkBuilder {
   private Design design = Design.ZONED;
   private Projection projection = new Projection(0, 0);
   private KeySchedule keySchedule = KeySchedule.EMPTY;
-  private final List<KeyHolder> keyHolders = new ArrayList<>();
+
+  /** Each holder, and the same holder with its positions at the time of the previous file. */
+  private final Map<KeyHolder, KeyHolder> keyHolders = new LinkedHashMap<>();
+
   private final List<Zone> zones = new ArrayList<>();
   private final List<RelaySite> relays = new ArrayList<>();
   private final List<Integer> relayZones = new ArrayList<>();
@@ -159,7 +163,12 @@ public final class NetworkBuilder {
 
   /** Gives {@code holder} a key record wherever its enrollment code may be out of date. */
   public NetworkBuilder addKeyHolder(KeyHolder holder) {
-    keyHolders.add(holder);
+    return addKeyHolder(holder, holder);
+  }
+
+  /** Adds a holder that had the positions of {@code previousHolder} in the previous file. */
+  public NetworkBuilder addKeyHolder(KeyHolder holder, KeyHolder previousHolder) {
+    keyHolders.put(holder, previousHolder);
     return this;
   }
 
@@ -182,6 +191,10 @@ public final class NetworkBuilder {
     FieldWriter generations = new FieldWriter();
     schedule.generations().forEach(generation -> generation.encode(generations));
     sections.put(Sections.KEY_SCHEDULE, generations);
+    if (previous != null) {
+      MovedHomes homes = new OperatorSecrets(signingKey).issueHomes(previous, zoneMap, keyHolders);
+      sections.put(Sections.MOVED_HOMES, homes.encode());
+    }
     int serialNumber = previous == null ? 1 : previous.getSerialNumber() + 1;
     if (!derived) {
       RelayEditions.addEntries(signingKey, serialNumber, sections, schedule, previous);
@@ -192,7 +205,7 @@ public final class NetworkBuilder {
   }
 
   /** Returns the previous map if no relay was added, and otherwise retires the zones left empty. */
-  private ZoneMap buildZoneMap() {
+  public ZoneMap buildZoneMap() {
     if (relays.isEmpty()) {
       return previous == null
           ? new ZoneMap(Zone.createZones(1), SiteIds.EMPTY)

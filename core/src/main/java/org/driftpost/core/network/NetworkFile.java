@@ -6,8 +6,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -274,6 +276,10 @@ public final class NetworkFile {
   /** Returns the projection from latitude and longitude to this network's positions. */
   public Projection getProjection() {
     return projection;
+  }
+
+  public Set<Integer> getRevokedNumbers() {
+    return Collections.unmodifiableSet(revokedCertificates);
   }
 
   public boolean isRevoked(int certificateNumber) {

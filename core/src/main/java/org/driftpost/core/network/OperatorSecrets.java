@@ -2,11 +2,13 @@ package org.driftpost.core.network;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.model.Position;
 import org.jspecify.annotations.Nullable;
 
 /** Derives every holder's key and every generation's secrets from the operator's signing key. */
@@ -36,11 +38,18 @@ public final class OperatorSecrets {
 
   /**
    * Returns {@code schedule} with the public keys of {@code map} and the records of {@code
-   * holders}. A revoked holder keeps the records that it has, which expire with their generation.
+   * holders}, which maps each to its previous form. A revoked holder keeps the records that it has,
+   * which expire with their generation.
    */
   KeySchedule issueSchedule(
-      KeySchedule schedule, @Nullable NetworkFile previous, ZoneMap map, List<KeyHolder> holders) {
+      KeySchedule schedule,
+      @Nullable NetworkFile previous,
+      ZoneMap map,
+      Map<KeyHolder, KeyHolder> holders) {
     ZoneMap previousMap = previous == null ? map : previous.getZoneMap();
+    // Codes that release 0.3.0 issued while keys were derived have no key set.
+    boolean codesLackKeys =
+        previous != null && previous.areKeysDerived() && previous.getKeySchedule().isEmpty();
     byte[] catchUpSecrets =
         KeySet.encodeAll(
             listCatchUpSecrets(previous == null ? KeySchedule.EMPTY : previous.getKeySchedule()));
@@ -50,7 +59,8 @@ public final class OperatorSecrets {
       records.put(
           KeyGeneration.CATCH_UP_HOLDER,
           KeyGeneration.sealRecord(deriveWorkerKeySet(generation).workerSecret(), catchUpSecrets));
-      for (KeyHolder holder : holders) {
+      for (Map.Entry<KeyHolder, KeyHolder> entry : holders.entrySet()) {
+        KeyHolder holder = entry.getKey();
         if (holder.kind() == KeyHolder.Kind.RELAY) {
           // Release 0.2.0 gave relays a record too.
           records.remove(holder.number());
@@ -59,7 +69,8 @@ public final class OperatorSecrets {
         // Every code holds generation 0, so the file stays small until the first rotation.
         if (generation.number() > 0
             || records.containsKey(holder.number())
-            || !holder.findZones(previousMap).equals(holder.findZones(map))) {
+            || codesLackKeys
+            || !entry.getValue().findZones(previousMap).equals(holder.findZones(map))) {
           byte[] keys = deriveKeySet(holder, generation, map).encode();
           records.put(holder.number(), KeyGeneration.sealRecord(deriveHolderKey(holder), keys));
         }
@@ -74,6 +85,25 @@ public final class OperatorSecrets {
               generation.number(), generation.startSeconds(), publicKeys.toByteArray(), records));
     }
     return new KeySchedule(generations);
+  }
+
+  /** Returns the homes of those {@code holders} whose site this or an earlier update has moved. */
+  MovedHomes issueHomes(NetworkFile previous, ZoneMap map, Map<KeyHolder, KeyHolder> holders) {
+    MovedHomes previousHomes = new MovedHomes(previous);
+    MovedHomes homes = new MovedHomes(null);
+    holders.forEach(
+        (holder, previousHolder) -> {
+          Position home = map.findSitePosition(holder.positions().get(0));
+          Position previousHome =
+              previous.getZoneMap().findSitePosition(previousHolder.positions().get(0));
+          // The sites of release 0.1.0, which had no codes, were not rounded.
+          boolean moved = !home.equals(previousHome) && !previous.getVillages().isEmpty();
+          if (holder.kind() != KeyHolder.Kind.RELAY
+              && (moved || previousHomes.containsHolder(holder))) {
+            homes.putHome(holder, deriveHolderKey(holder), home);
+          }
+        });
+    return homes;
   }
 
   /** The list is fixed by the first file that has it, so it never grows. */

@@ -20,6 +20,8 @@ final class Sections {
   static final int EDITIONS = 10;
   static final int RELAY_EDITION = 11;
   static final int SITE_IDS = 12;
+  static final int MOVED_HOMES = 13;
+  static final int OPERATOR_RECORD = 14;
 
   private final SortedMap<Integer, byte[]> contents = new TreeMap<>();
 

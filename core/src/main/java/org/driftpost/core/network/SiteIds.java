@@ -27,8 +27,9 @@ final class SiteIds {
       RelaySite relay = relays.get(i);
       Position previousSite = previousSitesByName.get(relay.name());
       Position nearestSite = previous.findSitePosition(relay.position());
-      if (previousSite == null && SiteGrid.canRoundTo(relay.position(), nearestSite)) {
-        // The village may have been renamed.
+      boolean unmoved = previousSite != null && SiteGrid.canRoundTo(relay.position(), previousSite);
+      if (!unmoved && SiteGrid.canRoundTo(relay.position(), nearestSite)) {
+        // The village may have been renamed, also to another village's previous name.
         previousSite = nearestSite;
       }
       int positionId = hashPosition(sites.get(i));
