@@ -20,7 +20,6 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.host.api.StatedPosition;
 import org.driftpost.host.storage.SecretSource;
-import org.driftpost.operator.directory.NetworkDirectory;
 import org.driftpost.operator.directory.OperatorState;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -101,7 +100,8 @@ public final class InitCommand extends CommandSupport implements Callable<Intege
   /** Returns the code of the village nearest to the position, or of the office without one. */
   private EnrollmentCode takeCode(Path file, NetworkFile network) throws IOException {
     Path directory = file.toAbsolutePath().resolveSibling(".").normalize();
-    OperatorState state = OperatorState.existsIn(directory) ? readOperatorState(directory) : null;
+    OperatorState state =
+        OperatorState.existsIn(directory) ? readOperatorState(directory, network) : null;
     if (state == null || !Arrays.equals(state.network().getSignerKey(), network.getSignerKey())) {
       throw new RefusedException(
           "a phone of this network needs an enrollment code: get one from the operator or from an"
@@ -114,23 +114,9 @@ public final class InitCommand extends CommandSupport implements Callable<Intege
                 network.getProjection().toPosition(position.latitude(), position.longitude())));
   }
 
-  /** Locks the directory only for an upgrade, so that several nodes can be created at once. */
-  private OperatorState readOperatorState(Path directory) throws IOException {
-
-    SecretSource secretSource =
-        () ->
-            options.isSecretGiven()
-                ? options.getSecret()
-                : SecretOptions.encodePassphrase(
-                    SecretOptions.promptForPassphrase("Passphrase of " + directory + ": "));
-    OperatorState state = OperatorState.read(directory, secretSource);
-    if (!state.needsUpgrade()) {
-      return state;
-    }
-    try (NetworkDirectory opened = DirectoryOptions.openDirectory(directory, secretSource)) {
-      opened.upgradeIfNeeded();
-      return opened.getState();
-    }
+  private OperatorState readOperatorState(Path directory, NetworkFile network) throws IOException {
+    SecretSource secrets = options.isSecretGiven() ? options : new PromptedSecret(directory);
+    return DirectoryOptions.readCurrentState(directory, network, secrets, this::printDiagnostic);
   }
 
   private void createNode(NetworkFile network, @Nullable EnrollmentCode code, Default fallback)

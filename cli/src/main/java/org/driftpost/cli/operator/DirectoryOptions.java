@@ -2,11 +2,12 @@ package org.driftpost.cli.operator;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import org.driftpost.cli.node.SecretOptions;
-import org.driftpost.daemon.api.NodeClient;
-import org.driftpost.host.storage.DataDirectory;
+import org.driftpost.core.network.NetworkFile;
 import org.driftpost.host.storage.SecretSource;
 import org.driftpost.operator.directory.NetworkDirectory;
+import org.driftpost.operator.directory.OperatorNode;
 import org.driftpost.operator.directory.OperatorState;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -26,16 +27,55 @@ public final class DirectoryOptions extends SecretOptions {
     return OperatorState.read(getPath(), this);
   }
 
-  NetworkDirectory openDirectory() throws IOException {
-    return openDirectory(getPath(), this);
+  NetworkDirectory openDirectory(boolean dryRun, Consumer<String> noticeListener)
+      throws IOException {
+    return openDirectory(getPath(), this, dryRun, noticeListener);
   }
 
-  /** Locks the directory at {@code path} until the result is closed. */
-  public static NetworkDirectory openDirectory(Path path, SecretSource secrets) throws IOException {
+  /** Locks the directory at {@code path} until the result is closed, and brings it up to date. */
+  static NetworkDirectory openDirectory(
+      Path path, SecretSource secrets, boolean dryRun, Consumer<String> noticeListener)
+      throws IOException {
     OperatorState.checkExists(path);
-    NodeClient node =
-        new NodeClient(DataDirectory.find(path.resolve(NetworkDirectory.NODE_NAME)), secrets);
-    return new NetworkDirectory(path, secrets, node::execute, node);
+    OperatorNode.Opener opener =
+        (state, secret) -> {
+          if (!NodeConnection.existsIn(path)) {
+            NodeConnection.createNode(path, state, secret);
+            noticeListener.accept(
+                "created the missing node in %s; it has neither later updates nor the keys of earlier relays' reports: see Restore in the operator guide"
+                    .formatted(NodeConnection.getNodePath(path)));
+          }
+          return new NodeConnection(path, secrets);
+        };
+    NetworkDirectory directory = new NetworkDirectory(path, secrets, opener, noticeListener);
+    try {
+      directory.synchronize(dryRun);
+      return directory;
+    } catch (IOException | RuntimeException e) {
+      directory.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Returns the state from which to issue a code. It locks the directory only if the state differs
+   * from {@code network} or from the node's file, so that several nodes can be created at once.
+   */
+  public static OperatorState readCurrentState(
+      Path path, NetworkFile network, SecretSource secrets, Consumer<String> noticeListener)
+      throws IOException {
+    OperatorState state = OperatorState.read(path, secrets);
+    if (!state.needsUpgrade() && state.hasNetwork(network) && NodeConnection.existsIn(path)) {
+      try (OperatorNode node = new NodeConnection(path, secrets)) {
+        if (state.hasNetwork(node.readNetwork())) {
+          return state;
+        }
+      }
+    }
+    try (NetworkDirectory directory = openDirectory(path, secrets, false, noticeListener)) {
+      directory.upgradeIfNeeded();
+      return directory.getCurrentState();
+    }
   }
 
   private Path getPath() {

@@ -7,8 +7,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.driftpost.cli.Main;
 import org.driftpost.cli.node.InvitationSession;
 import org.driftpost.cli.node.NodeSession;
@@ -96,20 +97,28 @@ public final class NetworkCommand extends OperatorSupport {
               description = "Remove and revoke the relays that the spreadsheet no longer lists.")
           boolean removeMissing,
       @Option(
+              names = "--office",
+              paramLabel = "RELAY",
+              description = "Move your node to this relay, the nearest to you.")
+          @Nullable String officeName,
+      @Option(
               names = "--rotate-key",
               description =
                   "Replace the worker and zone keys after an overlap. Revoked phones do not get the new ones.")
           boolean rotateKeys)
       throws IOException {
     checkUsage(
-        spreadsheet != null || !settings.isEmpty() || rotateKeys,
-        "nothing to change: give RELAYS.csv, --set, --design or --rotate-key");
+        spreadsheet != null || !settings.isEmpty() || rotateKeys || officeName != null,
+        "nothing to change: give RELAYS.csv, --set, --design, --office or --rotate-key");
     signer.signUpdate(
         rotateKeys,
         update -> {
           settings.applyTo(update.getBuilder());
           if (spreadsheet != null) {
             replaceRows(update, spreadsheet, removeMissing);
+          }
+          if (officeName != null) {
+            update.setOffice(officeName);
           }
         });
   }
@@ -132,10 +141,12 @@ public final class NetworkCommand extends OperatorSupport {
       @Parameters(arity = "1..*", paramLabel = "NAME", description = "Villages or couriers.")
           List<String> names)
       throws IOException {
-    if (signer.signUpdate(true, update -> names.forEach(update::revokeCode))) {
+    Set<String> revokedNames = new LinkedHashSet<>();
+    if (signer.signUpdate(
+        true, update -> names.forEach(name -> revokedNames.add(update.revokeCode(name))))) {
       printFormatted(
           "Revoked %s. Phones enrolled there need a new code from 'network enroll' before the switch.",
-          String.join("; ", names));
+          String.join("; ", revokedNames));
     }
   }
 
@@ -154,7 +165,7 @@ public final class NetworkCommand extends OperatorSupport {
           Duration silenceThreshold,
       @Option(names = "--json", description = "Print one JSON object per relay.") boolean json)
       throws IOException {
-    try (NetworkDirectory directory = options.openDirectory()) {
+    try (NetworkDirectory directory = options.openDirectory(false, this::printDiagnostic)) {
       List<RelayHealth> relays = RelayHealth.assessRelays(directory, silenceThreshold);
       HealthTable table = new HealthTable(relays, directory.getState().network());
       Path mapFile = directory.getPath().resolve("health.html");
@@ -165,7 +176,8 @@ public final class NetworkCommand extends OperatorSupport {
         printLine(table.formatTotals());
         printLine("Map: " + mapFile);
       }
-      String html = table.renderHtml(directory.getState().createLayout(), Instant.now());
+      String html =
+          table.renderHtml(directory.getState().createLayout(), directory.getNode().readTime());
       PrivateFiles.replaceFile(mapFile, html.getBytes(UTF_8));
       return relays.stream().anyMatch(RelayHealth::needsAttention)
           ? ExitCode.SOFTWARE

@@ -1,19 +1,16 @@
 package org.driftpost.cli.operator;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.driftpost.cli.node.EncryptionOptions;
 import org.driftpost.cli.node.SecretOptions;
 import org.driftpost.core.model.RefusedException;
-import org.driftpost.core.model.Role;
-import org.driftpost.daemon.host.HostedNode;
-import org.driftpost.host.api.StatedPosition;
 import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.operator.directory.NetworkDirectory;
 import org.driftpost.operator.directory.OperatorState;
-import org.driftpost.operator.directory.RelayEntry;
 import org.driftpost.operator.plan.RelayRow;
 import org.driftpost.operator.plan.RelaySpreadsheet;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +22,6 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "create", description = "Create a network from a spreadsheet of relays.")
 final class NetworkCreateCommand extends OperatorSupport implements Callable<Integer> {
-  /** Half of it, the inbox's share, holds 30 days of reports from 10,000 relays. */
-  private static final long NODE_STORAGE_BYTES = 256_000_000;
-
   @Parameters(
       paramLabel = "RELAYS.csv",
       description = "Columns: name, latitude, longitude, workers, and optionally adjoining.")
@@ -54,30 +48,26 @@ final class NetworkCreateCommand extends OperatorSupport implements Callable<Int
 
   @Override
   public Integer call() throws IOException {
-    if (OperatorState.existsIn(outputDirectory)) {
-      throw new RefusedException(
-          outputDirectory
-              + " already holds a network; change it with 'network update', or use another --out");
+    if (OperatorState.existsIn(outputDirectory)
+        && Files.exists(outputDirectory.resolve(NetworkDirectory.NETWORK_FILE_NAME))) {
+      throw createExistenceError();
     }
     List<RelayRow> rows = RelaySpreadsheet.readRows(spreadsheet);
     OperatorState state =
         NetworkDirectory.planNetwork(
             rows, officeName == null ? rows.get(0).name() : officeName, settings::applyTo);
     byte[] secret = encryption.chooseSecret(secrets, EncryptionOptions.Default.AT_TERMINAL);
-    RelayEntry office = state.getRelay(state.office());
-    Path nodePath = outputDirectory.resolve(NetworkDirectory.NODE_NAME);
-    PrivateFiles.createDirectory(outputDirectory);
-    HostedNode.create(
-        nodePath,
-        secret,
-        Role.PHONE,
-        NODE_STORAGE_BYTES,
-        state.network(),
-        node -> {
-          node.enroll(state.issueVillageCode(office));
-          StatedPosition.setPosition(node, office.row().latitude(), office.row().longitude());
-        });
-    NetworkDirectory.writeFiles(outputDirectory, state, secret);
+    if (OperatorState.existsIn(outputDirectory)) {
+      state = readUnfinishedState(state);
+    } else if (NodeConnection.existsIn(outputDirectory)) {
+      throw new RefusedException(
+          outputDirectory
+              + " holds a node but no operator.json; restore that file, or use another --out");
+    } else {
+      PrivateFiles.createDirectory(outputDirectory);
+      NetworkDirectory.writeState(outputDirectory, state, secret);
+    }
+    DirectoryOptions.openDirectory(outputDirectory, secrets, false, notice -> {}).close();
     if (secret == null) {
       printWarning(
           "the signing key in %s is not encrypted, and whoever reads it controls the network;"
@@ -86,7 +76,27 @@ final class NetworkCreateCommand extends OperatorSupport implements Callable<Int
     }
     printSummary(state);
     printFiles(outputDirectory);
-    printLine("Your node:       " + nodePath + " (enrolled in " + office.name() + ")");
+    printLine(
+        "Your node:       "
+            + NodeConnection.getNodePath(outputDirectory)
+            + " (enrolled in "
+            + state.office()
+            + ")");
     return ExitCode.OK;
+  }
+
+  /** Returns the state that an interrupted run with the same plan has committed. */
+  private OperatorState readUnfinishedState(OperatorState planned) throws IOException {
+    OperatorState saved = OperatorState.read(outputDirectory, secrets);
+    if (!saved.hasSamePlan(planned)) {
+      throw createExistenceError();
+    }
+    return saved;
+  }
+
+  private RefusedException createExistenceError() {
+    return new RefusedException(
+        outputDirectory
+            + " already holds a network; change it with 'network update', or use another --out");
   }
 }

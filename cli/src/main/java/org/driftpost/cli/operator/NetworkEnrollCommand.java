@@ -71,7 +71,7 @@ final class NetworkEnrollCommand extends OperatorSupport implements Callable<Int
         "--courier needs --route, and --route and --gateway need --courier");
     checkUsage(!forRelay || villageName != null, "--for-relay needs the relay's name");
     checkUsage(output != null || all, "--out FILE is required");
-    try (NetworkDirectory directory = options.openDirectory()) {
+    try (NetworkDirectory directory = options.openDirectory(false, this::printDiagnostic)) {
       upgradeNetwork(directory);
       writeCodes(directory);
     }
@@ -83,7 +83,7 @@ final class NetworkEnrollCommand extends OperatorSupport implements Callable<Int
     if (courierName != null) {
       writeCourierCode(directory, courierName, file);
     } else if (villageName != null) {
-      writeVillageCode(directory, directory.getState().getVillage(villageName), file);
+      writeVillageCode(directory, directory.getCurrentState().getVillage(villageName), file);
     } else {
       new Provisioner(directory)
           .writeAllCodes(file)
@@ -104,11 +104,17 @@ final class NetworkEnrollCommand extends OperatorSupport implements Callable<Int
 
   private void writeCourierCode(NetworkDirectory directory, String name, Path file)
       throws IOException {
+    Provisioner.checkCodeFile(file);
     NetworkUpdate update = directory.startUpdate();
     update.putCourier(name, route, gateway);
     directory.publishChange(update.buildChange());
     OperatorState state = directory.getState();
-    Provisioner.writeCode(file, state.issueCourierCode(state.findCourier(name).orElseThrow()));
+    try {
+      Provisioner.writeCode(file, state.issueCourierCode(state.findCourier(name).orElseThrow()));
+    } catch (IOException e) {
+      printWarning(name + " is enrolled, but its code was not written; repeat the command");
+      throw e;
+    }
     printLine(name + " (network file " + state.network().getSerialNumber() + "): " + file);
     if (gateway) {
       printLine(

@@ -43,12 +43,12 @@ public final class RelayCommand extends OperatorSupport {
           @Nullable Path output)
       throws IOException {
     checkUsage(all == (names == null), "give either the names of relays or --all");
-    try (NetworkDirectory directory = options.openDirectory()) {
+    try (NetworkDirectory directory = options.openDirectory(false, this::printDiagnostic)) {
       upgradeNetwork(directory);
-      OperatorState state = directory.getState();
+      OperatorState state = directory.getCurrentState();
       List<RelayEntry> relays =
           names == null
-              ? state.relays().stream().filter(relay -> !relay.hasProvision()).toList()
+              ? state.relays().stream().filter(relay -> !relay.provision().finished()).toList()
               : names.stream().map(state::getRelay).distinct().toList();
       new Provisioner(directory)
           .writeBundles(relays, output == null ? directory.getPath().resolve("bundles") : output)

@@ -33,7 +33,8 @@ final class UpdateSigner extends OperatorSupport {
   /** Publishes an update with {@code changes}. Returns false after a dry run. */
   boolean signUpdate(boolean rotateKeys, Consumer<NetworkUpdate> changes) throws IOException {
     checkUsage(overlap == null || rotateKeys, "--overlap needs --rotate-key");
-    try (NetworkDirectory directory = directoryOptions.openDirectory()) {
+    try (NetworkDirectory directory =
+        directoryOptions.openDirectory(dryRun, this::printDiagnostic)) {
       NetworkUpdate update = directory.startUpdate();
       changes.accept(update);
       if (rotateKeys) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.driftpost.cli.compatibility.FixtureGenerator.runOperatorCommand;
 import static org.driftpost.cli.node.InProcessLink.runEncounter;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -27,6 +29,8 @@ import org.driftpost.operator.directory.NetworkDirectory;
 import org.driftpost.operator.directory.OperatorNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Performs the steps of CHANGELOG.md on the stored network of release 0.1.0. The devices run at the
@@ -87,21 +91,32 @@ class UpgradeTest {
     }
   }
 
-  @Test
-  void repeatedCommandEnrollsTheOperatorsNodeAfterAFailure() throws IOException {
+  @ParameterizedTest
+  @EnumSource(names = {"ENROLL_NODE", "SET_POSITION"})
+  void repeatedCommandEnrollsTheOperatorsNodeAfterAFailure(Route failingRoute) throws IOException {
     TestNode node = new TestNode(root.resolve("operator/node"));
+    NodeClient client = new NodeClient(DataDirectory.find(node.directory()), SecretSource.NONE);
     OperatorNode failingNode =
-        (route, parameters) -> {
-          if (route == Route.ENROLL_NODE) {
-            throw new IOException("injected failure");
-          }
-          try (NodeClient client =
-              new NodeClient(DataDirectory.find(node.directory()), SecretSource.NONE)) {
+        new OperatorNode() {
+          @Override
+          public JsonNode execute(Route route, ObjectNode parameters) throws IOException {
+            if (route == failingRoute) {
+              throw new IOException("injected failure");
+            }
             return client.execute(route, parameters);
+          }
+
+          @Override
+          public void close() throws IOException {
+            client.close();
           }
         };
     try (NetworkDirectory directory =
-        new NetworkDirectory(root.resolve("operator"), SecretSource.NONE, failingNode, () -> {})) {
+        new NetworkDirectory(
+            root.resolve("operator"),
+            SecretSource.NONE,
+            (state, secret) -> failingNode,
+            notice -> {})) {
       assertThatIOException().isThrownBy(directory::upgradeIfNeeded);
     }
 

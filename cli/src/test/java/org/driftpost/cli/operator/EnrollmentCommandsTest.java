@@ -96,8 +96,7 @@ class EnrollmentCommandsTest {
     operator.run("network", "revoke", "Ford");
     Files.writeString(stateFile, backup);
 
-    assertRefused(operator.tryRun("network", "update", "--rotate-key"), "older than your node's");
-    operator.run("network", "update", "--rotate-key", "--yes");
+    operator.run("network", "update", "--rotate-key");
 
     seized.run("network", "install", operator.getNetworkPath().toString());
     assertThat(readEnrollment(seized)).isEqualTo("revoked Ford");

@@ -49,6 +49,22 @@ record TestOperator(Path root) {
     return TestNode.create(root, name, "--enrollment", writeCode(village), "--no-encrypt");
   }
 
+  /** Returns the file of the new courier's enrollment code. */
+  String enrollCourier(String name, String stop, String... options) {
+    String file = root.resolve(name + ".code").toString();
+    List<String> arguments = new ArrayList<>(List.of("network", "enroll", "--courier", name));
+    arguments.addAll(List.of(options));
+    arguments.addAll(List.of("--out", file, "--route", stop));
+    run(arguments.toArray(String[]::new));
+    return file;
+  }
+
+  /** Installs the current network file on {@code node}, and returns its enrollment. */
+  String installUpdate(TestNode node) throws IOException {
+    node.run("network", "install", getNetworkPath().toString());
+    return readEnrollment(node);
+  }
+
   String writeSpreadsheet(String rows) throws IOException {
     return Files.writeString(root.resolve("relays.csv"), "name,latitude,longitude,workers\n" + rows)
         .toString();

@@ -132,9 +132,8 @@ public final class HealthReporter {
             ? last.getFigure(HealthReport.CLOCK).equals(DIFFERS)
             : status.peersDisagreeOnTime();
     figures.put(HealthReport.CLOCK, clockDiffers ? DIFFERS : HealthReport.OK);
-    String lastDamageDay = last.getFigure(HealthReport.DAMAGE_DAY);
-    long damageDay = lastDamageDay.matches("\\d{1,9}") ? Long.parseLong(lastDamageDay) : 0;
-    damageDay = status.damagedRegionCount() > 0 ? getDay() : damageDay;
+    long damageDay =
+        status.damagedRegionCount() > 0 ? getDay() : last.getNumber(HealthReport.DAMAGE_DAY);
     boolean damaged = Math.abs(getDay() - damageDay) < DAMAGE_WARNING_DAYS;
     figures.put(HealthReport.DISK, damaged ? DAMAGED : HealthReport.OK);
     if (damaged) {
@@ -144,6 +143,7 @@ public final class HealthReporter {
     figures.put(HealthReport.VERSION, softwareVersion);
     boolean hasKeys = status.enrollment().state() != State.REVOKED;
     figures.put(HealthReport.KEYS, hasKeys ? HealthReport.OK : "missing");
+    figures.put(HealthReport.ZONE, Integer.toString(status.currentZone()));
     return new HealthReport(figures);
   }
 

@@ -27,6 +27,9 @@ public record HealthReport(Map<String, String> figures) {
   public static final String VERSION = "version";
   public static final String KEYS = "keys";
 
+  /** The zone of the position in the relay's certificate. */
+  public static final String ZONE = "zone";
+
   /** The value of {@link #CLOCK}, {@link #DISK} and {@link #KEYS} when nothing is wrong. */
   public static final String OK = "ok";
 
@@ -54,6 +57,11 @@ public record HealthReport(Map<String, String> figures) {
   /** Returns the figure called {@code name}, or "-" if the relay did not report it. */
   public String getFigure(String name) {
     return figures.getOrDefault(name, "-");
+  }
+
+  /** Returns the figure called {@code name}, or -1 if it is not a number. */
+  public long getNumber(String name) {
+    return getFigure(name).matches("\\d{1,9}") ? Long.parseLong(getFigure(name)) : -1;
   }
 
   public String formatText() {

@@ -27,12 +27,28 @@ final class JsonFiles {
 
   /** Errors name {@code source} and never quote the content, which holds keys. */
   static JsonNode readTree(InputStream input, int maxVersion, String source) throws IOException {
-    JsonNode tree;
+    return checkVersion(parseTree(input, source), maxVersion, source);
+  }
+
+  /** Also refuses a file without {@code requiredField}, whose version has another meaning. */
+  static JsonNode readTree(InputStream input, String requiredField, int maxVersion, String source)
+      throws IOException {
+    JsonNode tree = parseTree(input, source);
+    if (!tree.has(requiredField)) {
+      throw createDamageError(source);
+    }
+    return checkVersion(tree, maxVersion, source);
+  }
+
+  private static JsonNode parseTree(InputStream input, String source) throws IOException {
     try {
-      tree = MAPPER.readTree(input.readNBytes(MAX_BYTES));
+      return MAPPER.readTree(input.readNBytes(MAX_BYTES));
     } catch (JsonProcessingException e) {
       throw createDamageError(source);
     }
+  }
+
+  private static JsonNode checkVersion(JsonNode tree, int maxVersion, String source) {
     if (tree.path("version").asInt() > maxVersion) {
       throw new MalformedDataException(source + " was written by a later Driftpost release");
     }
@@ -52,6 +68,10 @@ final class JsonFiles {
 
   static byte[] encodeRecord(Object value) throws IOException {
     return MAPPER.writeValueAsBytes(value);
+  }
+
+  static byte[] encodeCompactly(Object value) throws IOException {
+    return MAPPER.writer().without(SerializationFeature.INDENT_OUTPUT).writeValueAsBytes(value);
   }
 
   private static MalformedDataException createDamageError(String source) {

@@ -7,21 +7,28 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.driftpost.core.model.Position;
 import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
-import org.driftpost.operator.directory.RelayEntry.Provision;
+import org.driftpost.operator.plan.NameList;
+import org.driftpost.operator.plan.RelayRow;
 
 /**
  * A signed update that is not yet published, and how it differs from the previous file.
  *
  * @param previousEntries the previous entry of each relay that is not new, by its new name
- * @param fromOldBackup whether the operator's node has a newer file than operator.json had
+ * @param misplacedNames the relays that are revoked, since their certificate is for another zone
+ * @param officeChosen whether the operator has named the office
+ * @param fromOldBackup whether operator.json is older than the previous file, and could not catch
+ *     up
  */
 public record NetworkChange(
     OperatorState previous,
     OperatorState next,
     Map<String, RelayEntry> previousEntries,
+    List<String> misplacedNames,
+    boolean officeChosen,
     boolean fromOldBackup) {
 
   /** Returns one line for each changed setting and relay. */
@@ -47,7 +54,27 @@ public record NetworkChange(
     previous.relays().stream()
         .filter(old -> !keptNames.contains(old.name()))
         .forEach(old -> lines.add("Removed " + old.name() + "."));
+    previous.couriers().forEach(old -> describeCourier(old, lines));
+    if (movesOffice()) {
+      lines.add("Your node moves to " + next.office() + "; --office names another village.");
+    }
     return lines;
+  }
+
+  private void describeCourier(Courier old, List<String> lines) {
+    Courier courier = next.findCourier(old.name()).orElse(null);
+    if (courier == null) {
+      lines.add("Removed the courier " + old.name() + ".");
+    } else if (!courier.equals(old)) {
+      String role = old.gateway() && !courier.gateway() ? "no longer a gateway, " : "";
+      lines.add(old.name() + ": " + role + "route " + NameList.formatNames(courier.stops()) + ".");
+    }
+  }
+
+  /** Returns whether the operator's node must move to the office's position. */
+  boolean movesOffice() {
+    Position position = previous.getPosition(previous.getRelay(previous.office()));
+    return officeChosen || !position.equals(next.getPosition(next.getRelay(next.office())));
   }
 
   private void describeRelay(RelayEntry old, RelayEntry relay, List<String> lines) {
@@ -98,28 +125,40 @@ public record NetworkChange(
       risks.add(
           after.areKeysDerived()
               ? "relays can then learn who writes to whom, and follow workers"
-              : "a phone without an enrollment code then carries nothing");
+              : "a phone then carries nothing without an enrollment code, and gets no update"
+                  + " without one that release 0.4.0 or later has issued");
     }
-    if (fromOldBackup
-        && after.getKeySchedule().getNewestNumber() > before.getKeySchedule().getNewestNumber()) {
+    addRowRisks(risks);
+    if (fromOldBackup) {
       risks.add(
-          "operator.json is older than your node's network file: the rotation cuts off the"
-              + " villages and couriers that were added since");
+          "operator.json is older than your node's network file: the next rotation cuts off the"
+              + " villages and couriers that were added or revoked since, so give them new codes");
     }
     return risks;
+  }
+
+  private void addRowRisks(List<String> risks) {
+    for (RelayEntry relay : next.relays()) {
+      RelayEntry old = previousEntries.get(relay.name());
+      if (old != null
+          && !RelayRow.isSameName(old.name(), relay.name())
+          && next.findRelay(old.name()).isPresent()) {
+        risks.add(
+            "the phones and the relay of %1$s now belong to %2$s, and %1$s is another village"
+                .formatted(old.name(), relay.name()));
+      }
+    }
+    for (String name : misplacedNames) {
+      risks.add(
+          ("the certificate of the relay of %1$s has a position in another zone, so this revokes it;"
+                  + " run 'relay provision %1$s', and install the relay again")
+              .formatted(name));
+    }
   }
 
   /** Returns the start of the newest key generation. The file must have one. */
   public Instant getKeySwitchTime() {
     List<KeyGeneration> generations = next.network().getKeySchedule().generations();
     return Instant.ofEpochSecond(generations.get(generations.size() - 1).startSeconds());
-  }
-
-  List<Provision> listRevokedProvisions() {
-    return previous.relays().stream()
-        .filter(RelayEntry::hasProvision)
-        .map(RelayEntry::provision)
-        .filter(provision -> next.network().isRevoked(provision.certificateNumber()))
-        .toList();
   }
 }

@@ -3,13 +3,18 @@ package org.driftpost.operator.directory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.driftpost.host.api.Json.createObject;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
@@ -39,12 +44,18 @@ public final class NetworkDirectory implements Closeable {
   private final DirectoryLock lock;
   private final StateFile stateFile;
   private final OperatorNode node;
-  private final Closeable nodeConnection;
+  private final Consumer<String> noticeListener;
   private OperatorState state;
 
-  /** Closing the directory, or a failure to open it, also closes {@code nodeConnection}. */
+  /** A later file than that of {@code state}, without the snapshot that catching up needs. */
+  private @Nullable NetworkFile unmergedFile;
+
+  /** Locks and reads the directory. Call {@link #synchronize} before any other method. */
   public NetworkDirectory(
-      Path path, SecretSource secretSource, OperatorNode node, Closeable nodeConnection)
+      Path path,
+      SecretSource secretSource,
+      OperatorNode.Opener opener,
+      Consumer<String> noticeListener)
       throws IOException {
     DirectoryLock acquired = DirectoryLock.tryAcquire(path);
     if (acquired == null) {
@@ -52,14 +63,13 @@ public final class NetworkDirectory implements Closeable {
     }
     lock = acquired;
     this.path = path;
-    this.node = node;
-    this.nodeConnection = nodeConnection;
+    this.noticeListener = noticeListener;
     stateFile = new StateFile(path, null);
     try {
       state = stateFile.readState(secretSource);
-      finishPublication();
+      node = opener.openNode(state, stateFile.getSecret());
     } catch (IOException | RuntimeException e) {
-      close();
+      lock.close();
       throw e;
     }
   }
@@ -84,11 +94,10 @@ public final class NetworkDirectory implements Closeable {
     return new SecureRandomSource().nextBytes(Ed25519.KEY_BYTES);
   }
 
-  /** Writes the files of a new network, once its node exists. {@code secret} encrypts the keys. */
-  public static void writeFiles(Path path, OperatorState state, byte @Nullable [] secret)
+  /** Commits a new network. Opening the directory then creates its node and its other files. */
+  public static void writeState(Path path, OperatorState state, byte @Nullable [] secret)
       throws IOException {
     new StateFile(path, secret).writeState(state);
-    writeDerivedFiles(path, state);
   }
 
   public Path getPath() {
@@ -104,17 +113,102 @@ public final class NetworkDirectory implements Closeable {
   }
 
   /**
-   * Starts the next file. A directory from an old backup continues from the newer file that its
-   * node has received, since two files with one serial number would split the network.
+   * Catches up with the latest file that the node or network.dpn has, and finishes an interrupted
+   * publication. A {@code dryRun} changes only the state in memory.
+   */
+  public void synchronize(boolean dryRun) throws IOException {
+    NetworkFile installed = node.readNetwork();
+    if (!Arrays.equals(installed.getSignerKey(), state.network().getSignerKey())) {
+      throw new RefusedException(
+          path.resolve(NODE_NAME) + " belongs to another network than " + StateFile.NAME);
+    }
+    NetworkFile written = readWrittenFile();
+    NetworkFile latest = written != null && installed.isSupersededBy(written) ? written : installed;
+    if (!latest.isSupersededBy(state.network()) && !state.hasNetwork(latest)) {
+      catchUp(latest, dryRun);
+    } else if (!dryRun
+        && !state.needsUpgrade()
+        && !(state.hasNetwork(installed) && state.hasNetwork(written))) {
+      installNetwork(true);
+      if (written != null) {
+        noticeListener.accept(
+            "installed network file "
+                + state.network().getSerialNumber()
+                + ", which an earlier command had signed, on your node");
+      }
+    }
+    if (!dryRun && unmergedFile == null) {
+      new Provisioner(this).recoverProvisions();
+    }
+  }
+
+  /** Returns network.dpn, or null if it is missing or damaged, so that it is written again. */
+  private @Nullable NetworkFile readWrittenFile() throws IOException {
+    try {
+      return NetworkFile.decode(PrivateFiles.readIfIntact(path.resolve(NETWORK_FILE_NAME)));
+    } catch (MalformedDataException e) {
+      return null;
+    }
+  }
+
+  private void catchUp(NetworkFile latest, boolean dryRun) throws IOException {
+    OperatorState later = StateSnapshot.readState(state.signingKey(), latest);
+    if (later == null) {
+      unmergedFile = latest;
+      return;
+    }
+    StateMerger merger = new StateMerger(state, later);
+    noticeListener.accept(
+        "%s was an old copy, and has caught up with network file %s. Repeat any change that this undoes"
+            .formatted(StateFile.NAME, latest.getSerialNumber()));
+    merger.listDifferences().forEach(line -> noticeListener.accept("  " + line));
+    OperatorState merged = merger.getMergedState();
+    if (merger.hasLostChanges()) {
+      Instant now = node.readTime();
+      NetworkUpdate update = new NetworkUpdate(merged, now, false, false);
+      merger.repeatChanges(update, now);
+      merged = update.buildChange().next();
+      noticeListener.accept(
+          "network file %s repeats the revocations, rotations and couriers that the old copy had signed"
+              .formatted(merged.network().getSerialNumber()));
+    }
+    if (dryRun) {
+      state = merged;
+    } else {
+      publishState(merged, merger.movesOffice());
+    }
+  }
+
+  /** Returns the state from which to issue codes and bundles. Refuses one that is out of date. */
+  public OperatorState getCurrentState() {
+    if (unmergedFile != null) {
+      throw createOldBackupError(unmergedFile);
+    }
+    return state;
+  }
+
+  static RefusedException createOldBackupError(NetworkFile laterFile) {
+    return new RefusedException(
+        ("%s is older than your node's network file %s, from which it cannot catch up; restore a"
+                + " later backup, or run 'network update' with the current spreadsheet")
+            .formatted(StateFile.NAME, laterFile.getSerialNumber()));
+  }
+
+  /**
+   * Starts the file that follows the latest one, since two with one serial number would split the
+   * network.
    */
   public NetworkUpdate startUpdate() throws IOException {
-    NetworkFile installed =
-        NetworkFile.decode(node.execute(Route.GET_NETWORK).path("file").binaryValue());
-    boolean outdated = state.network().isSupersededBy(installed);
-    OperatorState current = outdated ? state.withNetwork(installed) : state;
+    JsonNode warnings = node.execute(Route.GET_STATUS).path("warnings");
+    if (warnings.findValuesAsText("code").contains("restored")) {
+      noticeListener.accept(
+          "your node was restored from a copy; unless it has met a phone since, this update may undo a later one");
+    }
+    OperatorState current = unmergedFile == null ? state : state.withNetwork(unmergedFile);
     return new NetworkUpdate(
         state.needsUpgrade() ? current.withOffice(findOffice()) : current,
-        outdated,
+        node.readTime(),
+        unmergedFile != null,
         state.needsUpgrade());
   }
 
@@ -139,29 +233,24 @@ public final class NetworkDirectory implements Closeable {
 
   /** Commits an update, and installs it on the operator's node, from which it spreads. */
   public void publishChange(NetworkChange change) throws IOException {
-    boolean officeChanged = !change.next().office().equals(state.office());
-    saveState(change.next());
-    installNetwork(officeChanged);
-    List<String> contactNames = node.execute(Route.LIST_CONTACTS).findValuesAsText("name");
-    for (Provision provision : change.listRevokedProvisions()) {
-      if (contactNames.contains(provision.toContactName())) {
-        node.execute(Route.REMOVE_CONTACT, createObject().put("name", provision.toContactName()));
-      }
+    publishState(change.next(), state.needsUpgrade() || change.movesOffice());
+  }
+
+  private void publishState(OperatorState next, boolean setPosition) throws IOException {
+    saveState(next);
+    unmergedFile = null;
+    try {
+      installNetwork(setPosition);
+    } catch (IOException | RuntimeException e) {
+      noticeListener.accept(
+          "network file %s is signed and saved, but not published; the next operator command, such as 'network health', publishes it"
+              .formatted(next.network().getSerialNumber()));
+      throw e;
     }
   }
 
-  /** Installs an update that a failed command committed, which would otherwise never spread. */
-  private void finishPublication() throws IOException {
-    if (!state.needsUpgrade()
-        && node.execute(Route.GET_STATUS).path("network_serial_number").asInt()
-            < state.network().getSerialNumber()) {
-      installNetwork(true);
-    }
-  }
-
-  /** With {@code setPosition}, the node also moves to the office. */
+  /** With {@code setPosition}, the node also moves to the office. Each step can be repeated. */
   private void installNetwork(boolean setPosition) throws IOException {
-    writeDerivedFiles(path, state);
     // The code holds the file, and stays valid when the office's own village has been revoked.
     RelayEntry office = state.getRelay(state.office());
     node.execute(
@@ -170,6 +259,17 @@ public final class NetworkDirectory implements Closeable {
       ObjectNode position = createObject().put("latitude", office.row().latitude());
       node.execute(Route.SET_POSITION, position.put("longitude", office.row().longitude()));
     }
+    Set<String> contactNames = node.listContactNames();
+    for (int number : state.network().getRevokedNumbers()) {
+      String name = Provision.formatContactName(number);
+      if (contactNames.contains(name)) {
+        node.execute(Route.REMOVE_CONTACT, createObject().put("name", name));
+      }
+    }
+    String html = ZonePage.renderHtml(state.createLayout(), state.network());
+    PrivateFiles.replaceFile(path.resolve(MAP_NAME), html.getBytes(UTF_8));
+    // Last, since a current network.dpn marks the publication as finished.
+    PrivateFiles.replaceFile(path.resolve(NETWORK_FILE_NAME), state.network().encode());
   }
 
   void saveState(OperatorState newState) throws IOException {
@@ -180,13 +280,7 @@ public final class NetworkDirectory implements Closeable {
   @Override
   public void close() throws IOException {
     try (lock) {
-      nodeConnection.close();
+      node.close();
     }
-  }
-
-  private static void writeDerivedFiles(Path path, OperatorState state) throws IOException {
-    PrivateFiles.replaceFile(path.resolve(NETWORK_FILE_NAME), state.network().encode());
-    String html = ZonePage.renderHtml(state.createLayout(), state.network());
-    PrivateFiles.replaceFile(path.resolve(MAP_NAME), html.getBytes(UTF_8));
   }
 }

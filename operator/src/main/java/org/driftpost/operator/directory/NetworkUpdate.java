@@ -1,5 +1,6 @@
 package org.driftpost.operator.directory;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -10,12 +11,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
+import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.network.ZoneMap;
 import org.driftpost.operator.directory.RelayEntry.Provision;
+import org.driftpost.operator.plan.NameList;
 import org.driftpost.operator.plan.RelayRow;
 import org.driftpost.operator.plan.ZoneHistory;
 
@@ -26,7 +29,7 @@ public final class NetworkUpdate {
   private final NetworkBuilder builder;
 
   private final Iterator<Integer> holderNumbers;
-  private final Instant now = Instant.now();
+  private final Instant now;
   private OperatorState state;
 
   /** The previous entry of each relay that is not new, by its new name. */
@@ -37,7 +40,11 @@ public final class NetworkUpdate {
   /** Whether the map must be encoded again, though each relay keeps its zone. */
   private boolean mapChanged;
 
-  NetworkUpdate(OperatorState previous, boolean fromOldBackup, boolean upgrade) {
+  private boolean officeChosen;
+
+  /** {@code now} is the time of the operator's node, which {@code clock set} may have corrected. */
+  NetworkUpdate(OperatorState previous, Instant now, boolean fromOldBackup, boolean upgrade) {
+    this.now = now;
     this.previous = previous;
     this.fromOldBackup = fromOldBackup;
     mapChanged = upgrade;
@@ -54,32 +61,41 @@ public final class NetworkUpdate {
 
   /** Replaces the spreadsheet. Returns the names of the relays that it lacks, which are removed. */
   public List<String> replaceRows(List<RelayRow> rows) {
-    Set<RelayEntry> unmatched = new LinkedHashSet<>(state.relays());
+    rows.forEach(this::checkNotCourier);
+    OperatorState old = state;
     previousEntries.clear();
-    matchRows(rows, unmatched, row -> RelayRow.toNameKey(row.name()));
-    matchRows(rows, unmatched, row -> List.of(row.latitude(), row.longitude()));
+    previousEntries.putAll(RowMatcher.matchRows(old, rows));
     Map<String, String> newNames = new HashMap<>();
-    previousEntries.forEach((name, old) -> newNames.put(old.name(), name));
+    previousEntries.forEach((name, entry) -> newNames.put(entry.name(), name));
     state =
-        state
-            .withRelays(rows.stream().map(this::createEntry).toList())
-            .withOffice(newNames.getOrDefault(state.office(), rows.get(0).name()))
-            .withCouriers(renameStops(newNames));
+        old.withRelays(rows.stream().map(this::createEntry).toList())
+            .withCouriers(renameStops(old.couriers(), newNames));
+    Position officePosition = old.getPosition(old.getRelay(old.office()));
+    state =
+        state.withOffice(
+            newNames.getOrDefault(old.office(), state.findNearestRelay(officePosition).name()));
     rowsReplaced = true;
-    return unmatched.stream().map(RelayEntry::name).toList();
+    Set<String> missingNames = new LinkedHashSet<>();
+    old.relays().forEach(relay -> missingNames.add(relay.name()));
+    if (fromOldBackup) {
+      old.network().getVillages().forEach(village -> missingNames.add(village.name()));
+      rows.forEach(row -> missingNames.remove(row.name()));
+    }
+    missingNames.removeAll(newNames.keySet());
+    return List.copyOf(missingNames);
   }
 
-  /** Gives each row that has no previous entry the one of {@code unmatched} with an equal key. */
-  private void matchRows(
-      List<RelayRow> rows, Set<RelayEntry> unmatched, Function<RelayRow, Object> toKey) {
-    Map<Object, RelayEntry> entriesByKey = new HashMap<>();
-    unmatched.forEach(old -> entriesByKey.put(toKey.apply(old.row()), old));
-    for (RelayRow row : rows) {
-      RelayEntry old = entriesByKey.get(toKey.apply(row));
-      if (!previousEntries.containsKey(row.name()) && unmatched.remove(old)) {
-        previousEntries.put(row.name(), old);
-      }
+  private void checkNotCourier(RelayRow row) {
+    if (state.findCourier(row.name()).isPresent() && state.findRelay(row.name()).isEmpty()) {
+      throw new RefusedException(
+          "a relay needs a name that no courier has, but has '" + row.name() + "'");
     }
+  }
+
+  /** Moves the operator's node to the village called {@code name}. */
+  public void setOffice(String name) {
+    state = state.withOffice(state.getRelay(name).name());
+    officeChosen = true;
   }
 
   private RelayEntry createEntry(RelayRow row) {
@@ -90,9 +106,9 @@ public final class NetworkUpdate {
   }
 
   /** Omits the stops that {@code newNames} lacks, and a courier that has no other. */
-  private List<Courier> renameStops(Map<String, String> newNames) {
+  static List<Courier> renameStops(List<Courier> oldCouriers, Map<String, String> newNames) {
     List<Courier> couriers = new ArrayList<>();
-    for (Courier old : state.couriers()) {
+    for (Courier old : oldCouriers) {
       List<String> stops =
           old.stops().stream().map(newNames::get).filter(Objects::nonNull).toList();
       boolean gateway = old.gateway() && newNames.containsKey(old.stops().get(0));
@@ -111,16 +127,50 @@ public final class NetworkUpdate {
     state = state.withRelay(relay.withProvision(Provision.NONE));
   }
 
-  /** Removes the courier called {@code name}, or else gives that village a new code. */
-  public void revokeCode(String name) {
+  /**
+   * Removes the courier called {@code name}, or gives that village a new code. Returns its name.
+   */
+  public String revokeCode(String name) {
     Courier courier = previous.findCourier(name).orElse(null);
     if (courier == null) {
-      state = state.withRelay(state.getVillage(name).withVillageHolder(holderNumbers.next()));
-    } else {
-      state =
-          state.withCouriers(state.couriers().stream().filter(c -> !c.equals(courier)).toList());
-      mapChanged |= courier.gateway();
+      RelayEntry village = state.findRelay(name).orElseGet(() -> getOnlyVillage(name));
+      state = state.withRelay(village.withVillageHolder(holderNumbers.next()));
+      return village.name();
     }
+    if (state.findRelay(name).isPresent()) {
+      throw new RefusedException(
+          "'"
+              + name
+              + "' is both a village and a courier; rename the village with 'network update' first");
+    }
+    replaceCouriers(state.couriers().stream().filter(c -> !c.equals(courier)).toList());
+    return courier.name();
+  }
+
+  private RelayEntry getOnlyVillage(String zoneText) {
+    List<RelayEntry> villages = state.listZoneVillages(zoneText);
+    if (villages.size() != 1) {
+      String names = NameList.formatNames(villages.stream().map(RelayEntry::name).toList());
+      throw new RefusedException(
+          villages.isEmpty()
+              ? "the network has no village or courier called '" + zoneText + "'"
+              : "zone " + zoneText + " has several villages (" + names + "); name those to revoke");
+    }
+    return villages.get(0);
+  }
+
+  void replaceCouriers(List<Courier> couriers) {
+    mapChanged |= !listGateways(couriers).equals(listGateways(state.couriers()));
+    state = state.withCouriers(couriers);
+  }
+
+  private static List<Courier> listGateways(List<Courier> couriers) {
+    return couriers.stream().filter(Courier::gateway).toList();
+  }
+
+  /** Replaces holder numbers and provisions. {@code relays} must have the current rows. */
+  void replaceHolders(List<RelayEntry> relays) {
+    state = state.withRelays(relays).assignMissingNumbers();
   }
 
   /** Adds a courier, or changes its route. Each of {@code stops} is a relay name or a zone ID. */
@@ -137,8 +187,7 @@ public final class NetworkUpdate {
     List<String> names =
         stops.stream().map(stop -> state.getVillage(stop).name()).distinct().toList();
     couriers.add(new Courier(name, number, names, gateway));
-    state = state.withCouriers(couriers);
-    mapChanged |= gateway || (old != null && old.gateway());
+    replaceCouriers(couriers);
   }
 
   /** Replaces the worker and zone keys after {@code overlap}, or at an earlier pending switch. */
@@ -147,19 +196,39 @@ public final class NetworkUpdate {
   }
 
   /** Signs the file. Call it once. */
-  public NetworkChange buildChange() {
+  public NetworkChange buildChange() throws IOException {
+    if (fromOldBackup && !rowsReplaced) {
+      throw NetworkDirectory.createOldBackupError(previous.network());
+    }
     addRelays();
-    Set<Integer> numbers = state.collectHolderNumbers();
-    // The file lists revoked numbers, so that an old backup of this state gives them no keys.
-    previous.collectHolderNumbers().stream()
-        .filter(number -> number >= 0 && !numbers.contains(number))
-        .forEach(builder::revokeCertificate);
-    state.listKeyHolders().stream()
-        .filter(holder -> !previous.network().isRevoked(holder.number()))
-        .forEach(builder::addKeyHolder);
+    ZoneMap map = builder.buildZoneMap();
+    List<String> misplacedNames =
+        state.relays().stream()
+            .filter(relay -> state.hasMisplacedCertificate(relay, map))
+            .map(RelayEntry::name)
+            .toList();
+    misplacedNames.forEach(
+        name -> state = state.withRelay(state.getRelay(name).withProvision(Provision.NONE)));
+    addKeyHolders();
     state = state.withNetwork(builder.removeExpiredKeyGenerations(now.getEpochSecond()).build());
-    state = state.mapRelays(this::recordRetiredZone);
-    return new NetworkChange(previous, state, previousEntries, fromOldBackup);
+    state = StateSnapshot.attachSnapshot(state.mapRelays(this::recordRetiredZone));
+    return new NetworkChange(
+        previous, state, previousEntries, misplacedNames, officeChosen, fromOldBackup);
+  }
+
+  private void addKeyHolders() {
+    Map<Integer, KeyHolder> previousHolders = new HashMap<>();
+    previous.listKeyHolders().forEach(holder -> previousHolders.put(holder.number(), holder));
+    for (KeyHolder holder : state.listKeyHolders()) {
+      KeyHolder previousHolder = previousHolders.remove(holder.number());
+      if (!previous.network().isRevoked(holder.number())) {
+        builder.addKeyHolder(holder, previousHolder == null ? holder : previousHolder);
+      }
+    }
+    // The file lists revoked numbers, so that an old backup of this state gives them no keys.
+    previousHolders.keySet().stream()
+        .filter(number -> number >= 0)
+        .forEach(builder::revokeCertificate);
   }
 
   private void addRelays() {
@@ -184,7 +253,12 @@ public final class NetworkUpdate {
   private ZoneHistory getHistory(String name) {
     RelayEntry old = previousEntries.get(name);
     if (old == null) {
-      return ZoneHistory.NEW_RELAY;
+      // An old backup lacks villages that the previous file has.
+      return previous.network().getVillages().stream()
+          .filter(village -> fromOldBackup && village.name().equals(name))
+          .map(village -> new ZoneHistory(village.zone(), ZoneHistory.NONE))
+          .findFirst()
+          .orElse(ZoneHistory.NEW_RELAY);
     }
     boolean retired = isRetired(previous, old.retiredZone());
     return new ZoneHistory(previous.findZone(old), retired ? old.retiredZone() : ZoneHistory.NONE);

@@ -4,14 +4,41 @@ import static org.driftpost.host.api.Json.createObject;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.Closeable;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.Set;
+import org.driftpost.core.network.NetworkFile;
 import org.driftpost.host.api.Route;
+import org.jspecify.annotations.Nullable;
 
 /** The operator's own node, which receives the health reports and hands out updates. */
-public interface OperatorNode {
+public interface OperatorNode extends Closeable {
+  /** Connects to the node of an operator's directory. */
+  interface Opener {
+    /**
+     * Creates a missing node for {@code state}, encrypted under {@code secret} if that is given.
+     */
+    OperatorNode openNode(OperatorState state, byte @Nullable [] secret) throws IOException;
+  }
+
   JsonNode execute(Route route, ObjectNode parameters) throws IOException;
 
   default JsonNode execute(Route route) throws IOException {
     return execute(route, createObject());
+  }
+
+  default NetworkFile readNetwork() throws IOException {
+    return NetworkFile.decode(execute(Route.GET_NETWORK).path("file").binaryValue());
+  }
+
+  /** Returns the node's time, which {@code clock set} may have corrected. */
+  default Instant readTime() throws IOException {
+    return Instant.parse(execute(Route.GET_STATUS).path("time").asText());
+  }
+
+  default Set<String> listContactNames() throws IOException {
+    return new HashSet<>(execute(Route.LIST_CONTACTS).findValuesAsText("name"));
   }
 }

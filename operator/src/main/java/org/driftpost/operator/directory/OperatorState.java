@@ -1,10 +1,13 @@
 package org.driftpost.operator.directory;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -14,17 +17,21 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.bouncycastle.util.Pack;
+import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Setting;
 import org.driftpost.core.network.SiteTree;
+import org.driftpost.core.network.ZoneMap;
 import org.driftpost.host.storage.SecretSource;
 import org.driftpost.operator.plan.RelayLayout;
 import org.driftpost.operator.plan.RelayRow;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that the operator knows about a network. Immutable.
@@ -63,6 +70,20 @@ public record OperatorState(
     return office.isEmpty();
   }
 
+  public boolean hasNetwork(@Nullable NetworkFile file) {
+    return file != null && Arrays.equals(file.encode(), network.encode());
+  }
+
+  /** Returns whether both states have the same serial number, rows, office, design and settings. */
+  public boolean hasSamePlan(OperatorState other) {
+    return network.getSerialNumber() == other.network.getSerialNumber()
+        && listRows().equals(other.listRows())
+        && office.equals(other.office)
+        && network.getDesign() == other.network.getDesign()
+        && Arrays.stream(Setting.values())
+            .allMatch(each -> network.get(each) == other.network.get(each));
+  }
+
   public List<RelayRow> listRows() {
     return relays.stream().map(RelayEntry::row).toList();
   }
@@ -78,18 +99,23 @@ public record OperatorState(
   }
 
   Optional<RelayEntry> findRelay(String name) {
-
     return relays.stream().filter(r -> RelayRow.isSameName(r.name(), name)).findFirst();
   }
 
   /** Returns the relay called {@code nameOrZone}, or else the largest village of that zone ID. */
   public RelayEntry getVillage(String nameOrZone) {
-    Stream<RelayEntry> zoneRelays =
-        relays.stream().filter(relay -> nameOrZone.strip().equals("" + findZone(relay)));
     return findRelay(nameOrZone)
-        .or(() -> zoneRelays.max(Comparator.comparingInt(relay -> relay.row().workers())))
+        .or(
+            () ->
+                listZoneVillages(nameOrZone).stream()
+                    .max(Comparator.comparingInt(relay -> relay.row().workers())))
         .orElseThrow(
             () -> new RefusedException("the network has no relay or zone '" + nameOrZone + "'"));
+  }
+
+  /** Returns the villages of the zone whose ID is {@code zoneText}; none for any other text. */
+  List<RelayEntry> listZoneVillages(String zoneText) {
+    return relays.stream().filter(relay -> zoneText.strip().equals("" + findZone(relay))).toList();
   }
 
   public RelayEntry findNearestRelay(Position position) {
@@ -97,7 +123,6 @@ public record OperatorState(
   }
 
   public Optional<Courier> findCourier(String name) {
-
     return couriers.stream().filter(c -> RelayRow.isSameName(c.name(), name)).findFirst();
   }
 
@@ -137,14 +162,37 @@ public record OperatorState(
   }
 
   Set<Integer> collectHolderNumbers() {
-    return listKeyHolders().stream().map(KeyHolder::number).collect(Collectors.toSet());
+    return listKeyHolders().stream()
+        .map(KeyHolder::number)
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   /** Returns unused random numbers. A counter would repeat after a restore from an old backup. */
   Iterator<Integer> drawHolderNumbers() {
-    Set<Integer> used = new HashSet<>(collectHolderNumbers());
+    Set<Integer> used = collectHolderNumbers();
     IntStream numbers = new SecureRandom().ints(0, Integer.MAX_VALUE);
     return numbers.filter(number -> !network.isRevoked(number) && used.add(number)).iterator();
+  }
+
+  /**
+   * Returns the number of the relay's next certificate, and adds it to {@code usedNumbers}. It is
+   * derived, so that an old backup recognizes the certificates that were issued since.
+   */
+  int deriveCertificateNumber(RelayEntry relay, Set<Integer> usedNumbers) {
+    byte[] name = RelayRow.toNameKey(relay.name()).getBytes(UTF_8);
+    for (int index = 0; ; index++) {
+      byte[] hash = Kdf.derive(signingKey, "certificate number", Pack.intToBigEndian(index), name);
+      int number = Math.floorMod(Pack.bigEndianToInt(hash, 0), Integer.MAX_VALUE);
+      if (!network.isRevoked(number) && usedNumbers.add(number)) {
+        return number;
+      }
+    }
+  }
+
+  /** Returns whether the relay's certificate places it outside its village's zone. */
+  boolean hasMisplacedCertificate(RelayEntry relay, ZoneMap map) {
+    Position certified = relay.provision().project(network.getProjection());
+    return relay.hasProvision() && map.findZone(certified) != map.findZone(getPosition(relay));
   }
 
   /** Returns the state in which each village without a valid holder number has a new one. */

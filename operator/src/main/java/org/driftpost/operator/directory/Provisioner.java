@@ -3,14 +3,14 @@ package org.driftpost.operator.directory;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.driftpost.host.api.Json.createObject;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,11 +31,11 @@ public final class Provisioner {
   private final NetworkDirectory directory;
   private final Map<String, String> fileStems = new HashMap<>();
 
-  /** {@code directory} must not need an upgrade. */
+  /** To write a file, {@code directory} must not need an upgrade. */
   public Provisioner(NetworkDirectory directory) {
     this.directory = directory;
     Set<String> usedStems = new HashSet<>();
-    for (RelayEntry relay : directory.getState().relays()) {
+    for (RelayEntry relay : directory.getCurrentState().relays()) {
       String base = toFileStem(relay.name());
       String stem = base;
       for (int suffix = 2; !usedStems.add(stem); suffix++) {
@@ -57,40 +57,90 @@ public final class Provisioner {
   public Map<String, Path> writeBundles(List<RelayEntry> relays, Path outputDirectory)
       throws IOException {
     for (RelayEntry relay : relays) {
-      if (relay.hasProvision()) {
+      if (relay.provision().finished()) {
         throw new RefusedException(
             relay.name() + " is already provisioned; to replace it, run 'relay revoke' first");
       }
     }
     PrivateFiles.createDirectory(outputDirectory);
-    OperatorState state = directory.getState();
-    Iterator<Integer> numbers = state.drawHolderNumbers();
-    Map<String, RelayEntry> provisioned = new HashMap<>();
+    List<RelayEntry> started = startProvisions(relays);
+    // First, since every bundle that exists must be revocable.
+    saveRelays(started);
+    Map<String, Boolean> hasInvitationByContact = new HashMap<>();
+    for (JsonNode contact : directory.getNode().execute(Route.LIST_CONTACTS)) {
+      hasInvitationByContact.put(
+          contact.path("name").asText(), contact.path("has_invitation").asBoolean());
+    }
     Map<String, Path> files = new LinkedHashMap<>();
-    try {
-      for (RelayEntry old : relays) {
-        RelayEntry relay =
-            old.withProvision(new Provision(numbers.next(), Instant.now().getEpochSecond()));
+    for (RelayEntry relay : started) {
+      Boolean hasInvitation = hasInvitationByContact.get(relay.provision().toContactName());
+      // A used invitation shows that the bundle of an interrupted command is installed.
+      if (hasInvitation == null || hasInvitation) {
         Path file = outputDirectory.resolve(fileStems.get(relay.name()) + ".bundle");
-        writeBundle(relay, file);
-        provisioned.put(relay.name(), relay);
+        writeBundle(
+            relay, hasInvitation == null ? Route.CREATE_INVITATION : Route.GET_INVITATION, file);
         files.put(relay.name(), file);
       }
-    } finally {
-      // After a failure too: every bundle that exists must be revocable.
-      directory.saveState(state.mapRelays(relay -> provisioned.getOrDefault(relay.name(), relay)));
     }
+    finishProvisions(started);
     return files;
   }
 
-  private void writeBundle(RelayEntry relay, Path file) throws IOException {
+  /** Records the relays that were provisioned after a backup, whose contacts the node has. */
+  void recoverProvisions() throws IOException {
+    Set<String> contactNames = directory.getNode().listContactNames();
+    List<RelayEntry> unprovisioned =
+        directory.getState().relays().stream().filter(relay -> !relay.hasProvision()).toList();
+    finishProvisions(
+        startProvisions(unprovisioned).stream()
+            .filter(relay -> contactNames.contains(relay.provision().toContactName()))
+            .toList());
+  }
+
+  /** Returns {@code relays}, each with a provision. */
+  private List<RelayEntry> startProvisions(List<RelayEntry> relays) throws IOException {
     OperatorState state = directory.getState();
-    int number = relay.provision().certificateNumber();
-    byte[] relayKey = NetworkDirectory.generateKey();
+    Set<Integer> usedNumbers = state.collectHolderNumbers();
+    long nowSeconds = directory.getNode().readTime().getEpochSecond();
+    List<RelayEntry> started = new ArrayList<>();
+    for (RelayEntry relay : relays) {
+      started.add(
+          relay.hasProvision()
+              ? relay
+              : relay.withProvision(
+                  Provision.create(
+                      state.deriveCertificateNumber(relay, usedNumbers), nowSeconds, relay.row())));
+    }
+    return started;
+  }
+
+  private void finishProvisions(List<RelayEntry> relays) throws IOException {
+    saveRelays(
+        relays.stream()
+            .map(relay -> relay.withProvision(relay.provision().markFinished()))
+            .toList());
+  }
+
+  private void saveRelays(List<RelayEntry> relays) throws IOException {
+    if (!relays.isEmpty()) {
+      Map<String, RelayEntry> changed = new HashMap<>();
+      relays.forEach(relay -> changed.put(relay.name(), relay));
+      directory.saveState(
+          directory.getState().mapRelays(old -> changed.getOrDefault(old.name(), old)));
+    }
+  }
+
+  private void writeBundle(RelayEntry relay, Route invitationRoute, Path file) throws IOException {
+    OperatorState state = directory.getState();
+    Provision provision = relay.provision();
     RelayCredential credential =
-        RelayCredential.issue(state.signingKey(), number, state.getPosition(relay), relayKey);
-    var request = createObject().put("name", relay.provision().toContactName());
-    String uri = directory.getNode().execute(Route.CREATE_INVITATION, request).path("uri").asText();
+        RelayCredential.issue(
+            state.signingKey(),
+            provision.certificateNumber(),
+            provision.project(state.network().getProjection()),
+            NetworkDirectory.generateKey());
+    var request = createObject().put("name", provision.toContactName());
+    String uri = directory.getNode().execute(invitationRoute, request).path("uri").asText();
     RelayBundle.write(file, relay.name(), state.issueRelayCode(relay), credential, uri);
   }
 
@@ -117,10 +167,19 @@ public final class Provisioner {
 
   /** Writes a file that only its owner can read. It replaces nothing but another code. */
   public static void writeCode(Path file, EnrollmentCode code) throws IOException {
+    checkCodeFile(file);
+    PrivateFiles.replaceFile(file, (code.toText() + "\n").getBytes(US_ASCII));
+  }
+
+  /** Refuses a {@code file} that {@link #writeCode} would refuse or could not create. */
+  public static void checkCodeFile(Path file) throws IOException {
     if (Files.exists(file) && !(Files.isRegularFile(file) && isCodeOrEmpty(file))) {
       throw new RefusedException(file + " exists, and is not an enrollment code");
     }
-    PrivateFiles.replaceFile(file, (code.toText() + "\n").getBytes(US_ASCII));
+    Path parent = file.toAbsolutePath().resolveSibling(".");
+    if (!Files.isDirectory(parent) || !Files.isWritable(parent)) {
+      throw new RefusedException("the directory of " + file + " is missing or not writable");
+    }
   }
 
   private static boolean isCodeOrEmpty(Path file) throws IOException {

@@ -31,7 +31,7 @@ public record RelayBundle(
 
   /** Errors name {@code source}. */
   public static RelayBundle read(InputStream input, String source) throws IOException {
-    JsonNode tree = JsonFiles.readTree(input, VERSION, source);
+    JsonNode tree = JsonFiles.readTree(input, "credential", VERSION, source);
     if (tree.path("version").asInt() < VERSION) {
       Version1Content old = JsonFiles.toRecord(tree, Version1Content.class, source);
       NetworkFile network = NetworkFile.decode(old.networkFile());

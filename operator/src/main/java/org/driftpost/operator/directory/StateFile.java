@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class StateFile {
   static final String NAME = "operator.json";
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   private record Content(
       int version,
@@ -39,19 +39,39 @@ final class StateFile {
       byte[] signingKey,
       byte[] networkFile,
       List<RelayRow> boxes,
-      Map<String, Provision> provisions) {}
+      Map<String, OldProvision> provisions) {}
+
+  private record Version2Content(
+      byte[] signingKey,
+      byte[] networkFile,
+      String office,
+      List<Version2Entry> relays,
+      List<Courier> couriers) {}
+
+  private record Version2Entry(
+      RelayRow row, int villageHolder, int retiredZone, OldProvision provision) {
+    RelayEntry migrateEntry() {
+      return new RelayEntry(row, villageHolder, retiredZone, provision.migrateProvision(row));
+    }
+  }
+
+  private record OldProvision(int certificateNumber, long issuedSeconds) {
+    Provision migrateProvision(RelayRow row) {
+      return certificateNumber < 0
+          ? Provision.NONE
+          : Provision.create(certificateNumber, issuedSeconds, row).markFinished();
+    }
+  }
 
   private final Path file;
   private byte @Nullable [] secret;
 
   StateFile(Path directory, byte @Nullable [] secret) {
-
     this.secret = secret;
     file = directory.resolve(NAME);
   }
 
   OperatorState readState(SecretSource secretSource) throws IOException {
-
     String source = file.toString();
     JsonNode tree;
     try (InputStream input = Files.newInputStream(file)) {
@@ -64,9 +84,11 @@ final class StateFile {
       tree = JsonFiles.readTree(new ByteArrayInputStream(plaintext), VERSION, source);
     }
     Content content =
-        tree.path("version").asInt() == VERSION
-            ? JsonFiles.toRecord(tree, Content.class, source)
-            : migrateContent(JsonFiles.toRecord(tree, Version1Content.class, source));
+        switch (tree.path("version").asInt()) {
+          case 1 -> migrateContent(JsonFiles.toRecord(tree, Version1Content.class, source));
+          case 2 -> migrateContent(JsonFiles.toRecord(tree, Version2Content.class, source));
+          default -> JsonFiles.toRecord(tree, Content.class, source);
+        };
     if (content.signingKey().length != Ed25519.KEY_BYTES) {
       throw new MalformedDataException(source + ": signing_key is damaged");
     }
@@ -79,10 +101,21 @@ final class StateFile {
   private static Content migrateContent(Version1Content old) {
     List<RelayEntry> relays = new ArrayList<>();
     for (RelayRow row : old.boxes()) {
-      Provision provision = old.provisions().getOrDefault(row.name(), Provision.NONE);
-      relays.add(RelayEntry.create(row).withProvision(provision));
+      OldProvision provision = old.provisions().getOrDefault(row.name(), new OldProvision(-1, 0));
+      relays.add(RelayEntry.create(row).withProvision(provision.migrateProvision(row)));
     }
     return new Content(VERSION, old.signingKey(), old.networkFile(), "", relays, List.of());
+  }
+
+  private static Content migrateContent(Version2Content old) {
+    List<RelayEntry> relays = old.relays().stream().map(Version2Entry::migrateEntry).toList();
+    return new Content(
+        VERSION, old.signingKey(), old.networkFile(), old.office(), relays, old.couriers());
+  }
+
+  /** Returns the passphrase or key of the file, or null if it is not encrypted. */
+  byte @Nullable [] getSecret() {
+    return secret;
   }
 
   void writeState(OperatorState state) throws IOException {

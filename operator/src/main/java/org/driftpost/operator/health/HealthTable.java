@@ -31,7 +31,8 @@ public record HealthTable(List<RelayHealth> relays, NetworkFile network) {
           HealthReport.DISK,
           HealthReport.NETWORK,
           HealthReport.VERSION,
-          HealthReport.KEYS);
+          HealthReport.KEYS,
+          HealthReport.ZONE);
 
   /** Returns the header and one row per relay, in aligned columns. */
   public List<String> formatLines() {

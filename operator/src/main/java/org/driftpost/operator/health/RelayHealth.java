@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.health.HealthReport;
 import org.driftpost.operator.directory.NetworkDirectory;
+import org.driftpost.operator.directory.OperatorState;
 import org.driftpost.operator.directory.RelayEntry;
 import org.driftpost.operator.health.RelayHealth.DatedReport;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ public record RelayHealth(String name, State state, @Nullable DatedReport latest
   /** In the order in which relays are listed. */
   public enum State {
     SILENT("no recent report"),
-    WARNING("check its clock, disk or keys"),
+    WARNING("check its clock, disk, keys or zone"),
     WAITING("no report yet"),
     OK("no problem reported"),
     UNPROVISIONED("not set up");
@@ -59,11 +60,16 @@ public record RelayHealth(String name, State state, @Nullable DatedReport latest
             BinaryOperator.maxBy(Comparator.comparing(DatedReport::created)));
       }
     }
-    Instant now =
-        Instant.parse(directory.getNode().execute(Route.GET_STATUS).path("time").asText());
+    Instant now = directory.getNode().readTime();
+    OperatorState state = directory.getState();
+    int neededSerialNumber =
+        state.network().getRelayEdition(now.getEpochSecond()).getSerialNumber();
     Instant cutoff = now.minus(silenceThreshold);
-    return directory.getState().relays().stream()
-        .map(relay -> assess(relay, latestByContact.get(relay.provision().toContactName()), cutoff))
+    return state.relays().stream()
+        .map(
+            relay ->
+                assess(relay, latestByContact.get(relay.provision().toContactName()), cutoff)
+                    .checkZone(state.findZone(relay), neededSerialNumber))
         .sorted(Comparator.comparing(RelayHealth::state))
         .toList();
   }
@@ -71,7 +77,7 @@ public record RelayHealth(String name, State state, @Nullable DatedReport latest
   /** A relay is silent if neither its last report nor its provisioning follows {@code cutoff}. */
   static RelayHealth assess(RelayEntry relay, @Nullable DatedReport latest, Instant cutoff) {
     String name = relay.name();
-    if (!relay.hasProvision()) {
+    if (!relay.provision().finished() && latest == null) {
       return new RelayHealth(name, State.UNPROVISIONED, null);
     }
     if (latest == null) {
@@ -86,6 +92,19 @@ public record RelayHealth(String name, State state, @Nullable DatedReport latest
             .map(latest.report()::getFigure)
             .allMatch(HealthReport.OK::equals);
     return new RelayHealth(name, healthy ? State.OK : State.WARNING, latest);
+  }
+
+  /**
+   * A relay in another zone than its village refuses every phone. An older file has other zones.
+   */
+  RelayHealth checkZone(int expectedZone, int neededSerialNumber) {
+    if (state != State.OK || latest == null) {
+      return this;
+    }
+    long zone = latest.report().getNumber(HealthReport.ZONE);
+    boolean comparable =
+        zone >= 0 && latest.report().getNumber(HealthReport.NETWORK) >= neededSerialNumber;
+    return comparable && zone != expectedZone ? new RelayHealth(name, State.WARNING, latest) : this;
   }
 
   public boolean needsAttention() {

@@ -1,0 +1,159 @@
+package org.driftpost.cli.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.driftpost.cli.operator.TestOperator.ROWS;
+import static org.driftpost.cli.operator.TestOperator.assertRefused;
+import static org.driftpost.cli.operator.TestOperator.readEnrollment;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.driftpost.cli.node.TestNode;
+import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Village;
+import org.driftpost.host.storage.PrivateFiles;
+import org.driftpost.host.storage.SecretSource;
+import org.driftpost.operator.directory.OperatorState;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An old or partial copy of the operator's directory catches up, or is refused. */
+class DirectoryRestoreTest {
+  private final Path root;
+  private final TestOperator operator;
+
+  DirectoryRestoreTest(@TempDir Path root) throws IOException {
+    this.root = root;
+    operator = new TestOperator(root);
+    assertThat(operator.createNetwork(ROWS).exitStatus()).isZero();
+  }
+
+  @Test
+  void oldStateKeepsALaterVillageAndItsCode() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS + "Mill,-3.345,36.8,150\n"));
+    TestNode phone = operator.createPhone("phone", "Mill");
+    List<Village> villages = operator.readNetwork().getVillages();
+
+    Files.write(getStateFile(), backup);
+    operator.run("network", "update", root.resolve("relays.csv").toString());
+    Files.write(getStateFile(), backup);
+    operator.enrollCourier("uplink", "Market", "--gateway");
+    operator.run("network", "revoke", "Ford");
+
+    assertThat(operator.readNetwork().getVillages()).isEqualTo(villages);
+    assertThat(operator.installUpdate(phone)).isEqualTo("enrolled Mill");
+  }
+
+  @Test
+  void oldStateIssuesAndKeepsTheReplacementOfARevokedCode() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("network", "revoke", "Ford");
+    TestNode earlier = operator.createPhone("earlier", "Ford");
+    Files.write(getStateFile(), backup);
+    TestNode later = operator.createPhone("later", "Ford");
+    Files.write(getStateFile(), backup);
+    TestNode local =
+        TestNode.create(
+            root, "local", "--network=" + operator.getNetworkPath(), "--position=-3.33,36.74");
+
+    operator.enrollCourier("bus", "Market");
+    operator.run("network", "revoke", "Market");
+
+    for (TestNode phone : List.of(earlier, later, local)) {
+      assertThat(operator.installUpdate(phone)).isEqualTo("enrolled Ford");
+    }
+  }
+
+  @Test
+  void oldStateRecognizesALaterProvision() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    TestNode relay = operator.installRelay("ford");
+    Files.write(getStateFile(), backup);
+
+    assertRefused(operator.tryRun("relay", "provision", "Ford"), "already provisioned");
+    operator.run("relay", "revoke", "Ford");
+
+    assertThat(operator.installUpdate(relay)).isEqualTo("revoked Ford");
+  }
+
+  @Test
+  void dryRunOfAnOldStateWritesNothing() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.enrollCourier("bus", "Ford");
+    Files.write(getStateFile(), backup);
+    assertThat(operator.run("network", "revoke", "bus", "--dry-run")).contains("Network file 3");
+    assertThat(getStateFile()).hasBinaryContent(backup);
+  }
+
+  @Test
+  void stateAloneRestoresTheDirectoryAsTheGuideSays() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    String code = operator.enrollCourier("bus", "Ford");
+    TestNode courier = TestNode.create(root, "bus", "--enrollment", code, "--no-encrypt");
+    Path laterFile = Files.copy(operator.getNetworkPath(), root.resolve("later.dpn"));
+    restoreStateAlone(backup);
+
+    assertThat(operator.tryRun("network", "health").err()).contains("created the missing node");
+    operator.getNode().run("network", "install", laterFile.toString());
+    assertThat(operator.tryRun("network", "health").err())
+        .contains("caught up with network file 2");
+    operator.run("network", "revoke", "bus");
+
+    assertThat(operator.installUpdate(courier)).isEqualTo("revoked Ford");
+    assertThat(readEnrollment(operator.getNode())).isEqualTo("enrolled Market");
+  }
+
+  @Test
+  void revocationOfAnOldCopyIsRepeatedOnTopOfALaterFile() throws IOException {
+    TestNode seized = operator.createPhone("seized", "Ford");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    String code = operator.enrollCourier("bus", "Ford");
+    TestNode courier = TestNode.create(root, "bus", "--enrollment", code, "--no-encrypt");
+    operator.enrollCourier("truck", "Ford");
+    Path laterFile = Files.copy(operator.getNetworkPath(), root.resolve("later.dpn"));
+    restoreStateAlone(backup);
+    operator.run("network", "revoke", "Ford");
+    TestNode replacement = operator.createPhone("replacement", "Ford");
+    operator.getNode().run("network", "install", laterFile.toString());
+
+    assertThat(operator.tryRun("network", "health").err())
+        .contains("file 4 repeats the revocations");
+
+    assertThat(operator.installUpdate(seized)).isEqualTo("revoked Ford");
+    assertThat(operator.installUpdate(replacement)).isEqualTo("enrolled Ford");
+    assertThat(operator.installUpdate(courier)).isEqualTo("enrolled Ford");
+  }
+
+  @Test
+  void laterFileWithoutASnapshotNeedsTheSpreadsheetAndAConfirmation() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    String rows = ROWS + "Mill,-3.345,36.8,150\n";
+    operator.run("network", "update", operator.writeSpreadsheet(rows));
+    OperatorState state = OperatorState.read(operator.getDirectory(), SecretSource.NONE);
+    NetworkFile later = NetworkBuilder.startUpdate(state.signingKey(), state.network()).build();
+    Files.write(operator.getNetworkPath(), later.encode());
+    Files.write(getStateFile(), backup);
+
+    assertRefused(operator.tryRun("network", "enroll", "--all"), "cannot catch up");
+    assertRefused(operator.tryRun("relay", "provision", "--all"), "cannot catch up");
+    assertRefused(operator.tryRun("network", "revoke", "Ford", "--yes"), "cannot catch up");
+    assertRefused(operator.tryRun("network", "update", operator.writeSpreadsheet(ROWS)), "(Mill)");
+    assertRefused(operator.tryRun("network", "update", operator.writeSpreadsheet(rows)), "--yes");
+    operator.run("network", "update", operator.writeSpreadsheet(rows), "--yes");
+
+    assertThat(operator.readNetwork().getVillages()).isEqualTo(later.getVillages());
+  }
+
+  private void restoreStateAlone(byte[] backup) throws IOException {
+    PrivateFiles.deleteTree(operator.getDirectory());
+    Files.createDirectory(operator.getDirectory());
+    Files.write(getStateFile(), backup);
+  }
+
+  private Path getStateFile() {
+    return operator.getDirectory().resolve("operator.json");
+  }
+}

@@ -1,0 +1,15 @@
+# OP12: A revocation from an old copy of the directory is discarded
+
+**Found by:** an independent test of the operator's tools, by a model.
+
+**Symptom:** The node took a later file from a phone, and the next update built on that, without the revocation.
+
+**Cause:** Nothing checked that the node's file contains the directory's own changes.
+
+**Fix:** While catching up ([OP5](OP5.md)), `StateMerger` finds the revocations, rotations and couriers that the later file lacks, and signs them again; the other differences are printed. Any operator command does this, also `network health`.
+
+A copy whose node knows of no later file cannot tell that it is old, and its update can tie with or outnumber one that it never saw. Refusing would also block a current backup in an emergency, so the commands warn, and the guide's procedure first fetches the latest file.
+
+**Cost:** Possibly a needless rotation.
+
+**Test:** `DirectoryRestoreTest.revocationOfAnOldCopyIsRepeatedOnTopOfALaterFile`.
