@@ -224,8 +224,11 @@ final class Exchange implements Link.Handler {
     return relaySession;
   }
 
-  /** A phone's timer ignores its store unless the peer is proved, or a relay could query it. */
+  /** The timer ignores what the peer may not see, since an early round shows a change. */
   private boolean hasChanged() {
+    if (round instanceof PhoneRound phoneRound && !phoneRound.isPeerTrusted()) {
+      return seenOwnChangeCount != node.receiver().getOwnChangeCount();
+    }
     return (hasProvedPeer() || node.role() == Role.RELAY)
         && seenChangeCount != node.receiver().getChangeCount();
   }

@@ -50,7 +50,9 @@ final class HandoffReceiver {
     for (int item = 0; item < handoffs.length; item++) {
       // A recipient carries its own envelope like any other, so the giver learns nothing.
       node.receiver().deliverIfOwn(batch.buffer(), batch.offsets()[item]);
-      handoffs[item] = admit(nextHandoffId++, batch, item);
+      long id = nextHandoffId++;
+      // Whether a count is admitted depends on the store, and the acknowledgment shows it.
+      handoffs[item] = forwarding.disclosure().carriedCopies() ? admit(id, batch, item) : null;
       storedBits |= handoffs[item] == null ? 0 : 1 << item;
       storeCopy(batch, item, forwarding);
     }

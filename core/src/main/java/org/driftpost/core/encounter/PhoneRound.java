@@ -8,6 +8,7 @@ import org.driftpost.core.keys.ZoneKey;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.policy.Claim;
+import org.driftpost.core.policy.Disclosure;
 import org.driftpost.core.policy.Forwarding;
 import org.driftpost.core.policy.LinkClass;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +111,10 @@ final class PhoneRound implements Round {
   @Override
   public byte @Nullable [] pollBulk() {
     return exchange == null ? null : exchange.pollBulk();
+  }
+
+  boolean isPeerTrusted() {
+    return Disclosure.isTrusted(peerClass, session.link().isGateway());
   }
 
   boolean isAirtimeExhausted() {

@@ -177,14 +177,13 @@ final class OwnCopies implements Carrier {
     delayedVaccines.add(new DelayedVaccine(address, node.clock.getNowSeconds() + delaySeconds));
   }
 
-  /** A local copy stays, since its absence would show the recipient to a worker link. */
   private void releaseVaccine(long address) {
     CopyIndex vaccines = copies.getVaccines(Label.PRIVATE);
     int slot = vaccines.find(address);
     byte[] item = new byte[CacheItem.VACCINE_BYTES];
     if (slot != CopyIndex.ABSENT && copies.read(vaccines, slot, item, 0) > 0) {
       vaccines.setFlag(slot, CopyIndex.DELAYED, false);
-      copies.applyVaccine(Label.PRIVATE, address, item, 1);
+      Label.VALUES.forEach(label -> copies.applyVaccine(label, address, item, 1));
     }
   }
 }

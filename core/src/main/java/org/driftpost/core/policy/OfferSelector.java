@@ -67,21 +67,24 @@ final class OfferSelector {
   OfferQueue select(boolean whole) {
     Selection.Builder builder = new Selection.Builder(round.copies());
     boolean sampled = false;
-    for (Label label : Label.VALUES) {
-      boolean visible = round.disclosure().labels().contains(label);
-      if (!visible && !(label == Label.PRIVATE && round.disclosure().authoredCopies())) {
-        continue;
-      }
+    if (round.disclosure().authoredCopies()) {
+      CopyIndex index = round.copies().getCopies(Label.PRIVATE);
+      index.forEachAuthored(
+          slot -> {
+            if (round.isDisclosable(index, slot)) {
+              addCandidate(builder, index, slot);
+            }
+          });
+    }
+    for (Label label : round.disclosure().labels()) {
       CopyIndex index = round.copies().getCopies(label);
-      int maxCount = visible && !whole ? SAMPLED_COUNT : Integer.MAX_VALUE;
+      int maxCount = whole ? Integer.MAX_VALUE : SAMPLED_COUNT;
       sampled |= index.getSize() > maxCount;
       IntArrayList slots = index.findHeavier(minWeightCodes, maxCount, round.seed());
       for (int i = 0; i < slots.size(); i++) {
-        if (visible || index.hasFlag(slots.buffer[i], CopyIndex.AUTHORED)) {
-          addCandidate(builder, index, slots.buffer[i]);
-        }
+        addCandidate(builder, index, slots.buffer[i]);
       }
-      if (visible && round.showsUrgency()) {
+      if (round.showsUrgency()) {
         index.forEachUrgent(
             slot -> OfferQueue.addAtLevel(builder, index, slot, OfferQueue.FLOOD_LEVEL));
       }

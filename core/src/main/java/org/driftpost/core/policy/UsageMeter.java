@@ -16,10 +16,7 @@ public final class UsageMeter {
 
   private static final double DAY_MILLIS = 86_400_000;
 
-  /**
-   * The bytes written for each cached byte, as replays measure them. Counting the real writes would
-   * let compaction of private copies show in what a worker link is refused.
-   */
+  /** The bytes written for each cached byte, as replays measure them. */
   private static final int WRITE_AMPLIFICATION = 4;
 
   /** Throttling starts at this share of a day's limit, and rises by a step at each quarter more. */

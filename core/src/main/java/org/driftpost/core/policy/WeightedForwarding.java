@@ -1,6 +1,7 @@
 package org.driftpost.core.policy;
 
 import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongHashSet;
 import java.util.Arrays;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param remoteCosts the peer's route costs if it is in another zone
  * @param onwardCosts the least of those and of the costs of the gateways behind that peer
+ * @param disclosedAddresses the own envelopes that peers without the zone key took in this stay
  */
 record WeightedForwarding(
     CopyStore copies,
@@ -25,6 +27,7 @@ record WeightedForwarding(
     Claim peer,
     float @Nullable [] remoteCosts,
     float @Nullable [] onwardCosts,
+    LongHashSet disclosedAddresses,
     boolean linkClasses,
     long seed)
     implements Forwarding {
@@ -48,9 +51,9 @@ record WeightedForwarding(
   /** A bit costs as much as a false match on a radio, where a phone tests some 500 addresses. */
   @Override
   public Listing getListing() {
-    // A query to a gateway in another zone is all padding, and its bytes are metered.
+    // A query to a gateway in another zone, or to a peer without the zone key, is all padding.
     float count =
-        remoteCosts != null
+        remoteCosts != null || !disclosure.carriedCopies()
             ? 0
             : budget.getBytes(Setting.PHONE_ANNOUNCEMENT_SECONDS) / QUERY_VALUE_BYTES;
     int queryCount = linkClasses ? Math.max(MIN_QUERY_COUNT, (int) count) : 0;
@@ -61,7 +64,7 @@ record WeightedForwarding(
 
   private int getAnnouncedCount() {
     float count = budget.getBytes(Setting.PHONE_ANNOUNCEMENT_SECONDS) / ANNOUNCEMENT_ENTRY_BYTES;
-    return Math.min(MAX_ANNOUNCED_COUNT, (int) count);
+    return disclosure.carriedCopies() ? Math.min(MAX_ANNOUNCED_COUNT, (int) count) : 0;
   }
 
   @Override
@@ -109,6 +112,14 @@ record WeightedForwarding(
         index.hasFlag(slot, CopyIndex.URGENT) && showsUrgency());
   }
 
+  /**
+   * Returns whether a peer without the zone key may get this own envelope. One that left in an
+   * earlier stay may be known, and would identify its author.
+   */
+  boolean isDisclosable(CopyIndex index, int slot) {
+    return copies.isUnsent(index, slot) || disclosedAddresses.contains(index.getAddress(slot));
+  }
+
   boolean showsUrgency() {
     return disclosure.resident() || remoteCosts != null;
   }
@@ -117,6 +128,9 @@ record WeightedForwarding(
   public void handleSent(CopyIndex index, int slot, Share share) {
     giveWeight(index, slot, share.weight());
     index.setBackoff(slot, 0);
+    if (!disclosure.carriedCopies()) {
+      disclosedAddresses.add(index.getAddress(slot));
+    }
   }
 
   @Override

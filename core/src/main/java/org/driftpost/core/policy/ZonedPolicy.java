@@ -2,6 +2,7 @@ package org.driftpost.core.policy;
 
 import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
 
+import com.carrotsearch.hppc.LongHashSet;
 import java.nio.ByteBuffer;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
@@ -39,6 +40,10 @@ final class ZonedPolicy implements RoutingPolicy {
   private final CacheBudget cacheBudget;
   private final GatewayRoutes gatewayRoutes;
   private final boolean blindRelay;
+
+  /** The own envelopes that peers without the zone key have taken during this stay. */
+  private final LongHashSet disclosedAddresses = new LongHashSet(0);
+
   private boolean privateTravel;
   private int stayZone;
   private int sweepNumber;
@@ -86,7 +91,7 @@ final class ZonedPolicy implements RoutingPolicy {
   /** Without the zone key, a peer learns nothing but what the proofs have shown. */
   @Override
   public Claim createClaim(LinkProperties link, LinkClass peerClass, boolean enrolled) {
-    return peerClass == LinkClass.RESIDENT || link.isGateway()
+    return Disclosure.isTrusted(peerClass, link.isGateway())
         ? createClaim(link)
         : new Claim(enrolled, Heading.NONE, 0, 0, enrolled ? 1 : 0);
   }
@@ -123,11 +128,7 @@ final class ZonedPolicy implements RoutingPolicy {
     if (linkClasses) {
       disclosure =
           Disclosure.select(
-              peerClass,
-              link.isGateway(),
-              getZone() != NO_ZONE,
-              history.isWithoutResidents(),
-              privateTravel);
+              peerClass, link.isGateway(), history.isWithoutResidents(), privateTravel);
       history.recordLink(peerClass);
     }
     int peerZone = peer.heading().zone();
@@ -139,7 +140,9 @@ final class ZonedPolicy implements RoutingPolicy {
             ? movement.getRoutes().getCosts(peerZone)
             : null;
     float[] onwardCosts = remoteCosts == null ? null : computeOnwardCosts(peerZone, remoteCosts);
-    int throttle = Math.max(usage.getThrottle(link, peerClass), peer.throttle());
+    // The lengths of a round's lists would show this node's throttle.
+    int ownThrottle = disclosure.carriedCopies() ? usage.getThrottle(link, peerClass) : 0;
+    int throttle = Math.max(ownThrottle, peer.throttle());
     LinkBudget budget = new LinkBudget(network, link, throttle);
     long seed = platform.random().nextLong();
     return new WeightedForwarding(
@@ -151,6 +154,8 @@ final class ZonedPolicy implements RoutingPolicy {
         peer,
         remoteCosts,
         onwardCosts,
+        // Without a fix, the next link may be in another zone.
+        getZone() == NO_ZONE ? new LongHashSet(0) : disclosedAddresses,
         linkClasses,
         seed);
   }
@@ -180,7 +185,8 @@ final class ZonedPolicy implements RoutingPolicy {
 
   @Override
   public boolean isAirtimeExhausted(LinkProperties link, LinkClass peerClass) {
-    return usage.getThrottle(link, peerClass) == Claim.MAX_THROTTLE;
+    // Without a fix no stay ends, so a peer that drained the limit would see the pause elsewhere.
+    return !movement.needsPosition() && usage.getThrottle(link, peerClass) == Claim.MAX_THROTTLE;
   }
 
   @Override
@@ -226,6 +232,7 @@ final class ZonedPolicy implements RoutingPolicy {
       WeightAging.renewPrivate(copies, movement.getRoutes().getCosts(stayZone), createValuation());
     }
     cacheBudget.handleStayEnded();
+    disclosedAddresses.release();
     usage.reset(zone != stayZone || privateTravel);
     stayZone = zone;
   }

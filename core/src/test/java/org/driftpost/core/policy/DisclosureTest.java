@@ -9,13 +9,17 @@ import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.UsageLimits;
 import org.driftpost.core.routing.Heading;
 import org.driftpost.core.testing.ScriptedPeer;
+import org.driftpost.core.testing.ScriptedUploader;
 import org.driftpost.core.testing.TestDevice;
+import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cells of the disclosure table for links to phones. {@link RelayLinkTest} has the rest. */
 class DisclosureTest {
@@ -30,7 +34,7 @@ class DisclosureTest {
   @ParameterizedTest
   @CsvSource({
     "LOCAL, RELAY, false",
-    "LOCAL, WORKER, true",
+    "LOCAL, WORKER, false",
     "LOCAL, RESIDENT, true",
     "PRIVATE, RELAY, false",
     "PRIVATE, WORKER, false",
@@ -55,7 +59,12 @@ class DisclosureTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"LOCAL, WORKER, true", "PRIVATE, WORKER, false", "PRIVATE, RESIDENT, true"})
+  @CsvSource({
+    "LOCAL, WORKER, false",
+    "LOCAL, RESIDENT, true",
+    "PRIVATE, WORKER, false",
+    "PRIVATE, RESIDENT, true"
+  })
   void vaccineIsLabelledLikeACopy(Label label, LinkClass linkClass, boolean visible) {
     createPeer(LinkClass.RESIDENT)
         .sendCopies(List.of(envelope), 1)
@@ -115,7 +124,7 @@ class DisclosureTest {
 
     ScriptedPeer worker = createPeer(LinkClass.WORKER).probe(sealed).visit(phone);
     assertThat(worker.vaccines).isEmpty();
-    assertThat(worker.answers).as("the answer of any other carrier").containsExactly(Offer.HELD);
+    assertThat(worker.answers).as("the answer of any other carrier").containsExactly(Offer.WANTED);
     assertThat(createPeer(LinkClass.RESIDENT).probe(sealed).visit(phone).vaccines).hasSize(1);
   }
 
@@ -162,8 +171,8 @@ class DisclosureTest {
   void ownEnvelopeGoesToAWorkerLinkOnlyAfter12DaytimeHoursWithoutAResident() {
     network.connect(phone, "phone", network.addPhone(1), "contact");
     createPeer(LinkClass.RESIDENT).visit(phone);
-    phone.send("contact", "hello");
     createPeer(LinkClass.RESIDENT).sendCopies(List.of(envelope), 1).visit(phone);
+    phone.send("contact", "hello");
     applyLabel(Label.PRIVATE);
 
     // From midnight, and the night ends at 06:00.
@@ -176,21 +185,77 @@ class DisclosureTest {
         .doesNotContain(Envelope.getAddress(envelope, 0));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void isolatedAuthorShowsAnEnvelopeToWorkerLinksInOneStayOnly(boolean withFix) {
+    network.connect(phone, "phone", network.addPhone(1), "contact");
+    if (!withFix) {
+      phone.setFix(HOME_SITE);
+    }
+    network.clock.advanceSeconds(24 * HOUR_SECONDS);
+    phone.send("contact", "hello");
+    List<Long> addresses = createPeer(LinkClass.WORKER).visit(phone).getOfferedAddresses();
+    assertThat(addresses).isNotEmpty();
+
+    assertThat(createPeer(LinkClass.WORKER).visit(phone).getOfferedAddresses())
+        .hasSameElementsAs(withFix ? addresses : List.of());
+    phone.moveTo(1);
+    assertThat(network.createPeer(FAR_SITE, 1).visit(phone).getOfferedAddresses())
+        .doesNotContainAnyElementsOf(addresses);
+  }
+
   @Test
-  void authoredRecordStaysPrivateWhenItsEnvelopeComesBack() {
+  void ownEnvelopeThatARelayStreamsBackStaysHiddenFromAWorkerLink() {
     network.connect(phone, "phone", network.addPhone(1), "contact");
     phone.send("contact", "hello");
     List<byte[]> sealed = createPeer(LinkClass.RESIDENT).visit(phone).offeredEnvelopes;
-    Map<Long, Integer> authoredCounts = phone.getCounts();
+    TestDevice relay = network.addRelay(HOME_SITE);
+    ScriptedUploader.upload(network, HOME_SITE, relay, sealed);
+    network.meet(phone, relay);
 
-    assertThat(
-            createPeer(LinkClass.WORKER).probe(sealed).sendCopies(sealed, 1).visit(phone).answers)
-        .containsExactly(Offer.WANTED);
-    ScriptedPeer worker = createPeer(LinkClass.WORKER).acceptBatches().visit(phone);
+    ScriptedPeer worker = createPeer(LinkClass.WORKER).probe(sealed).visit(phone);
 
-    assertThat(worker.offeredEnvelopes).hasSize(1);
-    assertThat(worker.recordKinds).doesNotContain(RecordKind.BATCH);
-    assertThat(phone.getCounts()).isEqualTo(authoredCounts);
+    assertThat(worker.answers).containsExactly(Offer.WANTED);
+    assertThat(worker.offeredEnvelopes).isEmpty();
+  }
+
+  @Test
+  void workerLinkHandsOverCacheCopiesAndKeepsItsCounts() {
+    ScriptedPeer worker = createPeer(LinkClass.WORKER).offer(List.of(envelope), 4).visit(phone);
+
+    assertThat(worker.getStoredCount()).isZero();
+    assertThat(phone.getCounts()).isEqualTo(Map.of(Envelope.getAddress(envelope, 0), 0));
+    assertThat(createPeer(LinkClass.RESIDENT).visit(phone).offeredEnvelopes).hasSize(1);
+  }
+
+  /** Otherwise a peer with two links could send a copy on one, and see whether it was new. */
+  @ParameterizedTest
+  @CsvSource({"WORKER, false", "RESIDENT, true"})
+  void newCopyAdvancesTheNextRoundOnlyOnAResidentLink(LinkClass linkClass, boolean advanced) {
+    TestDevice neighbor = network.addPhone(linkClass == LinkClass.WORKER ? FAR_SITE : HOME_SITE);
+    neighbor.moveTo(HOME_SITE);
+    TestLink link = new TestLink(phone, neighbor, TestLink.WIFI).runFor(130, false);
+    createPeer(LinkClass.WORKER).sendCopies(List.of(envelope), 1).visit(phone);
+    long controlBytes = phone.node.getCounters().get(Counter.CONTROL_BYTES);
+
+    link.runFor(10, false);
+
+    assertThat(phone.node.getCounters().get(Counter.CONTROL_BYTES) > controlBytes)
+        .isEqualTo(advanced);
+  }
+
+  @Test
+  void drainedLimitDelaysNoRoundOfAPhoneWithoutAFix() {
+    phone.node.setUsageLimits(new UsageLimits(60, 1, 1_000_000));
+    phone.setFix(HOME_SITE);
+    network.clock.advanceSeconds(HOUR_SECONDS);
+    createPeer(LinkClass.WORKER).sendCopies(network.createEnvelopes(2000, 7, 0), 1).visit(phone);
+    TestLink link = new TestLink(phone, network.addPhone(3), TestLink.WIFI).runFor(1, false);
+    long controlBytes = phone.node.getCounters().get(Counter.CONTROL_BYTES);
+
+    link.runFor(10, false);
+
+    assertThat(phone.node.getCounters().get(Counter.CONTROL_BYTES)).isGreaterThan(controlBytes);
   }
 
   private List<byte[]> sealMessageToPhone() {

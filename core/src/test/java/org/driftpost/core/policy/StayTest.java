@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import org.assertj.core.util.introspection.PropertyOrFieldSupport;
 import org.driftpost.core.NodeStatus;
+import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.carry.Label;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.encounter.wire.Offer;
@@ -14,6 +17,7 @@ import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.model.StorageException;
+import org.driftpost.core.node.LoadedNode;
 import org.driftpost.core.testing.RecordLog;
 import org.driftpost.core.testing.ScriptedPeer;
 import org.driftpost.core.testing.TestDevice;
@@ -299,8 +303,12 @@ class StayTest {
     assertThat(contact.receiveTexts()).containsExactly("hello");
   }
 
+  /** No link shows the labels, so this reads the store, after a link has run the due tasks. */
   private long countLocalCopies() {
-    List<Integer> answers = network.createPeer(FAR_SITE, 0).probe(envelopes).visit(phone).answers;
-    return answers.stream().filter(answer -> answer != Offer.WANTED).count();
+    network.createPeer(FAR_SITE, 0).visit(phone);
+    LoadedNode loaded =
+        (LoadedNode) PropertyOrFieldSupport.EXTRACTION.getValueOf("loaded", phone.node);
+    CopyIndex localCopies = loaded.copies.getCopies(Label.LOCAL);
+    return TestNetwork.getAddresses(envelopes).stream().filter(localCopies::contains).count();
   }
 }

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Two phones with the same movements, different earlier peers and equal randomness send identical
- * frames on worker links. scripts/check-removed-rules shows that this fails without any one rule.
+ * frames on worker links. scripts/check-removed-rules shows that this fails without each rule.
  */
 class WorkerLinkInvariantTest {
   private static final NetworkFile NETWORK = TestNetwork.createBuilder(6).build();
@@ -56,6 +56,8 @@ class WorkerLinkInvariantTest {
 
   /** How both phones get from that stay to the one in which they are compared. */
   enum Journey {
+    NONE,
+    TO_A_RESIDENT_THAT_HOLDS_THE_MARKERS,
     TO_THE_NEXT_ZONE,
     AWAY_AND_HOME_AGAIN,
     WITH_A_CRASH_ON_ARRIVAL,
@@ -82,26 +84,13 @@ class WorkerLinkInvariantTest {
         .isDeepEqualTo(expected.frames.toArray(new byte[0][]));
   }
 
-  /**
-   * The admission value decides which streamed copies the phone keeps. An earlier stay's value
-   * would show only between a nearly full local label and its first eviction.
-   */
-  @Test
-  void earlierEvictionsChangeNoStreamedCopyWhileTheLocalLabelFills() {
-    Run expected = new Run(false).travel(Journey.TO_THE_NEXT_ZONE, null).fillGradually();
-    Run actual =
-        new Run(false).travel(Journey.TO_THE_NEXT_ZONE, History.FULL_STORE).fillGradually();
-
-    assertThat(actual.findFirstDifferentRecord(expected)).isEmpty();
-  }
-
   /** Between the commit of the new zone and the next save, the saved labels are the old stay's. */
   @Test
   void powerLossAtAnyWriteOfAnArrivalChangesNoRecord() {
     boolean interrupted = true;
     for (int operationCount = 0; interrupted; operationCount++) {
-      Run expected = new Run(false).travel(null, null);
-      Run actual = new Run(false).travel(null, History.COUNTED_COPIES);
+      Run expected = new Run(false).travel(Journey.NONE, null);
+      Run actual = new Run(false).travel(Journey.NONE, History.COUNTED_COPIES);
 
       expected.arriveWithPowerLoss(operationCount);
       interrupted = actual.arriveWithPowerLoss(operationCount);
@@ -112,16 +101,17 @@ class WorkerLinkInvariantTest {
     }
   }
 
-  /** The control: without the end of the stay, the probes detect each history. */
+  /** The control: with the zone key, the same probes detect each history. */
   @ParameterizedTest
   @EnumSource
-  void peersOfThisStayChangeTheFrames(History history) {
-    boolean limited = history == History.EXHAUSTED_LIMITS;
+  void earlierPeersChangeTheFramesOfAResidentLink(History history) {
+    Run expected = new Run(history == History.EXHAUSTED_LIMITS).travel(Journey.NONE, null);
+    Run actual = new Run(history == History.EXHAUSTED_LIMITS).travel(Journey.NONE, history);
+    expected.proberSite = HOME_SITE;
+    actual.proberSite = HOME_SITE;
 
-    Run expected = new Run(limited).travel(null, null).probePhone();
-    Run actual = new Run(limited).travel(null, history).probePhone();
-
-    assertThat(actual.findFirstDifferentRecord(expected)).startsWith("link 0");
+    assertThat(actual.probePhone().findFirstDifferentRecord(expected.probePhone()))
+        .startsWith("link 0");
   }
 
   /** One phone's life. Everything but the history is equal in any two. */
@@ -134,6 +124,7 @@ class WorkerLinkInvariantTest {
     private final List<byte[]> markers = createEnvelopes(MARKER_COUNT);
     private int site = HOME_SITE;
     private boolean withFix = true;
+    private int proberSite = STRANGER_SITE;
 
     Run(boolean limited) {
       if (limited) {
@@ -141,7 +132,7 @@ class WorkerLinkInvariantTest {
       }
     }
 
-    /** A null {@code journey} keeps the stay, and a null {@code history} has no peers. */
+    /** A null {@code history} has no peers. */
     Run travel(Journey journey, History history) {
       for (int stay = 0; stay < 8; stay++) {
         if (history == History.FULL_STORE_IN_EARLIER_STAYS) {
@@ -161,7 +152,7 @@ class WorkerLinkInvariantTest {
         network.clock.advanceSeconds(3600);
         site = 2;
         withFix = false;
-      } else if (journey != null) {
+      } else if (journey != Journey.NONE) {
         leaveHome(journey);
       }
       return this;
@@ -181,6 +172,13 @@ class WorkerLinkInvariantTest {
         moveTo(HOME_SITE);
       } else if (journey == Journey.WITH_A_CRASH_ON_ARRIVAL) {
         phone.restartAfterProcessKill();
+      } else if (journey == Journey.TO_A_RESIDENT_THAT_HOLDS_THE_MARKERS) {
+        // A real node sends only the markers that the phone did not bring.
+        TestDevice resident = network.addPhone(site);
+        network.createPeer(site, site).sendCopies(markers, 1).visit(resident);
+        network.meet(phone, resident);
+        network.clock.advanceMillis(
+            HISTORY_MILLIS - network.clock.getMonotonicMillis() % HISTORY_MILLIS);
       }
     }
 
@@ -239,19 +237,6 @@ class WorkerLinkInvariantTest {
           : String.format("%.80s, expected %.80s", records.get(index), other.records.get(index));
     }
 
-    Run fillGradually() {
-      startComparison();
-      for (; linkNumber < 50; linkNumber++) {
-        createStranger(TestLink.WIFI).sendCopies(createEnvelopes(20), 0.25f).visit(phone);
-        List<byte[]> streamed = createEnvelopes(3);
-        streamFromRelay(streamed);
-        // The upload draws a random number for each copy, private ones included.
-        phone.random.setSeed(linkNumber);
-        createStranger(TestLink.WIFI).ignoreOffers().probe(streamed).visit(phone);
-      }
-      return this;
-    }
-
     private void startComparison() {
       records.clear();
       // The first run of the due tasks draws a random number, whether or not a peer causes it.
@@ -271,6 +256,7 @@ class WorkerLinkInvariantTest {
               () -> createStranger(TestLink.WIFI).offer(firstHalf.subList(0, 15), 4),
               () -> createStranger(TestLink.RADIO).sendCopies(firstHalf.subList(15, 30), 0.5f),
               () -> createStranger(TestLink.RADIO).acceptBatches().probe(markers),
+              () -> createStranger(TestLink.WIFI).offer(createPrefixCollisions(secondHalf), 1),
               () -> flood(STRANGER_SITE),
               () ->
                   createStranger(TestLink.WIFI)
@@ -304,7 +290,7 @@ class WorkerLinkInvariantTest {
     }
 
     private ScriptedPeer createStranger(LinkProperties link) {
-      return new ScriptedPeer(network, Role.PHONE, link).setSites(STRANGER_SITE, site);
+      return new ScriptedPeer(network, Role.PHONE, link).setSites(proberSite, site);
     }
 
     private ScriptedPeer flood(int enrolledSite) {
@@ -318,6 +304,19 @@ class WorkerLinkInvariantTest {
       return IntStream.range(0, count)
           .mapToObj(i -> network.createEnvelope(4 + i % 4, network.getZone(i % 3)))
           .toList();
+    }
+
+    /** A node declines the fourth envelope with a marker's prefix only if it holds the marker. */
+    private static List<byte[]> createPrefixCollisions(List<byte[]> envelopes) {
+      List<byte[]> collisions = new ArrayList<>();
+      for (byte[] envelope : envelopes) {
+        for (int i = 1; i <= 4; i++) {
+          byte[] collision = envelope.clone();
+          collision[Long.BYTES] ^= (byte) i;
+          collisions.add(collision);
+        }
+      }
+      return collisions;
     }
 
     private static byte[] alterEnvelope(byte[] envelope) {

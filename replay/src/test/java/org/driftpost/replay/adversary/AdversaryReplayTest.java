@@ -178,17 +178,14 @@ class AdversaryReplayTest {
         .allMatch(visit -> visit.getTrait(Visit.Trait.UPLOAD_COUNT) < 0);
   }
 
-  /**
-   * A known leak. Each visit starts a stay, so without the echo a phone would offer at most its own
-   * 5 messages.
-   */
+  /** An isolated phone offers at most its own 5 messages. */
   @Test
-  void echoedUploadShowsPrivateCopiesToARelayWithoutTheZoneKey() throws Exception {
+  void echoedUploadShowsNoCopyToARelayWithoutTheZoneKey() throws Exception {
     assertThat(listActiveVisits(AdversaryKeys.ONE_PHONE, 0))
         .filteredOn(visit -> visit.relay == PHONE_COUNT + 1)
+        .hasSizeGreaterThan(PHONE_COUNT / 2)
         .allMatch(visit -> visit.getTrait(Visit.Trait.UPLOAD_COUNT) < 0)
-        .filteredOn(visit -> visit.getTrait(Visit.Trait.OFFERED_COUNT) > 24)
-        .hasSizeGreaterThan(PHONE_COUNT / 2);
+        .allMatch(visit -> visit.getTrait(Visit.Trait.OFFERED_COUNT) <= 5);
   }
 
   @Test
