@@ -216,7 +216,7 @@ public final class CopyIndex {
     return oldSlot < size && addresses[oldSlot] == address ? oldSlot : find(address);
   }
 
-  /** Returns the part of an address by which an offer names it, and the table finds it. */
+  /** Returns the part of an address by which an unsalted offer names it, and the table finds it. */
   public static int getPrefix(long address) {
     return (int) (address >>> Integer.SIZE);
   }

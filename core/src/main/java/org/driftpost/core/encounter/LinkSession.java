@@ -13,6 +13,7 @@ import org.driftpost.core.routing.MovementTracker;
  * What the rounds of one established link share. A handoff may outlast the round that began it.
  *
  * @param declinedAddresses the copies that the peer has lately received and not stored
+ * @param sentAddresses the copies that were sent to a peer that wants every entry of an offer
  */
 record LinkSession(
     NodeParts node,
@@ -21,7 +22,8 @@ record LinkSession(
     boolean initiator,
     HandoffGiver giver,
     HandoffReceiver receiver,
-    LongHashSet declinedAddresses) {
+    LongHashSet declinedAddresses,
+    LongHashSet sentAddresses) {
   /** {@code answers} gets the records that answer the peer's steps of a handoff. */
   static LinkSession create(
       NodeParts node,
@@ -35,7 +37,14 @@ record LinkSession(
     HandoffGiver giver = new HandoffGiver(node, firstGivenId, answers);
     HandoffReceiver receiver = new HandoffReceiver(node, firstReceivedId, answers);
     return new LinkSession(
-        node, link, handshakeHash, initiator, giver, receiver, new LongHashSet());
+        node,
+        link,
+        handshakeHash,
+        initiator,
+        giver,
+        receiver,
+        new LongHashSet(),
+        new LongHashSet());
   }
 
   LinkProof createProof() {
@@ -51,6 +60,11 @@ record LinkSession(
   AddressPrf createSalt(int roundNumber, boolean own) {
     return new AddressPrf(
         Salt.deriveAnnouncementSalt(handshakeHash, initiator == own, roundNumber));
+  }
+
+  AddressPrf createOfferSalt(int roundNumber, int offerNumber, boolean own) {
+    return new AddressPrf(
+        Salt.deriveOfferSalt(handshakeHash, initiator == own, roundNumber, offerNumber));
   }
 
   DirectExchange startDirectExchange(int roundNumber) {

@@ -9,8 +9,10 @@ import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.HandoffLedger;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.Share;
+import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.Offer;
+import org.driftpost.core.encounter.wire.OfferMode;
 import org.driftpost.core.encounter.wire.RecordBuilder;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.link.LinkProperties;
@@ -30,6 +32,15 @@ final class OfferSender {
   /** A declined copy is sent again after this many rounds, as the peer may have recovered. */
   private static final int RETRY_ROUND_COUNT = 32;
 
+  /** A peer that cannot read salted offers gets many duplicates, so it gets less of a round. */
+  private static final int UNSALTED_BUDGET_DIVISOR = 12;
+
+  /** Bounds the memory of {@link LinkSession#sentAddresses}. */
+  private static final int MAX_SENT_ADDRESS_COUNT = 65_536;
+
+  private final LinkSession session;
+  private final int roundNumber;
+  private final OfferMode peerMode;
   private final NodeParts node;
   private final HandoffGiver giver;
   private final Forwarding forwarding;
@@ -48,10 +59,14 @@ final class OfferSender {
 
   private float[] openWeights = new float[0];
   private boolean padding;
+  private int sentOfferCount;
   private int nextOfferCount;
   private long remainingBytes;
 
-  OfferSender(LinkSession session, int roundNumber, Forwarding forwarding) {
+  OfferSender(LinkSession session, int roundNumber, OfferMode peerMode, Forwarding forwarding) {
+    this.session = session;
+    this.roundNumber = roundNumber;
+    this.peerMode = peerMode;
     this.forwarding = forwarding;
     node = session.node();
     giver = session.giver();
@@ -59,8 +74,13 @@ final class OfferSender {
     if (roundNumber % RETRY_ROUND_COUNT == 0) {
       declinedAddresses.release();
     }
+    if (session.sentAddresses().size() > MAX_SENT_ADDRESS_COUNT) {
+      session.sentAddresses().release();
+    }
     queue = forwarding.selectOffered(false);
-    remainingBytes = forwarding.getPayloadBudgetBytes();
+    remainingBytes =
+        forwarding.getPayloadBudgetBytes()
+            / (peerMode == OfferMode.UNSALTED ? UNSALTED_BUDGET_DIVISOR : 1);
     LinkProperties link = session.link();
     cached = new RecordBuilder(RecordKind.COPIES, link);
     counted = new RecordBuilder(RecordKind.BATCH, link);
@@ -74,7 +94,10 @@ final class OfferSender {
   }
 
   private boolean needsOffer() {
-    return padding || (remainingBytes > 0 && queue.needsOffer(pipelineCount));
+    return padding
+        || (remainingBytes > 0
+            && sentOfferCount < Offer.MAX_COUNT_PER_ROUND
+            && queue.needsOffer(pipelineCount));
   }
 
   private boolean hasWantedCopy() {
@@ -87,8 +110,11 @@ final class OfferSender {
     }
     IntArrayList positions = queue.pollOffered(nextOfferCount, padding);
     int count = padding ? nextOfferCount : positions.size();
-    Offer offer = new Offer(new int[count], new byte[count]);
-    Arrays.fill(offer.shares(), Share.NONE.encode(node.random()));
+    long[] addresses = new long[count];
+    // As in an announcement, a padding entry is the value of its position.
+    Arrays.setAll(addresses, i -> i);
+    byte[] shares = new byte[count];
+    Arrays.fill(shares, Share.NONE.encode(node.random()));
     openWeights = new float[count];
     Selection selection = queue.getSelection();
     for (int i = 0; i < positions.size(); i++) {
@@ -96,14 +122,15 @@ final class OfferSender {
       int slot = selection.findSlot(position);
       CopyIndex index = selection.getIndex(position);
       Share share = slot == CopyIndex.ABSENT ? Share.NONE : forwarding.getShare(index, slot);
-      offer.prefixes()[i] = CopyIndex.getPrefix(selection.getAddresses()[position]);
-      offer.shares()[i] = share.encode(node.random());
+      addresses[i] = selection.getAddresses()[position];
+      shares[i] = share.encode(node.random());
       openWeights[i] = share.weight();
     }
     openPositions = positions;
     padding = false;
     nextOfferCount = Math.min(Offer.MAX_ENTRY_COUNT, 2 * nextOfferCount);
-    return offer.encode();
+    AddressPrf salt = session.createOfferSalt(roundNumber, sentOfferCount++, true);
+    return new Offer(Offer.computeValues(salt, addresses), shares).encode();
   }
 
   void handleAnswer(ByteBuffer body) {
@@ -117,7 +144,8 @@ final class OfferSender {
     for (int i = 0; i < positions.size(); i++) {
       int position = positions.get(i);
       if (answers[i] == Offer.WANTED) {
-        if (!declinedAddresses.contains(selection.getAddresses()[position])) {
+        long address = selection.getAddresses()[position];
+        if (!declinedAddresses.contains(address) && !session.sentAddresses().contains(address)) {
           queue.handleWanted(position);
         }
       } else if (answers[i] == Offer.VACCINATED) {
@@ -188,6 +216,9 @@ final class OfferSender {
     }
     Share share = forwarding.getShare(index, slot);
     forwarding.handleSent(index, slot, share);
+    if (peerMode != OfferMode.SALTED) {
+      session.sentAddresses().add(index.getAddress(slot));
+    }
     sentWeights[selection.getLabel(position).ordinal()].addTo(
         index.getAddress(slot), share.weight());
     Batch.writeAttributes(buffer, offset, share.encode(node.random()), index.getHint(slot));

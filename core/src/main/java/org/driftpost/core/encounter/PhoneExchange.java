@@ -6,6 +6,7 @@ import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.Share;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.Offer;
+import org.driftpost.core.encounter.wire.OfferMode;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.model.MalformedDataException;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What follows the claims between two carriers: fetching, offers, copies and vaccines. */
 final class PhoneExchange implements Round {
+  private final LinkSession session;
+  private final int roundNumber;
+  private final OfferMode peerMode;
   private final NodeParts node;
   private final HandoffReceiver handoffs;
   private final Forwarding forwarding;
@@ -22,15 +26,24 @@ final class PhoneExchange implements Round {
   private final OfferSender offers;
   private final VaccineSender vaccines;
   private byte @Nullable [] answer;
+  private int receivedOfferCount;
 
   /** Announcement bytes minus all other bulk bytes; the kind that is behind goes next. */
   private long announcementLeadBytes;
 
-  PhoneExchange(LinkSession session, int roundNumber, Role peerRole, Forwarding forwarding) {
+  PhoneExchange(
+      LinkSession session,
+      int roundNumber,
+      Role peerRole,
+      OfferMode peerMode,
+      Forwarding forwarding) {
+    this.session = session;
+    this.roundNumber = roundNumber;
+    this.peerMode = peerMode;
     this.forwarding = forwarding;
     node = session.node();
     handoffs = session.receiver();
-    offers = new OfferSender(session, roundNumber, forwarding);
+    offers = new OfferSender(session, roundNumber, peerMode, forwarding);
     vaccines = new VaccineSender(node.copies(), forwarding, session.link());
     fetcher = new Fetcher(session, roundNumber, peerRole, forwarding, vaccines);
   }
@@ -52,17 +65,29 @@ final class PhoneExchange implements Round {
     if (answer != null) {
       throw new MalformedDataException("offer before the answer to the previous one");
     }
-    byte[] codes = new byte[offer.prefixes().length];
-    vaccines.addOffered(offer, codes);
+    byte[] codes = new byte[offer.values().length];
+    OfferMatcher matcher = createMatcher(offer);
+    vaccines.addOffered(matcher, codes);
     for (Label label : forwarding.disclosure().labels()) {
-      mergeHeld(node.copies().getCopies(label), offer, codes);
+      mergeHeld(node.copies().getCopies(label), matcher, offer, codes);
     }
     answer = Offer.encodeAnswers(codes);
   }
 
+  private OfferMatcher createMatcher(Offer offer) {
+    if (peerMode == OfferMode.UNSALTED) {
+      return OfferMatcher.createUnsalted(offer);
+    }
+    if (receivedOfferCount == Offer.MAX_COUNT_PER_ROUND) {
+      throw new MalformedDataException("more than " + receivedOfferCount + " offers in one round");
+    }
+    return OfferMatcher.createSalted(
+        offer, session.createOfferSalt(roundNumber, receivedOfferCount++, false));
+  }
+
   /** Answers the wanted entries that {@code index} holds, and takes their weight. */
-  private void mergeHeld(CopyIndex index, Offer offer, byte[] codes) {
-    int[] slots = index.findPrefixes(offer.prefixes());
+  private void mergeHeld(CopyIndex index, OfferMatcher matcher, Offer offer, byte[] codes) {
+    int[] slots = matcher.findSlots(index);
     for (int i = 0; i < slots.length; i++) {
       if (slots[i] != CopyIndex.ABSENT && codes[i] == Offer.WANTED) {
         boolean atRelay = forwarding.getShare(index, slots[i]).atRelay();

@@ -3,6 +3,7 @@ package org.driftpost.core.encounter;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import org.driftpost.core.channel.direct.DirectExchange;
+import org.driftpost.core.encounter.wire.OfferMode;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.keys.ZoneKey;
 import org.driftpost.core.model.MalformedDataException;
@@ -28,6 +29,7 @@ final class PhoneRound implements Round {
   private final ArrayDeque<byte[]> records = new ArrayDeque<>();
   private LinkClass peerClass;
   private byte[] peerRoutes = {};
+  private OfferMode peerMode = OfferMode.UNSALTED;
   private @Nullable Claim ownClaim;
   private @Nullable Round exchange;
 
@@ -55,6 +57,8 @@ final class PhoneRound implements Round {
       handleClaim(Claim.decode(body, session.node().network().getZoneMap().getZoneCount()));
     } else if (kind == RecordKind.ROUTES) {
       peerRoutes = RecordKind.readBytes(body, body.remaining());
+    } else if (kind == RecordKind.OFFER_MODE) {
+      peerMode = OfferMode.decode(body);
     } else if (kind == RecordKind.DIRECT) {
       direct.handleRecord(body.array(), body.position(), body.remaining());
     } else if (exchange != null) {
@@ -76,6 +80,7 @@ final class PhoneRound implements Round {
       byte[] routes = session.node().policy().encodeGatewayRoutes();
       records.add(RecordKind.createRecord(RecordKind.ROUTES, routes));
     }
+    records.add((isPeerTrusted() ? OfferMode.SALTED : OfferMode.SALTED_WANTS_ALL).encode());
     ownClaim = session.node().policy().createClaim(session.link(), peerClass, enrolled);
     ByteBuffer record = ByteBuffer.allocate(1 + Claim.BYTES).put(RecordKind.CLAIM);
     ownClaim.encode(record);
@@ -93,7 +98,7 @@ final class PhoneRound implements Round {
     }
     Forwarding forwarding =
         session.node().policy().createForwarding(session.link(), peerClass, ownClaim, peerClaim);
-    exchange = new PhoneExchange(session, number, peerRole, forwarding);
+    exchange = new PhoneExchange(session, number, peerRole, peerMode, forwarding);
   }
 
   @Override

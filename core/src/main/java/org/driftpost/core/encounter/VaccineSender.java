@@ -35,10 +35,10 @@ final class VaccineSender {
   }
 
   /** Queues the vaccines for the offered envelopes, and marks those in {@code answers}. */
-  void addOffered(Offer offer, byte[] answers) {
+  void addOffered(OfferMatcher matcher, byte[] answers) {
     for (Label label : forwarding.disclosure().labels()) {
       CopyIndex index = copies.getVaccines(label);
-      int[] slots = index.findPrefixes(offer.prefixes());
+      int[] slots = matcher.findSlots(index);
       for (int i = 0; i < slots.length; i++) {
         if (slots[i] != CopyIndex.ABSENT && addVaccine(index, slots[i])) {
           answers[i] = Offer.VACCINATED;

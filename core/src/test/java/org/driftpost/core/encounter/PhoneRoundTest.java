@@ -107,7 +107,7 @@ class PhoneRoundTest {
           List.of(
               peer.queries.stream().mapToInt(query -> query.values().length).sum(),
               peer.pages.stream().mapToInt(page -> page.values().length).sum(),
-              peer.offers.get(0).prefixes().length));
+              peer.offers.get(0).values().length));
     }
 
     assertThat(lengths.get(0)).isEqualTo(lengths.get(1));

@@ -2,10 +2,8 @@ package org.driftpost.core.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.carrotsearch.hppc.IntArrayList;
 import java.util.List;
 import org.driftpost.core.carry.Share;
-import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.testing.ScriptedPeer;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestNetwork;
@@ -73,9 +71,7 @@ class OwnEnvelopeTest {
     phone.setFix(0);
 
     ScriptedPeer peer = network.createPeer(0, 0).visit(phone);
-    int prefix = (int) (peer.getOfferedAddresses().get(0) >>> Integer.SIZE);
-    Offer offer = peer.offers.get(0);
-    Share share = Share.decode(offer.shares()[IntArrayList.from(offer.prefixes()).indexOf(prefix)]);
+    Share share = peer.getOfferedShare(peer.getOfferedAddresses().get(0));
     assertThat(share.urgent()).isTrue();
     assertThat(share.weight()).isGreaterThan(1);
   }

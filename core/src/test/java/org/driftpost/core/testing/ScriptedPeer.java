@@ -1,5 +1,6 @@
 package org.driftpost.core.testing;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.BatchAnswer;
 import org.driftpost.core.encounter.wire.Hello;
 import org.driftpost.core.encounter.wire.Offer;
+import org.driftpost.core.encounter.wire.OfferMode;
 import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.Query;
 import org.driftpost.core.encounter.wire.RecordKind;
@@ -76,9 +78,11 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   private int[] queriedZones = new int[0];
   private boolean answering = true;
   private boolean accepting;
+  private boolean salted = true;
   private boolean batchOpen;
   private int storedCount;
   private byte[] nodeSalt = new byte[0];
+  private byte[] firstOfferSalt = new byte[0];
 
   public ScriptedPeer(TestNetwork network, Role role, LinkProperties properties) {
     this.network = network;
@@ -171,6 +175,19 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
     return this;
   }
 
+  /** States no offer mode, and offers address prefixes, as release 0.3.0 does. */
+  public ScriptedPeer useUnsaltedOffers() {
+    salted = false;
+    return this;
+  }
+
+  /** Returns the share of {@code address} in the node's first offer. */
+  public Share getOfferedShare(long address) {
+    int value = Offer.computeValues(new AddressPrf(firstOfferSalt), new long[] {address})[0];
+    Offer offer = offers.get(0);
+    return Share.decode(offer.shares()[IntArrayList.from(offer.values()).indexOf(value)]);
+  }
+
   /** Acknowledges the node's batches, which are otherwise logged and declined. */
   public ScriptedPeer acceptBatches() {
     accepting = true;
@@ -225,19 +242,23 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   @Override
   public void handleEstablished(byte[] handshakeHash, boolean initiator) {
     nodeSalt = Salt.deriveAnnouncementSalt(handshakeHash, !initiator, 0);
+    firstOfferSalt = Salt.deriveOfferSalt(handshakeHash, !initiator, 0, 0);
     long nowSeconds = network.clock.getWallMillis() / 1000;
     LinkProof proof =
         new LinkProof(keyring, nowSeconds, network.getZone(site), handshakeHash, initiator);
     ByteBuffer claim = ByteBuffer.allocate(1 + Claim.BYTES).put(RecordKind.CLAIM);
     new Claim(true, Heading.NONE, 0, 0, 0).encode(claim);
     if (!probedEnvelopes.isEmpty()) {
-      int[] prefixes =
-          TestNetwork.getAddresses(probedEnvelopes).stream()
-              .mapToInt(CopyIndex::getPrefix)
-              .toArray();
-      byte[] shares = new byte[prefixes.length];
+      long[] addresses =
+          TestNetwork.getAddresses(probedEnvelopes).stream().mapToLong(Long::longValue).toArray();
+      AddressPrf offerSalt = new AddressPrf(Salt.deriveOfferSalt(handshakeHash, initiator, 0, 0));
+      int[] offerValues =
+          salted
+              ? Offer.computeValues(offerSalt, addresses)
+              : Arrays.stream(addresses).mapToInt(CopyIndex::getPrefix).toArray();
+      byte[] shares = new byte[addresses.length];
       Arrays.fill(shares, (byte) Weight.encodeCoarse(0.1f));
-      records.addFirst(new Offer(prefixes, shares).encode());
+      records.addFirst(new Offer(offerValues, shares).encode());
     }
     AddressPrf salt = new AddressPrf(Salt.deriveAnnouncementSalt(handshakeHash, initiator, 0));
     int[] values =
@@ -247,6 +268,9 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
     records.addFirst(new Query(queriedZones, values.length == 0, values).encode());
     records.addFirst(announcement.encode());
     records.addFirst(claim.array());
+    if (salted) {
+      records.addFirst(OfferMode.SALTED.encode());
+    }
     byte[] signature = proof.createSignature();
     records.addFirst(
         RecordKind.createRecord(
@@ -282,7 +306,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
         Offer offer = Offer.decode(body);
         offers.add(offer);
         if (answering) {
-          records.add(Offer.encodeAnswers(new byte[offer.prefixes().length]));
+          records.add(Offer.encodeAnswers(new byte[offer.values().length]));
         }
       }
       case RecordKind.COPIES -> addOffered(Batch.decodeCopies(body));

@@ -13,8 +13,10 @@ import org.driftpost.core.encounter.LinkProof;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.BatchAnswer;
 import org.driftpost.core.encounter.wire.Offer;
+import org.driftpost.core.encounter.wire.OfferMode;
 import org.driftpost.core.encounter.wire.Query;
 import org.driftpost.core.encounter.wire.RecordKind;
+import org.driftpost.core.encounter.wire.Salt;
 import org.driftpost.core.keys.ZoneKey;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.RandomSource;
@@ -49,7 +51,7 @@ final class PhoneProbe {
 
   /** Reads the phone's cookies, and plants today's if it lacks one. Returns whether it answered. */
   boolean renewCookie() {
-    try (ProbeLink link = openLink(FULL_CLAIM)) {
+    try (ProbeLink link = openLink(FULL_CLAIM, OfferMode.UNSALTED)) {
       int day = visit.timeSeconds / Itinerary.DAY_SECONDS;
       int[] live = Cookies.listLiveMarkers(day);
       findHeld(link, Arrays.stream(live).mapToLong(Cookies::getAddress).toArray())
@@ -81,13 +83,14 @@ final class PhoneProbe {
   /** Counts what the phone offers and announces, and takes the first offer's heaviest copies. */
   void readOffers() {
     // A gateway names its own zone, and is worth an offer for any destination.
-    try (ProbeLink link = openLink(new Claim(true, new Heading(recorder.site.zone, 1), 0, 0, 1))) {
+    Claim claim = new Claim(true, new Heading(recorder.site.zone, 1), 0, 0, 1);
+    try (ProbeLink link = openLink(claim, OfferMode.SALTED)) {
       link.outgoing.add(new Query(new int[0], true, new int[0]).encode());
       List<ByteBuffer> offers = link.exchangeRecords(RecordKind.OFFER);
-      for (int requestCount = MAX_REQUEST_COUNT; !offers.isEmpty(); requestCount = 0) {
+      for (int number = 0; !offers.isEmpty(); number++) {
         Offer offer = Offer.decode(offers.get(0));
-        recorder.addShownPrefixes(offer.prefixes());
-        link.outgoing.add(answerOffer(offer.shares(), requestCount));
+        recorder.addOffer(offer, Salt.deriveOfferSalt(link.handshakeHash, false, 0, number));
+        link.outgoing.add(answerOffer(offer.shares(), number == 0 ? MAX_REQUEST_COUNT : 0));
         declineBatches(link);
         offers = link.exchangeRecords(RecordKind.OFFER);
       }
@@ -105,7 +108,7 @@ final class PhoneProbe {
 
   /** Plants this visit's tracers, and finds those of earlier visits that the phone holds. */
   void exchangeTracers(Tracers tracers) {
-    try (ProbeLink link = openLink(FULL_CLAIM)) {
+    try (ProbeLink link = openLink(FULL_CLAIM, OfferMode.UNSALTED)) {
       List<byte[]> envelopes = markers.createTracers();
       for (int i = 0; i < envelopes.size(); i++) {
         byte[] item = encodeCopy(envelopes.get(i), Tracers.WEIGHTS.get(i));
@@ -154,13 +157,16 @@ final class PhoneProbe {
     return item;
   }
 
-  private ProbeLink openLink(Claim claim) {
+  private ProbeLink openLink(Claim claim, OfferMode mode) {
     ProbeLink link = channel.openLink();
     LinkProof proof = recorder.createProof(link.handshakeHash, true);
     link.addHello(Role.PHONE, proof.createCodes(random));
     byte[] signature =
         Objects.requireNonNullElse(proof.createSignature(), new byte[ZoneKey.SIGNATURE_BYTES]);
     link.outgoing.add(RecordKind.createRecord(RecordKind.SIGNATURE, signature));
+    if (mode != OfferMode.UNSALTED) {
+      link.outgoing.add(mode.encode());
+    }
     ByteBuffer record = ByteBuffer.allocate(1 + Claim.BYTES).put(RecordKind.CLAIM);
     claim.encode(record);
     link.outgoing.add(record.array());

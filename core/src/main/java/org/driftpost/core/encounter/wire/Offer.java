@@ -1,14 +1,22 @@
 package org.driftpost.core.encounter.wire;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.driftpost.core.carry.Share;
+import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.model.MalformedDataException;
 
 /**
- * Asks whether the peer lacks some envelopes: the prefix of each address, and its {@link Share}.
+ * Asks whether the peer lacks some envelopes: the salted value of each address, and its {@link
+ * Share}.
  */
-public record Offer(int[] prefixes, byte[] shares) {
+public record Offer(int[] values, byte[] shares) {
   public static final int MAX_ENTRY_COUNT = 1024;
+  public static final int VALUE_BITS = Integer.SIZE;
+
+  /** Each offer makes its receiver hash the whole store. */
+  public static final int MAX_COUNT_PER_ROUND = 128;
+
   public static final int ENTRY_BYTES = Integer.BYTES + 1;
 
   // The answers, 2 bits for each entry.
@@ -21,9 +29,16 @@ public record Offer(int[] prefixes, byte[] shares) {
 
   private static final int ANSWERS_PER_BYTE = 4;
 
+  /** Returns the value by which the offer with {@code salt} names each of {@code addresses}. */
+  public static int[] computeValues(AddressPrf salt, long[] addresses) {
+    long[] hashes = new long[addresses.length];
+    salt.apply(addresses, 0, addresses.length, hashes, 0);
+    return Arrays.stream(hashes).mapToInt(hash -> Page.getValue(hash, VALUE_BITS)).toArray();
+  }
+
   public byte[] encode() {
-    ByteBuffer record = ByteBuffer.allocate(1 + prefixes.length * ENTRY_BYTES);
-    record.put(RecordKind.OFFER).put(shares).asIntBuffer().put(prefixes);
+    ByteBuffer record = ByteBuffer.allocate(1 + values.length * ENTRY_BYTES);
+    record.put(RecordKind.OFFER).put(shares).asIntBuffer().put(values);
     return record.array();
   }
 
@@ -32,10 +47,10 @@ public record Offer(int[] prefixes, byte[] shares) {
     if (body.remaining() % ENTRY_BYTES != 0) {
       throw new MalformedDataException("offer of " + body.remaining() + " bytes has a part entry");
     }
-    int[] prefixes = new int[body.remaining() / ENTRY_BYTES];
-    byte[] shares = RecordKind.readBytes(body, prefixes.length);
-    body.asIntBuffer().get(prefixes);
-    return new Offer(prefixes, shares);
+    int[] values = new int[body.remaining() / ENTRY_BYTES];
+    byte[] shares = RecordKind.readBytes(body, values.length);
+    body.asIntBuffer().get(values);
+    return new Offer(values, shares);
   }
 
   public static byte[] encodeAnswers(byte[] answers) {

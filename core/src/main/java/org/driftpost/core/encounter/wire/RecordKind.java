@@ -36,6 +36,9 @@ public final class RecordKind {
   /** The addresses of copies that the sender received and did not store. */
   public static final byte DECLINED = 23;
 
+  /** An {@link OfferMode}. It precedes the claim. */
+  public static final byte OFFER_MODE = 26;
+
   public static final byte SIGNATURE = 32;
   public static final byte QUERY = 33;
 

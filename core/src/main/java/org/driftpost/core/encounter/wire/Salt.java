@@ -12,6 +12,13 @@ public final class Salt {
     return derive(handshakeHash, 'a', initiator, round);
   }
 
+  /** Each offer has its own salt, since a round may offer an address twice. */
+  public static byte[] deriveOfferSalt(
+      byte[] handshakeHash, boolean initiator, int round, int offerNumber) {
+    return Sha256.hash(
+        derive(handshakeHash, 'o', initiator, round), Pack.intToBigEndian(offerNumber));
+  }
+
   public static byte[] deriveDirectSalt(byte[] handshakeHash, boolean initiator, int round) {
     return derive(handshakeHash, 'd', initiator, round);
   }
