@@ -1,5 +1,6 @@
 package org.driftpost.replay.fault;
 
+import org.driftpost.core.encounter.wire.Offer;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -35,6 +36,9 @@ final class AnnouncementChecker implements Device.Observer {
     if (sent && kind == RecordKind.QUERY) {
       IntStream values = Arrays.stream(Query.decode(body).values());
       compareValues(Statistic.COMPARED_QUERY_PAIRS, values, Query.VALUE_BITS);
+    } else if (sent && kind == RecordKind.OFFER) {
+      IntStream values = Arrays.stream(Offer.decode(body).values());
+      compareValues(Statistic.COMPARED_OFFER_PAIRS, values, Offer.VALUE_BITS);
     } else if (sent && kind == RecordKind.PAGE) {
       Page page = Page.decode(body);
       compareValues(
