@@ -21,7 +21,7 @@ public interface EncounterHost {
   /** Returns the side protocols in wire order. */
   List<Extension.Factory> getExtensions();
 
-  /** Records a peer's first hello, with its time in units of 6 hours. */
+  /** Records a peer's first hello or its time record, with the time in units of 6 hours. */
   void handlePeer(int coarseTime);
 
   /** Records a frame that was sent or received. */

@@ -48,6 +48,7 @@ final class Exchange implements Link.Handler {
   private int roundNumber = -1;
   private int seenOwnChangeCount;
   private int seenChangeCount;
+  private boolean timeReceived;
   private boolean endSent;
   private boolean endReceived;
   private boolean drained;
@@ -81,7 +82,8 @@ final class Exchange implements Link.Handler {
         node.network().areKeysDerived()
             ? new byte[Hello.PROOF_BYTES]
             : pendingProof.createCodes(node.random());
-    int coarseTime = Hello.toCoarseTime(node.clock().getNowSeconds());
+    int coarseTime =
+        node.hidesClock() ? Hello.NO_TIME : Hello.toCoarseTime(node.clock().getNowSeconds());
     addControlRecord(new Hello(node.role(), roundNumber, coarseTime, codes).encode());
     Hello hello = delayedHello;
     delayedHello = null;
@@ -165,6 +167,8 @@ final class Exchange implements Link.Handler {
       getSession().giver().handleAcknowledgment(BatchAnswer.decode(body));
     } else if (kind == RecordKind.CONFIRMATION) {
       getSession().receiver().handleConfirmation(BatchAnswer.decode(body));
+    } else if (kind == RecordKind.TIME) {
+      handleTime(body.getShort() & 0xffff);
     } else if (kind == RecordKind.END) {
       endReceived = true;
       round.handlePeerEnd();
@@ -172,6 +176,14 @@ final class Exchange implements Link.Handler {
       extensions.get(extension).handleRecord(body.array(), body.position(), body.remaining());
     } else {
       round.handleRecord(kind, body);
+    }
+  }
+
+  /** One link counts once toward the warning of a wrong clock. */
+  private void handleTime(int coarseTime) {
+    if (!timeReceived) {
+      timeReceived = coarseTime != Hello.NO_TIME;
+      host.handlePeer(coarseTime);
     }
   }
 
@@ -192,7 +204,7 @@ final class Exchange implements Link.Handler {
           "hello for round " + hello.round() + " in round " + roundNumber);
     }
     if (round == null) {
-      host.handlePeer(hello.coarseTime());
+      handleTime(hello.coarseTime());
       for (Extension.Factory factory : host.getExtensions()) {
         extensions.add(
             factory.create(getSession().handshakeHash(), getSession().initiator(), hello.role()));

@@ -33,6 +33,11 @@ public record NodeParts(
     return keyring.getRole();
   }
 
+  /** Returns whether the node hides its clock from peers that lack the zone key. */
+  boolean hidesClock() {
+    return role() == Role.PHONE && !keyring.isCourier() && !network.areKeysDerived();
+  }
+
   public RandomSource random() {
     return platform.random();
   }

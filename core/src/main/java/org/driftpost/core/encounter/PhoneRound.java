@@ -2,7 +2,9 @@ package org.driftpost.core.encounter;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.direct.DirectExchange;
+import org.driftpost.core.encounter.wire.Hello;
 import org.driftpost.core.encounter.wire.OfferMode;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.keys.ZoneKey;
@@ -79,6 +81,10 @@ final class PhoneRound implements Round {
     if (session.link().isGateway()) {
       byte[] routes = session.node().policy().encodeGatewayRoutes();
       records.add(RecordKind.createRecord(RecordKind.ROUTES, routes));
+    }
+    if (number == 0 && isPeerTrusted() && session.node().hidesClock()) {
+      short coarseTime = (short) Hello.toCoarseTime(session.node().clock().getNowSeconds());
+      records.add(RecordKind.createRecord(RecordKind.TIME, Pack.shortToBigEndian(coarseTime)));
     }
     records.add((isPeerTrusted() ? OfferMode.SALTED : OfferMode.SALTED_WANTS_ALL).encode());
     ownClaim = session.node().policy().createClaim(session.link(), peerClass, enrolled);

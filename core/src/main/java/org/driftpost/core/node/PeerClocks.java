@@ -9,6 +9,9 @@ public final class PeerClocks {
   private int disagreementScore;
 
   void recordPeerTime(int peerCoarseTime, long nowSeconds) {
+    if (peerCoarseTime == Hello.NO_TIME) {
+      return;
+    }
     boolean agrees = Math.abs((short) (peerCoarseTime - Hello.toCoarseTime(nowSeconds))) <= 1;
     disagreementScore =
         Math.max(0, Math.min(2 * WARNING_SCORE, disagreementScore + (agrees ? -1 : 1)));

@@ -18,8 +18,9 @@ import org.driftpost.core.platform.NodeListener;
 
 /**
  * A phone with a random store and history, about to meet a {@link FuzzingRelay}. All instances end
- * at the same site and time, and the relay's material is the same for all: blocks with envelopes
- * and vaccines that some of them hold, and with messages that some of them expect.
+ * at the same site and uptime, some with a wrong date, and the relay's material is the same for
+ * all: blocks with envelopes and vaccines that some of them hold, and with messages that some of
+ * them expect.
  */
 public final class ProbedPhone {
   /** What the invariant lets a relay see of a phone, besides the link's type. */
@@ -38,6 +39,9 @@ public final class ProbedPhone {
   private static final int PROBED_SITE = 1;
   private static final int EVENT_COUNT = 8;
   private static final long HISTORY_MILLIS = 30 * 3_600_000L;
+
+  /** The error of the wall clock during the probes, by history. */
+  private static final int[] CLOCK_ERROR_HOURS = {0, 48, 0, -24, 0, 7, 0, 400 * 24};
 
   public final TestNetwork network =
       new TestNetwork(TestNetwork.createBuilder(SITE_COUNT).build(), 1);
@@ -80,6 +84,10 @@ public final class ProbedPhone {
       device.node.setMoving(true);
     }
     network.clock.advanceMillis(HISTORY_MILLIS + 3_600_000 - network.clock.getMonotonicMillis());
+    network.clock.setWallMillis(
+        network.clock.getWallMillis()
+            + CLOCK_ERROR_HOURS[(int) historySeed % CLOCK_ERROR_HOURS.length] * 3_600_000L);
+    device.node.confirmWallClock();
     device.random.setSeed(historySeed);
   }
 

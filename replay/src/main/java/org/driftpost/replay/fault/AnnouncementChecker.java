@@ -1,6 +1,5 @@
 package org.driftpost.replay.fault;
 
-import org.driftpost.core.encounter.wire.Offer;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -9,6 +8,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.driftpost.core.channel.wire.DirectRecords;
+import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.Query;
 import org.driftpost.core.encounter.wire.RecordKind;

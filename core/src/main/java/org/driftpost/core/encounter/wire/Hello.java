@@ -15,6 +15,9 @@ public record Hello(Role role, int round, int coarseTime, byte[] proof) {
   public static final int TIME_UNIT_SECONDS = 6 * 3600;
   public static final int PROOF_BYTES = 32;
 
+  /** The {@code coarseTime} of a phone, which a wrong date would identify. */
+  public static final int NO_TIME = 0;
+
   public static int toCoarseTime(long nowSeconds) {
     return (int) (nowSeconds / TIME_UNIT_SECONDS) & 0xffff;
   }

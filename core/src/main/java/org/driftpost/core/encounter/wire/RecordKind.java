@@ -39,6 +39,9 @@ public final class RecordKind {
   /** An {@link OfferMode}. It precedes the claim. */
   public static final byte OFFER_MODE = 26;
 
+  /** The coarse time of a phone whose hello has none. */
+  public static final byte TIME = 27;
+
   public static final byte SIGNATURE = 32;
   public static final byte QUERY = 33;
 
