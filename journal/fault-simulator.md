@@ -118,7 +118,7 @@ The first seeds 1 to 3,000 with rosters and recovery by generations (a14871c) ha
 **Offers left the P4 check.** Commit 96c3736 replaced the salted values of an offer by address prefixes, and checked queries instead.
 That is less strict: two offers of an unchanged store now share their entries. A peer that gets an offer can also fetch those envelopes,
 so what remains to check is that only a proved worker gets one. That check listed forbidden records and lacked queries; it now lists the allowed ones.
-The salted offers of direct delivery had never been compared, and now are.
+The salted offers of direct delivery had never been compared, and now are. Release 0.4.0 salts offers and checks them again: [K94](bugs/K94.md).
 
 **Planted bugs that showed nothing.** A skipped directory sync after private travel, a missing deduplication table, and a default weight of 0
 each passed every seed tried. They were replaced by a skipped erasure, the removal of both duplicate checks, and a state that only a close saves.

@@ -36,7 +36,7 @@ Only sampling was built, so the two were not compared by measurement. It brought
 the sensitivity runs below show that cheaper offers would add little: a tenfold change of the assumed cost of an entry moves delivery by nothing.
 
 Offers carry the first 4 bytes of an address, unsalted. A salt made both sides hash every candidate for each link, and hid nothing, since a
-peer that answers "wanted" gets the whole envelope.
+peer that answers "wanted" gets the whole envelope. That broke P4, and release 0.4.0 salts them again: [K52](bugs/K52.md).
 
 | `--hardware android`, the relay of 0.2.0, one change each | Delivered | Note |
 |---|---|---|

@@ -8,6 +8,7 @@ from primitives import Reader, compute_prf, compute_sha256, decode_integer, enco
 
 HELLO, CLAIM, PAGE, REQUEST, REPLY, BATCH, ACKNOWLEDGMENT, CONFIRMATION, DIRECT = range(1, 10)
 OFFER, ANSWER, COPIES, VACCINES, END = range(10, 15)
+OFFER_MODE = 26
 SIGNATURE = 32
 TRANSFER = 64
 # The first byte of a phone's hello.
@@ -102,6 +103,7 @@ class Encounter:
                 self._start_round()
             self.send_record(SIGNATURE, bytes(64))
         elif kind == SIGNATURE:
+            self.send_record(OFFER_MODE, b"\0")
             self.send_record(CLAIM, self._claim)
         elif kind == CLAIM:
             self._send_announcement()
@@ -125,6 +127,10 @@ class Encounter:
         initiator = encode_integer(self.link.is_initiator == is_own)
         round_number = encode_integer(self.round_number, 4)
         return compute_sha256(self.link.handshake_hash, purpose, initiator, round_number)
+
+    def compute_offer_value(self, envelope, offer_number, is_own):
+        salt = compute_sha256(self.derive_salt(b"o", is_own), encode_integer(offer_number, 4))
+        return encode_integer(compute_prf(salt, get_address(envelope)) >> 32, 4)
 
     def _compute_own_value(self, envelope):
         salted_hash = compute_prf(self.derive_salt(b"a", is_own=True), get_address(envelope))

@@ -2,7 +2,7 @@
 
 import random
 
-from encounter import CLAIM, HELLO, PHONE, STAY, Encounter, get_coarse_time
+from encounter import ANSWER, CLAIM, HELLO, OFFER, PHONE, STAY, Encounter, get_coarse_time
 from filters import encode_rice_page
 from fixtures import DaemonTestCase, create_envelopes
 from link import Link
@@ -69,6 +69,17 @@ class ZonedPhoneTest(DaemonTestCase):
         envelopes = encounter.hand_off_envelopes(create_envelopes(1, self.zone))
         encounter.run_until(lambda: encounter.round_number > 0)
         encounter.fetch_envelopes(envelopes)
+
+    def test_offers_are_salted_in_both_directions(self):
+        held = self.store_envelopes(create_envelopes(3, self.zone))
+        [missing] = create_envelopes(1, self.zone)
+        encounter = self.start_encounter()
+        offer = encounter.receive_record(OFFER)
+        values = [encounter.compute_offer_value(each, 0, is_own=True) for each in (missing, held[0])]
+        encounter.send_record(OFFER, bytes([40, 40]), *values)
+        self.assertEqual(encounter.receive_record(ANSWER), bytes([0b0100]))
+        _, first_taken = encounter.run_until(lambda: encounter.taken)[0]
+        self.assertIn(encounter.compute_offer_value(first_taken, 0, is_own=False), offer)
 
     def test_inadmissible_items_are_declined(self):
         valid = create_envelopes(2, self.zone)

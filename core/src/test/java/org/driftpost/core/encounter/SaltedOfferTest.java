@@ -5,12 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.model.Counter;
-import org.driftpost.core.model.Role;
-import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.testing.ScriptedPeer;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
@@ -42,19 +39,21 @@ class SaltedOfferTest {
             TestNetwork.getAddresses(envelopes).stream().map(CopyIndex::getPrefix).toList());
   }
 
-  /** A round that turns from a sample to the whole store offers its wanted copies again. */
+  /** An envelope under both labels is offered twice, mostly in different offers. */
   @Test
   void offersOfOneRoundShareNoEntry() {
-    TestDevice holder = network.addDevice(Role.PHONE, 0, 20_000_000, NodeListener.NONE);
-    List<byte[]> held = network.createEnvelopes(9000, 0, network.getZone(0));
-    network.createPeer(0, 0).sendCopies(held, 4).visit(holder);
-    holder.restart();
+    List<byte[]> held = network.createEnvelopes(400, 0, network.getZone(0));
+    network.createPeer(0, 0).sendCopies(held, 4).visit(phone);
+    phone.moveTo(1);
+    phone.moveTo(0);
+    network.createPeer(0, 0).ignoreOffers().sendCopies(held, 0.05f).visit(phone);
 
-    List<Offer> offers = network.createPeer(0, 0).visit(holder).offers;
+    List<Offer> offers = network.createPeer(0, 0).visit(phone).offers;
 
-    int[] values = offers.stream().flatMapToInt(offer -> Arrays.stream(offer.values())).toArray();
-    assertThat(values.length).isGreaterThan(held.size() * 9 / 10);
-    assertThat(IntStream.of(values).distinct().count()).isEqualTo(values.length);
+    assertThat(offers).hasSizeGreaterThan(1);
+    assertThat(offers.stream().flatMap(offer -> Arrays.stream(offer.values()).distinct().boxed()))
+        .hasSizeGreaterThan(held.size())
+        .doesNotHaveDuplicates();
   }
 
   @ParameterizedTest

@@ -1,0 +1,21 @@
+# K47: with any one enrollment code, relays follow phones in every zone
+
+**Found by:** the replay's tracking attack with `--adversary-keys one_phone`; reproduced on daemons by an independent test of carrying, by a model.
+
+**Symptom:** A peer with only another village's code saw that a traveller lacked exactly the 20 envelopes that it had brought.
+
+**Cause:** A `worker` link saw the `local` copies. A phone declines from residents what it holds as `private`, so the `local` label depended on earlier stays.
+
+**Fix:** A peer without the zone key, unless it is a gateway, sees no carried copy or vaccine. That one condition left four other ways to read the store, which are closed too:
+
+- An acknowledgment showed whether an address was held: the fourth envelope with its prefix was declined. Such a peer now hands over cache copies only.
+- A new copy started an early round on the phone's other links, so a peer with two links could test for an address. The timer now sees only the phone's own envelopes.
+- The query's length showed the throttle. It is now constant.
+- An isolated author offered the same envelopes in every zone. It now shows each only in the stay in which it first leaves.
+
+Such a peer can still plant envelopes, and find them in a zone whose key it has.
+
+**Cost:** Without a fix, or outside its code's zones, a phone fetches nothing from carriers. A phone without a fix gives each own envelope to one peer only.
+A visitor without the key sends a resident copies that it already holds, once on each link. Making each repetition half as likely saved no airtime in `DeliveryRegressionTest`, and was dropped.
+
+**Test:** `WorkerLinkInvariantTest`, now with a resident in the compared stay and with peers of the same stay; `DisclosureTest`. `scripts/check-removed-rules` removes each rule.
