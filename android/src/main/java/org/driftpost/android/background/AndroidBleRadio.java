@@ -88,7 +88,7 @@ public final class AndroidBleRadio extends ThreadedRadio {
       }
       int psm = Api29.getPsm(openListener());
       BluetoothLeAdvertiser advertiser = adapter.getBluetoothLeAdvertiser();
-      if (advertiser != null) {
+      if (advertiser != null && hasAddressPerAdvertisement()) {
         advertising = startAdvertising(advertiser, new Advertisement(psm, token), durationMillis);
       }
       scan = startScan(scanner, Advertisement.isActive(token));
@@ -162,6 +162,16 @@ public final class AndroidBleRadio extends ThreadedRadio {
     if (socket != null) {
       socket.close();
     }
+  }
+
+  /**
+   * From Android 13, a controller with a single advertisement sends it from the address that it
+   * dials from. That changes on its own timer, so tokens and addresses would link one another.
+   */
+  private boolean hasAddressPerAdvertisement() {
+    return Build.VERSION.SDK_INT < Build.VERSION_CODES.TIRAMISU
+        || adapter.isMultipleAdvertisementSupported()
+        || adapter.isLeExtendedAdvertisingSupported();
   }
 
   /** Each new advertising set gets a new random address. */

@@ -88,6 +88,20 @@ public class AndroidBleRadioTest {
   }
 
   @Test
+  public void controllerWithASingleAdvertisementOnlyScansAndDials() {
+    shadowOf(adapter).setIsMultipleAdvertisementSupported(false);
+    shadowOf(adapter).setIsLeExtendedAdvertisingSupported(false);
+
+    radio.restart(3, DURATION_MILLIS);
+    shadowOf(Looper.getMainLooper()).idle();
+
+    ShadowBluetoothLeAdvertiser advertiser = Shadow.extract(adapter.getBluetoothLeAdvertiser());
+    assertThat(advertiser.getAdvertisingSetRequestCount()).isZero();
+    assertThat(radio.isAdvertising()).isFalse();
+    assertThat(radio.isRunning()).isTrue();
+  }
+
+  @Test
   public void scanResultBecomesReportThatCanBeDialed() throws Exception {
     getScanCallback().onScanResult(0, createScanResult(7));
     ScanReport report = radio.pollScanReport();
