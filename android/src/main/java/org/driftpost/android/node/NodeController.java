@@ -125,7 +125,8 @@ public final class NodeController {
         () -> {
           try {
             result.complete(action.call());
-          } catch (Exception e) {
+          } catch (Exception | OutOfMemoryError e) {
+            // A backup's buffers can exhaust the heap, and are free again by now.
             result.completeExceptionally(e);
           }
         });

@@ -116,9 +116,16 @@ final class AppRoutes {
         .controller
         .<JsonNode>submit(
             node -> {
-              ByteArrayOutputStream content = new ByteArrayOutputStream();
-              node.writeBackup(content, passphrase);
-              document.replaceContent(content.toByteArray());
+              try {
+                ByteArrayOutputStream content = new ByteArrayOutputStream();
+                node.writeBackup(content, passphrase);
+                document.replaceContent(content.toByteArray());
+              } catch (IOException e) {
+                // The page takes any other IOException for an outage of the node.
+                throw new ApiError(507, "storage_failed", "cannot save the backup: " + e);
+              } catch (OutOfMemoryError e) {
+                throw new RefusedException("backup_too_large", "the backup exceeds the heap");
+              }
               return Json.createObject();
             })
         .whenComplete(

@@ -136,7 +136,9 @@ public final class SetupActivity extends BaseActivity {
     awaitNode(
         app.controller.restoreNode(() -> PickedFiles.openFile(this, file), passphrase),
         failure -> {
-          if (failure instanceof RefusedException) {
+          if (isTooLarge(failure)) {
+            showWelcome(R.string.backup_too_large);
+          } else if (failure instanceof RefusedException) {
             showRestoreForm(file, R.string.passphrase_wrong);
           } else {
             showWelcome(
@@ -145,6 +147,12 @@ public final class SetupActivity extends BaseActivity {
                     : R.string.setup_failed);
           }
         });
+  }
+
+  private static boolean isTooLarge(Throwable failure) {
+    return failure instanceof OutOfMemoryError
+        || (failure instanceof RefusedException refusal
+            && refusal.getCode().equals("backup_too_large"));
   }
 
   private void awaitNode(CompletableFuture<?> creation, Consumer<Throwable> failureHandler) {

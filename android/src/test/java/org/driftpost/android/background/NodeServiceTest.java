@@ -108,6 +108,11 @@ public class NodeServiceTest {
     Notification second = awaitNotification(peer, "second");
     assertThat(shadowOf(second).getContentTitle()).isEqualTo("New message");
     assertThat(shadowOf(second).getContentText()).isNull();
+
+    phone.getPage().call("DELETE", "/v1/contacts", "name", "Bob");
+    phone.awaitIdle();
+    NotificationManager manager = getApplication().getSystemService(NotificationManager.class);
+    assertThat(shadowOf(manager).getNotification(Notifier.MESSAGES_ID)).isNull();
   }
 
   @Test

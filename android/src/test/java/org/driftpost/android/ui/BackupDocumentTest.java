@@ -2,6 +2,7 @@ package org.driftpost.android.ui;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.robolectric.RuntimeEnvironment.getApplication;
 
 import android.app.Activity;
 import android.content.ContentProvider;
@@ -11,14 +12,18 @@ import android.database.Cursor;
 import android.net.Uri;
 import android.os.Bundle;
 import android.os.ParcelFileDescriptor;
+import android.widget.EditText;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.driftpost.android.BridgeClient;
 import org.driftpost.android.InstalledApp;
 import org.driftpost.android.PhoneRule;
 import org.driftpost.android.R;
+import org.driftpost.android.Screens;
 import org.driftpost.host.storage.Backup;
 import org.junit.Before;
 import org.junit.Rule;
@@ -122,7 +127,7 @@ public class BackupDocumentTest {
     assertThat(saveBackup()).isEqualTo(200);
     byte[] earlier = Files.readAllBytes(provider.file.toPath());
     provider.failsNextWrite = true;
-    assertThat(saveBackup()).isNotEqualTo(200);
+    assertThat(saveBackup()).isEqualTo(507);
     assertThat(provider.file).hasBinaryContent(earlier);
 
     provider.file = phones.newFile();
@@ -143,6 +148,35 @@ public class BackupDocumentTest {
     assertThat(provider.file).doesNotExist();
     assertThat(ShadowToast.getTextOfLatestToast())
         .isEqualTo(activity.getString(R.string.backup_not_saved));
+  }
+
+  @Test
+  public void exhaustedHeapEndsABackupAndARestoreWithTheirCause() throws IOException {
+    InputStream failingInput =
+        new InputStream() {
+          @Override
+          public int read() {
+            throw new OutOfMemoryError();
+          }
+        };
+    AtomicInteger openCount = new AtomicInteger();
+    // The second opening is the check for an empty document.
+    Shadows.shadowOf(getApplication().getContentResolver())
+        .registerInputStreamSupplier(
+            picked.getData(),
+            () -> openCount.incrementAndGet() == 2 ? InputStream.nullInputStream() : failingInput);
+    assertThat(saveBackup()).isEqualTo(409);
+
+    InstalledApp newPhone = phones.addPhone("new");
+    Activity setup = newPhone.openScreen(SetupActivity.class).get();
+    Screens.tapButton(setup, R.string.restore_title);
+    Shadows.shadowOf(setup)
+        .receiveResult(Screens.takeStartedIntent(setup), Activity.RESULT_OK, picked);
+    Screens.listViews(setup, EditText.class).get(0).setText(PASSPHRASE);
+    Screens.tapButton(setup, R.string.restore);
+    newPhone.awaitIdle();
+
+    assertThat(Screens.isTextShown(setup, R.string.backup_too_large)).isTrue();
   }
 
   private int saveBackup() {
