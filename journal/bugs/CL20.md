@@ -4,5 +4,5 @@
 - **Symptom:** Every request waited under "Driftpost is not answering", while the daemon was healthy.
 - **Cause:** Each tab held an event stream, and a browser opens only 6 connections to one origin.
 - **Fix:** The tab that holds a Web Lock reads the stream, and passes events and breaks to the others on a `BroadcastChannel`. Closing the stream in hidden tabs was rejected: six visible windows would still hang.
-- **Cost:** The daemon's page needs Web Locks: Chrome 69, Firefox 96 or Safari 15.4. The app does not use this transport.
+- **Cost:** None. A browser without Web Locks (before Chrome 69, Firefox 96 or Safari 15.4) keeps a stream per tab, and its limit.
 - **Test:** `DraftTest.eighthTabSendsAndUpdatesAlsoAfterTheFirstHasClosed`

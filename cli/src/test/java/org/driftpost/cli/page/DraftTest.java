@@ -2,6 +2,7 @@ package org.driftpost.cli.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import org.driftpost.host.api.Route;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -131,6 +132,21 @@ class DraftTest extends PageFixture {
     nurse.send("Clinic", "third");
 
     page.waitForText(".outgoing .text", "third");
+  }
+
+  @Test
+  void tabWithoutWebLocksReadsItsOwnEvents() throws Exception {
+    page.openTab();
+    page.getBrowser()
+        .executeCdpCommand(
+            "Page.addScriptToEvaluateOnNewDocument",
+            Map.of("source", "delete Navigator.prototype.locks; window.setInterval = () => 0"));
+    page.openChat(nurse, "Clinic");
+    assertThat(page.runScript("return 'locks' in navigator")).isEqualTo(false);
+
+    nurse.send("Clinic", "first");
+
+    page.waitForText(".outgoing .text", "first");
   }
 
   private void startHeldSend(String text, boolean isExecuted) throws Exception {

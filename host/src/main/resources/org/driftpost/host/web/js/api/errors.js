@@ -15,7 +15,7 @@ export function isOutage(error) {
 
 /** Returns whether `error` means that the request changed nothing. */
 export function isRefusal(error) {
-  return !isOutage(error) && !['internal', 'storage_failed'].includes(error.code);
+  return !isOutage(error) && !['internal', 'internal_partial', 'storage_failed'].includes(error.code);
 }
 
 /** Returns the user's text for a failure. The API's own messages are English and technical. */

@@ -65,15 +65,18 @@ export function sendRequest(method, path, parameters) {
 /**
  * Calls `onChange` for each event and each lost connection. EventSource cannot send a token.
  * A browser opens only 6 connections to one origin, so one tab reads the stream for all of them.
+ * Without Web Locks, each tab reads its own.
  */
 async function watchEvents(onChange) {
-  const tabs = new BroadcastChannel(EVENTS_NAME);
+  const tabs = navigator.locks && new BroadcastChannel(EVENTS_NAME);
   const handleEvent = (isDisconnected) => {
     tokenPromise = isDisconnected ? null : tokenPromise;
     onChange();
   };
   const publishEvent = (isDisconnected) => {
-    tabs.postMessage(isDisconnected);
+    if (tabs) {
+      tabs.postMessage(isDisconnected);
+    }
     handleEvent(isDisconnected);
   };
   const relayEvents = () => {
@@ -83,9 +86,11 @@ async function watchEvents(onChange) {
       publishEvent(true),
     );
   };
-  tabs.onmessage = ({ data }) => handleEvent(data);
+  if (tabs) {
+    tabs.onmessage = ({ data }) => handleEvent(data);
+  }
   for (;;) {
-    await navigator.locks.request(EVENTS_NAME, relayEvents);
+    await (tabs ? navigator.locks.request(EVENTS_NAME, relayEvents) : relayEvents());
     await waitMillis(RECONNECT_DELAY_MILLIS);
   }
 }
