@@ -50,6 +50,7 @@ public record Backup(byte[] archive) {
 
   private static RefusedException createSizeRefusal() {
     return new RefusedException(
+        "backup_too_large",
         "this process can back up or restore at most "
             + getMaxArchiveBytes()
             + " bytes, a quarter of its heap, but the store is larger; raise -Xmx in JAVA_OPTS");
