@@ -2,10 +2,12 @@ package org.driftpost.cli.node;
 
 import static org.driftpost.host.api.Json.createObject;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.host.api.Route;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,7 +45,17 @@ public final class InviteCommand {
               description = "The driftpost: URI. Words around it are ignored.")
           String uri) {
     ObjectNode parameters = createObject().put("name", name).put("uri", uri);
-    node.executeAndPrint(Route.ACCEPT_INVITATION, parameters, "Added " + name + ".");
+    JsonNode contact = node.execute(Route.ACCEPT_INVITATION, parameters);
+    String contactName = contact.path("name").asText();
+    node.printRecord(
+        contact,
+        contactName.equals(ContactNames.normalize(name))
+            ? "Added " + name + "."
+            : "This device is your contact "
+                + contactName
+                + ", which becomes "
+                + name
+                + " once it answers.");
   }
 
   @Command(name = "export", description = "Create an invitation for each name in a spreadsheet.")

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.List;
+import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.store.RecordType;
 import org.junit.jupiter.api.Test;
 
-/** Duplicate contacts and resent messages from the records of release 0.3.0. */
+/** Duplicate contacts and resent messages from the records of earlier releases. */
 class ContactMigrationTest extends GroupFixture {
 
   @Test
@@ -94,15 +97,52 @@ class ContactMigrationTest extends GroupFixture {
     assertThat(alice.containsText("secret to")).isFalse();
   }
 
+  @Test
+  void resendOfATeamMessageOfRelease020IsShownOnce() throws IOException {
+    clock.advanceSeconds(HOUR_SECONDS);
+    loadRecords(alice, "/groups-0.2.0/unconfirmed-alice");
+    loadRecords(bob, "/groups-0.2.0/unconfirmed-bob");
+
+    long id =
+        alice.getMessenger().resendMessage(alice.getMessenger().listOutbox(null, 1).get(0).id());
+    for (int count = 0; count < 3; count++) {
+      TestEndpoint.exchangeDirectly(alice, bob);
+    }
+
+    assertThat(describeConversation(bob, "group")).containsExactly("once");
+    assertThat(getState(alice, id)).isEqualTo(SentMessage.State.DELIVERED);
+  }
+
+  @Test
+  void earlierSendOfAMessageThatWasDeletedBeforeTheUpgradeIsErased() throws IOException {
+    loadPair("resent", 1 + RECEIPT_HOURS + 2 + 1);
+    List<SentMessage> sends = alice.getMessenger().listOutbox("bob", 2);
+    byte[] resendId = Pack.longToBigEndian(sends.get(1).id());
+    alice.store.forEach(
+        RecordType.OUTBOX,
+        (recordId, body, offset, length) -> {
+          // The ID follows the version and the contact's ID.
+          if (Arrays.equals(body, offset + 9, offset + 17, resendId, 0, resendId.length)) {
+            alice.store.remove(recordId);
+          }
+        });
+    alice.store.commit();
+    alice.restart();
+
+    alice.runDueTasks();
+
+    assertThat(alice.getMessenger().listOutbox("bob", 2)).isEmpty();
+  }
+
   private void loadPair(String stage, int elapsedHours) throws IOException {
     clock.advanceSeconds((long) elapsedHours * HOUR_SECONDS);
     endpoints.add(bob);
-    loadRecords(alice, stage + "-alice");
-    loadRecords(bob, stage + "-bob");
+    loadRecords(alice, "/contacts-0.3.0/" + stage + "-alice");
+    loadRecords(bob, "/contacts-0.3.0/" + stage + "-bob");
   }
 
   private void loadRecords(TestEndpoint endpoint, String name) throws IOException {
-    try (InputStream input = getClass().getResourceAsStream("/contacts-0.3.0/" + name + ".txt")) {
+    try (InputStream input = getClass().getResourceAsStream(name + ".txt")) {
       endpoint.loadRecords(new String(input.readAllBytes(), UTF_8));
     }
   }

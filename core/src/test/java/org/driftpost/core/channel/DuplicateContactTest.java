@@ -27,9 +27,9 @@ class DuplicateContactTest extends GroupFixture {
     alice.getMessenger().createGroup("group", List.of("bob2"), true);
 
     bob.getMessenger().acceptInvitation("Alice", uri);
-    bob.send("Alice", "during the handshake");
+    bob.send("alice", "during the handshake");
     bob.restart();
-    assertThat(listNames(bob)).containsExactly("Alice");
+    assertThat(listNames(bob)).containsExactly("alice");
     if (direct) {
       meet(alice, bob);
     } else {
@@ -61,10 +61,12 @@ class DuplicateContactTest extends GroupFixture {
       meet(alice, carol);
     }
 
-    bob.getMessenger().acceptInvitation("alice", uri);
+    long contactId = bob.getMessenger().acceptInvitation("doctor", uri);
+    assertRefused("unknown_contact", () -> bob.send("doctor", "for someone else"));
     exchangeAll(RECEIPT_HOURS);
 
     assertThat(listNames(bob)).containsExactly("alice");
+    assertThat(bob.getContact("alice").id()).isEqualTo(contactId);
     assertThat(bob.getContact("alice").problem()).isNull();
     assertDelivers(alice, "bob", bob, "alice");
   }
@@ -86,13 +88,17 @@ class DuplicateContactTest extends GroupFixture {
   void carriedPairHandshakeDoesNotTakeOverANewInvitation() {
     bob = addContact("bob");
     TestEndpoint carol = addContact("carol");
-    createGroup(false, "bob", "carol");
+    joinTeam(bob, carol);
+    for (int count = 0; count < 4; count++) {
+      clock.advanceSeconds(1);
+      List.of(bob, carol).forEach(member -> inFlight.addAll(member.takeEnvelopes()));
+      List.of(bob, carol).forEach(member -> member.fetch(inFlight));
+    }
     bob.getMessenger().removeContact("carol");
     carol.getMessenger().removeContact("bob");
 
     carol.getMessenger().acceptInvitation("bob", bob.getMessenger().createInvitation("carol"));
     carol.fetch(inFlight);
-    exchangeAll(1);
 
     assertDelivers(bob, "carol", carol, "bob");
   }

@@ -2,6 +2,7 @@ package org.driftpost.core.channel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.driftpost.core.channel.api.Messenger;
@@ -261,8 +262,7 @@ class MessageIdentityTest extends GroupFixture {
   @Test
   void contactsThatBothLostTheirChannelShowNoGap() {
     alice.send("bob", "1");
-    meet();
-    bob.receiveTexts();
+    alice.takeEnvelopes();
     deliverWithoutReceipt("bob", "2");
     long contactId = alice.getContact("bob").id();
     alice.getMessenger().removeContact("bob");
@@ -309,6 +309,24 @@ class MessageIdentityTest extends GroupFixture {
 
     assertThat(describeConversation(bob, name.equals("bob") ? "alice" : name))
         .containsExactly("next");
+  }
+
+  @Test
+  void lostResendOfACancelledMessageIsAGap() {
+    long id = alice.send("bob", "lost");
+    alice.getMessenger().cancelMessage(id);
+    meet();
+    alice.getMessenger().resendMessage(id);
+    alice.takeEnvelopes();
+
+    alice.send("bob", "next");
+    bob.fetch(alice.takeEnvelopes());
+
+    assertThatThrownBy(
+            () ->
+                assertThat(describeConversation(bob, "alice")).containsExactly("gap of 1", "next"))
+        .as("expected to fail")
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

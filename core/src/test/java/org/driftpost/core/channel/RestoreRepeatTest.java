@@ -2,6 +2,7 @@ package org.driftpost.core.channel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.driftpost.core.channel.api.MessageQuery;
@@ -94,6 +95,22 @@ class RestoreRepeatTest extends GroupFixture {
 
     assertThat(bob.receiveTexts()).isEmpty();
     assertThat(getState(alice, id)).isEqualTo(State.REFUSED);
+  }
+
+  @Test
+  void originalAndItsCopyShowAMessageOnlyOnceInAll() {
+    TestEndpoint copy = startCopy(bob);
+    clock.advanceSeconds(HOUR_SECONDS);
+    alice.send("bob", "once");
+    List<byte[]> envelopes = alice.takeEnvelopes();
+
+    bob.fetch(envelopes);
+    copy.fetch(envelopes);
+
+    assertThatThrownBy(
+            () -> assertThat(bob.deliveredIds.size() + copy.deliveredIds.size()).isEqualTo(1))
+        .as("expected to fail")
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -36,8 +36,7 @@ record ContactHandlers(Messenger messenger, Parameters parameters) {
 
   JsonNode acceptInvitation() {
     String name = parameters.getText("name");
-    messenger.acceptInvitation(name, parameters.getText("uri"));
-    return JsonViews.toJson(Parameters.findContactByName(messenger, name));
+    return describeContact(messenger.acceptInvitation(name, parameters.getText("uri")));
   }
 
   JsonNode renameContact() {

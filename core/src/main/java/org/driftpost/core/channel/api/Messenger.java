@@ -30,10 +30,11 @@ public interface Messenger {
   @Nullable String findInvitation(long contactId);
 
   /**
-   * Adds the inviter as {@code name}, or renames and reconnects the contact that has its device.
-   * Refuses the name of another contact.
+   * Adds the inviter as {@code name}, and returns the contact's ID. A contact that has its device
+   * is reconnected instead, and renamed once the inviter answers. Refuses the name of another
+   * contact.
    */
-  void acceptInvitation(String name, String uri);
+  long acceptInvitation(String name, String uri);
 
   /**
    * Adds a channel whose handshake took place elsewhere and gave both sides {@code secret}. Both

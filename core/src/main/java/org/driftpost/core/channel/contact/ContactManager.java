@@ -59,7 +59,8 @@ public record ContactManager(
         : null;
   }
 
-  void acceptInvitation(String name, Invitation invitation) {
+  /** Returns the ID of the new contact, or of the one that has the inviter's device. */
+  long acceptInvitation(String name, Invitation invitation) {
     prepareHandshake();
     checkInvitation(invitation);
     Channel known = new DeviceIndex(channels()).find(invitation.staticKey());
@@ -70,9 +71,13 @@ public record ContactManager(
     channel.zones.startWithZones(zones().getOwnZones());
     handshaker.acceptInvitation(channel.session, invitation);
     saveAndSend(channel);
+    return channel.isContact() ? channel.id : channel.primaryId;
   }
 
-  /** Renames {@code contact}, and returns the channel that takes an invitation of its device. */
+  /**
+   * Returns the channel that takes an invitation of the device of {@code contact}. Anyone can forge
+   * one, so {@code name} must lead to no other session before the inviter has answered.
+   */
   private Channel prepareReconnection(Channel contact, String name) {
     if (pairs.awaitsInviter(contact)) {
       throw new RefusedException(
@@ -81,13 +86,12 @@ public record ContactManager(
               + contact.name
               + "', which is still connecting; remove that contact to use this one instead");
     }
-    channels().renameKeepingName(contact, name);
-    channels().save(contact);
-    channels().markChanged(contact);
-    devices.merger().cancelReconnections(contact);
     if (contact.session.rootKey != null && contact.session.state != Session.State.REJECTED) {
-      return channels().createReconnection(contact);
+      Channel reconnection = channels().createReconnection(contact, name);
+      devices.merger().cancelReconnections(contact);
+      return reconnection;
     }
+    channels().renameKeepingName(contact, name);
     devices.resetSession(contact);
     contact.setIntroducer(0, "");
     return contact;

@@ -47,6 +47,7 @@ public record ContactMerger(ChannelContext context) implements ChannelService {
 
   void cancelReconnection(Channel reconnection) {
     reconnection.setPrimaryId(0);
+    reconnection.setLabel("");
     channels().remove(reconnection, null, null);
   }
 

@@ -201,7 +201,7 @@ public record PairHandshakes(
    * whether the invitation still stands, and whether the pair handshake is from before it.
    */
   private void detachInvitation(Channel contact) {
-    Channel reconnection = channels().createReconnection(contact);
+    Channel reconnection = channels().createReconnection(contact, contact.name);
     reconnection.takeSession(contact);
     reconnection.session.receiveChains.removeIf(chain -> chain.kind == Kind.PAIR);
     contact.session.setPeerStaticKey(reconnection.session.peerStaticKey);

@@ -66,8 +66,12 @@ public record Reconnections(
         || contact.zones.peerSeconds > packet.sealedSeconds) {
       merger.cancelReconnection(reconnection);
     } else {
+      String name = reconnection.name;
       transferSession(reconnection, contact);
       merger.mergeDuplicates(contact);
+      if (channels().find(name) == null) {
+        channels().renameKeepingName(contact, name);
+      }
     }
   }
 

@@ -49,9 +49,10 @@ public record StoredMessenger(
   }
 
   @Override
-  public void acceptInvitation(String name, String uri) {
+  public long acceptInvitation(String name, String uri) {
     Invitation invitation = Invitation.parse(uri);
-    commitChange(() -> contacts.acceptInvitation(name, invitation));
+    requireReady();
+    return commitResult(contacts.acceptInvitation(name, invitation));
   }
 
   @Override

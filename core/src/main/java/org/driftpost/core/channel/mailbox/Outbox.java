@@ -393,6 +393,16 @@ public final class Outbox {
 
   /** Stages the removal of the messages past the retention, and of notices that have ended. */
   public void removeOld(long storedBeforeSeconds) {
+    // Releases up to 0.3.0 deleted only the last send of a message.
+    List<OutboxEntry> resent =
+        entries.select(entry -> entry.isListed() && entry.hasAnyFlag(OutboxEntry.RESENT));
+    Collections.reverse(resent);
+    for (OutboxEntry entry : resent) {
+      if (findByKey(entry.getResendKey()) == null) {
+        remove(entry);
+        identity.requestErasure();
+      }
+    }
     long confirmedSeconds = clock.getConfirmedWallSeconds();
     for (OutboxEntry entry : entries.select(other -> !isRetainedAt(other, confirmedSeconds))) {
       boolean isAnsweredCancellation =

@@ -97,7 +97,7 @@ public final class Channels {
       chain.setCount((int) (state >>> Integer.SIZE), (int) state & ((1 << COUNT_BITS) - 1));
       channel.sendOrder.lastSequence += (int) state >>> COUNT_BITS;
     }
-    if (!channel.removed && find(channel.name) != null) {
+    if (!channel.removed && channel.isContact() && find(channel.name) != null) {
       channel.name = selectUnusedName(channel.name);
     }
     index(channel);
@@ -142,7 +142,7 @@ public final class Channels {
   /** As {@link #find(long)}, but the ID of a merged contact without history names its primary. */
   public @Nullable Channel findContact(long id) {
     Channel channel = byId.get(id);
-    return channel != null && channel.primaryId != 0 && channel.name.isEmpty()
+    return channel != null && channel.primaryId != 0 && (channel.name.isEmpty() || !channel.removed)
         ? findContact(channel.primaryId)
         : channel;
   }
@@ -230,9 +230,12 @@ public final class Channels {
     return new Channel(random.nextLong() | 1, checkName(name, null));
   }
 
-  /** Returns an unlisted channel on which an invitation reconnects {@code contact}. */
-  public Channel createReconnection(Channel contact) {
-    Channel channel = new Channel(random.nextLong() | 1, "");
+  /**
+   * Returns an unlisted channel on which an invitation reconnects {@code contact}, and then gives
+   * it {@code name}. Refuses an invalid name, or that of another contact.
+   */
+  public Channel createReconnection(Channel contact, String name) {
+    Channel channel = new Channel(random.nextLong() | 1, checkName(name, contact));
     channel.primaryId = contact.id;
     return channel;
   }
@@ -307,7 +310,7 @@ public final class Channels {
     channel.sendOrder.savedSequence = channel.sendOrder.lastSequence;
     channel.needsMigration = false;
     if (isNew && !byId.containsKey(channel.id)) {
-      releaseFormerName(channel.name);
+      releaseFormerName(channel.isContact() ? channel.name : "");
       index(channel);
     }
   }
@@ -336,7 +339,7 @@ public final class Channels {
     all.remove(channel);
     active.remove(channel);
     channel.active = false;
-    byNameKey.remove(ContactNames.getKey(channel.name));
+    byNameKey.remove(ContactNames.getKey(channel.name), channel);
     channel.forgetDevice();
     channel.restriction = block;
     channel.referral = offer;

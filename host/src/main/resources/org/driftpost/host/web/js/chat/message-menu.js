@@ -38,8 +38,8 @@ function confirmDeletion({ id, can_cancel: canCancel }) {
   openFormDialog('delete_message', { children: paragraph, isDanger: true, action: deleteMessage });
 }
 
-export function getResendKey({ delivered_count: deliveredCount }) {
-  return deliveredCount > 0 ? 'message.resend_others' : 'message.resend';
+export function getResendKey({ delivered_count: deliveredCount, recipient_count: recipientCount }) {
+  return recipientCount > 1 && deliveredCount > 0 ? 'message.resend_others' : 'message.resend';
 }
 
 /** Creates a list of a group message's members, those that lack it first. */

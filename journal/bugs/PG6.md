@@ -1,0 +1,13 @@
+# PG6: a message that only the lost phone had cannot be sent again
+
+**Found by.** An independent test of the chat page, by a model.
+
+**Symptom.** It stayed "Delivered", and the restored recipient kept a gap.
+
+**Cause.** Only messages that were still pending got a refusal.
+
+**Fix.** A sender that learns of a restore lists its delivered messages, and the recipient answers with those that it lacks (`LossCheck`). They stay `delivered`, count as refused, and can be resent. The recipient's gaps would not do: teams have none, and a message in transit is a gap too.
+
+**Cost.** One envelope for each 28 messages of the last 30 days, up to 1,000 messages. The query is not renewed after 72 h, and 0.3.0 does not answer it. The resend shows a message that the lost phone had shown.
+
+**Test.** `RestoreRepeatTest.messageThatOnlyTheLostDiskHadCanBeSentAgain`.
