@@ -27,6 +27,7 @@ PROLOGUE = b"driftpost channel 1"
 URI_SCHEME = "driftpost:"
 # How many indexes of each epoch a recipient tests.
 INDEX_WINDOW = 16
+FIRST_MARKER_INDEX = 2**20
 
 
 def derive_channel_key(key, label, *parts):
@@ -120,22 +121,24 @@ class Chain:
         vaccine = encode_integer(secret, 8) + encode_integer(zone, 2) + encode_integer(epoch % 256)
         return decode_integer(compute_sha256(b"driftpost vaccine", vaccine)[:8])
 
-    def seal_envelope(self, packet, zone):
+    def seal_envelope(self, packet, zone, index=None):
         epoch, expiry_hour = self.get_sending_epoch(), -(-packet.get_end_time() // 3600)
         plaintext = packet.encode_packet(expiry_hour * 3600)
-        address = self.compute_address(epoch, zone, self._next_indexes[epoch, zone])
-        self._next_indexes[epoch, zone] += 1
+        if index is None:
+            index = self._next_indexes[epoch, zone]
+            self._next_indexes[epoch, zone] += 1
+        address = self.compute_address(epoch, zone, index)
         capacities = [size - HEADER_BYTES - TAG_BYTES for size in ENVELOPE_BYTES_BY_CLASS]
         capacity = min(each for each in capacities if each >= len(plaintext))
         header = encode_header(capacities.index(capacity), address, expiry_hour, zone)
         key = self.derive_epoch_key(epoch, "envelope")
         return header + encrypt_siv(key, header, plaintext.ljust(capacity, b"\0"))
 
-    def open_envelope(self, envelope):
+    def open_envelope(self, envelope, indexes=range(INDEX_WINDOW)):
         """Returns the packet, or None if the envelope's address is not on this chain."""
         zone, address = get_zone(envelope), get_address(envelope)
         for epoch in self.list_receiving_epochs():
-            if any(self.compute_address(epoch, zone, i) == address for i in range(INDEX_WINDOW)):
+            if any(self.compute_address(epoch, zone, i) == address for i in indexes):
                 key = self.derive_epoch_key(epoch, "envelope")
                 reader = Reader(decrypt_siv(key, envelope[:HEADER_BYTES], envelope[HEADER_BYTES:]))
                 packet = read_packet(reader, get_expiry_time(envelope))

@@ -4,8 +4,8 @@ import json
 import re
 
 from channel import (
-    HANDSHAKE, MESSAGE, MESSAGE_ID, NOTICE, RECEIPT, SEALING_TIME, STATUS, TTL, Packet, Session,
-    compute_zone_digest, decode_uri,
+    FIRST_MARKER_INDEX, HANDSHAKE, MESSAGE, MESSAGE_ID, NOTICE, RECEIPT, SEALING_TIME, STATUS, TTL,
+    Packet, Session, compute_zone_digest, decode_uri,
 )  # fmt: skip
 from direct import DirectDelivery
 from fixtures import DaemonTestCase
@@ -44,14 +44,14 @@ class ChannelTest(DaemonTestCase):
     def hand_off_packet(self, chain, packet):
         self.store_envelopes([chain.seal_envelope(packet, self.zone)])
 
-    def take_packet(self, chain, is_expected=lambda packet: True):
+    def take_packet(self, chain, is_expected=lambda packet: True, **options):
         """Returns an expected packet of `chain` that the daemon hands off now, or has before."""
         encounter = self.start_encounter()
 
         def find_packet():
             while encounter.taken:
                 self.taken_envelopes.append(encounter.taken.pop()[1])
-            packets = map(chain.open_envelope, self.taken_envelopes)
+            packets = (chain.open_envelope(each, **options) for each in self.taken_envelopes)
             return next((each for each in packets if each and is_expected(each)), None)
 
         return encounter.run_until(find_packet)
@@ -94,6 +94,24 @@ class ChannelTest(DaemonTestCase):
         self.assertEqual(receipt.options[STATUS][2], compute_zone_digest(self.zone))
         self.hand_off_packet(self.session.send_chain, self.create_packet(RECEIPT))
         self.assert_established()
+
+    def test_marker_leads_the_daemon_to_a_message_after_lost_ones(self):
+        self.connect_by_envelopes()
+        chain = self.session.send_chain
+        marker = Packet(HANDSHAKE, encode_integer(5001, 4))
+        message = self.create_packet(MESSAGE, b"after the run", sequence=1)
+        self.store_envelopes([
+            chain.seal_envelope(marker, self.zone, FIRST_MARKER_INDEX),
+            chain.seal_envelope(message, self.zone, 5000),
+        ])  # fmt: skip
+        self.assertEqual([each["text"] for each in self.list_records("inbox")], ["after the run"])
+
+    def test_daemon_states_the_count_of_a_burst_in_a_marker(self):
+        self.connect_by_envelopes()
+        for number in range(9):
+            self.send_text(f"report {number}")
+        marker = self.take_packet(self.session.receive_chain, indexes=[FIRST_MARKER_INDEX])
+        self.assertEqual((marker.kind, marker.body), (HANDSHAKE, encode_integer(9, 4)))
 
     def test_responder_decrypts_an_early_message_and_acknowledges_it(self):
         invitation = self.invite_daemon()

@@ -1,0 +1,13 @@
+# LD12: a restored member refuses a list message that was written after its restore
+
+**Found by.** an independent test of the core under load, by a model.
+
+**Symptom.** The message was `refused`, although the owner knew of the restore.
+
+**Cause.** A shared envelope cannot name one member's instance.
+
+**Fix.** For 15 minutes after its restore, the member gets a copy. It does not refuse a shared envelope of that time, since the refusal could overtake the copy.
+
+**Cost.** An owner of 0.3.0 sees no refusal for those 15 minutes, and sends its copy at the receipt timeout.
+
+**Test.** `ListDeliveryTest`; `list_message_refused_after_known_restore.py`.

@@ -1,0 +1,3 @@
+# SE8: a list's member skips the messages after an expired run
+
+See [LD1](LD1.md).
