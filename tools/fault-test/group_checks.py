@@ -116,15 +116,11 @@ class GroupChecker:
         is_erased = not calls and sender.is_rolled_back(acknowledgment, math.inf)
         if is_erased or message.get_earliest_expiry() <= sender.get_set_up()["end_time"]:
             return
-        is_restored = any(each.begin_time > acknowledgment.start for each in sender.restores)
         for name in self._permanent_names - {message.sender, *delivery_times}:
             if states.get(name) == "refused" and self._histories[name].restores:
                 figures["group_copies_reported_as_refused"] += 1
             elif self._is_cut_off(sender):
                 figures["group_copies_from_former_members"] += 1
-            elif kind == "list" and states.get(name) == "sent" and is_restored:
-                # The restore dropped the shared envelope, and a re-send takes over an hour.
-                figures["list_copies_awaiting_resend"] += 1
             elif name not in states and not self._had_listed_member(message, name):
                 figures["group_copies_to_unknown_members"] += 1
             else:
