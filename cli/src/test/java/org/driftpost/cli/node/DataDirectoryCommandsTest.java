@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -85,12 +86,12 @@ class DataDirectoryCommandsTest {
     TestNode node = TestNode.create(root, "a");
     node.run("invite", "create", "b");
     Path ownFile = Files.writeString(node.directory().resolve("notes.txt"), "kept");
-    Path link =
-        Files.createLink(
-            root.resolve("link"), listFiles(node.directory().resolve("store"), "v1-.*").get(0));
-    node.checkFailure(1, "nothing was erased", "wipe");
-    node.run("wipe", "--yes");
-    assertThat(Files.readAllBytes(link)).containsOnly(0);
+    Path segment = listFiles(node.directory().resolve("store"), "v1-.*").get(0);
+    try (InputStream unlinked = Files.newInputStream(segment)) {
+      node.checkFailure(1, "nothing was erased", "wipe");
+      node.run("wipe", "--yes");
+      assertThat(unlinked.readAllBytes()).containsOnly(0);
+    }
 
     node.run("init");
     try (DaemonProcess unused = node.startProcess()) {

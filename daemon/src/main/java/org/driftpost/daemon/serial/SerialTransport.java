@@ -43,7 +43,7 @@ public final class SerialTransport implements Transport {
     this.dataDirectory = dataDirectory;
     long nowMillis = loop.getClock().getMonotonicMillis();
     Path file = dataDirectory.resolve(LEDGER_NAME);
-    byte[] savedState = Files.exists(file) ? Files.readAllBytes(file) : null;
+    byte[] savedState = Files.exists(file) ? PrivateFiles.readIfIntact(file) : null;
     AirtimeLedger.Saver saver = state -> PrivateFiles.replaceFile(file, state);
     ledger = new AirtimeLedger(settings.getAirtimeLimitMillis(), savedState, saver, nowMillis);
     if (ledger.wasDamaged()) {

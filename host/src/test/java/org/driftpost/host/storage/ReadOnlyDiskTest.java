@@ -2,6 +2,7 @@ package org.driftpost.host.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -17,6 +18,7 @@ import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.NodeListener;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,15 +45,7 @@ class ReadOnlyDiskTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void nodeIsReadAndBackedUpWithoutAWrite(boolean encrypted) throws IOException {
-    DataDirectory directory =
-        StoredNode.create(
-            root.resolve("node"),
-            encrypted ? wrapper : null,
-            clock,
-            Role.PHONE,
-            1_000_000,
-            new NetworkBuilder(new byte[32], new byte[32]).build(),
-            node -> node.getMessenger().importChannel("bob", new byte[32], true, 0));
+    DataDirectory directory = createNode(encrypted);
     for (Path file : listFiles()) {
       if (file.getFileName().toString().endsWith(".log")) {
         Files.write(file, new byte[] {1, 2, 3}, StandardOpenOption.APPEND);
@@ -71,6 +65,39 @@ class ReadOnlyDiskTest {
     try (StoredNode node = openNode(StoredNode.restore(root.resolve("new"), null, clock, backup))) {
       assertThat(node.getNode().getMessenger().listContacts()).hasSize(1);
     }
+  }
+
+  @Test
+  void nodeThatOnlyReadsClosesOnAFullDisk() throws IOException {
+    DataDirectory directory = createNode(true);
+    nowMillis += 86_400_000;
+    StoredNode node = openNode(directory);
+    node.getStore().setReadOnly(true);
+
+    assertThat(node.getNode().getMessenger().listContacts()).hasSize(1);
+    assertThatCode(node::close).doesNotThrowAnyException();
+  }
+
+  @Test
+  void directoryInWhichNoFileOpensForWritingIsReadOnly() throws IOException {
+    DataDirectory directory = createNode(false);
+    assertThat(directory.isWritable()).isTrue();
+    // As after an ext4 error, access(2) succeeds, and open(2) fails for another reason than a mode.
+    Files.delete(root.resolve("node/api-address"));
+    Files.createDirectory(root.resolve("node/api-address"));
+
+    assertThat(directory.isWritable()).isFalse();
+  }
+
+  private DataDirectory createNode(boolean encrypted) throws IOException {
+    return StoredNode.create(
+        root.resolve("node"),
+        encrypted ? wrapper : null,
+        clock,
+        Role.PHONE,
+        1_000_000,
+        new NetworkBuilder(new byte[32], new byte[32]).build(),
+        node -> node.getMessenger().importChannel("bob", new byte[32], true, 0));
   }
 
   private StoredNode openNode(DataDirectory directory) throws IOException {
