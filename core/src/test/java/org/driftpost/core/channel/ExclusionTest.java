@@ -154,6 +154,22 @@ class ExclusionTest extends GroupFixture {
   }
 
   @Test
+  void restoredCreatorRegainsAMemberWhoseRemovalIsPendingInTheBackup() {
+    createGroup(false, "ben", "cai");
+    setMembers("cai");
+    MemoryStorage backup = alice.storage.copy();
+    exchangeAll(RECEIPT_HOURS);
+    setMembers("ben", "cai");
+    exchangeAll(RECEIPT_HOURS);
+    inFlight.clear();
+    restore(alice, backup);
+
+    exchangeAll(2 * RECEIPT_HOURS, cai);
+
+    assertThat(listMemberNames(alice)).containsExactlyInAnyOrder("ben", "cai");
+  }
+
+  @Test
   void ownerThatHasLostAListEndsItsMemberships() {
     MemoryStorage backup = alice.storage.copy();
     createGroup(true, "ben");

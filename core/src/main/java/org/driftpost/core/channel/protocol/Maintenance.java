@@ -10,6 +10,7 @@ import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.PendingHandshake;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.state.Transmission;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.ResetId;
 import org.driftpost.core.store.RecordStore;
@@ -83,6 +84,7 @@ public final class Maintenance implements ChannelService {
       Session session = channel.session;
       store().commitIfStagingIsFull();
       handshaker.startGeneration(session);
+      cancelGroupNotices(channel);
       if (channel.group != null) {
         channel.group.handleRestore(nowSeconds);
         outbox().withdrawEnvelopes(channel);
@@ -106,6 +108,20 @@ public final class Maintenance implements ChannelService {
     identity().finishRestore();
     // A restore that a crash repeats later would refuse the messages created in between.
     store().commit();
+  }
+
+  /**
+   * The contact may have answered such a notice already, and would now only acknowledge it. Its
+   * group sends it again under a new ID.
+   */
+  private void cancelGroupNotices(Channel channel) {
+    for (OutboxEntry entry : channel.pendingMessages) {
+      Transmission.GroupLink link =
+          entry.transmission == null ? null : entry.transmission.groupLink;
+      if (link != null && !link.isCopy()) {
+        outbox().finish(entry, OutboxEntry.CANCELLED);
+      }
+    }
   }
 
   /** Commits the owner's deletion, and erases it from the disk. */
