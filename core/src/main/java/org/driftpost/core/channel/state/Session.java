@@ -118,7 +118,6 @@ public final class Session {
     this.channel = channel;
   }
 
-  /** Returns whether the session has ended until the owner acts. */
   /**
    * Returns a value that changes when the contact restores a backup or reconnects; 0 until the
    * first handshake is answered.
@@ -129,6 +128,7 @@ public final class Session {
         : (Arrays.hashCode(rootKey) + recovery.peerInstance) * 2 + 1;
   }
 
+  /** Returns whether the session has ended until the owner acts. */
   public boolean isStopped() {
     return state == State.SUPERSEDED || state == State.REJECTED;
   }
