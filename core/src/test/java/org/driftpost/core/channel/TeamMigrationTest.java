@@ -21,10 +21,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Alice's groups from the records of release 0.2.0. Ben has removed dawa, a member of "group".
  * Alice removed fay, the first member of "gap" and "gap-list", and then wrote to both. She wrote to
- * "swap" and "swap-list", and then replaced ben by emil. Only emil has had envelopes since.
+ * "swap" and "swap-list", and then replaced ben by emil. Only emil has had envelopes since. Carol
+ * has the first of three equal texts in "burst".
  */
 class TeamMigrationTest extends GroupFixture {
-  private static final int STORED_HOURS = 20;
+  private static final int STORED_HOURS = 21;
 
   private final TestEndpoint ben = createEndpoint();
   private final TestEndpoint carol = createEndpoint();
@@ -103,6 +104,14 @@ class TeamMigrationTest extends GroupFixture {
   void pendingTeamMessageIsSealedAgainAtOnce() {
     exchangeAll(1);
     assertThat(describeConversation(carol, "gap")).containsExactly("pending");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void equalTextsOfOneSecondAreEachShown(boolean withOldEnvelopes) {
+    carol.fetch(withOldEnvelopes ? oldEnvelopes : List.of());
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(describeConversation(carol, "burst")).containsExactly("ok", "ok", "ok");
   }
 
   @Test

@@ -72,7 +72,9 @@ public record PacketBuilder(ChannelContext context, KeyUpdater keyUpdater)
     if (group != null) {
       long orderKey = message.getProgress().orderKey;
       if (message.channel.isTeam() && TeamOrder.isLamportKey(orderKey)) {
-        orderKey = TeamOrder.computeKey(message.getWrittenSeconds(), 0, identity().getPublicKey());
+        int offset = TeamOrder.getLamportOffset(orderKey);
+        orderKey =
+            TeamOrder.computeKey(message.getWrittenSeconds(), offset, identity().getPublicKey());
       }
       packet.group =
           new GroupOption(

@@ -56,7 +56,9 @@ record RepeatDetector(
     boolean isDeleted = entry.hasAnyFlag(InboxEntry.HIDDEN);
     if (conversation.isTeam() && TeamOrder.isLamportKey(entry.orderKey)) {
       // Release 0.2.0 gave each member's copy an ID of its own.
-      return laterSeconds == 0 && (isDeleted || hasSameText(entry));
+      return laterSeconds == 0
+          && TeamOrder.matchesLamportKey(orderKey, entry.orderKey)
+          && (isDeleted || hasSameText(entry));
     }
     if (entry.orderKey != orderKey) {
       return false;

@@ -2,6 +2,7 @@ package org.driftpost.core.channel.state;
 
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.GroupOption;
 
 /**
  * The order of a team's messages, which is the same on each node. A position is a hybrid logical
@@ -42,6 +43,18 @@ public final class TeamOrder {
   /** Returns whether release 0.2.0 stored the key, which then holds a counter and no time. */
   public static boolean isLamportKey(long orderKey) {
     return orderKey < 1L << (Integer.SIZE + Short.SIZE);
+  }
+
+  /** Returns the offset that separates the messages of one second by their 0.2.0 counter. */
+  public static int getLamportOffset(long lamportKey) {
+    return GroupOption.computeLamportOffset(lamportKey >>> Short.SIZE);
+  }
+
+  /** Returns whether a key may be for the same message as {@code lamportKey} from that second. */
+  public static boolean matchesLamportKey(long orderKey, long lamportKey) {
+    long offset = (orderKey >>> WRITER_BITS) & ((1 << SUBSECOND_BITS) - 1);
+    // Release 0.3.0 gives them all the offset 0.
+    return offset == 0 || offset == getLamportOffset(lamportKey);
   }
 
   /** Returns the position of {@code orderKey} relative to a time; 0 if it is out of range. */

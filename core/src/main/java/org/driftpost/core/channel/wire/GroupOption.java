@@ -12,6 +12,11 @@ import java.util.function.IntPredicate;
 public record GroupOption(long groupId, int digest, int positionOffset) {
   static final int OPTION_BYTES = 1 + 8 + 4 + 4;
 
+  /** Returns a nonzero position within one second for a Lamport clock of release 0.2.0. */
+  public static int computeLamportOffset(long clock) {
+    return 1 + (int) Math.floorMod(clock, 255L);
+  }
+
   void encode(ByteBuffer output) {
     output.putLong(groupId).putInt(digest).putInt(positionOffset);
   }
@@ -19,9 +24,7 @@ public record GroupOption(long groupId, int digest, int positionOffset) {
   /** Release 0.2.0 wrote a team's 4-byte ID and a Lamport clock, and only that ID shows it. */
   static GroupOption decode(ByteBuffer input, IntPredicate isShortTeamId) {
     if (input.remaining() >= Integer.BYTES && isShortTeamId.test(input.getInt(input.position()))) {
-      GroupOption option = new GroupOption(input.getInt(), 0, 0);
-      Fields.getVarint(input);
-      return option;
+      return new GroupOption(input.getInt(), 0, computeLamportOffset(Fields.getVarint(input)));
     }
     return new GroupOption(input.getLong(), input.getInt(), input.getInt());
   }
