@@ -8,6 +8,7 @@ from primitives import Reader, compute_prf, compute_sha256, decode_integer, enco
 
 HELLO, CLAIM, PAGE, REQUEST, REPLY, BATCH, ACKNOWLEDGMENT, CONFIRMATION, DIRECT = range(1, 10)
 OFFER, ANSWER, COPIES, VACCINES, END = range(10, 15)
+DECLINED = 23
 OFFER_MODE = 26
 SIGNATURE = 32
 TRANSFER = 64

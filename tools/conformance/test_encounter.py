@@ -2,7 +2,7 @@
 
 import random
 
-from encounter import ANSWER, CLAIM, HELLO, OFFER, PHONE, STAY, Encounter, get_coarse_time
+from encounter import ANSWER, CLAIM, DECLINED, HELLO, OFFER, PHONE, STAY, Encounter, get_coarse_time
 from filters import encode_rice_page
 from fixtures import DaemonTestCase, create_envelopes
 from link import Link
@@ -88,6 +88,8 @@ class ZonedPhoneTest(DaemonTestCase):
         encounter = self.start_encounter()
         batch = [*expired, valid[0], *distant, *unknown_zone, valid[1]]
         self.assertEqual(encounter.hand_off_envelopes(batch), valid)
+        addresses = b"".join(envelope[1:9] for envelope in expired + distant + unknown_zone)
+        self.assertEqual(encounter.receive_record(DECLINED), addresses)
 
 
 class BaselineTest(DaemonTestCase):
