@@ -133,6 +133,11 @@ public final class HostedNode implements ApiHost, Closeable {
   }
 
   @Override
+  public @Nullable Node findReadOnlyCopy() throws IOException {
+    return storedNode.findReadOnlyCopy();
+  }
+
+  @Override
   public long getWallMillis() {
     return clock.getWallMillis();
   }

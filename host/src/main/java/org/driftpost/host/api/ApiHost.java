@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 public interface ApiHost {
   Node getNode();
 
+  /** Returns a copy of the node in memory if its disk has become read-only, and otherwise null. */
+  default @Nullable Node findReadOnlyCopy() throws IOException {
+    return null;
+  }
+
   /** Returns the wall clock that the node reads. */
   long getWallMillis();
 

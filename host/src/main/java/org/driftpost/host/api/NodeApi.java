@@ -12,6 +12,7 @@ import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.model.ChannelFailureException;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.StorageException;
 
 /**
  * Executes the API's operations on a node, for the HTTP server, a {@link PageBridge}, or a command
@@ -23,9 +24,13 @@ public final class NodeApi {
   private final StatusReport statusReport;
 
   public NodeApi(ApiHost host) {
+    this(host, host.getNode());
+  }
+
+  private NodeApi(ApiHost host, Node node) {
     this.host = host;
-    node = host.getNode();
-    statusReport = new StatusReport(host);
+    this.node = node;
+    statusReport = new StatusReport(host, node);
   }
 
   /** Returns the result, which is on disk by then if the operation changes anything. */
@@ -34,6 +39,13 @@ public final class NodeApi {
       long commitCount = node.getCommitCount();
       try {
         return dispatchRequest(route, values);
+      } catch (StorageException e) {
+        // Reloading the node needs a sync, which a disk that has become read-only refuses.
+        Node copy = route.getMethod().equals("GET") ? host.findReadOnlyCopy() : null;
+        if (copy == null) {
+          throw e;
+        }
+        return new NodeApi(host, copy).dispatchRequest(route, values);
       } catch (RuntimeException e) {
         if (ApiError.convertException(e).getStatusCode() != ApiError.INTERNAL_STATUS_CODE) {
           throw e;

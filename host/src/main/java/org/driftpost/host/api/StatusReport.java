@@ -23,14 +23,15 @@ final class StatusReport {
   private static final long LOW_DISK_BYTES = 1_000_000;
 
   private final ApiHost host;
+  private final Node node;
   private final ContactWarnings contactWarnings = new ContactWarnings();
 
-  StatusReport(ApiHost host) {
+  StatusReport(ApiHost host, Node node) {
     this.host = host;
+    this.node = node;
   }
 
   ObjectNode createReport() {
-    Node node = host.getNode();
     NodeStatus status = node.getStatus();
     NetworkFile network = node.getNetwork();
     ObjectNode report =
@@ -74,7 +75,7 @@ final class StatusReport {
   }
 
   private void addDeviceWarnings(ArrayNode warnings, NodeStatus status) {
-    Messenger messenger = host.getNode().getMessenger();
+    Messenger messenger = node.getMessenger();
     // The owner's data evicts carried envelopes, so a full store alone needs no warning.
     Warning.OUTBOX_FULL.addIf(messenger.getOutboxUsedShare() > NEARLY_FULL_SHARE, warnings);
     Warning.DISK_FULL.addIf(host.getUsableDiskBytes() < LOW_DISK_BYTES, warnings);

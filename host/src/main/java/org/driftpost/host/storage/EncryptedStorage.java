@@ -159,7 +159,7 @@ final class EncryptedStorage extends ForwardingStorage {
       keystream = findKeystream(name, stored);
       if (keystream == null) {
         // The header is damaged, or is one of release 0.1.0, which has no check value.
-        byte[] copy = nonceCopies.findNonce(name);
+        byte[] copy = recoverNonce(name);
         byte[] nonce = copy == null ? stored : copy;
         keystream = findKeystream(name, nonce);
         keystream = keystream == null ? new Keystream(getOldestCipher(name), nonce) : keystream;
@@ -168,6 +168,18 @@ final class EncryptedStorage extends ForwardingStorage {
       nonceCopies.saveNonce(name, keystream.nonce());
     }
     return keystream;
+  }
+
+  /** The content comes first, because the copy is missing or stale after an upgrade or a crash. */
+  private byte @Nullable [] recoverNonce(String name) throws IOException {
+    if (!StoreSnapshot.isLogFile(name)) {
+      return null;
+    }
+    byte[] file = new byte[Math.toIntExact(files.getSize(name))];
+    files.read(name, 0, file, 0, file.length);
+    byte[] nonce = getNewestCipher(name).recoverNonce(file);
+    nonce = nonce == null ? getOldestCipher(name).recoverNonce(file) : nonce;
+    return nonce == null ? nonceCopies.findNonce(name) : nonce;
   }
 
   /** Returns null unless the check value of {@code stored} identifies a key. */

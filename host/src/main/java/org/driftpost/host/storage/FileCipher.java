@@ -20,14 +20,21 @@ final class FileCipher {
   /** The block index of the check value. No file is long enough to reach it. */
   private static final int CHECK_BLOCK_INDEX = -1;
 
+  private final SecretKeySpec key;
   private final Cipher cipher;
   private final SecureRandom random = new SecureRandom();
 
   FileCipher(byte[] key) {
+    this.key = new SecretKeySpec(key, "AES");
+    // CTR mode would need an init for each position, and Android then builds a new engine.
+    cipher = createCipher(Cipher.ENCRYPT_MODE, this.key);
+  }
+
+  private static Cipher createCipher(int mode, SecretKeySpec key) {
     try {
-      // CTR mode would need an init for each position, and Android then builds a new engine.
-      cipher = Cipher.getInstance("AES/ECB/NoPadding");
-      cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"));
+      Cipher created = Cipher.getInstance("AES/ECB/NoPadding");
+      created.init(mode, key);
+      return created;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JVM lacks AES", e);
     }
@@ -53,6 +60,29 @@ final class FileCipher {
       }
       if (distance <= 1) {
         return nonce;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns this key's nonce of a whole file whose header is lost, or null. A block of zeros is
+   * stored as its keystream, and so decrypts to its counter; the log pads with such blocks.
+   */
+  byte @Nullable [] recoverNonce(byte[] file) {
+    int blockCount = (file.length - NONCE_BYTES) / BLOCK_BYTES;
+    if (blockCount <= 0) {
+      return null;
+    }
+    byte[] counters =
+        createCipher(Cipher.DECRYPT_MODE, key).update(file, NONCE_BYTES, blockCount * BLOCK_BYTES);
+    for (int index = 0; index < blockCount; index++) {
+      int start = index * BLOCK_BYTES;
+      if (ByteBuffer.wrap(counters).getInt(start + NONCE_BYTES) == index) {
+        byte[] nonce = Arrays.copyOfRange(counters, start, start + NONCE_BYTES);
+        if (Arrays.equals(nonce, completeNonce(Arrays.copyOf(nonce, RANDOM_BYTES)))) {
+          return nonce;
+        }
       }
     }
     return null;

@@ -16,13 +16,24 @@ import org.jspecify.annotations.Nullable;
 
 /** A node that is open on its locked data directory. Not thread-safe. */
 public final class StoredNode implements Closeable {
+  private final DataDirectory directory;
+  private final Clock clock;
   private final DirectoryLock lock;
   private final StoreFiles store;
   private final Node node;
   private final boolean restored;
   private boolean restorePending;
+  private @Nullable Node readOnlyCopy;
+  private long copiedCommitCount;
 
-  private StoredNode(DirectoryLock lock, StoreFiles store, Clock clock, NodeListener listener) {
+  private StoredNode(
+      DataDirectory directory,
+      DirectoryLock lock,
+      StoreFiles store,
+      Clock clock,
+      NodeListener listener) {
+    this.directory = directory;
+    this.clock = clock;
     this.lock = lock;
     this.store = store;
     restored = store.isRestored();
@@ -86,7 +97,7 @@ public final class StoredNode implements Closeable {
     StoreFiles store = null;
     try {
       store = directory.openStore(wrapper);
-      return new StoredNode(lock, store, clock, listener);
+      return new StoredNode(directory, lock, store, clock, listener);
     } catch (IOException | RuntimeException e) {
       try (lock) {
         if (store != null) {
@@ -99,6 +110,18 @@ public final class StoredNode implements Closeable {
 
   public Node getNode() {
     return node;
+  }
+
+  /** Returns a copy in memory if the disk has become read-only. Its changes are discarded. */
+  public @Nullable Node findReadOnlyCopy() throws IOException {
+    if (directory.isWritable()) {
+      readOnlyCopy = null;
+    } else if (readOnlyCopy == null || copiedCommitCount != node.getCommitCount()) {
+      copiedCommitCount = node.getCommitCount();
+      Storage copy = new MemoryCopy(store.getStorage());
+      readOnlyCopy = Node.open(createPlatform(copy, clock, NodeListener.NONE));
+    }
+    return readOnlyCopy;
   }
 
   public StoreFiles getStore() {

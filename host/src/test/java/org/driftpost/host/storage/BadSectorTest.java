@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Storage;
@@ -63,7 +64,10 @@ class BadSectorTest {
       RecordStore store = RecordStore.create(files.getStorage(), 100_000, 0, NodeListener.NONE);
       store.putSingle(RecordType.IDENTITY, new byte[50]);
       for (int i = 0; i < RECORD_COUNT; i++) {
-        store.insert(RecordType.INBOX, new byte[BODY_BYTES], 0, BODY_BYTES, 0);
+        // Zeros would reveal the nonce of each segment.
+        byte[] body = new byte[BODY_BYTES];
+        Arrays.fill(body, (byte) 1);
+        store.insert(RecordType.INBOX, body, 0, BODY_BYTES, 0);
         store.commit();
       }
       files.renewMarker();
@@ -97,6 +101,21 @@ class BadSectorTest {
           assertUsable(files.getStorage(), file + " at " + start);
         }
       }
+    }
+  }
+
+  @Test
+  void headerThatWasLostBeforeTheUpgradeIsRecoveredFromZeros() throws IOException {
+    for (Path copy : PrivateFiles.listFiles(original, ".nonce-*")) {
+      Files.delete(copy);
+    }
+    Path segment = Collections.min(listSegments());
+    byte[] content = Files.readAllBytes(segment);
+    Arrays.fill(content, 0, SECTOR_BYTES, (byte) 0);
+    Files.write(segment, content);
+
+    try (StoreFiles files = StoreFiles.open(original, wrapper, false)) {
+      assertUsable(files.getStorage(), "first segment");
     }
   }
 

@@ -82,11 +82,15 @@ class ReadOnlyDiskTest {
   void directoryInWhichNoFileOpensForWritingIsReadOnly() throws IOException {
     DataDirectory directory = createNode(false);
     assertThat(directory.isWritable()).isTrue();
+    StoredNode running = openNode(directory);
+    assertThat(running.findReadOnlyCopy()).isNull();
     // As after an ext4 error, access(2) succeeds, and open(2) fails for another reason than a mode.
     Files.delete(root.resolve("node/api-address"));
     Files.createDirectory(root.resolve("node/api-address"));
 
     assertThat(directory.isWritable()).isFalse();
+    assertThat(running.findReadOnlyCopy().getMessenger().listContacts()).hasSize(1);
+    running.close();
   }
 
   private DataDirectory createNode(boolean encrypted) throws IOException {
