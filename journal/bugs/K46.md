@@ -6,7 +6,7 @@
 
 **Cause.** The creator signed only a confirmed replacement, and a block only for the members that it listed.
 
-**Fix.** It signs a revocation while a replacement is reported or offered, and admits the device again when it declines. A contact that it blocks after a restore gets a removal in each older team, listed or not. A restored creator that gets its own revocation back stores a report, so its private messages wait too. Seed 2018195 was an error of the check ([K20](K20.md)).
+**Fix.** It signs a revocation while a replacement is reported or offered, and admits the device again when it declines. A contact that it blocks after a restore gets a removal in each older team, listed or not. That includes one that the backup lists as removed, which the first version missed (seed 95206). A restored creator that gets its own revocation back stores a report, so its private messages wait too. Seed 2018195 was an error of the check ([K20](K20.md)).
 
 **Cost.** Any contact of the creator can suspend a member until the creator declines. A removal of an unlisted contact shows members its key, and takes one of the first 128 indexes.
 

@@ -170,6 +170,25 @@ class ExclusionTest extends GroupFixture {
   }
 
   @Test
+  void restoredCreatorsBlockEndsAnAdditionThatItHasLost() {
+    createGroup(false, "ben", "cai");
+    setMembers("cai");
+    exchangeAll(RECEIPT_HOURS);
+    MemoryStorage backup = alice.storage.copy();
+    setMembers("ben", "cai");
+    exchangeAll(RECEIPT_HOURS);
+    restore(alice, backup);
+    long benId = alice.getContact("ben").id();
+    alice.getMessenger().removeContact("ben");
+    alice.getMessenger().unblockContact(benId);
+
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(listMemberNames(alice)).containsExactly("cai");
+    assertThat(listMemberNames(cai)).containsExactly("alice");
+  }
+
+  @Test
   void ownerThatHasLostAListEndsItsMemberships() {
     MemoryStorage backup = alice.storage.copy();
     createGroup(true, "ben");

@@ -151,6 +151,13 @@ public record TeamRosters(ChannelContext context, ContactDevices devices)
       if (entry == null && contact != null && !member.isActive() && !team.isCatchingUp()) {
         excludeUnsigned(team, member, contact);
       }
+      if (entry != null
+          && entry.isEnded()
+          && contact != null
+          && isBlockedSinceRestore(contact, entry)) {
+        // The restore may have lost a later addition.
+        revoke(team, member, Kind.REMOVED);
+      }
       if (entry == null || entry.isEnded() || contact == null) {
         continue;
       }
@@ -212,6 +219,15 @@ public record TeamRosters(ChannelContext context, ContactDevices devices)
         sign(team, team.findOrAddMember(blocked.id), Kind.REMOVED, block.staticKey(), 0, "");
       }
     }
+  }
+
+  /** Returns whether the block of {@code contact} follows a restore that follows {@code entry}. */
+  private boolean isBlockedSinceRestore(Channel contact, RosterEntry entry) {
+    long restoreSeconds =
+        contact.removed && contact.restriction != null ? contact.restriction.sourceId() : 0;
+    // No new entry would follow a time from a clock that was ahead.
+    return restoreSeconds > Group.getVersionSeconds(entry.version())
+        && restoreSeconds <= clock().getNowSeconds();
   }
 
   private static boolean hasEntry(Group team, Channel contact, byte[] key) {
