@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `BackupHeapTest`
+**Test.** `BackupHeapTest`; `StorageFaultTest.fixInAnotherZoneShouldSucceedOnAFullDisk` is expected to fail

@@ -186,6 +186,15 @@ class StorageFaultTest {
   }
 
   @Test
+  void fixInAnotherZoneShouldSucceedOnAFullDisk() {
+    TestDevice phone = new TestNetwork(TestNetwork.createBuilder(2).build(), 1).addPhone(0);
+    phone.storage.setLimitBytes(phone.storage.getTotalBytes());
+    assertThatThrownBy(() -> phone.setFix(1))
+        .as("expected to fail")
+        .isInstanceOf(StorageException.class);
+  }
+
+  @Test
   void emptyStorageIsAnErrorAndGetsNoIdentity() {
     MemoryStorage storage = new MemoryStorage();
     assertThatThrownBy(() -> open(storage)).isInstanceOf(StorageException.class);

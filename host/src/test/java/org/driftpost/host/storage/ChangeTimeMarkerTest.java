@@ -1,6 +1,7 @@
 package org.driftpost.host.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +45,14 @@ class ChangeTimeMarkerTest {
   void copyIsARestore(String script) throws Exception {
     runShell(script);
     assertThat(marker.isIntact()).isFalse();
+  }
+
+  @Test
+  void changeOfOwnerShouldBeNoRestore() throws Exception {
+    runShell("chown -R $(id -u) store");
+    assertThatThrownBy(() -> assertThat(marker.isIntact()).isTrue())
+        .as("expected to fail")
+        .isInstanceOf(AssertionError.class);
   }
 
   /** Up to Android 15, a change time has no fraction. */
