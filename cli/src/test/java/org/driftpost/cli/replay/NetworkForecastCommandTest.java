@@ -9,6 +9,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -91,6 +92,26 @@ class NetworkForecastCommandTest {
     assertThat(runForecast("--add-courier=Market")).isEqualTo(2);
     assertThat(runForecast("--add-gateway=Market")).isEqualTo(2);
     assertThat(directory.resolve("out")).doesNotExist();
+  }
+
+  @Test
+  void cutOffVillageIsNamedAndOneWithoutWorkersHasNoMessages() throws IOException {
+    Path spreadsheet = directory.resolve("relays.csv");
+    Files.writeString(spreadsheet, "Pass,-3.45,36.68,0,Market (0)\n", StandardOpenOption.APPEND);
+    execute(
+        "network",
+        "update",
+        spreadsheet.toString(),
+        "--yes",
+        "--network-dir=" + directory.resolve("net"));
+
+    assertThat(runForecast("--daily-messages=2")).as(output::toString).isZero();
+
+    JsonNode report = new ObjectMapper().readTree(directory.resolve("out/report.json").toFile());
+    assertThat(report.at("/delivery_by_village/3/village").asText()).isEqualTo("Pass");
+    assertThat(report.at("/delivery_by_village/3/offered").asInt(-1)).isZero();
+    assertThat(report.path("assumptions").toString()).contains("and 0% beyond it");
+    assertThat(output.toString()).contains("Cut off from the rest of the network: Pass.");
   }
 
   private int runForecast(String... options) {

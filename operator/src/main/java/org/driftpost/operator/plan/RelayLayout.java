@@ -1,12 +1,15 @@
 package org.driftpost.operator.plan;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.Projection;
@@ -100,6 +103,28 @@ public final class RelayLayout {
   /** Returns whether the spreadsheet has routes. If so, nobody travels on an added one. */
   public boolean hasListedRoutes() {
     return !listedRoutes.isEmpty() || !closedRoutes.isEmpty();
+  }
+
+  /** Returns whether {@code route}, one of {@link #connectSites}, is closed in the spreadsheet. */
+  public boolean isClosed(SiteRoute route) {
+    return closedRoutes.contains(route);
+  }
+
+  /**
+   * Returns the relays outside the connected part with the most workers.
+   *
+   * @param links lists of relays that are connected in addition to the listed routes
+   */
+  public List<Integer> findCutOffRelays(List<List<Integer>> links) {
+    DisjointSets parts = new DisjointSets(rows.size());
+    (hasListedRoutes() ? listedRoutes : connectSites())
+        .forEach(route -> parts.join(route.first(), route.second()));
+    links.forEach(link -> link.forEach(relay -> parts.join(relay, link.get(0))));
+    long[] workerCounts = new long[rows.size()];
+    List<Integer> relays = IntStream.range(0, rows.size()).boxed().toList();
+    relays.forEach(relay -> workerCounts[parts.findRoot(relay)] += rows.get(relay).workers());
+    int largest = Collections.max(relays, Comparator.comparingLong(root -> workerCounts[root]));
+    return relays.stream().filter(relay -> parts.findRoot(relay) != largest).toList();
   }
 
   public double getLengthMetres(SiteRoute route) {

@@ -2,6 +2,7 @@ package org.driftpost.replay.forecast;
 
 import static org.driftpost.replay.report.Figures.formatBytes;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -101,7 +102,10 @@ public record Assumptions(
     List<MapSpec.MapVillage> villages = new ArrayList<>();
     for (RelayRow row : layout.getRows()) {
       int phoneCount =
-          Math.max(MapGenerator.MIN_PHONE_COUNT, (int) Math.round(phoneShare * row.workers()));
+          row.workers() == 0
+              ? 0
+              : Math.max(
+                  MapGenerator.MIN_PHONE_COUNT, (int) Math.round(phoneShare * row.workers()));
       Position position = layout.getPositions().get(villages.size());
       int district = districts[villages.size()];
       villages.add(
@@ -126,23 +130,33 @@ public record Assumptions(
     return layout.hasListedRoutes() ? route.dailyTrips() : UNLISTED_DAILY_TRIPS;
   }
 
-  /** Returns the assumptions as sentences. */
-  List<String> describe(Deployment deployment) {
+  private static double computeOfferedPercent(JsonNode delivery, String range) {
+    return 100
+        * delivery.path(range).path("offered").asDouble()
+        / Math.max(1, delivery.at("/all/offered").asInt());
+  }
+
+  /** Returns the assumptions as sentences, with the mix of messages in {@code delivery}. */
+  List<String> describe(Deployment deployment, JsonNode delivery) {
     List<String> sentences =
         new ArrayList<>(
             List.of(
                 "Movement and traffic are synthetic estimates, not measurements of your region.",
                 "People travel between villages only on the routes, as often as the spreadsheet says, counting both directions. They return by the same way, on foot up to %s km and otherwise by vehicle. A courier drives its route and back every day."
                     .formatted(MapGenerator.MAX_WALK_METRES / 1_000),
-                "The low figure has half of those trips and twice the messages. The high one has twice the trips.",
-                "An interval is the 95%% range of chance, from %s runs. It does not cover errors in the spreadsheet or in these assumptions, so plan with the low figure."
+                "The low figure has half of those trips and twice the messages. The high one has twice the trips. Each is one run, so chance can put the three figures out of order.",
+                "An interval is the 95%% range of chance, from %s runs. It does not cover errors in the spreadsheet or in these assumptions, so plan with the lowest figure."
                     .formatted(Estimate.RUN_COUNT),
                 "Workers live in hamlets around their relay, work in teams by day, and come to the relay on some days. Their radios are on about half of the day, and three relays in ten have no power at night.",
                 String.format(
                     Locale.ROOT,
-                    "A worker sends %.1f messages a day: 40%% within the village, 40%% within a district of about %,d workers, and 20%% beyond it.",
+                    "A worker sends %.1f messages a day: here %.0f%% within the village, %.0f%% to other villages of a district of about %,d workers, and %.0f%% beyond it. A village with workers has at least %d phones, which share its messages.",
                     dailyMessages,
-                    Districts.WORKER_COUNT),
+                    computeOfferedPercent(delivery, "same_village"),
+                    computeOfferedPercent(delivery, "same_area"),
+                    Districts.WORKER_COUNT,
+                    computeOfferedPercent(delivery, "other_area"),
+                    MapGenerator.MIN_PHONE_COUNT),
                 "A phone has %s for Driftpost, and a relay %s."
                     .formatted(
                         formatBytes((double) phoneStorageBytes), formatBytes(RELAY_STORAGE_BYTES)),

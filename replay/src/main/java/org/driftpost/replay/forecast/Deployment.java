@@ -1,5 +1,6 @@
 package org.driftpost.replay.forecast;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +31,9 @@ public record Deployment(
           "a forecast takes at most %s villages, but the network has %s"
               .formatted(MapGenerator.MAX_VILLAGE_COUNT, villageCount));
     }
+    if (layout.countWorkers() == 0) {
+      throw new RefusedException("a forecast needs workers, but every village has 0");
+    }
     // The rows' order would otherwise decide the random draws.
     layout =
         new RelayLayout(
@@ -55,6 +59,13 @@ public record Deployment(
         .map(courier -> findVillage(layout, courier.stops().get(0)))
         .distinct()
         .toList();
+  }
+
+  /** Returns the villages that neither routes, couriers nor gateways join to most workers. */
+  List<String> listCutOffVillages() {
+    List<List<Integer>> links = new ArrayList<>(listCourierStops());
+    links.add(listGatewayVillages());
+    return layout.findCutOffRelays(links).stream().map(layout::getName).toList();
   }
 
   /** Returns the network file that {@code network create} would plan, with the replay's keys. */

@@ -24,6 +24,7 @@ final class Districts {
     // district.
     for (int village :
         villages.stream()
+            .filter(index -> rows.get(index).workers() > 0)
             .sorted(Comparator.comparingInt(index -> -rows.get(index).workers()))
             .toList()) {
       boolean nearTown = false;

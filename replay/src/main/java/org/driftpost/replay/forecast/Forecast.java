@@ -54,6 +54,7 @@ public final class Forecast {
     PooledRuns expected = runReplicates(current);
     report.setAll(expected.toJson());
     report.set("routes", expected.poolRoutes());
+    current.listCutOffVillages().forEach(report.putArray("cut_off_villages")::add);
     JsonNode low = runReplay(current, assumptions.withDoubleLoad(), LOW_TRIP_FACTOR, 0);
     report.set("low", new PooledRuns(low, expected).toJson());
     JsonNode high = runReplay(current, assumptions, HIGH_TRIP_FACTOR, 0);
@@ -64,7 +65,9 @@ public final class Forecast {
       changes.forEach(whatIf.putArray("changes")::add);
       report.set("what_if", whatIf);
     }
-    assumptions.describe(current).forEach(report.putArray("assumptions")::add);
+    assumptions
+        .describe(current, report.path("delivery"))
+        .forEach(report.putArray("assumptions")::add);
     ReportWriter.writeFiles(report, ForecastPage.render(report, current.layout()), outputDirectory);
     return report;
   }

@@ -14,6 +14,7 @@ import java.util.StringJoiner;
 import java.util.function.Function;
 import org.driftpost.operator.map.HtmlPage;
 import org.driftpost.operator.map.VillageMap;
+import org.driftpost.operator.plan.NameList;
 import org.driftpost.operator.plan.RelayLayout;
 import org.driftpost.replay.report.DeliveryColors;
 import org.driftpost.replay.report.Figures;
@@ -54,12 +55,13 @@ public final class ForecastPage {
   /** Returns the opening sentences of report.html. */
   public static List<String> listSentences(JsonNode report) {
     List<String> sentences = new ArrayList<>();
-    sentences.add(
-        "If the spreadsheet is right, %s of messages could arrive within three days. With less travel and more messages it is %s; plan with that figure. With more travel it is %s."
-            .formatted(
-                formatShare(report.at("/delivery/all"), TTL_KEY),
-                formatShare(report.at("/low/delivery/all"), TTL_KEY),
-                formatShare(report.at("/high/delivery/all"), TTL_KEY)));
+    sentences.add(describeCases(report));
+    List<String> cutOffNames =
+        report.path("cut_off_villages").valueStream().map(JsonNode::asText).toList();
+    if (!cutOffNames.isEmpty()) {
+      sentences.add(
+          "Cut off from the rest of the network: " + NameList.formatNames(cutOffNames) + ".");
+    }
     List<String> worse = new ArrayList<>();
     for (JsonNode village : report.path("delivery_by_village")) {
       if (village.path("clearly_worse").asBoolean()) {
@@ -69,10 +71,11 @@ public final class ForecastPage {
     int unnamedCount = Math.max(0, worse.size() - NAMED_VILLAGE_COUNT);
     String names = String.join(", ", worse.subList(0, worse.size() - unnamedCount));
     String ending = unnamedCount > 0 ? ", and " + unnamedCount + " more." : ".";
-    sentences.add(
-        worse.isEmpty()
-            ? "No village is served worse than the network by more than chance explains."
-            : "Served clearly worse than the network: " + names + ending);
+    if (!worse.isEmpty()) {
+      sentences.add("Served clearly worse than the network: " + names + ending);
+    } else if (cutOffNames.isEmpty()) {
+      sentences.add("No village is served worse than the network by more than chance explains.");
+    }
     String lossInterval = "/" + RouteLosses.LOSS_KEY + "_interval/";
     if (report.at("/routes/0" + lossInterval + 0).asDouble()
         > report.at("/routes/1" + lossInterval + 1).asDouble()) {
@@ -99,6 +102,22 @@ public final class ForecastPage {
     return sentences;
   }
 
+  private static String describeCases(JsonNode report) {
+    JsonNode expected = report.at("/delivery/all");
+    JsonNode low = report.at("/low/delivery/all");
+    JsonNode high = report.at("/high/delivery/all");
+    double share = expected.path(TTL_KEY).asDouble();
+    return "If the spreadsheet is right, %s of messages could arrive within three days. With less travel and more messages it is %s%s. With more travel it is %s%s."
+        .formatted(
+            formatShare(expected, TTL_KEY),
+            formatShare(low, TTL_KEY),
+            low.path(TTL_KEY).asDouble() > share
+                ? ", which is higher only by chance; plan with the first figure"
+                : "; plan with that figure",
+            formatShare(high, TTL_KEY),
+            high.path(TTL_KEY).asDouble() < share ? ", which is lower only by chance" : "");
+  }
+
   private void addVillages() {
     // Villages that only the variant has come last.
     Map<String, List<String>> rowsByName = new LinkedHashMap<>();
@@ -114,7 +133,7 @@ public final class ForecastPage {
     }
     page.addWideSection(
         "Villages, worst first",
-        "Where two intervals overlap, the order may be chance. A dash means that no message was simulated.",
+        "Where two intervals overlap, the order may be chance, also within a row: low and high are one run each. A dash means that no message was simulated.",
         HtmlPage.createLongTable(
             createHeader("Village", "Workers"),
             List.copyOf(rowsByName.values()),

@@ -67,8 +67,9 @@ public final class Figures {
   }
 
   public static String formatPercent(JsonNode share) {
-    // Rounds down, so that 99.6% does not read as all.
-    return share.isNumber() ? (int) (100 * share.asDouble() + 1e-9) + "%" : "-";
+    // 99.6% must not read as all.
+    long maxPercent = share.asDouble() < 1 - 1e-9 ? 99 : Long.MAX_VALUE;
+    return share.isNumber() ? Math.min(maxPercent, Math.round(100 * share.asDouble())) + "%" : "-";
   }
 
   public static String formatShare(JsonNode share) {

@@ -66,7 +66,10 @@ final class HtmlReport {
     JsonNode far = report.at("/delivery/other_area/within_ttl");
     String worst =
         "The worst served village, {village}, received {within_ttl:percent} of its messages";
-    String ending = ", and " + formatPercent(far) + " of those between districts arrived.";
+    String ending =
+        ". In the whole network, "
+            + formatPercent(far)
+            + " of the messages between districts arrived.";
     return fillTemplate(village, worst) + (far.isNumber() ? ending : ".");
   }
 

@@ -110,7 +110,7 @@ class ReportWriterTest {
     assertThat(report.at("/relay_storage/hourly_mean_bytes/2").asInt()).isEqualTo(300);
     assertThat(Files.readString(output.resolve("report.html")))
         .contains(
-            "28% of 7 messages",
+            "29% of 7 messages",
             "worst served village, relay 6", "28.57%", "&lt;b&gt;small", "&lt;late&gt;", "<svg")
         .doesNotContain("<late>", "http");
   }

@@ -53,7 +53,7 @@ public final class MapGenerator {
     ChannelGraph channels = new ChannelGraph(region);
     MessageSampler messages = new MessageSampler(region, channels, map.dailyMessages());
     messages.addBroadcasts(0.04);
-    messages.addConversations(false);
+    messages.addMapConversations();
     EncounterSampler encounters = planMovement(map, region);
     population.numberRelays();
     try (ScenarioWriter out = new ScenarioWriter(directory, ScenarioWriter.OptionalColumn.NAME)) {
@@ -81,6 +81,11 @@ public final class MapGenerator {
   private static Region createTerrain(MapSpec map, long seed) {
     Region region = new Region(seed);
     region.casualTravel = false;
+    double maxWorkersPerPhone =
+        map.villages().stream()
+            .mapToDouble(MapSpec.MapVillage::getWorkersPerPhone)
+            .max()
+            .orElseThrow();
     for (MapSpec.MapVillage village : map.villages()) {
       while (region.districts.size() <= village.area()) {
         region.districts.add(new District(region.districts.size(), null));
@@ -90,9 +95,11 @@ public final class MapGenerator {
               region.districts.get(village.area()),
               new Point(village.position().xMetres(), village.position().yMetres()),
               village.phoneCount());
-      settlement.sampleShare =
-          Math.max(
-              MIN_SAMPLE_SHARE, Math.min(1, (double) village.phoneCount() / village.workerCount()));
+      if (village.phoneCount() < village.workerCount()) {
+        settlement.sampleShare =
+            Math.max(MIN_SAMPLE_SHARE, (double) village.phoneCount() / village.workerCount());
+      }
+      settlement.messageWeight = village.getWorkersPerPhone() / maxWorkersPerPhone;
       region.relayVillages.add(settlement);
     }
     for (Settlement village : region.villages) {

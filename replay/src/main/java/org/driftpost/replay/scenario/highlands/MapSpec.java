@@ -17,11 +17,15 @@ public record MapSpec(
     long phoneStorageBytes,
     long relayStorageBytes) {
   /**
-   * A village with a relay. {@code phoneCount} is at least {@link MapGenerator#MIN_PHONE_COUNT},
-   * and is a sample of {@code workerCount} if that is larger.
+   * A village with a relay. {@code phoneCount} is 0 without workers, and otherwise at least {@link
+   * MapGenerator#MIN_PHONE_COUNT}. The phones together have the messages of {@code workerCount}.
    */
   public record MapVillage(
-      String name, Position position, int phoneCount, int area, int workerCount) {}
+      String name, Position position, int phoneCount, int area, int workerCount) {
+    double getWorkersPerPhone() {
+      return (double) workerCount / Math.max(1, phoneCount);
+    }
+  }
 
   /** {@code dailyTrips} counts the phones that pass, in both directions together. */
   public record MapRoute(int first, int second, double dailyTrips) {}

@@ -47,9 +47,32 @@ final class MessageSampler {
   /** Adds broadcasts and their replies until they are {@code share} of all messages. */
   void addBroadcasts(double share) {
     List<Resident> dispatchers = Resident.filter(region.residents, Resident.Occupation.DISPATCHER);
-    while (rowCount < (int) (rows.length * share)) {
+    dispatchers = dispatchers.stream().filter(this::hasRecipient).toList();
+    while (rowCount < (int) (rows.length * share) && !dispatchers.isEmpty()) {
       addBroadcast(random.pickFrom(dispatchers));
     }
+  }
+
+  private boolean hasRecipient(Resident dispatcher) {
+    return graph.workersByDispatcher.getOrDefault(dispatcher, List.of()).stream()
+        .anyMatch(worker -> getWeight(dispatcher, worker) > 0);
+  }
+
+  private static double getWeight(Resident first, Resident second) {
+    double weight = first.nearestRelay.messageWeight;
+    return first.nearestRelay == second.nearestRelay
+        ? weight
+        : weight * second.nearestRelay.messageWeight;
+  }
+
+  /**
+   * Adds the rest for a map, which may have one area, or one village in each. The share of such a
+   * missing range goes to the other range between villages.
+   */
+  void addMapConversations() {
+    boolean hasOtherArea = !listChannels(MessageRange.OTHER_AREA, false).isEmpty();
+    boolean hasSameArea = !listChannels(MessageRange.SAME_AREA, false).isEmpty();
+    addConversations(hasSameArea ? 0.2 : 0.6, hasOtherArea ? 0.4 : 0.6, false);
   }
 
   /**
@@ -57,10 +80,16 @@ final class MessageSampler {
    * {@code campaign} those shares exclude the broadcasts, and dispatchers have no conversations.
    */
   void addConversations(boolean campaign) {
+    addConversations(0.2, 0.4, campaign);
+  }
+
+  private void addConversations(double otherAreaShare, double sameAreaShare, boolean campaign) {
     int[] broadcastCounts = campaign ? new int[countByRange.length] : countByRange.clone();
     int total = rows.length - (campaign ? rowCount : 0);
-    int otherAreaCount = (int) (total * 0.2) - broadcastCounts[MessageRange.OTHER_AREA.ordinal()];
-    int sameAreaCount = (int) (total * 0.4) - broadcastCounts[MessageRange.SAME_AREA.ordinal()];
+    int otherAreaCount =
+        (int) (total * otherAreaShare) - broadcastCounts[MessageRange.OTHER_AREA.ordinal()];
+    int sameAreaCount =
+        (int) (total * sameAreaShare) - broadcastCounts[MessageRange.SAME_AREA.ordinal()];
     addConversations(MessageRange.OTHER_AREA, otherAreaCount, campaign);
     addConversations(MessageRange.SAME_AREA, sameAreaCount, campaign);
     addConversations(MessageRange.SAME_VILLAGE, rows.length - rowCount, campaign);
@@ -79,18 +108,25 @@ final class MessageSampler {
     }
   }
 
+  private List<ChannelGraph.ResidentPair> listChannels(
+      MessageRange range, boolean withoutDispatchers) {
+    return graph.channels.stream()
+        .filter(pair -> getWeight(pair.first(), pair.second()) > 0)
+        .filter(pair -> ChannelGraph.getRange(pair.first(), pair.second()) == range)
+        .filter(
+            pair ->
+                !withoutDispatchers || pair.first().occupation != Resident.Occupation.DISPATCHER)
+        .toList();
+  }
+
   private void addConversations(MessageRange range, int count, boolean withoutDispatchers) {
-    List<ChannelGraph.ResidentPair> candidates =
-        graph.channels.stream()
-            .filter(pair -> ChannelGraph.getRange(pair.first(), pair.second()) == range)
-            .filter(
-                pair ->
-                    !withoutDispatchers
-                        || pair.first().occupation != Resident.Occupation.DISPATCHER)
-            .toList();
+    List<ChannelGraph.ResidentPair> candidates = listChannels(range, withoutDispatchers);
     // A channel's activity has a Pareto distribution of shape 1.3, capped at 100.
     double[] weights = new double[candidates.size()];
     Arrays.setAll(weights, index -> min(100, pow(1 - random.nextDouble(), -1 / 1.3) - 0.9));
+    for (int index = 0; index < weights.length; index++) {
+      weights[index] *= getWeight(candidates.get(index).first(), candidates.get(index).second());
+    }
     Sampler.accumulate(weights);
     for (int limit = min(rows.length, rowCount + count);
         rowCount < limit && !candidates.isEmpty(); ) {
@@ -109,7 +145,9 @@ final class MessageSampler {
     for (int index = 0; index < count; index++) {
       Resident worker = workers.get((offset + index) % workers.size());
       int timeSeconds = startSeconds + index / sendsPerSecond;
-      if (tryAdd(timeSeconds, dispatcher, worker, sizeBytes)) {
+      double weight = worker.nearestRelay.messageWeight;
+      if ((weight == 1 || random.nextBoolean(weight))
+          && tryAdd(timeSeconds, dispatcher, worker, sizeBytes)) {
         broadcastByRow.put(rows[rowCount - 1], broadcastCount);
         if (random.nextBoolean(0.3)) {
           int replySeconds = sampleReplySeconds(timeSeconds, dispatcher, worker);

@@ -37,6 +37,9 @@ final class Settlement {
   /** The share of the village's workers that are simulated. */
   double sampleShare = 1;
 
+  /** The messages of a phone nearest to this relay, relative to the busiest village's: 0 to 1. */
+  double messageWeight = 1;
+
   /** -1 without a relay. */
   int relayNode = -1;
 
