@@ -5,9 +5,13 @@ import static org.driftpost.host.api.Json.createObject;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.driftpost.cli.CommandSupport;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.Backup;
+import org.driftpost.operator.directory.NetworkDirectory;
+import org.driftpost.operator.directory.OperatorState;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,11 +47,43 @@ public final class BackupCommand extends CommandSupport {
               names = "--encrypt",
               description =
                   "Encrypt the store with the backup's passphrase, even if the original was not.")
-          boolean encrypt)
+          boolean encrypt,
+      @Option(
+              names = "--store-passphrase-file",
+              paramLabel = "FILE",
+              description = "Encrypt the store with this passphrase instead of the backup's.")
+          @Nullable Path passphraseFile,
+      @Option(
+              names = "--store-key-file",
+              paramLabel = "FILE",
+              description = "Encrypt the store with this key instead of the backup's passphrase.")
+          @Nullable Path keyFile)
       throws IOException {
     Backup backup = Backup.readFile(file, options);
     byte[] secret = encrypt || backup.isFromEncryptedStore() ? options.getSecret() : null;
+    if (passphraseFile != null || keyFile != null) {
+      secret = SecretOptions.createFromFiles(passphraseFile, keyFile).getSecret();
+    }
+    if (secret != null) {
+      checkOperatorSecret(options.getPath(), secret);
+    }
     HostedNode.restore(options.getPath(), secret, backup);
     printLine("Restored the node in " + options.getPath() + ". " + RESTORE_ADVICE);
+  }
+
+  /** The operator's commands open operator.json and the node beside it with one secret. */
+  private static void checkOperatorSecret(Path nodePath, byte[] secret) throws IOException {
+    Path directory = nodePath.toAbsolutePath().resolveSibling(".").normalize();
+    if (nodePath.toAbsolutePath().normalize().endsWith(NetworkDirectory.NODE_NAME)
+        && OperatorState.existsIn(directory)) {
+      try {
+        OperatorState.read(directory, () -> secret);
+      } catch (RefusedException e) {
+        throw new RefusedException(
+            "the node needs the passphrase of operator.json in "
+                + directory
+                + "; give that with --store-passphrase-file, or its key with --store-key-file");
+      }
+    }
   }
 }

@@ -37,6 +37,13 @@ public class SecretOptions implements SecretSource {
 
   private byte @Nullable [] secret;
 
+  static SecretOptions createFromFiles(@Nullable Path passphraseFile, @Nullable Path keyFile) {
+    SecretOptions options = new SecretOptions();
+    options.passphraseFile = passphraseFile;
+    options.keyFile = keyFile;
+    return options;
+  }
+
   /** Returns whether a passphrase or key is at hand without a prompt. */
   public boolean isSecretGiven() {
     return keyFile != null || passphraseFile != null || System.getenv(PASSPHRASE_VARIABLE) != null;
@@ -78,11 +85,15 @@ public class SecretOptions implements SecretSource {
       return text.replaceAll("\\A\uFEFF|[\r\n]+\\z", "");
     }
     String variable = System.getenv(PASSPHRASE_VARIABLE);
-    if (variable != null) {
-      return variable;
+    String passphrase = variable == null ? promptForPassphrase("Passphrase: ") : variable;
+    // The JVM has replaced each invalid byte, so other passphrases would decrypt too.
+    if (newSecret && passphrase.contains("\uFFFD")) {
+      throw new RefusedException(
+          "the passphrase is not UTF-8; change the terminal's character set, or use --passphrase-file");
     }
-    String passphrase = promptForPassphrase("Passphrase: ");
-    if (newSecret && !passphrase.equals(promptForPassphrase("Repeat the passphrase: "))) {
+    if (newSecret
+        && variable == null
+        && !passphrase.equals(promptForPassphrase("Repeat the passphrase: "))) {
       throw new RefusedException("the two passphrases differ");
     }
     return passphrase;

@@ -84,7 +84,7 @@ public final class RelayCommand extends OperatorSupport {
     }
     NetworkFile network = bundle.network();
     Path path = options.getPath();
-    byte[] secret = options.isSecretGiven() ? options.getSecret() : null;
+    byte[] secret = options.isSecretGiven() ? options.loadSecret(true) : null;
     HostedNode.create(
         path, secret, Role.RELAY, storageBytes, network, node -> setUpNode(node, bundle));
     printFormatted(

@@ -1,5 +1,6 @@
 package org.driftpost.cli.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.Writer;
@@ -47,6 +48,13 @@ class TerminalPromptTest {
     assertThat(node.directory().resolve("store")).doesNotExist();
   }
 
+  @Test
+  void newPassphraseWithAnUndecodableByteIsRefused() throws Exception {
+    assertThat(runAtTerminal(1, "init --encrypt --data-dir phone", "\uFFFD", "\uFFFD"))
+        .contains("not UTF-8");
+    assertThat(root.resolve("phone")).doesNotExist();
+  }
+
   private String runAtTerminal(int expectedStatus, String arguments, String... answers)
       throws Exception {
     Path outputFile = root.resolve("output");
@@ -56,7 +64,7 @@ class TerminalPromptTest {
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     builder.environment().remove("DRIFTPOST_PASSPHRASE");
     Process process = builder.directory(root.toFile()).redirectOutput(outputFile.toFile()).start();
-    try (Writer input = process.outputWriter()) {
+    try (Writer input = process.outputWriter(UTF_8)) {
       input.append(String.join("\n", answers)).append('\n').flush();
       assertThat(process.waitFor(3, TimeUnit.MINUTES)).as(Files.readString(outputFile)).isTrue();
     } finally {

@@ -1,5 +1,6 @@
 package org.driftpost.cli.operator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.cli.operator.TestOperator.ROWS;
 import static org.driftpost.cli.operator.TestOperator.assertRefused;
@@ -13,6 +14,10 @@ import org.driftpost.cli.node.TestNode;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Village;
+import org.driftpost.daemon.api.NodeClient;
+import org.driftpost.host.api.Route;
+import org.driftpost.host.storage.Backup;
+import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.host.storage.SecretSource;
 import org.driftpost.operator.directory.OperatorState;
@@ -145,6 +150,35 @@ class DirectoryRestoreTest {
     operator.run("network", "update", operator.writeSpreadsheet(rows), "--yes");
 
     assertThat(operator.readNetwork().getVillages()).isEqualTo(later.getVillages());
+  }
+
+  @Test
+  void restoredNodeMustHaveThePassphraseOfItsDirectory(@TempDir Path otherRoot) throws IOException {
+    Path passphrase = Files.writeString(root.resolve("directory.txt"), "directory passphrase");
+    String backupOption =
+        "--passphrase-file=" + Files.writeString(root.resolve("backup.txt"), "other");
+    TestOperator encrypted = new TestOperator(otherRoot);
+    encrypted.createNetwork(ROWS, "--passphrase-file=" + passphrase);
+    TestNode node = encrypted.getNode();
+    Path backup = root.resolve("node.backup");
+    try (NodeClient client =
+        new NodeClient(
+            DataDirectory.find(node.directory()), () -> Files.readAllBytes(passphrase))) {
+      new Backup(client.execute(Route.EXPORT_BACKUP).binaryValue())
+          .writeFile(backup, "other".getBytes(UTF_8));
+    }
+    PrivateFiles.deleteTree(node.directory());
+
+    node.checkFailure(
+        1, "--store-passphrase-file", "backup", "restore", backup.toString(), backupOption);
+    node.run(
+        "backup",
+        "restore",
+        backup.toString(),
+        backupOption,
+        "--store-passphrase-file=" + passphrase);
+
+    encrypted.run("network", "revoke", "Ford", "--passphrase-file=" + passphrase);
   }
 
   private void restoreStateAlone(byte[] backup) throws IOException {
