@@ -33,7 +33,11 @@ public final class StatusCommand implements Callable<Integer> {
     printField("daemon", daemon);
     String network =
         OutputLines.formatFields(
-            status, "%s, version %s, %s zones", "design", "network_serial_number", "zone_count");
+            status,
+            "%s, version %s, %s zones",
+            "design",
+            "network_serial_number",
+            "active_zone_count");
     printField("network", status.path("ad_hoc_network").asBoolean() ? "ad hoc" : network);
     printLocation("zone", status.path("current_zone"), status.path("home_zone"));
     if (status.hasNonNull("current_village") || status.hasNonNull("home_village")) {

@@ -167,7 +167,8 @@ public final class NetworkCommand extends OperatorSupport {
       throws IOException {
     try (NetworkDirectory directory = options.openDirectory(false, this::printDiagnostic)) {
       List<RelayHealth> relays = RelayHealth.assessRelays(directory, silenceThreshold);
-      HealthTable table = new HealthTable(relays, directory.getState().network());
+      HealthTable table =
+          new HealthTable(relays, directory.getState().network(), directory.getNode().readTime());
       Path mapFile = directory.getPath().resolve("health.html");
       if (json) {
         relays.forEach(relay -> printLine(relay.toJson().toString()));
@@ -176,8 +177,7 @@ public final class NetworkCommand extends OperatorSupport {
         printLine(table.formatTotals());
         printLine("Map: " + mapFile);
       }
-      String html =
-          table.renderHtml(directory.getState().createLayout(), directory.getNode().readTime());
+      String html = table.renderHtml(directory.getState().createLayout());
       PrivateFiles.replaceFile(mapFile, html.getBytes(UTF_8));
       return relays.stream().anyMatch(RelayHealth::needsAttention)
           ? ExitCode.SOFTWARE

@@ -79,4 +79,15 @@ class ChangedRowTest {
     assertThat(operator.run("network", "update", spreadsheet, "--remove-missing"))
         .contains("Removed the courier bus.");
   }
+
+  @Test
+  void unchangedSpreadsheetChangesNoZone(@TempDir Path otherRoot) throws IOException {
+    TestOperator other = new TestOperator(otherRoot);
+    String rows = "Market,-3.163,36.720,260\nFord,-3.103,36.729,45\n";
+    other.createNetwork(rows);
+    String spreadsheet = other.writeSpreadsheet(rows + "Mill,-3.064,36.760,60\n");
+    other.run("network", "update", spreadsheet, "--yes");
+    assertThat(other.run("network", "update", spreadsheet, "--dry-run"))
+        .doesNotContain("zone from");
+  }
 }

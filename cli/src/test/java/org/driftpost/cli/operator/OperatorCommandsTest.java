@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.driftpost.cli.demo.DaemonProcess;
 import org.driftpost.cli.node.TestNode;
 import org.driftpost.cli.node.TestNode.Result;
 import org.driftpost.core.network.NetworkFile;
@@ -133,6 +134,7 @@ class OperatorCommandsTest {
     operator.run("network", "update", spreadsheet, "--remove-missing");
 
     assertThat(operator.readNetwork().getZoneMap().isRetired(1)).isTrue();
+    assertThat(operator.getNode().run("status")).contains(", 1 zones");
     assertThat(operator.getNode().runJson("contact", "list")).hasSize(1);
   }
 
@@ -270,5 +272,33 @@ class OperatorCommandsTest {
     TestNode relay = new TestNode(operator.root().resolve("relay"));
     assertRefused(relay.tryRun("relay", "install", stateFile.toString()), "another kind of file");
     assertThat(relay.directory()).doesNotExist();
+  }
+
+  @Test
+  void healthPageHasTheDateOfTheNode() throws IOException {
+    String time = Instant.now().plus(Duration.ofDays(40)).toString();
+    operator.getNode().run("clock", "set", time);
+    operator.run("network", "health");
+    assertThat(operator.getDirectory().resolve("health.html"))
+        .content()
+        .contains("Relay health at " + time.substring(0, 7));
+  }
+
+  @Test
+  void positionBeforeAnEnrollmentIsRefusedWithItsCause() {
+    String code = operator.getNode().run("network", "invite");
+    TestNode.create(operator.root(), "phone", "--enrollment", code, "--no-encrypt")
+        .checkFailure(1, "until its enrollment is complete", "position", "set", "-3.37,36.68");
+  }
+
+  @Test
+  @SuppressWarnings("try") // The daemon only has to run.
+  void runningRelayWritesADueReportWithinSeconds() throws Exception {
+    TestNode relay = operator.installRelay("ford");
+    try (DaemonProcess daemon = relay.startProcess()) {
+      TestNode.waitUntil("the first report", () -> relay.runJson("outbox").size() == 1);
+      relay.run("clock", "set", Instant.now().plus(Duration.ofDays(2)).toString());
+      TestNode.waitUntil("the second report", () -> relay.runJson("outbox").size() == 2);
+    }
   }
 }

@@ -28,8 +28,8 @@ public final class HealthReporter {
   /** The relay's name for its channel to the operator. A relay without it sends nothing. */
   public static final String OPERATOR_CONTACT = "operator";
 
-  /** Equal to the window of the airtime gauges, so that the samples cover the whole day. */
-  private static final Duration CHECK_PERIOD = Duration.ofHours(1);
+  /** Short, so that the visitors who cause a warning can take its report. */
+  private static final Duration CHECK_PERIOD = Duration.ofSeconds(10);
 
   private static final long DAY_SECONDS = Duration.ofDays(1).toSeconds();
 

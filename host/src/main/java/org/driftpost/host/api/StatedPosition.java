@@ -20,6 +20,10 @@ public final class StatedPosition {
   static void setPosition(Node node, double latitude, double longitude, boolean moving) {
     Position position = node.getNetwork().getProjection().toPosition(latitude, longitude);
     double metres = getRelayDistanceMetres(node.getNetwork().getZoneMap(), position);
+    if (metres > MAX_DISTANCE_METRES && node.getNetwork().isPlaceholder()) {
+      throw new RefusedException(
+          "this phone has no map until its enrollment is complete; set the position then");
+    }
     if (metres > MAX_DISTANCE_METRES) {
       String problem =
           "the position is " + Math.round(metres / 1000) + " km from the nearest relay";

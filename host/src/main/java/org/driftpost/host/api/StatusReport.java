@@ -43,6 +43,7 @@ final class StatusReport {
             .put("design", JsonViews.formatName(network.getDesign()))
             .put("network_serial_number", status.networkSerialNumber())
             .put("zone_count", network.getZoneMap().getZoneCount())
+            .put("active_zone_count", network.getZoneMap().getActiveZoneCount())
             .put("current_zone", toZone(status.currentZone()))
             .put("home_zone", toZone(status.homeZone()))
             .put("envelope_count", status.envelopeCount())

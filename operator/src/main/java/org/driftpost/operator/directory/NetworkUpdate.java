@@ -5,12 +5,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.KeyHolder;
@@ -211,7 +213,7 @@ public final class NetworkUpdate {
         name -> state = state.withRelay(state.getRelay(name).withProvision(Provision.NONE)));
     addKeyHolders();
     state = state.withNetwork(builder.removeExpiredKeyGenerations(now.getEpochSecond()).build());
-    state = StateSnapshot.attachSnapshot(state.mapRelays(this::recordRetiredZone));
+    state = StateSnapshot.attachSnapshot(state.mapRelays(this::recordRetiredZone), now);
     return new NetworkChange(
         previous, state, previousEntries, misplacedNames, officeChosen, fromOldBackup);
   }
@@ -233,13 +235,15 @@ public final class NetworkUpdate {
 
   private void addRelays() {
     Setting minimum = Setting.MIN_ZONE_POPULATION;
-    boolean replan = rowsReplaced || builder.getSetting(minimum) != previous.network().get(minimum);
+    boolean minimumChanged = builder.getSetting(minimum) != previous.network().get(minimum);
+    boolean replan = rowsReplaced || minimumChanged;
     if (!replan && !mapChanged) {
       return;
     }
 
     if (replan) {
-      state.createLayout().planZones(builder, this::getHistory);
+      Set<Integer> changedZones = findChangedZones(minimumChanged);
+      state.createLayout().planZones(builder, name -> getHistory(name, changedZones));
     } else {
       state.createLayout().keepZones(builder, previous.network().getZoneMap());
     }
@@ -250,7 +254,28 @@ public final class NetworkUpdate {
     }
   }
 
-  private ZoneHistory getHistory(String name) {
+  /** Returns the previous zones that lose a row, or have one that differs in more than names. */
+  private Set<Integer> findChangedZones(boolean minimumChanged) {
+    Set<RelayRow> keptRows = new HashSet<>();
+    for (RelayRow row : state.listRows()) {
+      Map<String, Integer> routes = new HashMap<>();
+      row.adjoining().forEach((name, trips) -> routes.put(getPreviousName(name), trips));
+      keptRows.add(
+          new RelayRow(
+              getPreviousName(row.name()), row.latitude(), row.longitude(), row.workers(), routes));
+    }
+    return previous.relays().stream()
+        .filter(old -> minimumChanged || !keptRows.contains(old.row()))
+        .map(previous::findZone)
+        .collect(Collectors.toSet());
+  }
+
+  private String getPreviousName(String name) {
+    RelayEntry old = previousEntries.get(name);
+    return old == null ? name : old.name();
+  }
+
+  private ZoneHistory getHistory(String name, Set<Integer> changedZones) {
     RelayEntry old = previousEntries.get(name);
     if (old == null) {
       // An old backup lacks villages that the previous file has.
@@ -261,7 +286,9 @@ public final class NetworkUpdate {
           .orElse(ZoneHistory.NEW_RELAY);
     }
     boolean retired = isRetired(previous, old.retiredZone());
-    return new ZoneHistory(previous.findZone(old), retired ? old.retiredZone() : ZoneHistory.NONE);
+    int zone = previous.findZone(old);
+    return new ZoneHistory(
+        zone, retired ? old.retiredZone() : ZoneHistory.NONE, !changedZones.contains(zone));
   }
 
   private RelayEntry recordRetiredZone(RelayEntry relay) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -82,6 +83,20 @@ public record OperatorState(
         && network.getDesign() == other.network.getDesign()
         && Arrays.stream(Setting.values())
             .allMatch(each -> network.get(each) == other.network.get(each));
+  }
+
+  /** Returns the time of the file's signing or of a later key switch; {@code now} if unknown. */
+  public Instant findLastChangeTime(Instant now) throws IOException {
+    StateSnapshot snapshot = StateSnapshot.readSnapshot(signingKey, network);
+    long switchSeconds =
+        network
+            .getKeySchedule()
+            .addFirstGeneration()
+            .getCurrentGeneration(now.getEpochSecond())
+            .startSeconds();
+    return snapshot == null
+        ? now
+        : Instant.ofEpochSecond(Math.max(snapshot.signedSeconds(), switchSeconds));
   }
 
   public List<RelayRow> listRows() {

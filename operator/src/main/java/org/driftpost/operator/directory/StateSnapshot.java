@@ -3,6 +3,7 @@ package org.driftpost.operator.directory;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Instant;
 import java.util.List;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
@@ -13,14 +14,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * The encrypted copy of the operator's state in each update, from which an old backup catches up.
  */
-record StateSnapshot(int version, String office, List<RelayEntry> relays, List<Courier> couriers) {
+record StateSnapshot(
+    int version,
+    long signedSeconds,
+    String office,
+    List<RelayEntry> relays,
+    List<Courier> couriers) {
   private static final int VERSION = 1;
 
   /** Returns {@code state} with its snapshot in its network file. */
-  static OperatorState attachSnapshot(OperatorState state) throws IOException {
+  static OperatorState attachSnapshot(OperatorState state, Instant now) throws IOException {
     byte[] json =
         JsonFiles.encodeCompactly(
-            new StateSnapshot(VERSION, state.office(), state.relays(), state.couriers()));
+            new StateSnapshot(
+                VERSION, now.getEpochSecond(), state.office(), state.relays(), state.couriers()));
     try (InputStream compressed = new DeflaterInputStream(new ByteArrayInputStream(json))) {
       return state.withNetwork(
           OperatorRecord.attachRecord(
@@ -30,17 +37,22 @@ record StateSnapshot(int version, String office, List<RelayEntry> relays, List<C
 
   /** Returns the state in which {@code file} was signed, or null if it has no snapshot. */
   static @Nullable OperatorState readState(byte[] signingKey, NetworkFile file) throws IOException {
+    StateSnapshot snapshot = readSnapshot(signingKey, file);
+    return snapshot == null
+        ? null
+        : new OperatorState(signingKey, file, snapshot.office, snapshot.relays, snapshot.couriers);
+  }
+
+  static @Nullable StateSnapshot readSnapshot(byte[] signingKey, NetworkFile file)
+      throws IOException {
     byte[] compressed = OperatorRecord.openRecord(signingKey, file);
     if (compressed == null) {
       return null;
     }
     String source = "network file " + file.getSerialNumber();
     try (InputStream json = new InflaterInputStream(new ByteArrayInputStream(compressed))) {
-      StateSnapshot snapshot =
-          JsonFiles.toRecord(
-              JsonFiles.readTree(json, VERSION, source), StateSnapshot.class, source);
-      return new OperatorState(
-          signingKey, file, snapshot.office, snapshot.relays, snapshot.couriers);
+      return JsonFiles.toRecord(
+          JsonFiles.readTree(json, VERSION, source), StateSnapshot.class, source);
     }
   }
 }

@@ -18,7 +18,7 @@ import org.driftpost.operator.map.VillageMap;
 import org.driftpost.operator.plan.RelayLayout;
 
 /** The relays' health as text, and as a page with a map. */
-public record HealthTable(List<RelayHealth> relays, NetworkFile network) {
+public record HealthTable(List<RelayHealth> relays, NetworkFile network, Instant now) {
   private static final List<String> FIGURE_NAMES =
       List.of(
           HealthReport.HOURS,
@@ -61,13 +61,13 @@ public record HealthTable(List<RelayHealth> relays, NetworkFile network) {
     Stream<DatedReport> reports = relays.stream().map(RelayHealth::latest).filter(Objects::nonNull);
     String versions =
         formatCounts(reports.map(last -> "on " + last.report().getFigure(HealthReport.VERSION)));
-    int neededNumber = network.getRelayEdition(Instant.now().getEpochSecond()).getSerialNumber();
+    int neededNumber = network.getRelayEdition(now.getEpochSecond()).getSerialNumber();
     String releases = versions.isEmpty() ? "" : " Releases: " + versions + ".";
     return "%s. The current network file is %s, and relays need %s or later.%s"
         .formatted(states, network.getSerialNumber(), neededNumber, releases);
   }
 
-  public String renderHtml(RelayLayout layout, Instant now) {
+  public String renderHtml(RelayLayout layout) {
     String time = now.truncatedTo(ChronoUnit.MINUTES).atOffset(ZoneOffset.UTC).toString();
     HtmlPage page = new HtmlPage("Relay health at " + time, List.of(formatTotals()));
     VillageMap map = new VillageMap(layout, network.getZoneMap());

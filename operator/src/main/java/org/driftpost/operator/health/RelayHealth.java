@@ -27,7 +27,7 @@ public record RelayHealth(String name, State state, @Nullable DatedReport latest
   /** In the order in which relays are listed. */
   public enum State {
     SILENT("no recent report"),
-    WARNING("check its clock, disk, keys or zone"),
+    WARNING("check its clock, disk, keys, zone or network file"),
     WAITING("no report yet"),
     OK("no problem reported"),
     UNPROVISIONED("not set up");
@@ -64,12 +64,13 @@ public record RelayHealth(String name, State state, @Nullable DatedReport latest
     OperatorState state = directory.getState();
     int neededSerialNumber =
         state.network().getRelayEdition(now.getEpochSecond()).getSerialNumber();
+    Instant updateDeadline = state.findLastChangeTime(now).plus(silenceThreshold);
     Instant cutoff = now.minus(silenceThreshold);
     return state.relays().stream()
         .map(
             relay ->
                 assess(relay, latestByContact.get(relay.provision().toContactName()), cutoff)
-                    .checkZone(state.findZone(relay), neededSerialNumber))
+                    .checkNetwork(state.findZone(relay), neededSerialNumber, updateDeadline))
         .sorted(Comparator.comparing(RelayHealth::state))
         .toList();
   }
@@ -95,16 +96,19 @@ public record RelayHealth(String name, State state, @Nullable DatedReport latest
   }
 
   /**
-   * A relay in another zone than its village refuses every phone. An older file has other zones.
+   * A relay refuses every phone if it is in another zone than its village, and may if it lacks an
+   * update. An update gets until {@code updateDeadline} to reach it.
    */
-  RelayHealth checkZone(int expectedZone, int neededSerialNumber) {
+  RelayHealth checkNetwork(int expectedZone, int neededSerialNumber, Instant updateDeadline) {
     if (state != State.OK || latest == null) {
       return this;
     }
     long zone = latest.report().getNumber(HealthReport.ZONE);
-    boolean comparable =
-        zone >= 0 && latest.report().getNumber(HealthReport.NETWORK) >= neededSerialNumber;
-    return comparable && zone != expectedZone ? new RelayHealth(name, State.WARNING, latest) : this;
+    boolean failing =
+        latest.report().getNumber(HealthReport.NETWORK) < neededSerialNumber
+            ? latest.created().isAfter(updateDeadline)
+            : zone >= 0 && zone != expectedZone;
+    return failing ? new RelayHealth(name, State.WARNING, latest) : this;
   }
 
   public boolean needsAttention() {

@@ -6,6 +6,7 @@ import static org.driftpost.operator.map.HtmlPage.readResource;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -49,6 +50,7 @@ public final class VillageMap {
 
   private final List<Site> sites;
   private final List<SiteRoute> routes;
+  private final Set<SiteRoute> closedRoutes = new HashSet<>();
   private final @Nullable ZoneMap zones;
   private final StringBuilder legend = new StringBuilder();
   private final StringBuilder svg = new StringBuilder();
@@ -70,6 +72,7 @@ public final class VillageMap {
       sites.add(new Site(row.name(), position, row.workers(), "", ""));
     }
     routes = layout.connectSites();
+    routes.stream().filter(layout::isClosed).forEach(closedRoutes::add);
     this.zones = zones;
   }
 
@@ -148,6 +151,7 @@ public final class VillageMap {
       Site start = sites.get(route.first());
       Site end = sites.get(route.second());
       boolean added = route.dailyTrips() == 0;
+      String addedLabel = closedRoutes.contains(route) ? "closed" : "added from positions";
       append(
           "<path class='route%s' stroke-width='%.1f' d='M%s%s'><title>%s to %s: %s</title></path>\n",
           added ? " added" : "",
@@ -158,7 +162,7 @@ public final class VillageMap {
           formatPoint(toCoordinate(end)),
           escape(start.name()),
           escape(end.name()),
-          added ? "added from positions" : route.dailyTrips() + " trips a day");
+          added ? addedLabel : route.dailyTrips() + " trips a day");
     }
   }
 

@@ -40,7 +40,7 @@ public final class ZonePage {
     VillageMap villages = new VillageMap(layout, map);
     villages.addLegend("route", "listed route, wider with more trips");
     villages.addLegend("route added", "route added from positions");
-    villages.addLegend("weak", "village that few trips reach");
+    villages.addLegend("weak", "village that few trips reach, or that is cut off");
     LayoutChecker checker = new LayoutChecker(layout);
     List<List<String>> rows = new ArrayList<>(List.of(List.of("Village", "Trips a day")));
     for (int relay : checker.findWeakRelays()) {
@@ -48,11 +48,19 @@ public final class ZonePage {
       rows.add(List.of(layout.getName(relay), dailyTrips));
       villages.markVillage(layout.getName(relay), "weak", dailyTrips + " trips a day");
     }
+    List<List<String>> cutOffRows = new ArrayList<>(List.of(List.of("Village", "Workers")));
+    for (int relay : layout.findCutOffRelays(List.of())) {
+      cutOffRows.add(List.of(layout.getName(relay), "" + layout.getRows().get(relay).workers()));
+      villages.markVillage(layout.getName(relay), "weak", "cut off");
+    }
     page.addWideSection(
         "Map",
         "A colored area is a zone, and the number after a village is its zone ID. Messages follow"
             + " the routes, so check that people travel there. Positions are rounded; north is up.",
         villages.renderHtml());
+    if (cutOffRows.size() > 1) {
+      page.addTextTable("Villages that no route joins to the rest", cutOffRows, cutOffRows.size());
+    }
     if (rows.size() > 1) {
       page.addTextTable("Villages that few trips reach", rows, rows.size());
     }
@@ -62,18 +70,19 @@ public final class ZonePage {
     List<List<String>> rows =
         new ArrayList<>(List.of(List.of("From", "To", "Trips a day", "Length, km")));
     List<SiteRoute> routes = new ArrayList<>(layout.connectSites());
-    routes.removeIf(route -> findZone(route.first()) == findZone(route.second()));
+    routes.removeIf(
+        route -> findZone(route.first()) == findZone(route.second()) && !layout.hasListedRoutes());
     routes.sort(
         Comparator.comparingInt(SiteRoute::dailyTrips)
             .thenComparingDouble(route -> -layout.getLengthMetres(route)));
     for (SiteRoute route : routes) {
-      String trips = route.dailyTrips() == 0 ? "unknown (added)" : "" + route.dailyTrips();
+      String trips = formatTrips(List.of(route));
       String length = String.format(Locale.ROOT, "%.0f", layout.getLengthMetres(route) / 1000);
       rows.add(
           List.of(layout.getName(route.first()), layout.getName(route.second()), trips, length));
     }
     if (rows.size() > 1) {
-      page.addTextTable("Routes between zones, weakest first", rows, VISIBLE_ROUTE_COUNT);
+      page.addTextTable("Routes, weakest first", rows, VISIBLE_ROUTE_COUNT);
     }
   }
 
@@ -87,21 +96,53 @@ public final class ZonePage {
     List<List<String>> rows =
         new ArrayList<>(
             List.of(List.of("Zone", "Workers", "Villages", "Adjoining zones (trips a day)")));
+    Map<Integer, Map<Integer, List<SiteRoute>>> routesByZone = groupRoutesByZones();
     namesByZone.forEach(
         (zone, names) -> {
           boolean hasGateway = Arrays.binarySearch(map.getGatewayZones(), zone) >= 0;
           String label = zone + (hasGateway ? " (gateway)" : "");
           String population = Integer.toString(map.getPopulation(zone));
-          rows.add(List.of(label, population, String.join("; ", names), formatNeighbors(zone)));
+          rows.add(
+              List.of(
+                  label,
+                  population,
+                  String.join("; ", names),
+                  formatNeighbors(routesByZone.getOrDefault(zone, Map.of()))));
         });
     page.addTextTable("Zones", rows, rows.size());
   }
 
-  private String formatNeighbors(int zone) {
-    return Arrays.stream(map.getNeighbors(zone))
-        .filter(neighbor -> !map.isRetired(neighbor))
-        .mapToObj(neighbor -> neighbor + " (" + map.getDailyTrips(zone, neighbor) + ")")
+  /** Returns the routes between zones, by either zone and then by the other. */
+  private Map<Integer, Map<Integer, List<SiteRoute>>> groupRoutesByZones() {
+    Map<Integer, Map<Integer, List<SiteRoute>>> routes = new TreeMap<>();
+    for (SiteRoute route : layout.connectSites()) {
+      int[] zones = {findZone(route.first()), findZone(route.second())};
+      for (int end = 0; end < zones.length && zones[0] != zones[1]; end++) {
+        routes
+            .computeIfAbsent(zones[end], zone -> new TreeMap<>())
+            .computeIfAbsent(zones[1 - end], zone -> new ArrayList<>())
+            .add(route);
+      }
+    }
+    return routes;
+  }
+
+  private String formatNeighbors(Map<Integer, List<SiteRoute>> routesByNeighbor) {
+    return routesByNeighbor.entrySet().stream()
+        .map(neighbor -> neighbor.getKey() + " (" + formatTrips(neighbor.getValue()) + ")")
         .collect(Collectors.joining(", "));
+  }
+
+  /** The network file cannot tell these cases apart, since it gives every route at least 1 trip. */
+  private String formatTrips(List<SiteRoute> routes) {
+    long dailyTrips = routes.stream().mapToLong(SiteRoute::dailyTrips).sum();
+    if (dailyTrips > 0) {
+      return Long.toString(dailyTrips);
+    }
+    if (routes.stream().anyMatch(layout::isClosed)) {
+      return "closed";
+    }
+    return layout.hasListedRoutes() ? "no route" : "unknown";
   }
 
   private int findZone(int relay) {

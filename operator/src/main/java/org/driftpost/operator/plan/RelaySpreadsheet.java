@@ -123,6 +123,13 @@ public final class RelaySpreadsheet {
         Objects.requireNonNull(rowsByName.get(cell.rowName())).adjoining();
     String unknownName = parseRoutes(cell, routes);
     if (unknownName != null) {
+      String nameBeforeTrips = unknownName.replaceFirst("[(:][^(:]*$", "");
+      if (namesByKey.containsKey(RelayRow.toNameKey(nameBeforeTrips))) {
+        throw new MalformedDataException(
+            String.format(
+                "%s: the trips a day in %s must be a whole number, such as (2)",
+                cell.location(), quote(unknownName)));
+      }
       throw new MalformedDataException(
           String.format(
               "%s: %s adjoins %s, but no row has that name",
@@ -163,12 +170,12 @@ public final class RelaySpreadsheet {
 
   /**
    * Adds the cell's routes to {@code routes}, and returns its first unknown name or null. A comma
-   * separates names only where the text around it is not itself a name.
+   * separates names only where the text around it is not itself a name or a fraction.
    */
   private @Nullable String parseRoutes(Cell cell, Map<String, Integer> routes) {
     for (String item : cell.text().split("[;|\\r\\n]", -1)) {
       if (!parseRoute(cell.rowName(), item, routes)) {
-        for (String part : item.split(",", -1)) {
+        for (String part : item.split(",(?!\\d+ ?\\))", -1)) {
           if (!parseRoute(cell.rowName(), part, routes)) {
             return part.strip();
           }

@@ -71,8 +71,9 @@ public final class ZonePlanner {
   }
 
   /**
-   * Contacts and envelopes hold zone IDs, so a previous zone is split only if each part reaches the
-   * minimum by itself. Planning anew could move borders everywhere after a change of one row.
+   * Contacts and envelopes hold zone IDs, so a previous zone is split only if it has changed, and
+   * each part reaches the minimum by itself. Planning anew could move borders everywhere after a
+   * change of one row.
    */
   private void rejoinIndivisibleZones(SiteGroups groups, int minimum) {
     Map<Integer, List<Integer>> relaysByZone = new HashMap<>();
@@ -83,7 +84,8 @@ public final class ZonePlanner {
       }
     }
     for (List<Integer> members : relaysByZone.values()) {
-      if (members.stream().anyMatch(relay -> groups.getPopulation(relay) < minimum)) {
+      if (histories.get(members.get(0)).zoneUnchanged()
+          || members.stream().anyMatch(relay -> groups.getPopulation(relay) < minimum)) {
         members.forEach(relay -> groups.joinGroups(relay, members.get(0)));
       }
     }

@@ -82,13 +82,20 @@ function selectSite(site) {
   renderView();
 }
 
+function toNameKey(text) {
+  return text.normalize('NFKD').toLowerCase().trim();
+}
+
 function toSearchKey(text) {
-  return text.normalize('NFKD').replace(/[\u0300-\u036f]/g, '').toLowerCase().trim();
+  return toNameKey(text).replace(/[\u0300-\u036f]/g, '');
 }
 
 function searchSites() {
   const key = toSearchKey(search.value);
-  const site = sites.find(candidate => toSearchKey(candidate.name) === key)
+  const name = toNameKey(search.value);
+  const site = sites.find(candidate => toNameKey(candidate.name) === name)
+    || sites.find(candidate => toSearchKey(candidate.name) === key)
+    || sites.find(candidate => toNameKey(candidate.name).includes(name))
     || sites.find(candidate => toSearchKey(candidate.name).includes(key));
   document.getElementById('message').textContent = site ? '' : 'No village has this name.';
   if (key && site) {

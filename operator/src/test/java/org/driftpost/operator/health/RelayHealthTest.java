@@ -10,14 +10,23 @@ import org.driftpost.operator.health.RelayHealth.State;
 import org.junit.jupiter.api.Test;
 
 class RelayHealthTest {
+  private final RelayHealth health =
+      new RelayHealth(
+          "Mill",
+          State.OK,
+          new DatedReport(
+              Instant.EPOCH,
+              new HealthReport(Map.of(HealthReport.ZONE, "1", HealthReport.NETWORK, "2"))));
+
   @Test
   void relayInAnotherZoneOfTheCurrentFileHasAWarning() {
-    HealthReport report =
-        new HealthReport(Map.of(HealthReport.ZONE, "1", HealthReport.NETWORK, "2"));
-    RelayHealth health = new RelayHealth("Mill", State.OK, new DatedReport(Instant.EPOCH, report));
+    assertThat(health.checkNetwork(0, 2, Instant.MAX).state()).isEqualTo(State.WARNING);
+    assertThat(health.checkNetwork(1, 2, Instant.MIN).state()).isEqualTo(State.OK);
+  }
 
-    assertThat(health.checkZone(0, 2).state()).isEqualTo(State.WARNING);
-    assertThat(health.checkZone(1, 2).state()).isEqualTo(State.OK);
-    assertThat(health.checkZone(0, 3).state()).isEqualTo(State.OK);
+  @Test
+  void outdatedFileIsAWarningOnlyAfterTheDeadline() {
+    assertThat(health.checkNetwork(0, 3, Instant.MAX).state()).isEqualTo(State.OK);
+    assertThat(health.checkNetwork(1, 3, Instant.MIN).state()).isEqualTo(State.WARNING);
   }
 }

@@ -81,6 +81,8 @@ class RelaySpreadsheetTest {
         "???,0,0,1,|has lost letters",
         "Ni?o,0,0,1,|has lost letters",
         "B,0,0,1,Nowhere|no row has that name",
+        "B,0,0,1,A (0.3)|must be a whole number",
+        "B,0,0,1,\"A (0,3)\"|must be a whole number",
         "B,-3,37,36,68,260|more values than the header",
       })
   void errorNamesTheCause(String row, String expected) {
