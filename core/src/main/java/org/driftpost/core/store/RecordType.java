@@ -23,6 +23,7 @@ public enum RecordType {
   DRAFT(21),
   GROUP(22),
   HELD_PACKET(23),
+  LOST_MESSAGES(27),
   DEVICE_REPORT(30),
 
   /** The type code, the state and the body of a record that the node could not decode. */

@@ -39,7 +39,7 @@ class RestoreRepeatTest extends GroupFixture {
 
     restore(bob, backup);
     exchangeAll(4);
-    alice.restart();
+    endpoints.forEach(TestEndpoint::restart);
 
     assertThat(getState(alice, id)).isEqualTo(State.DELIVERED);
     assertThat(alice.getMessenger().listOutbox(name, 9))
@@ -50,6 +50,7 @@ class RestoreRepeatTest extends GroupFixture {
     assertThat(describeConversation(bob, kind.equals("bob") ? "alice" : name))
         .containsExactly("in the backup", "lost");
     assertThat(alice.resendRefusedMessages(name)).isZero();
+    assertThat(bob.receiveTexts()).as("the lost disk may have handed it out").isEmpty();
   }
 
   @ParameterizedTest
@@ -82,13 +83,11 @@ class RestoreRepeatTest extends GroupFixture {
     if (restoredBeforeCorrection) {
       bob.restore(backup);
       clock.setWallMillis(correctMillis);
-      bob.runDueTasks();
-      clock.advanceSeconds(3 * HOUR_SECONDS);
     } else {
       clock.setWallMillis(correctMillis);
       bob.restore(backup);
-      bob.fetch(inFlight);
     }
+    bob.fetch(inFlight);
     bob.restart();
 
     exchangeAll(RECEIPT_HOURS + 3);

@@ -53,6 +53,8 @@ public final class Inbox {
   /** Every entry that is not held. */
   public final MessageIndex<InboxEntry> entries;
 
+  public final LostMessages lost;
+
   private final List<InboxEntry> held = new ArrayList<>(0);
 
   /** The entries that {@code receive} may hand out. Others are removed lazily. */
@@ -74,6 +76,7 @@ public final class Inbox {
     this.identity = identity;
     this.channels = channels;
     identitySalt = Fields.hash64(Kdf.derive(identity.privateKey, "driftpost inbox index"));
+    lost = new LostMessages(store);
     entries = new MessageIndex<>(store, identity, RecordType.INBOX);
     for (InboxEntry entry : entries.loadEntries(input -> InboxEntry.decode(input, channels))) {
       index(entry);
@@ -129,6 +132,9 @@ public final class Inbox {
             : InboxEntry.UNREAD
                 | (isLate(entry) ? InboxEntry.LATE : 0)
                 | (isTooEarly(entry) ? InboxEntry.HELD : 0));
+    if (entry.origin != null && lost.contains(entry.deviceHash, entry.getFirstId())) {
+      entry.addInitialFlags(InboxEntry.HANDED_OUT);
+    }
     entries.saveRecord(entry, body);
     index(entry);
     return entry;
@@ -207,6 +213,7 @@ public final class Inbox {
 
   /** Stages the removal of expired deduplication entries, and of messages past the retention. */
   public void removeOld(long storedBeforeSeconds) {
+    lost.removeExpired(clock.getConfirmedSeconds());
     entries
         .select(entry -> entry.hasAnyFlag(InboxEntry.HIDDEN) && isObsolete(entry))
         .forEach(this::remove);

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.protocol;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.IntHashSet;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -63,14 +64,17 @@ public record LossCheck(ChannelContext context, Transmitter transmitter) impleme
   private void answerQuery(Channel author, ByteBuffer input) {
     IntHashSet knownIds = inbox().collectShortIds(author);
     ByteBuffer body = ByteBuffer.allocate(Messenger.MAX_MESSAGE_BYTES).put(REPORT);
+    IntArrayList lostIds = new IntArrayList();
     while (input.remaining() >= ITEM_BYTES) {
       int firstId = input.getInt();
       int messageId = input.getInt();
       if (!knownIds.contains(firstId) && !knownIds.contains(messageId)) {
         body.putInt(messageId);
+        lostIds.add(firstId);
       }
     }
-    if (body.position() > 1) {
+    if (!lostIds.isEmpty() && store().reserveSpace(Messenger.MAX_MESSAGE_BYTES)) {
+      inbox().lost.addBatch(author.getDeviceHash(), lostIds.toArray(), clock().getNowSeconds());
       sendNotice(author, body);
     }
   }

@@ -92,10 +92,15 @@ public record MessageHandler(ChannelContext context, Transmitter transmitter)
     boolean leftBeforeNotice =
         session.recovery.isRecentlyRestored(clock().getConfirmedSeconds())
             && (packet.hasEarlierKeys || packet.recipientInstance != 0);
-    // The clock of the restore may have been behind that of the lost disk.
-    long lostSeconds =
-        Math.max(identity().restoreSeconds, leftBeforeNotice ? identity().aheadClockSeconds : 0);
-    return packet.createdSeconds - packet.maxSenderLeadSeconds <= lostSeconds;
+    long senderSeconds = Math.max(packet.createdSeconds, packet.sealedSeconds);
+    if (leftBeforeNotice
+        && packet.kind == Packet.Kind.MESSAGE
+        && senderSeconds > clock().getNowSeconds() + Packet.MAX_LEAD_SECONDS) {
+      // The lost disk's clock may have agreed with the sender's. A later copy no longer shows that.
+      identity().markDatedAhead(packet.createdSeconds);
+    }
+    return (leftBeforeNotice && identity().wasDatedAhead(packet.createdSeconds))
+        || packet.createdSeconds - packet.maxSenderLeadSeconds <= identity().restoreSeconds;
   }
 
   private Outcome refuseMessage(Channel channel, Channel conversation, Packet packet, long stream) {

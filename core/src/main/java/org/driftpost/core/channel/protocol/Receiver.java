@@ -128,11 +128,6 @@ public record Receiver(
         || chain.kind.carriesMessages() == (packet.kind == Packet.Kind.HANDSHAKE)) {
       return PacketHandler.Outcome.REFUSED;
     }
-    long senderSeconds = Math.max(packet.createdSeconds, packet.sealedSeconds);
-    if (channel.session.recovery.isRecentlyRestored(clock().getConfirmedSeconds())
-        && senderSeconds > clock().getNowSeconds() + Packet.MAX_LEAD_SECONDS) {
-      identity().raiseAheadClock(senderSeconds);
-    }
     packet.hasEarlierKeys =
         chain.kind != ReceiveChain.Kind.FINAL || !channel.session.sendsOn(chain.sessionId);
     if (packet.kind.hasMessageId() && !packet.hasExplicitId) {

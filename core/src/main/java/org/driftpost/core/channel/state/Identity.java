@@ -43,8 +43,10 @@ public final class Identity {
   /** When the latest restore took effect, or 0. */
   public long restoreSeconds;
 
-  /** The latest time that a clock ahead of this one has shown since that restore, or 0. */
-  public long aheadClockSeconds;
+  /** The range of creation times that came from a clock ahead of this one, since that restore. */
+  private long firstAheadSeconds;
+
+  private long lastAheadSeconds;
 
   /** The highest number of an inbox or outbox entry so far. */
   private long lastListNumber;
@@ -137,6 +139,7 @@ public final class Identity {
 
   /** Skips every list number that the state before the restore can have used. */
   public void startRestore(long nowSeconds) {
+    lastAheadSeconds = 0;
     restoreSeconds = nowSeconds;
     long clockNumber = nowSeconds << LIST_NUMBER_RATE_BITS;
     // If the backup's numbers are ahead of the clock, the time only keeps its restores apart.
@@ -147,12 +150,18 @@ public final class Identity {
     restoreListNumber = lastListNumber;
   }
 
-  /** Stages that the lost disk's clock may have reached {@code seconds}, as another clock has. */
-  public void raiseAheadClock(long seconds) {
-    if (seconds > aheadClockSeconds) {
-      aheadClockSeconds = seconds;
+  /** Stages that a message of this time has come from a clock that is ahead of this one. */
+  public void markDatedAhead(long createdSeconds) {
+    if (!wasDatedAhead(createdSeconds)) {
+      firstAheadSeconds =
+          lastAheadSeconds == 0 ? createdSeconds : Math.min(firstAheadSeconds, createdSeconds);
+      lastAheadSeconds = Math.max(lastAheadSeconds, createdSeconds);
       saveBodyIfPossible();
     }
+  }
+
+  public boolean wasDatedAhead(long createdSeconds) {
+    return firstAheadSeconds <= createdSeconds && createdSeconds <= lastAheadSeconds;
   }
 
   public void finishRestore() {
@@ -168,7 +177,6 @@ public final class Identity {
     if (restoreSeconds <= nowSeconds) {
       return false;
     }
-    aheadClockSeconds = Math.max(aheadClockSeconds, restoreSeconds);
     restoreSeconds = nowSeconds;
     saveBodyIfPossible();
     return true;
@@ -249,7 +257,10 @@ public final class Identity {
     output.put((byte) VERSION).put(privateKey).putInt((int) restoreSeconds).putLong(lastListNumber);
     output.putShort((short) retentionDays).put(Pack.intToBigEndian(urgentSeconds));
     output.putInt((int) resendFloorSeconds).putInt((int) legacyResendFloorSeconds);
-    output.putLong(restoreListNumber).putInt((int) aheadClockSeconds);
+    output
+        .putLong(restoreListNumber)
+        .putInt((int) firstAheadSeconds)
+        .putInt((int) lastAheadSeconds);
   }
 
   private long encodeState() {
@@ -277,7 +288,8 @@ public final class Identity {
     resendFloorSeconds = version > 3 ? Fields.getSeconds(input) : 0;
     legacyResendFloorSeconds = version > 3 ? Fields.getSeconds(input) : deduplicationFloorSeconds;
     restoreListNumber = version > 3 ? input.getLong() : restoreSeconds << LIST_NUMBER_RATE_BITS;
-    aheadClockSeconds = version > 3 ? Fields.getSeconds(input) : 0;
+    firstAheadSeconds = version > 3 ? Fields.getSeconds(input) : 0;
+    lastAheadSeconds = version > 3 ? Fields.getSeconds(input) : 0;
     erasedEpoch = (int) (state >>> 16) & 0xffff;
     restorePending = (state & RESTORE_PENDING) != 0;
     erasurePending = (state & ERASURE_PENDING) != 0;
