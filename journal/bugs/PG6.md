@@ -6,8 +6,8 @@
 
 **Cause.** Only messages that were still pending got a refusal.
 
-**Fix.** A sender that learns of a restore lists its delivered messages, and the recipient answers with those that it lacks (`LossCheck`). They stay `delivered`, count as refused, and can be resent. The recipient's gaps would not do: teams have none, and a message in transit is a gap too.
+**Fix.** A sender that learns of a restore lists its delivered messages, and the recipient answers with those that it lacks (`LossCheck`). They stay `delivered`, count as refused, and can be resent. The page shows them as missing, with Send again. The recipient's gaps would not do: teams have none, and a message in transit is a gap too.
 
 **Cost.** One envelope for each 28 messages of the last 30 days, up to 1,000 messages. The query is not renewed after 72 h, and 0.3.0 does not answer it. The resend shows a message that the lost phone had shown.
 
-**Test.** `RestoreRepeatTest.messageThatOnlyTheLostDiskHadCanBeSentAgain`.
+**Test.** `RestoreRepeatTest.messageThatOnlyTheLostDiskHadCanBeSentAgain`, `page.ResendTest`.

@@ -358,4 +358,16 @@ class ContactTest extends PageFixture {
     page.waitForScript("!button.disabled");
     assertThat(page.listTexts("dialog")).isEmpty();
   }
+
+  @Test
+  void invitationOfAKnownPhoneNamesThatContact() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    String invitation = startContact(nurse, "Clinic").invite("Nurse again");
+    page.open(nurse);
+    page.tapButtons("add.title", "accept.title");
+
+    submitInvitation("Doctor", invitation);
+
+    page.waitForText("#toast", "phone of your contact Clinic");
+  }
 }

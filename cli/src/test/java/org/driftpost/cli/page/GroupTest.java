@@ -288,6 +288,69 @@ class GroupTest extends PageFixture {
     page.waitForText("dialog", "ends for all its members");
   }
 
+  @Test
+  void messageOfARemovedMemberEndsAndSaysWhy() throws Exception {
+    TestPhone office = startPhone("Office");
+    TestPhone sita = startContact(office, "Sita");
+    TestPhone ram = startContact(office, "Ram");
+    createTeam(office, sita, ram);
+    office.execute(Route.SET_GROUP_MEMBERS, "name", "Team", "members", List.of("Sita"));
+    office.meet(sita);
+    ram.send("Team", "unaware");
+    ram.meet(sita);
+    ram.meet(office);
+
+    page.openChat(ram, "Team");
+    page.waitForText(".failed .meta", "Missing for some members");
+    page.tap(".text", "unaware");
+    page.waitForText("dialog", "You were removed from this group");
+  }
+
+  @Test
+  void messageThatSkippedAMemberIsNotSimplyDelivered() throws Exception {
+    TestPhone office = startPhone("Office");
+    TestPhone sita = startContact(office, "Sita");
+    TestPhone ram = startContact(office, "Ram");
+    createTeam(office, sita, ram);
+    office.send("Team", "We start at 9.");
+    office.execute(Route.SET_GROUP_MEMBERS, "name", "Team", "members", List.of("Sita"));
+    office.execute(Route.SET_GROUP_MEMBERS, "name", "Team", "members", List.of("Sita", "Ram"));
+    office.meet(sita);
+
+    page.openChat(office, "Team");
+    page.waitForText(".meta", "Delivered, not to all");
+    page.tap(".text", "We start");
+    page.waitForText("dialog", "was not sent to the members marked");
+    page.waitForTexts(".recipients li", "Ram\nCancelled", "Sita\nDelivered");
+    page.tapButtons("message.resend");
+    page.waitForText("#toast", "will go again");
+  }
+
+  @Test
+  void removingTheContactOfAUsedInvitationLeavesItsTeamMessagesVisible() throws Exception {
+    TestPhone office = startPhone("Office");
+    TestPhone sita = startContact(office, "Sita");
+    TestPhone ram = startContact(office, "Ram");
+    TestPhone other = startPhone("Other");
+    String invitation = ram.invite("Other");
+    for (TestPhone phone : List.of(other, sita)) {
+      phone.accept("Ram", invitation);
+      phone.meet(ram);
+    }
+    page.openChat(sita, "Ram");
+    page.tapButtons("contact.remove");
+    page.waitForText("dialog", "No phone is blocked");
+    page.tapButtons("remove.submit");
+    page.waitForTexts("#home .name", "Office");
+
+    createTeam(office, sita, ram);
+    ram.send("Team", "from Ram");
+    ram.meet(sita);
+
+    page.openChat("Team");
+    page.waitForTexts(".author, .text", "Ram", "from Ram");
+  }
+
   /** Repeats the send if the clock has passed {@code time} before it. */
   private static void sendToTeamAt(TestPhone writer, Instant time) throws IOException {
     while (true) {

@@ -116,6 +116,7 @@ public record ResetHandler(
         outbox().forgetCancellations(channel);
       }
       channel.receiveOrder.markWritten(reset.stream(), reset.lastSequence());
+      channels().markChanged(channel);
       session.recoveryKeys.fallBackTo(keyIndex);
       if (handshaker.answerReset(session, reset)) {
         // A device that this reset replaces can open these. They are sealed again.

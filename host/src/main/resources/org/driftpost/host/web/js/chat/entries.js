@@ -2,10 +2,11 @@
 
 import { createElement, createUserText } from '../dom.js';
 import { formatDay, formatDayAndTime, formatTime, translate } from '../i18n.js';
+import { getConversation } from '../store.js';
 import { createButton } from '../widgets/controls.js';
 import { createIcon } from '../widgets/icons.js';
 import { getResendKey, openMessageMenu, resendMessage } from './message-menu.js';
-import { MESSAGE_STATE_ICONS, isFailedState } from './states.js';
+import { MESSAGE_STATE_ICONS, getShownState, getStateKey, isFailedState } from './states.js';
 
 /** Returns distinct JSON values. Only those that stand for an item have a `cursor`. */
 export function listEntries(items, dividerCursor) {
@@ -33,13 +34,16 @@ export function listEntries(items, dividerCursor) {
 }
 
 function createMessage(message) {
-  const { state } = message;
+  const state = getShownState(message);
+  const isGroup = Boolean((getConversation(message.contact_id) || {}).group);
   const isOutgoing = message.direction === 'out';
   const isFailed = isFailedState(state);
-  const label = isOutgoing ? translate(`state.${state}`) : message.late && translate('chat.late');
+  const label = isOutgoing
+    ? translate(getStateKey(message, isGroup))
+    : message.late && translate('chat.late');
   const progress =
     message.recipient_count > 1 &&
-    state !== 'delivered' &&
+    message.state !== 'delivered' &&
     translate('group.delivered', {
       count: message.delivered_count,
       total: message.recipient_count,

@@ -9,7 +9,7 @@ import { createParagraph } from '../widgets/controls.js';
 import { openFormDialog, openMenuDialog } from '../widgets/dialog.js';
 import { createIcon } from '../widgets/icons.js';
 import { showToast } from '../widgets/toast.js';
-import { MESSAGE_STATE_ICONS } from './states.js';
+import { MESSAGE_STATE_ICONS, getShownState, getStateKey } from './states.js';
 
 const MAX_LISTED_RECIPIENT_COUNT = 64;
 
@@ -62,15 +62,23 @@ function createRecipientList(recipients) {
   );
 }
 
-function getStateTextKey({ state, queued_reason: reason, has_left: hasLeft }, isGroup) {
+function getStateTextKey(message, recipients) {
+  const state = getShownState(message);
   if (state === 'queued') {
-    return `queued.${reason}`;
+    return `queued.${message.queued_reason}`;
   }
-  if (state === 'unconfirmed' && !hasLeft) {
+  if (state === 'unconfirmed' && !message.has_left) {
     return 'state.unconfirmed.unsent';
   }
-  const hasGroupText = isGroup && ['delivered', 'refused'].includes(state);
-  return `state.${state}.${hasGroupText ? 'group' : 'text'}`;
+  if (recipients && state === 'refused') {
+    const { group } = getConversation(message.contact_id) || {};
+    return group && group.membership === 'removed' ? 'state.refused.removed' : 'state.refused.group';
+  }
+  if (recipients && state === 'delivered') {
+    const hasOmission = recipients.some((recipient) => recipient.state !== 'delivered');
+    return hasOmission ? 'state.delivered.others' : 'state.delivered.group';
+  }
+  return `state.${state}.text`;
 }
 
 /** Returns the arguments of `openMenuDialog`. `recipients` is null unless it went to a group. */
@@ -80,7 +88,7 @@ function describeMessage(message, recipients) {
   const details = [
     createUserText('p.text.quote', text),
     createParagraph('message.written', { time: formatDayAndTime(message.created) }),
-    isOutgoing && createParagraph(getStateTextKey(message, recipients !== null)),
+    isOutgoing && createParagraph(getStateTextKey(message, recipients)),
     ['queued', 'sent'].includes(state) &&
       createParagraph('message.expires', { time: formatDayAndTime(message.expires) }),
     recipients && createRecipientList(recipients),
@@ -104,7 +112,8 @@ function describeMessage(message, recipients) {
       action: () => confirmDeletion(message),
     },
   ];
-  return [translate(isOutgoing ? `state.${state}` : 'message.received'), details, items];
+  const titleKey = isOutgoing ? getStateKey(message, recipients !== null) : 'message.received';
+  return [translate(titleKey), details, items];
 }
 
 /** Keeps the dialog of a sent message current, and closes it once that is deleted or sent again. */

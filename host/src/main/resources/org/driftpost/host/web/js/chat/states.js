@@ -9,6 +9,21 @@ export const MESSAGE_STATE_ICONS = {
   cancelled: 'cancel',
 };
 
+/** A delivered message that a recipient has lost in a restore needs the same step as a refused one. */
+export function getShownState({ state, refused_count: refusedCount }) {
+  return state === 'delivered' && refusedCount > 0 ? 'refused' : state;
+}
+
+/** Returns the translation key of a sent message's state. */
+export function getStateKey(message, isGroup) {
+  const state = getShownState(message);
+  if (isGroup && state === 'refused') {
+    return 'state.refused.some';
+  }
+  // It can go again to a member that it was never sent to.
+  return state === 'delivered' && message.can_resend ? 'state.delivered.some' : `state.${state}`;
+}
+
 export function isFailedState(messageState) {
   return ['unconfirmed', 'refused'].includes(messageState);
 }

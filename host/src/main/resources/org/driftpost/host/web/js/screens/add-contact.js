@@ -4,7 +4,7 @@ import { ApiError } from '../api/errors.js';
 import { createElement } from '../dom.js';
 import { translate } from '../i18n.js';
 import { openScreen, openTopScreen } from '../router.js';
-import { changeNode } from '../store.js';
+import { changeNode, listConversations } from '../store.js';
 import { createCodeField } from '../widgets/codes.js';
 import {
   createField,
@@ -15,6 +15,7 @@ import {
   getName,
 } from '../widgets/controls.js';
 import { createPage } from '../widgets/layout.js';
+import { showToast } from '../widgets/toast.js';
 
 export function createAddScreen() {
   const createEntry = (name, icon) =>
@@ -51,11 +52,15 @@ export function createAcceptScreen() {
     if (!code.input.value.trim()) {
       throw new ApiError('invitation_invalid');
     }
+    const knownIds = listConversations().map((known) => known.contact_id);
     const contact = await changeNode('POST', '/v1/contacts', {
       name: getName(nameInput),
       uri: code.input.value,
     });
     await openTopScreen('chat', contact.contact_id);
+    if (knownIds.includes(contact.contact_id)) {
+      showToast(translate('accept.known', contact));
+    }
   };
   const form = createForm('accept.submit', acceptInvitation, [
     code.content,
