@@ -188,6 +188,7 @@ class StorageFaultTest {
   @Test
   void fixInAnotherZoneShouldSucceedOnAFullDisk() {
     TestDevice phone = new TestNetwork(TestNetwork.createBuilder(2).build(), 1).addPhone(0);
+    phone.node.setStationary(false);
     phone.storage.setLimitBytes(phone.storage.getTotalBytes());
     assertThatThrownBy(() -> phone.setFix(1))
         .as("expected to fail")
