@@ -279,12 +279,14 @@ public final class CopyStore {
     read(index, slot, envelope, 0);
     float weight = index.getWeight(slot);
     int hint = index.getHint(slot);
+    boolean urgent = index.hasFlag(slot, CopyIndex.URGENT);
     remove(index, slot, reason);
     int location = log.append(envelope, 0, envelope.length);
     if (location != CacheLog.NO_LOCATION) {
       slot = indexEnvelope(index, envelope, 0, location, 0);
       index.setWeight(slot, weight);
       index.setHint(slot, hint);
+      index.setFlag(slot, CopyIndex.URGENT, urgent);
     }
   }
 

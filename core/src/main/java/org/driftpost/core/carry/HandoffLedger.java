@@ -61,15 +61,22 @@ public record HandoffLedger(
     return keptCopy;
   }
 
-  /** Step 4, receiver: stages the remaining copies and the secret adjustment. */
-  public void addRemainder(Handoff handoff, boolean giverKeptCopy) {
+  /**
+   * Step 4, receiver: stages the remaining copies and the secret adjustment. With {@code caching},
+   * a count of 0 leaves a cache copy, since the giver has passed half of the weight on.
+   */
+  public void addRemainder(Handoff handoff, boolean giverKeptCopy, boolean caching) {
     int bound = getAdjustmentBound(handoff.givenCount());
     // Custody of a single copy is exact, because an adjustment could remove the last one.
     boolean adjustable = giverKeptCopy || handoff.givenCount() > 1;
     int adjustment = adjustable ? sampleAdjustment(bound) : 0;
     changeLockedCount(handoff, -bound);
     applyStep(handoff, HandoffStep.FINAL_ADD, handoff.givenCount() + adjustment - bound);
-    finishHandoff(handoff, RemovalReason.ADJUSTED_TO_ZERO);
+    if (caching && copies.counted.getCount(getRecordId(handoff)) == 0) {
+      copies.demote(handoff.label(), handoff.address(), RemovalReason.ADJUSTED_TO_ZERO);
+    } else {
+      finishHandoff(handoff, RemovalReason.ADJUSTED_TO_ZERO);
+    }
   }
 
   /** Giver: the handoff was declined or cut, so the reserved copies stay here. */

@@ -117,7 +117,9 @@ final class HandoffReceiver {
     for (int item = 0; item < handoffs.length; item++) {
       Handoff handoff = handoffs[item];
       if (handoff != null) {
-        node.ledger().addRemainder(handoff, giverKeptCopy.isSet(item));
+        node.ledger()
+            .addRemainder(
+                handoff, giverKeptCopy.isSet(item), node.policy().getCopyRules().caching());
         node.receiver().handleChange();
       }
     }

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import org.driftpost.core.carry.HandoffLedger;
+import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.Design;
 import org.driftpost.core.network.Setting;
@@ -44,6 +45,24 @@ class HandoffTest {
         .flatMap(device -> device.getCounts().values().stream())
         .mapToInt(count -> count)
         .sum();
+  }
+
+  @Test
+  void copyWhoseCountIsAdjustedToZeroStaysInTheCache() {
+    TestNetwork network =
+        new TestNetwork(
+            TestNetwork.createBuilder(2).set(Setting.ADJUSTMENT_PROBABILITY, 1).build(), 1);
+    TestDevice author = network.addPhone(0);
+    TestDevice carrier = network.addPhone(0);
+    network.connect(author, "author", network.addPhone(0), "recipient");
+    for (int i = 0; i < 40; i++) {
+      author.send("recipient", "message " + i);
+    }
+
+    network.meet(author, carrier);
+
+    assertThat(carrier.node.getCounters().get(Counter.ENVELOPES_ADJUSTED_TO_ZERO)).isPositive();
+    assertThat(carrier.getCounts()).containsOnlyKeys(author.getCounts().keySet());
   }
 
   @Test
