@@ -1,0 +1,14 @@
+# K53: a peer with the zone key sees a phone's home and trip zones (open)
+
+**Found by:** a review of the threat model against the brief, by a model.
+
+**Symptom:** A query names the zones in which the phone receives, and its values can be tested against known envelopes.
+
+**Cause:** The holder must find a recipient's envelopes without listing its store.
+
+**Fix:** None was built. Omitting the zones would make the holder hash its whole store, and would not hide them: the envelopes that match name their zone.
+Announcements avoid both, and private travel uses them, but they list only this zone's envelopes ([the measurements](../phone-round.md)).
+
+**Cost:** None.
+
+**Test:** `OpenLeakTest.queryIsExpectedToShowTheHomeZoneToAResident`, which is expected to fail.
