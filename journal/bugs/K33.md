@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `StoreWatermarkTest.anyFlippedBitIsCorrectedAndReported`
+**Test.** `StoreWatermarkTest.anyFlippedBitIsCorrectedAndReported`; `CopyLoaderTest.payloadThatIsDamagedWhileTheNodeRunsIsNotPassedOn` is expected to fail

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `BackupHeapTest`; `StorageFaultTest.fixInAnotherZoneShouldSucceedOnAFullDisk` is expected to fail
+**Test.** `BackupHeapTest`; `StorageFaultTest.fixInAnotherZoneSucceedsOnAFullDisk` is expected to fail

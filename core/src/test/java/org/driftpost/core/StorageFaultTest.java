@@ -22,6 +22,7 @@ import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Storage faults that users of other mesh messengers reported, on whole nodes. */
 class StorageFaultTest {
@@ -186,13 +187,13 @@ class StorageFaultTest {
   }
 
   @Test
-  void fixInAnotherZoneShouldSucceedOnAFullDisk() {
+  @ExpectedToFail(value = "a new stay needs a commit", withExceptions = StorageException.class)
+  void fixInAnotherZoneSucceedsOnAFullDisk() {
     TestDevice phone = new TestNetwork(TestNetwork.createBuilder(2).build(), 1).addPhone(0);
     phone.node.setStationary(false);
     phone.storage.setLimitBytes(phone.storage.getTotalBytes());
-    assertThatThrownBy(() -> phone.setFix(1))
-        .as("expected to fail")
-        .isInstanceOf(StorageException.class);
+    phone.setFix(1);
+    assertThat(phone.node.getStatus().currentZone()).isEqualTo(1);
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.driftpost.core.testing.TestNetwork;
 import org.driftpost.core.time.NodeClock;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store that is large enough to have header files. */
 class CopyLoaderTest {
@@ -51,6 +52,19 @@ class CopyLoaderTest {
             envelope ->
                 store.read(index, index.find(Envelope.getAddress(envelope, 0)), buffer, 0) > 0
                     && Arrays.equals(buffer, envelope));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a cached envelope has no checksum",
+      withExceptions = AssertionError.class)
+  void payloadThatIsDamagedWhileTheNodeRunsIsNotPassedOn() throws IOException {
+    addCopy(network.createEnvelope(Envelope.SIZE_CLASS_COUNT - 1, 0));
+    store.flush();
+    disk.corruptByte("cache-0000000000.log", 100);
+
+    assertThat(store.read(store.getCopies(Label.LOCAL), 0, new byte[Envelope.MAX_BYTES], 0))
+        .isNotPositive();
   }
 
   @Test

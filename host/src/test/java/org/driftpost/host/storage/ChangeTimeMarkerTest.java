@@ -1,7 +1,6 @@
 package org.driftpost.host.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The detection of a copy where files have no birth time. */
 class ChangeTimeMarkerTest {
@@ -48,11 +48,10 @@ class ChangeTimeMarkerTest {
   }
 
   @Test
-  void changeOfOwnerShouldBeNoRestore() throws Exception {
+  @ExpectedToFail("chown changes the status-change time of every anchor")
+  void changeOfOwnerIsNoRestore() throws Exception {
     runShell("chown -R $(id -u) store");
-    assertThatThrownBy(() -> assertThat(marker.isIntact()).isTrue())
-        .as("expected to fail")
-        .isInstanceOf(AssertionError.class);
+    assertThat(marker.isIntact()).isTrue();
   }
 
   /** Up to Android 15, a change time has no fraction. */
