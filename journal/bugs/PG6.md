@@ -8,6 +8,8 @@
 
 **Fix.** A sender that learns of a restore lists its delivered messages, and the recipient answers with those that it lacks (`LossCheck`). They stay `delivered`, count as refused, and can be resent. The page shows them as missing, with Send again. The recipient's gaps would not do: teams have none, and a message in transit is a gap too.
 
-**Cost.** One envelope for each 28 messages of the last 30 days, up to 1,000 messages. The query is not renewed after 72 h, and 0.3.0 does not answer it. The resend shows a message that the lost phone had shown.
+In the first version, `receive` returned such a resend, which a load with `resend --all` showed as repeats. The recipient now remembers the IDs that it has reported (`LostMessages`), and only lists the resend.
+
+**Cost.** One envelope for each 28 messages of the last 30 days, up to 1,000 messages. The query is not renewed after 72 h, and 0.3.0 does not answer it. The resend is listed again, also for a paging client.
 
 **Test.** `RestoreRepeatTest.messageThatOnlyTheLostDiskHadCanBeSentAgain`, `page.ResendTest`.
