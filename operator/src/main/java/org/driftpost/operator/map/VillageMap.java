@@ -24,6 +24,7 @@ import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.util.LinearComponentExtracter;
+import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 import org.locationtech.jts.triangulate.VoronoiDiagramBuilder;
 
@@ -114,12 +115,17 @@ public final class VillageMap {
     VoronoiDiagramBuilder builder = new VoronoiDiagramBuilder();
     builder.setSites(sites.stream().map(VillageMap::toCoordinate).toList());
     builder.setClipEnvelope(bounds);
-    Geometry cells = builder.getDiagram(factory);
+    // The builder's own clipping fails on rounding errors, as for sites in a line.
+    Geometry cells = builder.getSubdivision().getVoronoiDiagram(factory);
+    Geometry frame = factory.toGeometry(bounds);
     Map<Integer, List<Geometry>> cellsByZone = new TreeMap<>();
     for (int index = 0; index < cells.getNumGeometries(); index++) {
       Coordinate site = (Coordinate) cells.getGeometryN(index).getUserData();
       int zone = zoneMap.findZone(new Position((int) site.x, (int) site.y));
-      cellsByZone.computeIfAbsent(zone, key -> new ArrayList<>()).add(cells.getGeometryN(index));
+      Geometry cell =
+          OverlayNGRobust.overlay(
+              cells.getGeometryN(index).convexHull(), frame, OverlayNG.INTERSECTION);
+      cellsByZone.computeIfAbsent(zone, key -> new ArrayList<>()).add(cell);
     }
     return cellsByZone.values().stream().map(OverlayNGRobust::union).toList();
   }
