@@ -274,6 +274,11 @@ public final class Node implements AutoCloseable {
   public void updateNetwork(NetworkFile update) {
     LoadedNode node = refreshNode();
     enroller.stageUpdate(update);
+    // The owner has not moved, so the home follows the village.
+    if (node.keyring.changesEnrolledZone(update)
+        && node.movement.getHomeZone() == node.keyring.getEnrolledZone()) {
+      node.movement.clearHome();
+    }
     node.commit();
     networkUpdated = true;
   }

@@ -81,6 +81,20 @@ class ChangedRowTest {
   }
 
   @Test
+  void phoneOfAVillageThatSplitsOffHasNotMoved() throws IOException {
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS + "Mill,-3.32,36.78,20\n"));
+    TestNode phone = operator.createPhone("phone", "Mill");
+    phone.run("position", "set", "-3.32,36.78");
+    operator.run(
+        "network", "update", operator.writeSpreadsheet(ROWS + "Mill,-3.32,36.78,120\n"), "--yes");
+
+    operator.installUpdate(phone);
+
+    assertThat(phone.listField("home_zone", "status")).containsExactly("2");
+    assertThat(phone.runJson("status").get(0).path("warnings")).isEmpty();
+  }
+
+  @Test
   void unchangedSpreadsheetChangesNoZone(@TempDir Path otherRoot) throws IOException {
     TestOperator other = new TestOperator(otherRoot);
     String rows = "Market,-3.163,36.720,260\nFord,-3.103,36.729,45\n";

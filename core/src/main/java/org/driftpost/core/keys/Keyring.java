@@ -188,6 +188,13 @@ public final class Keyring {
     return home == null || role == Role.RELAY ? -1 : network.getZoneMap().findZone(home);
   }
 
+  /** Returns whether {@code update} puts a phone's village into another zone. */
+  public boolean changesEnrolledZone(NetworkFile update) {
+    return enrollment != null
+        && role == Role.PHONE
+        && update.getZoneMap().findZone(enrollment.findHome(update)) != getEnrolledZone();
+  }
+
   /** Returns the site of the enrollment code's village, or null without an enrollment. */
   public @Nullable Position getHomePosition() {
     return home;
