@@ -64,6 +64,23 @@ class DraftTest extends PageFixture {
   }
 
   @Test
+  void partialFailureOfASendIsNotTakenForARefusal() throws Exception {
+    page.runScript(
+        """
+        const realFetch = fetch;
+        window.fetch = async (url, options) =>
+          url.endsWith('/messages')
+            ? Response.json({ code: 'internal_partial' }, { status: 500 })
+            : realFetch(url, options);
+        """);
+    page.type("text", "20 doses");
+    page.tap("#send", "");
+
+    page.waitForText(".composer .error", "may have done this in part");
+    page.waitForText(".composer .error", "“20 doses” may have been sent");
+  }
+
+  @Test
   void editThatCameTooLateIsReportedAndKept() throws Exception {
     startHeldSend("20 doses", true);
     editDraft("50 doses");
