@@ -9,6 +9,7 @@ public final class Committer {
   private final RecordStore records;
   private final List<Runnable> dependentActions = new ArrayList<>();
   private boolean due;
+  private boolean syncDue;
 
   public Committer(RecordStore records) {
     this.records = records;
@@ -17,6 +18,12 @@ public final class Committer {
   /** Notes that something staged must be durable before the next record leaves. */
   public void requestCommit() {
     due = true;
+  }
+
+  /** Makes the next commit due, and as slow without a change as with one. */
+  public void requestSync() {
+    due = true;
+    syncDue = true;
   }
 
   /** Runs {@code action} once what is staged now is durable, and never if that fails. */
@@ -32,7 +39,12 @@ public final class Committer {
 
   public void commit() {
     due = false;
-    records.commit();
+    if (syncDue) {
+      syncDue = false;
+      records.commitEvenIfEmpty();
+    } else {
+      records.commit();
+    }
     if (!dependentActions.isEmpty()) {
       List<Runnable> actions = new ArrayList<>(dependentActions);
       dependentActions.clear();

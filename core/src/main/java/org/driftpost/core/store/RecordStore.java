@@ -313,9 +313,22 @@ public final class RecordStore {
   public void commit() {
     log.checkNotFailed();
     // The first commit must write, even if it has no change.
-    if (staged.isEmpty() && log.segments.getHead().sizeBytes > 0) {
-      return;
+    if (!staged.isEmpty() || log.segments.getHead().sizeBytes == 0) {
+      writeCommit();
     }
+  }
+
+  /** As {@link #commit}, but unless the disk is full, it writes and syncs without a change too. */
+  public void commitEvenIfEmpty() {
+    log.checkNotFailed();
+    if (hasDiskSpaceWithoutCompaction()) {
+      writeCommit();
+    } else {
+      commit();
+    }
+  }
+
+  private void writeCommit() {
     if (staged.hasProtectedChange) {
       protectedCommitHook.run();
     }

@@ -6,6 +6,7 @@ import static org.driftpost.core.encounter.relay.BlockFormat.PAGE_ITEM_BYTES;
 import com.carrotsearch.hppc.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.driftpost.core.carry.CacheItem;
@@ -29,12 +30,18 @@ final class PhoneEnd implements RelaySession {
   /** Requests name positions in 16 bits. */
   private static final int MAX_POSITION = 0xffff;
 
+  /** One fsync covers the downloads of a second of the link, but at most this many. */
+  private static final int MAX_BATCH_COUNT = 128;
+
   private final RelayLinks links;
   private final LinkProperties link;
   private final NodeParts node;
   private final LinkAllowance allowance;
   private final IndexTable indexes = new IndexTable();
   private final ArrayDeque<byte[]> urgentRecords = new ArrayDeque<>();
+
+  /** The received blocks and reports that are not yet applied. */
+  private final ArrayDeque<Runnable> downloads = new ArrayDeque<>();
 
   /** Null unless the phone had a fix and the zone's key at the start of the round. */
   private @Nullable BlockCipher cipher;
@@ -62,6 +69,7 @@ final class PhoneEnd implements RelaySession {
 
   @Override
   public void startRound(LinkProof proof) {
+    commit();
     visit = null;
     downloader = null;
     uploader = null;
@@ -111,7 +119,7 @@ final class PhoneEnd implements RelaySession {
           && CacheItem.isEnvelope(envelope[0])
           && CacheItem.getLength(envelope[0]) == envelope.length
           && links.tryTakeReport()) {
-        getDownloader().handleReport(envelope, 0);
+        addDownload(() -> getDownloader().handleReport(envelope, 0));
       }
     } else if (cipher == null) {
       return;
@@ -123,14 +131,46 @@ final class PhoneEnd implements RelaySession {
       if (body.remaining() != 1 + BLOCK_BYTES) {
         throw new MalformedDataException("block of " + body.remaining() + " bytes");
       }
-      int streamCount = body.get() & 0xff;
-      byte[] content = cipher.openBlock(body.array(), body.position());
-      if (content == null && body.getLong() == 0) {
-        content = WrappedItemMigration.unwrap(body, getZoneKeys(), findSite());
-      }
-      if (content != null) {
-        getDownloader().handleBlock(content, streamCount);
-      }
+      BlockCipher siteCipher = cipher;
+      ByteBuffer block = ByteBuffer.wrap(RecordKind.readBytes(body, body.remaining()));
+      addDownload(() -> handleBlock(siteCipher, block));
+    }
+  }
+
+  private void handleBlock(BlockCipher siteCipher, ByteBuffer body) {
+    int streamCount = body.get() & 0xff;
+    byte[] content = siteCipher.openBlock(body.array(), body.position());
+    if (content == null && body.getLong() == 0) {
+      content = WrappedItemMigration.unwrap(body, getZoneKeys(), findSite());
+    }
+    if (content != null) {
+      getDownloader().handleBlock(content, streamCount);
+    }
+  }
+
+  private void addDownload(Runnable download) {
+    downloads.add(download);
+    if (downloads.size() >= Math.min(MAX_BATCH_COUNT, link.bytesPerSecond() / BLOCK_BYTES)) {
+      commit();
+    }
+  }
+
+  @Override
+  public void handlePeerEnd() {
+    commit();
+  }
+
+  /**
+   * Applies the downloads, and syncs whether or not one was for this phone. An fsync for deliveries
+   * alone would delay the next frame, and so show the relay which block had the phone's message.
+   */
+  @Override
+  public void commit() {
+    if (!downloads.isEmpty()) {
+      List<Runnable> batch = new ArrayList<>(downloads);
+      downloads.clear();
+      batch.forEach(Runnable::run);
+      node.committer().requestSync();
     }
   }
 
@@ -174,6 +214,8 @@ final class PhoneEnd implements RelaySession {
     uploadCount--;
     if (uploader == null) {
       uploader = new Uploader(node, getVisit(), indexes, allowance.getVisitCount());
+      // New own envelopes lead the upload, and are marked as sent on disk before they leave.
+      node.committer().requestSync();
     }
     BlockContent block = uploader.createBlock();
     return cipher.seal(block, node.random().nextLong());

@@ -1,0 +1,66 @@
+package org.driftpost.core.encounter.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.testing.ScriptedUploader;
+import org.driftpost.core.testing.TestDevice;
+import org.driftpost.core.testing.TestLink;
+import org.driftpost.core.testing.TestNetwork;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An fsync delays the phone's next frame by milliseconds, which a relay can measure. */
+class RelaySyncTest {
+  enum Activity {
+    NONE,
+    RECEIVES,
+    SENDS
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recipientAndAuthorSyncAtTheSameFramesAsAnyPhone(boolean fast) {
+    LinkProperties link = fast ? TestLink.WIFI : TestLink.RADIO;
+
+    List<Integer> expected = listSyncSteps(link, Activity.NONE);
+
+    assertThat(listSyncSteps(link, Activity.RECEIVES)).isEqualTo(expected);
+    assertThat(listSyncSteps(link, Activity.SENDS)).isEqualTo(expected);
+  }
+
+  /** Returns the steps of one visit in which the phone syncs its disk. */
+  private static List<Integer> listSyncSteps(LinkProperties properties, Activity activity) {
+    TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+    TestDevice phone = network.addPhone(0);
+    TestDevice neighbor = network.addPhone(0);
+    TestDevice relay = network.addRelay(0);
+    network.connect(phone, "phone", network.addPhone(1), "contact");
+    List<byte[]> envelopes =
+        new ArrayList<>(
+            network.sealMessages(activity == Activity.RECEIVES ? phone : neighbor, 1, 1));
+    envelopes.addAll(network.createEnvelopes(properties.isFast() ? 30 : 3, 7, 0));
+    ScriptedUploader.upload(network, 0, relay, envelopes);
+    network.meet(phone, network.addRelay(0));
+    if (activity == Activity.SENDS) {
+      phone.send("contact", "hello");
+    }
+    phone.random.setSeed(1);
+    relay.random.setSeed(2);
+
+    TestLink link = new TestLink(phone, relay, properties);
+    List<Integer> steps = new ArrayList<>();
+    boolean running = true;
+    for (int step = 0; running; step++) {
+      long syncCount = phone.storage.getSyncCount();
+      running = link.step();
+      if (phone.storage.getSyncCount() > syncCount) {
+        steps.add(step);
+      }
+    }
+    assertThat(phone.receiveTexts()).hasSize(activity == Activity.RECEIVES ? 1 : 0);
+    return steps;
+  }
+}
