@@ -8,7 +8,7 @@
 
 **Fix.** A sender states its count in a marker, which has one of 16 addresses of its own. Markers are sealed when a round starts, so any number of withdrawals between two encounters costs one. The recipient tests markers, a lookahead and all gaps against every envelope that it is given, outside the test budget, and it keeps distant gaps.
 
-Reusing unsent indexes was rejected: it does nothing for lost envelopes, the flag that a copy has left can lag on disk, and an address that was offered on both sides of a border links a private traveller. Skipping to sparse indexes would have broken recipients of 0.3.0. A first ranking gave markers too much of the budget, and displaced the addresses of resets and pair handshakes; deep indexes now yield to them instead.
+Reusing unsent indexes was rejected: it does nothing for lost envelopes, the flag that a copy has left can lag on disk, and an address that was offered on both sides of a border links a private traveller. Skipping to sparse indexes would have broken recipients of 0.3.0. A list shares its indexes between zones, so its first envelope to a zone also makes a marker due. A first ranking gave markers too much of the budget, and displaced the addresses of resets and pair handshakes; deep indexes now yield to them instead.
 
 A limit remains: a fixed number of tests cannot cover every envelope that may be the only survivor. If a marker is lost, or eight were needed in quick succession, the next comes within 3 h.
 

@@ -292,6 +292,8 @@ public final class Endpoint {
         }
       }
     }
+    // The erasure may have taken the only copies of their receipts and vaccines.
+    context.inbox().selectUnexpired().forEach(context.receipts()::requestAcknowledgment);
     channels.setNextDueSeconds(0);
     context.groups().requestScan();
     runDueTasks();

@@ -103,14 +103,16 @@ final class MovementHistory {
   }
 
   private void recordNight(int zone, long nowSeconds) {
-    if (zone != homeZone && zone != getStatedTripZone(nowSeconds)) {
+    boolean isOnTrip = zone == getStatedTripZone(nowSeconds);
+    if (zone != homeZone && !isOnTrip) {
       if (zone == lastNightZone) {
         setHomeZone(zone);
       } else {
         setSecondZone(zone, nowSeconds);
       }
     }
-    lastNightZone = zone;
+    // A night of a stated trip must not move the home when the trip ends before the departure.
+    lastNightZone = isOnTrip ? homeZone : zone;
   }
 
   void setHomeZone(int zone) {

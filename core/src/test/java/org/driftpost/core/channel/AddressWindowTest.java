@@ -7,6 +7,7 @@ import java.util.List;
 import org.driftpost.core.channel.wire.CountMarker;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.envelope.Envelope;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +103,24 @@ class AddressWindowTest extends GroupFixture {
 
     bob.fetch(envelopes);
     bob.fetch(envelopes);
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void listMessageArrivesInAMembersNewZone() {
+    sendBurst("group", RUN_COUNT, 60);
+    alice.meetCarrier();
+    clock.advanceSeconds(2 * HOUR_SECONDS);
+    bob.tripZone = 2;
+    bob.send("alice", "on a trip");
+    alice.fetch(bob.takeEnvelopes());
+    alice.send("group", "hello");
+
+    bob.carry(
+        alice.meetCarrier().stream()
+            .filter(envelope -> Envelope.getZone(envelope, 0) == 2)
+            .toList());
 
     assertThat(bob.receiveTexts()).containsExactly("hello");
   }

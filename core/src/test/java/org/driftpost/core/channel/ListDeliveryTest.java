@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.channel.direct.DirectExchange;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.envelope.Envelope;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,33 @@ class ListDeliveryTest extends GroupFixture {
 
     assertThat(bob.deliveredIds).isEmpty();
     assertThat(carol.deliveredIds).isEmpty();
+  }
+
+  @Test
+  void removalDuringARoundStopsTheRemainingCopies() {
+    bob = addContact("bob");
+    addContact("carol");
+    createGroup(true, "bob", "carol");
+    for (int index = 0; index < 30; index++) {
+      alice.getMessenger().send("group", new byte[200], TTL_SECONDS, null);
+    }
+    DirectExchange owner =
+        alice.endpoint.startDirectExchange(new byte[] {1}, new byte[] {2}, 1_000_000);
+    DirectExchange member =
+        bob.endpoint.startDirectExchange(new byte[] {2}, new byte[] {1}, 1_000_000);
+    int removalCount = 0;
+
+    for (byte[] slot; (slot = owner.pollRecord()) != null; ) {
+      member.handleRecord(slot, 0, slot.length);
+      if (removalCount == 0 && !bob.deliveredIds.isEmpty()) {
+        removalCount = bob.deliveredIds.size();
+        setMembers("carol");
+      }
+      byte[] reply = member.pollRecord();
+      owner.handleRecord(reply, 0, reply.length);
+    }
+
+    assertThat(bob.deliveredIds).hasSize(removalCount).hasSizeBetween(1, 29);
   }
 
   @Test

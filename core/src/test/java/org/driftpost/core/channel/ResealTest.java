@@ -2,6 +2,7 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.driftpost.core.channel.api.SentMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -60,5 +61,20 @@ class ResealTest extends GroupFixture {
     bob.fetch(carol.takeEnvelopes());
 
     assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void erasedReceiptIsRepeated() {
+    long id = alice.send("bob", "hello");
+    bob.fetch(alice.takeEnvelopes());
+    clock.advanceSeconds(RECEIPT_HOURS * HOUR_SECONDS);
+    bob.runDueTasks();
+    bob.eraseEnvelopes();
+    bob.endpoint.resealPending();
+    clock.advanceSeconds(RECEIPT_HOURS * HOUR_SECONDS);
+
+    alice.fetch(bob.takeEnvelopes());
+
+    assertThat(getState(alice, id)).isEqualTo(SentMessage.State.DELIVERED);
   }
 }

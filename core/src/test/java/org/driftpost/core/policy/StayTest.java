@@ -186,6 +186,17 @@ class StayTest {
   }
 
   @Test
+  void tripThatEndsBeforeTheDepartureKeepsTheHome() {
+    phone.node.setTrip(network.getZone(1), network.clock.getWallMillis() / 1000 + 60 * 3600);
+    for (int hour = 0; hour < 63; hour++) {
+      phone.moveTo(1);
+      network.clock.advanceSeconds(3600);
+    }
+
+    assertThat(phone.node.getStatus().homeZone()).isEqualTo(network.getZone(0));
+  }
+
+  @Test
   void enrollingInANewVillageMovesTheHome() {
     phone.node.enroll(network.issueVillageCode(FAR_SITE));
     phone.restartAfterProcessKill();

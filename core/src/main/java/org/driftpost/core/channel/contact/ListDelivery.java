@@ -2,6 +2,7 @@ package org.driftpost.core.channel.contact;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.driftpost.core.channel.direct.DirectLists;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
@@ -30,33 +31,35 @@ public record ListDelivery(ChannelContext context, GroupSender sender, GroupNoti
   public List<OutboxEntry> createCopies(Channel contact) {
     List<OutboxEntry> copies = new ArrayList<>(0);
     for (Channel channel : groups().getAll()) {
-      Group list = channel.getGroup();
-      if (list.announceOnly
-          && !channel.pendingMessages.isEmpty()
-          && channel.isOpen()
-          && !list.isCatchingUp()) {
-        addCopies(channel, contact, copies);
+      int index =
+          channel.isTeam() || channel.pendingMessages.isEmpty()
+              ? -1
+              : channel.getGroup().findIndex(contact.id);
+      for (int i = 0; index >= 0 && i < channel.pendingMessages.size(); i++) {
+        OutboxEntry entry = channel.pendingMessages.get(i);
+        if (lacksMessage(entry, index) && !entry.getProgress().copies.containsKey(contact.id)) {
+          copies.add(GroupSender.createCopy(entry, index, contact));
+        }
       }
     }
     return copies;
   }
 
-  private void addCopies(Channel channel, Channel contact, List<OutboxEntry> copies) {
-    Group list = channel.getGroup();
-    int index = list.findIndex(contact.id);
-    if (index < 0
-        || !sender.canSendTo(list, list.members.get(index))
-        || notices.findRecipient(channel, list.members.get(index)) == null) {
-      return;
-    }
-    for (OutboxEntry entry : channel.pendingMessages) {
-      GroupProgress progress = entry.getProgress();
-      if (entry.isPending(clock().getWallSeconds())
-          && progress.isRecipient(index)
-          && progress.isOutstanding(index)
-          && !progress.copies.containsKey(contact.id)) {
-        copies.add(GroupSender.createCopy(entry, index, contact));
-      }
-    }
+  @Override
+  public boolean isDue(OutboxEntry copy) {
+    OutboxEntry entry = Objects.requireNonNull(copy.parent);
+    return lacksMessage(entry, entry.channel.getGroup().findIndex(copy.channel.id));
+  }
+
+  private boolean lacksMessage(OutboxEntry entry, int index) {
+    Group list = entry.channel.getGroup();
+    GroupProgress progress = entry.getProgress();
+    return entry.isPending(clock().getWallSeconds())
+        && progress.isRecipient(index)
+        && progress.isOutstanding(index)
+        && entry.channel.isOpen()
+        && !list.isCatchingUp()
+        && sender.canSendTo(list, list.members.get(index))
+        && notices.findRecipient(entry.channel, list.members.get(index)) != null;
   }
 }

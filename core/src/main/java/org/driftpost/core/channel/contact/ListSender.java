@@ -124,6 +124,7 @@ public record ListSender(ChannelContext context, Transmitter transmitter, ListOw
             computeSignedDigest(encodeContent(list, packet), list.keyId, epoch, index));
     for (int zone : listZones(list, covered)) {
       transmitter.sendListPacket(entry, packet, chain.keys, epoch, zone, index);
+      chain.getMarkerSchedule(AddressSpace.pack(epoch, 0)).addListZone(zone);
     }
   }
 

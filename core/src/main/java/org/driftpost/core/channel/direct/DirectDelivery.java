@@ -84,7 +84,7 @@ public record DirectDelivery(
     for (; !unsent.isEmpty(); unsent.remove()) {
       OutboxEntry entry = unsent.getFirst();
       if (entry.isPending(clock().getWallSeconds())
-          && (entry.parent == null || entry.parent.isPending(clock().getWallSeconds()))
+          && (entry.recordId >= 0 || lists.isDue(entry))
           && !entry.isWithheld()
           && !putMessage(offer, entry, output)) {
         return;

@@ -16,4 +16,7 @@ public interface DirectLists {
    * Returns an unstored copy of each list message that {@code contact} lacks and has no copy of.
    */
   List<OutboxEntry> createCopies(Channel contact);
+
+  /** Returns whether such a copy may still be sent, after whatever the round has changed. */
+  boolean isDue(OutboxEntry copy);
 }

@@ -145,6 +145,15 @@ public final class Inbox {
     return held.isEmpty() ? Collections.emptyList() : release(entry -> !isTooEarly(entry));
   }
 
+  /** Returns the entries of present contacts whose senders may still await a receipt. */
+  public List<InboxEntry> selectUnexpired() {
+    return entries.select(
+        entry ->
+            entry.recordId >= 0
+                && !entry.channel.removed
+                && entry.expirySeconds > clock.getNowSeconds());
+  }
+
   /** Returns the listed and the held messages that match. */
   public List<InboxEntry> selectMessages(Predicate<InboxEntry> filter) {
     List<InboxEntry> selected = entries.select(entry -> entry.isListed() && filter.test(entry));

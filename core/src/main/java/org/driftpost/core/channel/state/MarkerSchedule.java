@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.state;
 
+import java.util.BitSet;
 import org.driftpost.core.channel.wire.CountMarker;
 import org.driftpost.core.channel.wire.Epochs;
 
@@ -18,6 +19,9 @@ public final class MarkerSchedule {
   private int statedCount;
 
   private long sealedSeconds;
+
+  /** The zones of a list's envelopes in this space, whose indexes are shared by all zones. */
+  private final BitSet listZones = new BitSet(0);
 
   /** Returns whether the latest marker leads to {@code usedCount} indexes exactly. */
   public boolean isCurrent(int usedCount) {
@@ -41,6 +45,16 @@ public final class MarkerSchedule {
     statedCount = usedCount;
     sealedSeconds = nowSeconds;
     return CountMarker.FIRST_INDEX + sealedCount++;
+  }
+
+  /**
+   * Records a list's envelope. The first to a zone follows a run that no marker there has stated.
+   */
+  public void addListZone(int zone) {
+    if (!listZones.get(zone)) {
+      listZones.set(zone);
+      forgetLatest();
+    }
   }
 
   void forgetLatest() {
