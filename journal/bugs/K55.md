@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `RecoveryTest`.
+**Test.** `RecoveryTest`; one that is expected to fail shows the reuse.

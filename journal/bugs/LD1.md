@@ -12,6 +12,6 @@ Reusing unsent indexes was rejected: it does nothing for lost envelopes, the fla
 
 A limit remains: a fixed number of tests cannot cover every envelope that may be the only survivor. If a marker is lost, or eight were needed in quick succession, the next comes within 3 h.
 
-**Cost.** A channel with over 8 envelopes a day sends up to 16 more of 45 bytes (108 for each zone of a list). Each ranking computes and keeps about 120 more addresses for each channel, 2 kB. Both ends need 0.4.0, except that a member now tests 128 indexes of each list day.
+**Cost.** A channel with over 8 envelopes a day sends up to 16 more of 45 bytes (108 for each zone of a list). Each ranking computes and keeps about 120 more addresses for each channel, 2 kB. The first fifth of a small `valleys` replay took 197 s instead of 188 s, in one run on a loaded machine. Both ends need 0.4.0, except that a member now tests 128 indexes of each list day.
 
 **Test.** `AddressWindowTest`, `OwnEnvelopeTest`, the conformance client; `private_travel_blocks_channel.py`, `withdrawn_envelopes_block_channel.py`.

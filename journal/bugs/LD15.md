@@ -10,4 +10,4 @@
 
 **Cost.** Under a clock that stays ahead, two zone updates that overtake each other within that lead can apply in the wrong order, until the next packet or search.
 
-**Test.** `ZoneUpdateTest`; `unblock_ignored_after_clock_correction.py`.
+**Test.** `ZoneUpdateTest`, where one that is expected to fail shows the remaining delay; `unblock_ignored_after_clock_correction.py`.

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recovery has a deadline in round trips, whatever came before it. */
 class RecoveryTest extends EndpointPairFixture {
@@ -378,5 +379,19 @@ class RecoveryTest extends EndpointPairFixture {
     assertThat(bob.getContact("alice").problem()).isNull();
     exchangeEnvelopes(RECEIPT_HOURS);
     assertChannelWorks();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a restored node cannot know which address its lost disk used that day",
+      withExceptions = AssertionError.class)
+  void restoresOfOneBackupUseDistinctAddresses() {
+    MemoryStorage backup = bob.storage.copy();
+    for (int restore = 0; restore <= SendChain.RECOVERY_INDEX_COUNT; restore++) {
+      bob.restore(backup);
+      bob.takeEnvelopes();
+    }
+
+    assertThat(bob.usedAddresses).doesNotHaveDuplicates();
   }
 }

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ZoneUpdateTest extends EndpointPairFixture {
   @BeforeEach
@@ -297,6 +298,14 @@ class ZoneUpdateTest extends EndpointPairFixture {
     }
 
     assertThat(bob.receiveTexts()).containsExactly("after");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "through carriers, a corrected clock's handshake looks like a stale one",
+      withExceptions = AssertionError.class)
+  void unblockThroughACarrierReconnectsAfterAHandshakeUnderAClockThatWasAhead() {
+    unblockAfterACorrectionOfTheClockReconnects(true, false);
   }
 
   /** Connects new endpoints in a row of {@code zoneCount} zones. */
