@@ -14,4 +14,4 @@ I also built the complete rule, which refuses every such message whatever its ti
 
 **Cost.** Seeds 920001..922000 report 68 refusals for 17,421 deliveries, with and without the rule. A sender whose clock is over 15 minutes ahead now gets a refusal where it got a delayed delivery. Messages have 5 more bytes for 7 days after a restore.
 
-**Test.** `RestoreRepeatTest.messageFromBeforeAClockWasSetBackIsRefused`.
+**Test.** `RestoreRepeatTest.messageFromBeforeAClockWasSetBackIsRefused`; `messageThatArrivesAfterAClockHasCaughtUpIsNotShownAgain` is expected to fail.

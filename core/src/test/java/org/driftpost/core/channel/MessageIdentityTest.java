@@ -2,7 +2,6 @@ package org.driftpost.core.channel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.driftpost.core.channel.api.Messenger;
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A message is its author's device and its first ID, in every send and on every channel. */
 class MessageIdentityTest extends GroupFixture {
@@ -312,6 +312,7 @@ class MessageIdentityTest extends GroupFixture {
   }
 
   @Test
+  @ExpectedToFail
   void lostResendOfACancelledMessageIsAGap() {
     long id = alice.send("bob", "lost");
     alice.getMessenger().cancelMessage(id);
@@ -322,11 +323,7 @@ class MessageIdentityTest extends GroupFixture {
     alice.send("bob", "next");
     bob.fetch(alice.takeEnvelopes());
 
-    assertThatThrownBy(
-            () ->
-                assertThat(describeConversation(bob, "alice")).containsExactly("gap of 1", "next"))
-        .as("expected to fail")
-        .isInstanceOf(AssertionError.class);
+    assertThat(describeConversation(bob, "alice")).containsExactly("gap of 1", "next");
   }
 
   @Test

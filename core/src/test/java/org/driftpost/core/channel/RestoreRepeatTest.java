@@ -2,7 +2,6 @@ package org.driftpost.core.channel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.driftpost.core.channel.api.MessageQuery;
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore or a rollback neither repeats a message nor hides its loss. */
 class RestoreRepeatTest extends GroupFixture {
@@ -97,6 +97,7 @@ class RestoreRepeatTest extends GroupFixture {
   }
 
   @Test
+  @ExpectedToFail
   void originalAndItsCopyShowAMessageOnlyOnceInAll() {
     TestEndpoint copy = startCopy(bob);
     clock.advanceSeconds(HOUR_SECONDS);
@@ -106,10 +107,25 @@ class RestoreRepeatTest extends GroupFixture {
     bob.fetch(envelopes);
     copy.fetch(envelopes);
 
-    assertThatThrownBy(
-            () -> assertThat(bob.deliveredIds.size() + copy.deliveredIds.size()).isEqualTo(1))
-        .as("expected to fail")
-        .isInstanceOf(AssertionError.class);
+    assertThat(bob.deliveredIds.size() + copy.deliveredIds.size()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail
+  void messageThatArrivesAfterAClockHasCaughtUpIsNotShownAgain() {
+    MemoryStorage backup = bob.storage.copy();
+    long correctMillis = clock.getWallMillis();
+    clock.setWallMillis(correctMillis + 2 * HOUR_SECONDS * 1000L);
+    alice.send("bob", "once");
+    List<byte[]> envelopes = alice.takeEnvelopes();
+    bob.fetch(envelopes);
+    clock.setWallMillis(correctMillis);
+    bob.restore(backup);
+    clock.advanceSeconds(3 * HOUR_SECONDS);
+
+    bob.fetch(envelopes);
+
+    assertThat(bob.deliveredIds).hasSize(1);
   }
 
   @Test
