@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `ExclusionTest.listMemberWhoseInvitationARestoreRevivedIsFoundByItsTerm`.
+**Test.** `ExclusionTest.listMemberWhoseInvitationARestoreRevivedIsFoundByItsTerm`; `OpenContactBugTest` shows the rest.

@@ -10,4 +10,4 @@
 
 **Cost.** After a creator's loss, a member whose true entry arrives late needs `contact accept`.
 
-**Test.** `ReplacementReportTest.deviceThatAReportedCreatorAddsIsNotConnected`.
+**Test.** `ReplacementReportTest.deviceThatAReportedCreatorAddsIsNotConnected`; `OpenContactBugTest` shows the added contact.

@@ -1,0 +1,67 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The known bugs of contacts and teams. Only each test's last assertion fails. */
+class OpenContactBugTest extends GroupFixture {
+  private final TestEndpoint ben = addContact("ben");
+  private final TestEndpoint cai = addContact("cai");
+
+  @Test
+  @ExpectedToFail(value = "the two ends share no key", withExceptions = AssertionError.class)
+  void backupWithOnlyAnInvitationRecoversItsChannel() {
+    String invitation = ben.getMessenger().createInvitation("cai");
+    MemoryStorage backup = ben.storage.copy();
+    cai.getMessenger().acceptInvitation("ben", invitation);
+    // Until message 1 expires, a carrier could bring it to the restored node again.
+    exchangeAll(5 * 24);
+    restore(ben, backup);
+    cai.send("ben", "after the restore");
+    exchangeAll(3 * RECEIPT_HOURS);
+
+    assertThat(ben.receiveTexts()).containsExactly("after the restore");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the thief's entries are authentic",
+      withExceptions = AssertionError.class)
+  void reportedCreatorCannotAddAMembersContact() {
+    TestEndpoint dawa = addContact("dawa");
+    connect(dawa, "dawa", cai, "cai");
+    connect(ben, "ben", cai, "cai");
+    createGroup(false, "ben", "cai");
+    reportReplacement(dawa, "alice", "cai");
+    TestEndpoint eli = addContact("eli");
+    connect(eli, "eli", cai, "cai");
+    exchangeAll(1);
+    setMembers("ben", "cai", "eli");
+    exchangeAll(1);
+    acceptGroup(eli);
+    ben.send("group", "from ben");
+    exchangeAll(2 * RECEIPT_HOURS);
+    cai.send("group", "from cai");
+    exchangeAll(2);
+
+    assertThat(eli.receiveTexts()).doesNotContain("from cai");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an entry holds 72 bytes of a name",
+      withExceptions = AssertionError.class)
+  void membersSeeEachOthersWholeName() {
+    String name = "क".repeat(30);
+    alice.getMessenger().renameContact(alice.getContact("ben").id(), name);
+    alice.getMessenger().createGroup("group", List.of(name, "cai"), false);
+    exchangeAll(1);
+
+    assertThat(cai.getMessenger().listContacts()).extracting(Contact::name).contains(name);
+  }
+}
