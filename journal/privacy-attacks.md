@@ -6,6 +6,22 @@ A defence that is measured with a weak attack looks good. Each attack has to rea
 not from the defences' assumptions. The first attacks (at 5b57290) opened one link per visit, and missed both of the probes that
 broke that protocol: a second link that shows who requests twice, and a merge that shows who holds a planted envelope.
 
+## Release 0.4.0
+
+A peer without the zone key sees no carried copy ([K47](bugs/K47.md)), and offers are salted ([K52](bugs/K52.md)). The attack now matches offers against the addresses that its relay knows,
+and is otherwise unchanged. Only small runs exist: the threat model's commands with `--scale 0.03` and `--adversary-keys one_phone`, one run each. "After" is 931bd474 with those
+two fixes and [CA12](bugs/CA12.md), so it also has other changes since 55ab78cc.
+
+| Metric | 55ab78cc | After | Without records | Trials, phones |
+|---|---|---|---|---|
+| `sender_recipient`, other zones | 0.452 | 0.000 | 0.008 | 104, 93 |
+| `marker_tracing`, other zones | 0.862 | 0.690 | 0.172 | 29, 11 |
+| `active_tracking`, all zones | 0.962 | 0.980 | 0.171 | 398, 41 |
+| Delivered within the TTL, without an adversary | 83.15% | 82.86% | | 45,742 messages |
+
+At this scale one code has the keys of nearly every zone, which leaves 2 tracking trials outside them. So these runs say nothing about tracking there. Within its zones the code follows
+phones as before. Marker tracing stays high, probably because a marker that is planted anywhere can be read in the code's zones.
+
 ## Release 0.3.0
 
 The protocol of 74c6c8ee, with the attacks of 3a18810c. [The threat model](../docs/threat-model.md) has the commands: three days of `highlands` 0.1,

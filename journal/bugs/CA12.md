@@ -12,6 +12,6 @@ Echoing the relay's time when the phone's own is doubtful was rejected: a relay 
 The other readable fields are the version, the role and the round, which are equal for all phones. One dependence on the date remains: near a key rotation, a phone with a wrong
 date signs its visit with another generation's key. Signing for the relay's date would let a relay ask for any generation, and see which the phone has.
 
-**Cost:** A relay learns that its own clock is wrong only from couriers, other relays and phones of 0.3.0. A device of 0.3.0 takes the 0 for a wrong time, and warns about its clock until it is upgraded.
+**Cost:** A relay learns that its own clock is wrong only from couriers, other relays and phones of 0.3.0; without them its health report says `clock=ok`. That is open, and has a test that is expected to fail. A device of 0.3.0 takes the 0 for a wrong time, and warns about its clock until it is upgraded.
 
 **Test:** `RelayLinkInvariantTest`, whose phones now have wrong dates; `PeerTimeTest`.

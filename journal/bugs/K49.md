@@ -12,4 +12,4 @@ The excess was not measured again: it is smaller than the interval of a short ru
 
 **Cost:** None.
 
-**Test:** `OpenLeakTest.bytesOfATunnelledLinkAreExpectedToShowANewcomer`, which is expected to fail.
+**Test:** `OpenLeakTest.bytesOfATunnelledLinkHideANewcomer`, which is expected to fail.

@@ -12,4 +12,4 @@ For phones without private travel no fix exists: whoever holds two zones' keys c
 
 **Cost:** None.
 
-**Test:** `OpenLeakTest.emptyStoreIsExpectedToShowPrivateTravelToAResident`, which is expected to fail.
+**Test:** `OpenLeakTest.answersHidePrivateTravelFromAResident`, which is expected to fail.

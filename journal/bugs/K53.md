@@ -11,4 +11,4 @@ Announcements avoid both, and private travel uses them, but they list only this 
 
 **Cost:** None.
 
-**Test:** `OpenLeakTest.queryIsExpectedToShowTheHomeZoneToAResident`, which is expected to fail.
+**Test:** `OpenLeakTest.queryHidesTheHomeZoneFromAResident`, which is expected to fail.

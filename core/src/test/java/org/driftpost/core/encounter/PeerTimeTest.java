@@ -11,6 +11,7 @@ import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who learns a phone's time, and the warning of a wrong clock. */
 class PeerTimeTest {
@@ -42,5 +43,21 @@ class PeerTimeTest {
     assertThat(phone.node.getStatus().peersDisagreeOnTime()).isEqualTo(warned);
     assertThat(peer.node.getStatus().peersDisagreeOnTime())
         .isEqualTo(warned && peerRole == Role.PHONE);
+  }
+
+  /** Whatever a phone tells a relay of its time identifies a phone with a wrong date. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void relayNoticesItsWrongClockFromOrdinaryPhones() {
+    SettableClock clock = new SettableClock(SettableClock.START_MILLIS - 24 * 3_600_000L);
+    TestDevice relay =
+        new TestDevice(network.file, Role.RELAY, 1_000_000, clock, 2, NodeListener.NONE);
+    relay.moveTo(0);
+
+    for (int i = 0; i < 3; i++) {
+      network.meet(network.addPhone(0), relay);
+    }
+
+    assertThat(relay.node.getStatus().peersDisagreeOnTime()).isTrue();
   }
 }

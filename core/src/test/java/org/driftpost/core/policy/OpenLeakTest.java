@@ -1,7 +1,6 @@
 package org.driftpost.core.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.driftpost.core.encounter.wire.Offer;
@@ -9,8 +8,9 @@ import org.driftpost.core.model.Counter;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Leaks that docs/threat-model.md lists as open. Each comparison is expected to fail. */
+/** Leaks that docs/threat-model.md lists as open. */
 class OpenLeakTest {
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(3).build(), 1);
   private final TestDevice neighbor = network.addPhone(1);
@@ -18,18 +18,20 @@ class OpenLeakTest {
   private final List<byte[]> envelopes = network.createEnvelopes(200, 2, network.getZone(1));
 
   @Test
-  void bytesOfATunnelledLinkAreExpectedToShowANewcomer() {
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void bytesOfATunnelledLinkHideANewcomer() {
     TestDevice holder = network.addPhone(1);
     network.createPeer(1, 1).sendCopies(envelopes, 4).visit(holder);
     network.meet(neighbor, holder);
     traveller.moveTo(1);
 
-    assertDifferent(
-        countReceivedKilobytes(traveller, holder), countReceivedKilobytes(neighbor, holder));
+    assertThat(countReceivedKilobytes(traveller, holder))
+        .isEqualTo(countReceivedKilobytes(neighbor, holder));
   }
 
   @Test
-  void emptyStoreIsExpectedToShowPrivateTravelToAResident() {
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void answersHidePrivateTravelFromAResident() {
     for (TestDevice phone : List.of(neighbor, traveller)) {
       int site = phone == neighbor ? 1 : 0;
       phone.node.setPrivateTravel(true);
@@ -37,18 +39,18 @@ class OpenLeakTest {
     }
     traveller.moveTo(1);
 
-    assertDifferent(countWanted(traveller), countWanted(neighbor));
+    assertThat(countWanted(traveller)).isEqualTo(countWanted(neighbor));
   }
 
   @Test
-  void queryIsExpectedToShowTheHomeZoneToAResident() {
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void queryHidesTheHomeZoneFromAResident() {
     network.sealMessages(traveller, 1, 1);
     network.sealMessages(neighbor, 1, 1);
     traveller.moveTo(1);
 
-    assertDifferent(
-        network.createPeer(1, 1).visit(traveller).queries.get(0).zones(),
-        network.createPeer(1, 1).visit(neighbor).queries.get(0).zones());
+    assertThat(network.createPeer(1, 1).visit(traveller).queries.get(0).zones())
+        .isEqualTo(network.createPeer(1, 1).visit(neighbor).queries.get(0).zones());
   }
 
   private long countReceivedKilobytes(TestDevice phone, TestDevice peer) {
@@ -60,11 +62,5 @@ class OpenLeakTest {
   private long countWanted(TestDevice phone) {
     List<Integer> answers = network.createPeer(1, 1).probe(envelopes).visit(phone).answers;
     return answers.stream().filter(answer -> answer == Offer.WANTED).count();
-  }
-
-  private static void assertDifferent(Object ofTraveller, Object ofNeighbor) {
-    assertThatThrownBy(() -> assertThat(ofTraveller).isEqualTo(ofNeighbor))
-        .as("expected to fail")
-        .isInstanceOf(AssertionError.class);
   }
 }
