@@ -49,13 +49,25 @@ class PeerTimeTest {
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void relayNoticesItsWrongClockFromOrdinaryPhones() {
+    assertRelayNoticesItsWrongClock(network.addPhone(0));
+  }
+
+  @Test
+  void relayNoticesItsWrongClockFromACourier() {
+    TestDevice courier = network.addPhone(0);
+    courier.node.enroll(network.issueCourierCode(0));
+
+    assertRelayNoticesItsWrongClock(courier);
+  }
+
+  private void assertRelayNoticesItsWrongClock(TestDevice visitor) {
     SettableClock clock = new SettableClock(SettableClock.START_MILLIS - 24 * 3_600_000L);
     TestDevice relay =
         new TestDevice(network.file, Role.RELAY, 1_000_000, clock, 2, NodeListener.NONE);
     relay.moveTo(0);
 
     for (int i = 0; i < 3; i++) {
-      network.meet(network.addPhone(0), relay);
+      network.meet(visitor, relay);
     }
 
     assertThat(relay.node.getStatus().peersDisagreeOnTime()).isTrue();

@@ -72,6 +72,10 @@ public final class TestNetwork {
     return authority.issueVillageCode(getPosition(site));
   }
 
+  public EnrollmentCode issueCourierCode(int site) {
+    return authority.issueCourierCode(1, getZone(site));
+  }
+
   public TestDevice addRelay(int site) {
     return addDevice(Role.RELAY, site, 8_000_000, NodeListener.NONE);
   }
