@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Large bodies and stalled clients, against a daemon process with the smallest supported heap. */
 class ApiOverloadTest {
@@ -93,6 +94,41 @@ class ApiOverloadTest {
         socket.close();
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail("At its limit, the JDK's server refuses the new connection, not an idle one")
+  void idleConnectionsDoNotBlockTheApi(@TempDir Path root) throws Exception {
+    TestNode other = TestNode.create(root, "phone");
+    List<Socket> sockets = new ArrayList<>();
+    try (DaemonProcess process = other.startProcess()) {
+      process.getStatus();
+      URI url = URI.create(process.getDirectory().readApiAddress());
+      for (int index = 0; index < 520; index++) {
+        sockets.add(new Socket(url.getHost(), url.getPort()));
+      }
+      try (Socket socket = new Socket(url.getHost(), url.getPort())) {
+        assertThat(exchangeText(socket, "/openapi.json")).startsWith("HTTP/1.1 200");
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("The JDK's server answers a malformed URL itself, in HTML")
+  void malformedUrlGetsAJsonError() throws IOException {
+    try (Socket socket = openSocket()) {
+      assertThat(exchangeText(socket, "/v1/inbox?contact=%zz")).contains("\"code\"");
+    }
+  }
+
+  private static String exchangeText(Socket socket, String target) throws IOException {
+    String request = "GET " + target + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    return new String(socket.getInputStream().readAllBytes(), UTF_8);
   }
 
   private static void checkConcurrentRequests(

@@ -4,13 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -44,20 +41,12 @@ class DaemonFailureTest {
     TestNode node = TestNode.create(root, "phone");
     DataDirectory directory = DataDirectory.find(node.directory());
     AtomicInteger requestCount = new AtomicInteger();
-    HttpServer server = HttpServer.create(new InetSocketAddress(LOOPBACK, 0), 0);
-    server.createContext(
-        "/",
-        (HttpExchange exchange) -> {
-          exchange.getRequestBody().readAllBytes();
-          requestCount.incrementAndGet();
-          throw new IOException("drops the connection");
-        });
-    server.start();
-    try (DirectoryLock unused = directory.tryLock()) {
-      directory.writeApiAddress("http://127.0.0.1:" + server.getAddress().getPort());
+    // Creating the JDK's HttpServer here would fix its settings for the daemons of later tests.
+    try (DirectoryLock unused = directory.tryLock();
+        ServerSocket server = new ServerSocket(0, 8, LOOPBACK)) {
+      new Thread(() -> dropRequests(server, requestCount)).start();
+      directory.writeApiAddress("http://127.0.0.1:" + server.getLocalPort());
       node.checkFailure(1, "may have taken effect", command.split(" "));
-    } finally {
-      server.stop(0);
     }
     assertThat(requestCount).hasValue(1);
   }
@@ -116,6 +105,18 @@ class DaemonFailureTest {
     PrintWriter errors = new PrintWriter(new StringWriter());
     Main.execute(new PrintWriter(output), errors, "receive", "--data-dir=" + node.directory());
     assertThat(lockResults).containsOnly(true);
+  }
+
+  private static void dropRequests(ServerSocket server, AtomicInteger requestCount) {
+    while (!server.isClosed()) {
+      try (Socket socket = server.accept()) {
+        requestCount.incrementAndGet();
+        socket.shutdownOutput();
+        socket.getInputStream().readAllBytes();
+      } catch (IOException closed) {
+        // Either the client or the test has ended.
+      }
+    }
   }
 
   private TestNode createEncryptedNode() throws IOException {
