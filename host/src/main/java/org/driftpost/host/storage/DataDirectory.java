@@ -173,14 +173,26 @@ public final class DataDirectory {
 
   /** Overwrites the file in place at a fixed length, which works on a full disk too. */
   public void writeApiAddress(String address) throws IOException {
-    String line = String.format("%-" + (ADDRESS_FILE_BYTES - 1) + "s", address) + "\n";
+    byte[] line =
+        (String.format("%-" + (ADDRESS_FILE_BYTES - 1) + "s", address) + "\n").getBytes(ISO_8859_1);
     Path file = path.resolve(ADDRESS_NAME);
-    // A snapshot must keep its own address, and a bad sector takes no partial write.
-    if (PrivateFiles.hasOtherLink(file) || PrivateFiles.readIfIntact(file).length == 0) {
+    if (PrivateFiles.readIfIntact(file).length == 0) {
+      // A bad sector takes no partial write.
       Files.deleteIfExists(file);
+    } else if (PrivateFiles.hasOtherLink(file)) {
+      // A snapshot must keep its own address.
+      try {
+        PrivateFiles.replaceFile(file, line);
+        return;
+      } catch (IOException diskFull) {
+        // A starting daemon overwrites the shared file. Erasing it could hide the other's daemon.
+        if (address.isEmpty()) {
+          return;
+        }
+      }
     }
     try (FileChannel channel = PrivateFiles.openOrCreate(file)) {
-      PrivateFiles.writeFully(channel, ByteBuffer.wrap(line.getBytes(ISO_8859_1)), 0);
+      PrivateFiles.writeFully(channel, ByteBuffer.wrap(line), 0);
     }
   }
 

@@ -3,6 +3,7 @@ package org.driftpost.host.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.store.RecordStore;
@@ -54,6 +55,24 @@ class HardLinkSnapshotTest {
         assertThat(lock).isNotNull();
         assertThat(snapshot.readApiAddress()).isNull();
         assertThat(original.readApiAddress()).isEqualTo(ADDRESS);
+      }
+    }
+  }
+
+  @Test
+  void sharedAddressFileNeedsNoFreeSpace() throws Exception {
+    original.writeApiAddress(ADDRESS);
+    DataDirectory snapshot = takeSnapshot();
+    // As on a full disk, no replacement can be written.
+    for (DataDirectory directory : new DataDirectory[] {original, snapshot}) {
+      Files.createDirectories(directory.getPath().resolve("api-address.new/entry"));
+    }
+    try (DirectoryLock unused = original.tryLock()) {
+      original.writeApiAddress("http://127.0.0.1:2");
+      try (DirectoryLock lock = snapshot.tryLock()) {
+        assertThat(lock).isNotNull();
+        assertThat(original.readApiAddress()).isEqualTo("http://127.0.0.1:2");
+        assertThat(PrivateFiles.hasOtherLink(original.getPath().resolve("api-address"))).isTrue();
       }
     }
   }
