@@ -1,6 +1,7 @@
 package org.driftpost.cli.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.driftpost.host.api.Json.createObject;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,23 +14,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.crypto.Sha256;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.PrivateFiles;
+import picocli.CommandLine.ExitCode;
 
 /**
  * Invites the people of a spreadsheet. Until the output is written, a checkpoint file lists the
- * contacts from before the export. A repeat can thus tell the invitations of an interrupted run,
- * which it exports, from those of other people with the same names, which it must not give out.
+ * contacts that the export did not create. A repeat can thus tell the invitations of an interrupted
+ * run, which it exports, from those of other people with the same names, which it must not give
+ * out.
  */
 final class InvitationExport {
   private final NodeSession node;
   private final ContactTables.Table invitees;
+  private final List<List<String>> batches;
   private final Map<String, String> urisByName = new HashMap<>();
 
   InvitationExport(NodeSession node, ContactTables.Table invitees) {
     this.node = node;
     this.invitees = invitees;
+    batches = NodeSession.splitIntoBatches(invitees.rows().keySet());
   }
 
   /** Returns the exit status. {@code outputFile} appears only if it holds an invitation. */
@@ -39,23 +45,28 @@ final class InvitationExport {
     PrivateFiles.createFile(outputFile, new byte[0]);
     Files.delete(outputFile);
     Path checkpointFile = getCheckpointFile();
-    if (!Files.exists(checkpointFile)) {
-      String ids =
-          contacts.valueStream().map(InvitationExport::getId).collect(Collectors.joining("\n"));
-      PrivateFiles.replaceFile(checkpointFile, ids.getBytes(UTF_8));
+    if (Files.exists(checkpointFile)) {
+      collectInvitations(contacts, Set.copyOf(Files.readAllLines(checkpointFile)));
     }
-    Set<String> earlierIds = Set.copyOf(Files.readAllLines(checkpointFile));
-    collectInvitations(contacts, earlierIds);
-    List<String> names =
-        invitees.rows().keySet().stream().filter(name -> !urisByName.containsKey(name)).toList();
-    int exitStatus =
-        node.executeItems(
-            Route.CREATE_INVITATION,
-            names,
-            name -> createObject().put("name", name),
-            (name, invitation) -> urisByName.put(name, invitation.path("uri").asText()));
+    Set<String> otherIds =
+        contacts
+            .valueStream()
+            .filter(contact -> !urisByName.containsKey(contact.path("name").asText()))
+            .map(InvitationExport::getId)
+            .collect(Collectors.toSet());
+    PrivateFiles.replaceFile(checkpointFile, String.join("\n", otherIds).getBytes(UTF_8));
+    int exitStatus = ExitCode.OK;
+    for (List<String> batch : batches) {
+      int batchStatus =
+          node.executeItems(
+              Route.CREATE_INVITATION,
+              batch.stream().filter(name -> !urisByName.containsKey(name)).toList(),
+              name -> createObject().put("name", name),
+              (name, invitation) -> urisByName.put(name, invitation.path("uri").asText()));
+      exitStatus = Math.max(exitStatus, batchStatus);
+    }
     // A request that met a disk error may have taken effect.
-    collectInvitations(node.execute(Route.LIST_CONTACTS), earlierIds);
+    collectInvitations(node.execute(Route.LIST_CONTACTS), otherIds);
     String line = "Wrote no file.";
     if (!urisByName.isEmpty()) {
       PrivateFiles.createFile(outputFile, ContactTables.formatInvitations(invitees, urisByName));
@@ -72,15 +83,31 @@ final class InvitationExport {
     return node.getClient().getDirectory().getPath().resolve(name);
   }
 
-  private void collectInvitations(JsonNode contacts, Set<String> earlierIds) {
-    for (JsonNode contact : contacts) {
-      String name = contact.path("name").asText();
-      if (contact.path("state").asText().equals("invited")
-          && !earlierIds.contains(getId(contact))
-          && invitees.rows().containsKey(name)
-          && !urisByName.containsKey(name)) {
-        JsonNode invitation = node.execute(Route.GET_INVITATION, createObject().put("name", name));
-        urisByName.put(name, invitation.path("uri").asText());
+  /**
+   * Reads the invitations of the batches whose results were lost. Batches take effect whole and in
+   * order, so after one with a missing contact, every new contact is another command's.
+   */
+  private void collectInvitations(JsonNode contacts, Set<String> otherIds) {
+    Map<String, JsonNode> contactsByKey = new HashMap<>();
+    contacts.forEach(
+        contact -> contactsByKey.put(ContactNames.getKey(contact.path("name").asText()), contact));
+    for (List<String> batch : batches) {
+      if (batch.stream().anyMatch(urisByName::containsKey)) {
+        continue;
+      }
+      List<String> names = batch.stream().filter(ContactNames::isValid).toList();
+      if (!names.stream().map(ContactNames::getKey).allMatch(contactsByKey::containsKey)) {
+        return;
+      }
+      for (String name : names) {
+        JsonNode contact = requireNonNull(contactsByKey.get(ContactNames.getKey(name)));
+        if (contact.path("name").asText().equals(name)
+            && contact.path("state").asText().equals("invited")
+            && !otherIds.contains(getId(contact))) {
+          JsonNode invitation =
+              node.execute(Route.GET_INVITATION, createObject().put("name", name));
+          urisByName.put(name, invitation.path("uri").asText());
+        }
       }
     }
   }

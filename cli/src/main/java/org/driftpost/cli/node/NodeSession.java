@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -100,10 +101,7 @@ public class NodeSession extends CommandSupport implements Closeable {
       Function<String, ObjectNode> requestFactory,
       BiConsumer<String, JsonNode> resultHandler) {
     int exitStatus = ExitCode.OK;
-    List<String> allNames = List.copyOf(names);
-    for (int start = 0; start < allNames.size(); start += RequestBatch.MAX_REQUEST_COUNT) {
-      int end = Math.min(start + RequestBatch.MAX_REQUEST_COUNT, allNames.size());
-      List<String> batchNames = allNames.subList(start, end);
+    for (List<String> batchNames : splitIntoBatches(names)) {
       List<ObjectNode> requests = batchNames.stream().map(requestFactory).toList();
       JsonNode results =
           tryExecute(Route.EXECUTE_BATCH, new RequestBatch(route, requests).toParameters());
@@ -120,6 +118,16 @@ public class NodeSession extends CommandSupport implements Closeable {
       }
     }
     return exitStatus;
+  }
+
+  static List<List<String>> splitIntoBatches(Collection<String> names) {
+    List<String> allNames = List.copyOf(names);
+    List<List<String>> batches = new ArrayList<>();
+    for (int start = 0; start < allNames.size(); start += RequestBatch.MAX_REQUEST_COUNT) {
+      int end = Math.min(start + RequestBatch.MAX_REQUEST_COUNT, allNames.size());
+      batches.add(allNames.subList(start, end));
+    }
+    return batches;
   }
 
   /** Returns the result, or for a refusal an object with the field {@code error}. */

@@ -83,20 +83,7 @@ class SpreadsheetInputTest {
     String earlierUri = node.run("invite", "create", "worker 7");
     String[] arguments = {"invite", "export", "" + namesFile, "--out=" + outputFile};
 
-    // The report of the refused row ends the first run in its first batch.
-    PrintWriter failingWriter =
-        new PrintWriter(new StringWriter()) {
-          @Override
-          public void write(String text, int offset, int length) {
-            if (text.contains("worker 7")) {
-              throw new IllegalStateException("ends the command");
-            }
-          }
-        };
-    String[] withDirectory =
-        Stream.concat(Stream.of(arguments), Stream.of("--data-dir=" + node.directory()))
-            .toArray(String[]::new);
-    assertThat(Main.execute(failingWriter, failingWriter, withDirectory)).isEqualTo(1);
+    runUntilRefusal("worker 7", arguments);
     assertThat(node.runJson("contact", "list")).hasSize(50);
     assertThat(outputFile).doesNotExist();
     TestNode.Result second = node.tryRun(arguments);
@@ -106,5 +93,40 @@ class SpreadsheetInputTest {
     assertThat(Files.readString(outputFile))
         .contains("worker 0," + node.run("invite", "show", "worker 0"))
         .doesNotContain(earlierUri);
+  }
+
+  @Test
+  void repeatOfAFailedExportOmitsLaterInvitationsOfTheSameNames() throws Exception {
+    List<String> names = IntStream.range(0, 151).mapToObj(index -> "worker " + index).toList();
+    Files.writeString(namesFile, "name\n" + String.join("\n", names));
+    node.run("invite", "create", "worker 7");
+    String[] arguments = {"invite", "export", "" + namesFile, "--out=" + outputFile};
+    runUntilRefusal("worker 7", arguments);
+    List<String> otherUris =
+        Stream.of("worker 50", "worker 99", "worker 150")
+            .map(name -> node.run("invite", "create", name))
+            .toList();
+    runUntilRefusal("worker 99", arguments);
+
+    assertThat(node.tryRun(arguments).err().lines()).hasSize(4);
+    assertThat(Files.readAllLines(outputFile)).hasSize(1 + names.size() - 4);
+    assertThat(Files.readString(outputFile)).doesNotContain(otherUris);
+  }
+
+  /** The report of the refused row ends the command, after that row's batch. */
+  private void runUntilRefusal(String refusedName, String[] arguments) {
+    PrintWriter failingWriter =
+        new PrintWriter(new StringWriter()) {
+          @Override
+          public void write(String text, int offset, int length) {
+            if (text.contains(refusedName)) {
+              throw new IllegalStateException("ends the command");
+            }
+          }
+        };
+    String[] withDirectory =
+        Stream.concat(Stream.of(arguments), Stream.of("--data-dir=" + node.directory()))
+            .toArray(String[]::new);
+    assertThat(Main.execute(failingWriter, failingWriter, withDirectory)).isEqualTo(1);
   }
 }
