@@ -43,7 +43,7 @@ public enum TraceFormat {
     static final String TIME = "(t|time|timestamp|datetime)" + UNIT;
     static final String FIRST = DEVICE + "(a|i|1)(id)?|src|source|u";
     static final String SECOND = DEVICE + "(b|j|2)(id)?|dst|target|v";
-    static final String START = "(t|time|contact)?(start|begin|up|first)(time|seen)?" + UNIT;
-    static final String END = "(t|time|contact)?(end|stop|down|last)(time|seen)?" + UNIT;
+    static final String START = "((t|time|contact)?(start|begin|up)(time)?|firstseen)" + UNIT;
+    static final String END = "((t|time|contact)?(end|stop|down)(time)?|lastseen)" + UNIT;
   }
 }

@@ -18,6 +18,7 @@ import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -285,7 +286,8 @@ final class TraceRowReader {
         column ->
             unclaimed.stream()
                 .filter(index -> keys.get(index).matches(format.columnPatterns.get(column)))
-                .findFirst()
+                // Beside a start and an end, first_seen and last_seen describe a device.
+                .min(Comparator.comparing(index -> keys.get(index).contains("seen")))
                 .orElse(-1));
     unclaimed.removeAll(Arrays.stream(indexes).boxed().toList());
     List<Integer> unnamed =
