@@ -12,4 +12,4 @@ blocks an hour overwrite 8 MB in a day, for one idle link.
 
 **Cost:** Beyond 1,700 to 6,900 messages a day, phones must meet the gateway itself.
 
-**Test:** `LongRelayLinkTest.burstOnAnOpenLinkIsExpectedToMissTheRelay` shows the limit.
+**Test:** `LongRelayLinkTest.burstOnAnOpenLinkReachesTheRelay`, which is expected to fail.

@@ -1,6 +1,7 @@
 package org.driftpost.core.policy;
 
 import java.util.function.Supplier;
+import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
@@ -54,6 +55,13 @@ final class CacheBudget {
     long budgetBytes = getLocalBudgetBytes();
     boolean full = getLocalBytes() >= budgetBytes - 2 * budgetBytes / SLACK_DIVISOR;
     return full ? ADMISSION_FACTOR * evictedValue : 0;
+  }
+
+  /** Returns whether {@link #reserve} can succeed, after whatever eviction. */
+  boolean hasCacheSpace() {
+    long localBytes = getLocalBudgetBytes() - copies.getCopies(Label.LOCAL).getCountedBytes();
+    return Math.min(localBytes, copies.getCacheBudgetBytes()) >= CacheItem.MAX_BYTES
+        && copies.hasDiskSpace();
   }
 
   /** Frees {@code length} bytes for the local label, and returns whether they fit. */

@@ -102,7 +102,8 @@ final class ZonedPolicy implements RoutingPolicy {
       gatewayEndMillis = nowMillis + GATEWAY_MILLIS;
     }
     int throttle = usage.getThrottle(link, LinkClass.RESIDENT);
-    float admissionValue = usage.isFlashExhausted() ? 1 : cacheBudget.getAdmissionValue();
+    boolean storing = !usage.isFlashExhausted() && cacheBudget.hasCacheSpace();
+    float admissionValue = storing ? cacheBudget.getAdmissionValue() : 1;
     if (getZone() == NO_ZONE) {
       // A gateway whose fix has lapsed must stay on the others' routes.
       int lastZone = link.isGateway() ? movement.getCurrentZone() : NO_ZONE;

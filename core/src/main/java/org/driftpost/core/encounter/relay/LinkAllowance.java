@@ -16,10 +16,14 @@ final class LinkAllowance {
    */
   private static final double BACKLOG_SECONDS = 30;
 
+  /** A slow link's backlog is mostly decoys, so only a phone that stays this long gets it. */
+  private static final long SLOW_BACKLOG_DELAY_MILLIS = 60_000;
+
   private final Clock clock;
   private final long startMillis;
   private final double bytesPerSecond;
   private final double dutyCycle;
+  private final long backlogStartMillis;
   private int usedCount;
   private double backlogBlockCount;
   private long backlogRenewalCount;
@@ -29,6 +33,7 @@ final class LinkAllowance {
     startMillis = clock.getMonotonicMillis();
     bytesPerSecond = link.getBudgetedBytesPerSecond();
     dutyCycle = link.dutyCycle();
+    backlogStartMillis = startMillis + (link.isFast() ? 0 : SLOW_BACKLOG_DELAY_MILLIS);
     backlogBlockCount = countItems(BACKLOG_SECONDS, BlockFormat.BLOCK_BYTES);
   }
 
@@ -56,7 +61,7 @@ final class LinkAllowance {
     double earnedCount = (renewalCount - backlogRenewalCount) * maxCount * dutyCycle;
     backlogBlockCount = Math.min(maxCount, backlogBlockCount + earnedCount);
     backlogRenewalCount = renewalCount;
-    return backlogBlockCount >= 1;
+    return backlogBlockCount >= 1 && clock.getMonotonicMillis() >= backlogStartMillis;
   }
 
   void chargeBacklog(double blockCount) {

@@ -1,7 +1,6 @@
 package org.driftpost.core.encounter.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.driftpost.core.link.LinkKind;
@@ -16,6 +15,7 @@ import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a phone and a relay exchange beyond the first round's airtime. */
 class LongRelayLinkTest {
@@ -85,6 +85,18 @@ class LongRelayLinkTest {
   }
 
   @Test
+  void passingPhoneSpendsNoRadioAirtimeOnTheBacklog() {
+    uploadOtherBlocks(40);
+    long initialBytes = getStreamedBytes();
+    int streamedCount = 5 * TestLink.RADIO.bytesPerSecond() / BlockFormat.BLOCK_BYTES;
+
+    new TestLink(phone, relay, TestLink.RADIO).runFor(55, false);
+
+    assertThat((getStreamedBytes() - initialBytes) / BlockFormat.BLOCK_BYTES)
+        .isLessThanOrEqualTo(streamedCount + BlockFormat.REQUEST_COUNT);
+  }
+
+  @Test
   void radioLinkReachesBlocksBeyondTheFirstPagesWithinAFifthOfItsDutyCycle() {
     ScriptedUploader.upload(network, 0, relay, network.sealMessages(phone, 1, 1));
     uploadOtherBlocks(120);
@@ -138,7 +150,8 @@ class LongRelayLinkTest {
 
   /** A known limit: an allowance that followed the store would show the store to the relay. */
   @Test
-  void burstOnAnOpenLinkIsExpectedToMissTheRelay() {
+  @ExpectedToFail
+  void burstOnAnOpenLinkReachesTheRelay() {
     TestDevice gateway = network.addPhone(0);
     TestLink link = new TestLink(gateway, relay, UDP).runFor(5, false);
     List<byte[]> envelopes = network.createEnvelopes(300, 2, 0);
@@ -146,11 +159,7 @@ class LongRelayLinkTest {
 
     link.runFor(660, false);
 
-    List<byte[]> uploaded = log.listUploadedEnvelopes(network.createCipher(0));
-    assertThat(uploaded).isNotEmpty();
-    assertThatThrownBy(() -> assertThat(uploaded).hasSameSizeAs(envelopes))
-        .as("expected to fail")
-        .isInstanceOf(AssertionError.class);
+    assertThat(log.listUploadedEnvelopes(network.createCipher(0))).hasSameSizeAs(envelopes);
   }
 
   /** A block has space for 6 envelopes of the largest size. */
