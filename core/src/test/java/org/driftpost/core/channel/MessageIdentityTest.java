@@ -312,6 +312,25 @@ class MessageIdentityTest extends GroupFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the backup has no record of the first send",
+      withExceptions = AssertionError.class)
+  void resendOfARefusedMessageIsNotHandedOutAgain() {
+    MemoryStorage backup = bob.storage.copy();
+    alice.send("bob", "once");
+    inFlight.addAll(alice.takeEnvelopes());
+    bob.fetch(inFlight);
+    bob.receiveTexts();
+    restore(bob, backup);
+    exchangeAll(RECEIPT_HOURS + 3);
+
+    alice.resendRefusedMessages("bob");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(bob.receiveTexts()).isEmpty();
+  }
+
+  @Test
   @ExpectedToFail
   void lostResendOfACancelledMessageIsAGap() {
     long id = alice.send("bob", "lost");
