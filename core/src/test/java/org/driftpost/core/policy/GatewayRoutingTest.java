@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two gateways at the ends of a row of eight zones, between which nobody travels. */
 class GatewayRoutingTest {
@@ -156,6 +157,29 @@ class GatewayRoutingTest {
     new TestLink(nearGateway, farGateway, capped).runFor(60, false);
 
     assertThat(farGateway.getCounts()).hasSameSizeAs(envelopes);
+  }
+
+  /** A copy loses half of its weight when it leaves, whether or not it arrives. */
+  @Test
+  @ExpectedToFail
+  void copyOutlastsLinksThatBreakWhileItIsInFlight() {
+    List<byte[]> envelopes = network.createEnvelopes(1, 2, network.getZone(FAR_SITE));
+    network
+        .createPeer(0, 0)
+        .sendCopies(network.createEnvelopes(1000, 2, network.getZone(0)), 0.00001f)
+        .sendCopies(envelopes, 1)
+        .visit(nearGateway);
+    for (int attempt = 0; attempt < 16; attempt++) {
+      network.clock.advanceSeconds(60);
+      TestLink link = new TestLink(nearGateway, farGateway, REMOTE);
+      while (farGateway.getCounts().isEmpty() && link.step()) {}
+      // The kill discards the unwritten copy, as the loss of its frame would.
+      farGateway.restartAfterProcessKill();
+    }
+
+    linkGateways(REMOTE);
+
+    assertThat(farGateway.getCounts()).containsOnlyKeys(TestNetwork.getAddresses(envelopes));
   }
 
   @Test

@@ -24,6 +24,7 @@ import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a blind relay gets from a phone. */
 class RelayLinkTest {
@@ -233,6 +234,21 @@ class RelayLinkTest {
     for (int hour = 0; hour < 13; hour++) {
       network.clock.advanceSeconds(HOUR_SECONDS);
       network.createPeer(4, 0).visit(phone);
+    }
+
+    assertThat(visitRelay(phone, 0, TestLink.WIFI)).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail
+  void authorUploadsIfItsOnlyNeighborNeverVisitsTheRelay() {
+    network.connect(phone, "phone", network.addPhone(0), "recipient");
+    phone.send("recipient", "hello");
+    TestDevice neighbor = network.addPhone(0);
+
+    for (int hour = 0; hour < 48; hour++) {
+      network.clock.advanceSeconds(HOUR_SECONDS);
+      network.meet(phone, neighbor);
     }
 
     assertThat(visitRelay(phone, 0, TestLink.WIFI)).isNotEmpty();

@@ -20,6 +20,7 @@ import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A relay's log under floods, disk faults and age. */
 class BlockLogTest {
@@ -187,6 +188,23 @@ class BlockLogTest {
     network.clock.advanceSeconds(80 * 3600);
     relay.node.runDueTasks();
     assertThat(listFiles("cache-wrapped-")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail
+  void lastUploadUnderADateThatIsTooLateIsDeletedDespiteDailyRestarts() {
+    long wallMillis = network.clock.getWallMillis();
+    network.clock.setWallMillis(wallMillis + 365 * 86_400_000L);
+    uploadOthers(20);
+    network.clock.setWallMillis(wallMillis + 60_000);
+
+    for (int day = 0; day < 5; day++) {
+      network.clock.advanceSeconds(24 * 3600);
+      relay.node.runDueTasks();
+      relay.restart();
+    }
+
+    assertThat(listFiles("cache-blocks-")).isEmpty();
   }
 
   private void uploadMessages() {

@@ -68,6 +68,20 @@ class LongRelayLinkTest {
     assertThat(phone.receiveTexts()).hasSize(1);
   }
 
+  /** A BLE host closes a link after its first round, and each visit starts at the newest block. */
+  @Test
+  @ExpectedToFail
+  void repeatedBleVisitsReachOlderBlocks() {
+    ScriptedUploader.upload(network, 0, relay, network.sealMessages(phone, 1, 1));
+    uploadOtherBlocks(480);
+
+    for (int visit = 0; visit < 4; visit++) {
+      new TestLink(phone, relay, BLE).runAndClose(Integer.MAX_VALUE);
+    }
+
+    assertThat(phone.receiveTexts()).hasSize(1);
+  }
+
   @Test
   void radioLinkFetchesMoreBlocksOfAPageThanOneRequestNames() {
     TestDevice sender = network.addPhone(0);
