@@ -34,6 +34,20 @@ class HeldMessageTest extends EndpointPairFixture {
   }
 
   @Test
+  void restartAcknowledgesNoHeldMessage() {
+    bob.restart();
+
+    // Acknowledgments are repeated only in spare padding, which depends on the length.
+    for (int length = 1; length <= 8; length++) {
+      bob.send("alice", "x".repeat(10 * length));
+      alice.fetch(bob.takeEnvelopes());
+    }
+
+    assertThat(alice.receiveTexts()).hasSize(8);
+    assertThat(alice.getOutboxStates()).containsExactly(State.SENT);
+  }
+
+  @Test
   void deletingTheConversationLeavesTheMessageThatItHasNotShown() {
     bob.getMessenger().deleteConversation(bob.getContact("alice").id());
 

@@ -82,7 +82,8 @@ public final class Inbox {
       index(entry);
       if (entry.hasAnyFlag(InboxEntry.RECEIPT_PENDING)) {
         entry.channel.pendingReceipts.add(entry);
-      } else if (entry.expirySeconds > clock.getNowSeconds()) {
+      } else if (!entry.hasAnyFlag(InboxEntry.HELD)
+          && entry.expirySeconds > clock.getNowSeconds()) {
         Receipts.addSent(entry);
       }
     }
