@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -32,6 +33,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Commands beside a daemon that stops, fails or wants to start. */
 class DaemonFailureTest {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+  private static final String EMPTY_RESPONSE =
+      "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 2\r\n\r\n[]";
 
   @TempDir Path root;
 
@@ -60,10 +63,33 @@ class DaemonFailureTest {
 
   @Test
   void waitingReceiveNeedsNoPassphraseAfterTheDaemonStops() throws Exception {
-    String response = "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 2\r\n\r\n[]";
     TestNode.Result result =
-        runAgainstDyingDaemon(createEncryptedNode(), response, "receive", "--wait=3s");
+        runAgainstDyingDaemon(createEncryptedNode(), EMPTY_RESPONSE, "receive", "--wait=3s");
     assertThat(result).isEqualTo(new TestNode.Result(0, "", ""));
+  }
+
+  @Test
+  void waitingReceiveSendsNothingToThePortOfAKilledDaemon() throws Exception {
+    TestNode node = TestNode.create(root, "phone");
+    DataDirectory directory = DataDirectory.find(node.directory());
+    AtomicInteger requestCount = new AtomicInteger();
+    try (ServerSocket server = new ServerSocket(0, 8, LOOPBACK)) {
+      server.setSoTimeout(120_000);
+      CompletableFuture<TestNode.Result> result;
+      Socket socket;
+      try (DirectoryLock unused = requireNonNull(directory.tryLock())) {
+        directory.writeApiAddress("http://127.0.0.1:" + server.getLocalPort());
+        result = CompletableFuture.supplyAsync(() -> node.tryRun("receive", "--wait=3s"));
+        socket = server.accept();
+      }
+      new Thread(() -> dropRequests(server, requestCount)).start();
+      try (socket) {
+        socket.getOutputStream().write(EMPTY_RESPONSE.getBytes(UTF_8));
+        socket.shutdownOutput();
+        assertThat(result.get()).isEqualTo(new TestNode.Result(0, "", ""));
+      }
+    }
+    assertThat(requestCount).hasValue(0);
   }
 
   @Test

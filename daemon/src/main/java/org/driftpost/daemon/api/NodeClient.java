@@ -15,6 +15,7 @@ import org.driftpost.host.api.NodeApi;
 import org.driftpost.host.api.RequestBatch;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.DataDirectory;
+import org.driftpost.host.storage.DirectoryLock;
 import org.driftpost.host.storage.SecretSource;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +98,12 @@ public final class NodeClient implements Closeable {
     String address = directory.readApiAddress();
     if (address == null) {
       return null;
+    }
+    try (DirectoryLock lock = openedDirectory.tryLock()) {
+      if (lock != null) {
+        // Another program may own the port of a killed daemon, and must not get the token.
+        return null;
+      }
     }
     String token = directory.loadApiToken();
     try {
