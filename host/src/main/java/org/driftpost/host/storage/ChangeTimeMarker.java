@@ -31,6 +31,11 @@ record ChangeTimeMarker(Path directory) {
   boolean isIntact() throws IOException {
     String marker = new String(PrivateFiles.readIfIntact(directory.resolve(MARKER_NAME)), UTF_8);
     for (Path anchor : listAnchors()) {
+      // A snapshot shares the link, whose change time in whole seconds may not show that.
+      if (Files.isSymbolicLink(anchor)
+          && (Integer) Files.getAttribute(anchor, "unix:nlink", LinkOption.NOFOLLOW_LINKS) > 1) {
+        continue;
+      }
       String description = describeAnchor(anchor);
       for (String recorded : marker.split("\n", -1)) {
         if (isSameAnchor(recorded, description)) {

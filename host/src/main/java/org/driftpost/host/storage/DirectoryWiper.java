@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Erases a node's data directory. Each step may be interrupted, and the wipe repeated. */
@@ -18,7 +19,9 @@ public final class DirectoryWiper {
   /** The files that a node creates beside its store. Any other file belongs to the user. */
   private static final String OWN_FILES =
       "{api-token,api-address,api-port-index,metrics-token,"
-          + "clock-override,radio-airtime,gateway-usage,invite-export-*}{,.new}";
+          + "clock-override,radio-airtime,gateway-usage,invite-export-"
+          + String.join("", Collections.nCopies(16, "[0-9a-f]"))
+          + "}{,.new}";
 
   /** The files by which a store differs from a directory of the user with the same name. */
   private static final String STORE_FILES = "{v[0-9]*-*-*-*.log,.encryption-key*,.watermark*}";

@@ -40,6 +40,9 @@ public class FileStorage implements Storage, Closeable {
   private static final int BLOCK_BYTES = 4096;
   private static final int SECTOR_READ_ATTEMPTS = 3;
 
+  /** More read errors suggest a failing cable or controller, which leaves the data intact. */
+  private static final int MAX_BAD_SECTOR_COUNT = 8 * BLOCK_BYTES / SECTOR_BYTES;
+
   private final Path directory;
   private final boolean writable;
   private final @Nullable WatermarkFile watermarkFile;
@@ -53,8 +56,8 @@ public class FileStorage implements Storage, Closeable {
   /** The cache files that had no other hard link at their first change. */
   private final Set<String> unsharedNames = new HashSet<>();
 
-  /** The files with a bad sector, in which a write to part of a block would fail. */
-  private final Set<String> damagedNames = new HashSet<>();
+  /** The sector indexes by file. In such a file, a write to part of a block would fail. */
+  private final Map<String, Set<Long>> badSectors = new HashMap<>();
 
   /** While set, every append fails. */
   boolean readOnly;
@@ -146,13 +149,18 @@ public class FileStorage implements Storage, Closeable {
         readFully(name, position, target, offset, length);
         return;
       } catch (IOException e) {
-        if (!canReadOtherBlock(name)) {
+        if (!canReadOtherBlock(name) || (writable && !canDiscardSector(name, position))) {
           throw e;
         }
       }
     }
     Arrays.fill(target, offset, offset + length, (byte) 0);
-    damagedNames.add(name);
+    badSectors.computeIfAbsent(name, unused -> new HashSet<>()).add(position / SECTOR_BYTES);
+  }
+
+  private boolean canDiscardSector(String name, long position) {
+    return badSectors.getOrDefault(name, Set.of()).contains(position / SECTOR_BYTES)
+        || badSectors.values().stream().mapToInt(Set::size).sum() < MAX_BAD_SECTOR_COUNT;
   }
 
   /** Probes both ends of the file, or of each log file if it has only one block. */
@@ -191,7 +199,7 @@ public class FileStorage implements Storage, Closeable {
   public void delete(String name) throws IOException {
     closeChannel(name);
     unsharedNames.remove(name);
-    damagedNames.remove(name);
+    badSectors.remove(name);
     Files.delete(directory.resolve(name));
   }
 
@@ -238,7 +246,7 @@ public class FileStorage implements Storage, Closeable {
     } else {
       PrivateFiles.replaceFile(directory.resolve(name), REPLACEMENT_NAME, content);
     }
-    damagedNames.remove(name);
+    badSectors.remove(name);
   }
 
   /** Copies a file that has a bad sector, or whose inode a snapshot by {@code cp -al} shares. */
@@ -246,7 +254,7 @@ public class FileStorage implements Storage, Closeable {
     if (unsharedNames.contains(name)) {
       return;
     }
-    if (damagedNames.contains(name) || PrivateFiles.hasOtherLink(directory.resolve(name))) {
+    if (badSectors.containsKey(name) || PrivateFiles.hasOtherLink(directory.resolve(name))) {
       byte[] content = new byte[Math.toIntExact(getSize(name))];
       read(name, 0, content, 0, content.length);
       replaceFile(name, content);

@@ -163,6 +163,20 @@ class BadSectorTest {
     }
   }
 
+  @Test
+  void widespreadReadErrorsAreNoDamage() throws IOException {
+    Path directory = Files.createDirectory(root.resolve("large"));
+    String name = "v1-0.log";
+    byte[] content = new byte[256 * SECTOR_BYTES];
+    Files.write(directory.resolve(name), content);
+    long end = content.length - SECTOR_BYTES;
+
+    try (FileStorage files = new FailingFileStorage(directory, name, SECTOR_BYTES, end)) {
+      assertThatThrownBy(() -> files.read(name, 0, content, 0, content.length))
+          .hasMessageContaining("Input/output error");
+    }
+  }
+
   private static void assertUsable(Storage storage, String description) {
     RecordStore store = RecordStore.open(storage, NodeListener.NONE);
     store.putSingle(RecordType.DRAFT, new byte[1]);

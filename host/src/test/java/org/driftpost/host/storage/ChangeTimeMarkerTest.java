@@ -48,6 +48,13 @@ class ChangeTimeMarkerTest {
   }
 
   @Test
+  void snapshotInTheSecondOfTheMarkerIsARestore() throws Exception {
+    runShell("sed -i -E 's/[0-9]{6}$/000000/' store/.restore-marker; cp -al store snapshot");
+    assertThat(new ChangeTimeMarker(root.resolve("snapshot")).isIntact()).isFalse();
+    assertThat(marker.isIntact()).isTrue();
+  }
+
+  @Test
   @ExpectedToFail("chown changes the status-change time of every anchor")
   void changeOfOwnerIsNoRestore() throws Exception {
     runShell("chown -R $(id -u) store");

@@ -31,10 +31,11 @@ class DirectoryWiperTest {
     DataDirectory.create(
         root, null, storage -> RecordStore.create(storage, 32_000, 0, NodeListener.NONE).commit());
     Files.createFile(root.resolve("invite-export-0123456789abcdef"));
+    Path userFile = Files.createFile(root.resolve("invite-export-north.csv"));
     DirectoryWiper.detachStore(root);
 
     assertThat(DirectoryWiper.hasNodeFiles(root)).isTrue();
     DirectoryWiper.wipe(root);
-    assertThat(root).isEmptyDirectory();
+    assertThat(PrivateFiles.listFiles(root, "*")).containsExactly(userFile);
   }
 }
