@@ -14,7 +14,8 @@ whole log.
 **Cost:** A phone that stays on Wi-Fi downloads the whole log (8 MB), not half of it. A BLE visit ends after its first round, and still gets only the
 newest 318 blocks.
 With [CA8](CA8.md), on `highlands` at scale 0.02 (one run each): 96.55% before and 96.53% after within the TTL; Wi-Fi 0.60 and 0.73 minutes, and radio 18.94 and
-19.35 minutes, for each phone and day.
+19.35 minutes, for each phone and day. With `--hardware android`: 97.97% and 97.93%. With `--links lora-default`, against the commit before: 92.10% and 91.52%;
+which part of the change costs that was not found.
 
 **Test:** `LongRelayLinkTest.laterRoundsStreamEachRemainingBlockOnce`, `holderUploadsAgainWhatTheFirstRoundDoesNotStream` and
 `bleLinkGetsTheRemainingBlocksOnlyAfterFiveMinutes`.
