@@ -10,7 +10,7 @@ The relay knows who uploaded each block.
 **Fix:** The phone applies its downloads once for each second of the link, and at the end of the stream. It then syncs whether or not anything changed, and also before its first upload.
 Deferring only the commit was rejected: any other link or request commits what is staged, and a relay can open a second link.
 
-This removes the largest signal, but the time is not constant. A delivery takes more processing and a longer write, and an author with more than one block of new envelopes syncs again.
+This removes the largest signal, but the time is not constant. A delivery takes more processing and a longer write. [CA20](CA20.md), [CA21](CA21.md) and [CA22](CA22.md) are the fsyncs that this fix missed.
 
 **Cost:** About one fsync for each second of a download, and one for each upload. A delivery waits up to a second more, or until the link ends if the relay stalls.
 

@@ -35,6 +35,7 @@ public final class CopyReceiver {
   private final int zoneCount;
   private final boolean privacyEnabled;
   private int changeCount;
+  private int automaticChangeCount;
   private int scannedKeyVersion;
   private long scannedPeriod = -1;
   private boolean hasDelivered;
@@ -188,9 +189,22 @@ public final class CopyReceiver {
     changeCount++;
   }
 
-  /** Returns a number that changes with each envelope that the node writes. */
-  int getOwnChangeCount() {
-    return ownChangeCount.getAsInt();
+  /** Runs a task of a timer or a delivery, whose envelopes {@link #getOwnerChangeCount} omits. */
+  public void runAutomaticTask(Runnable task) {
+    int ownerChangeCount = getOwnerChangeCount();
+    try {
+      task.run();
+    } finally {
+      automaticChangeCount = ownChangeCount.getAsInt() - ownerChangeCount;
+    }
+  }
+
+  /**
+   * Returns a number that changes with each envelope that the owner writes. A peer can cause the
+   * node's other envelopes, and would recognize a recipient by the round that they start.
+   */
+  int getOwnerChangeCount() {
+    return ownChangeCount.getAsInt() - automaticChangeCount;
   }
 
   /** Returns a number that {@link #handleChange} changes. */

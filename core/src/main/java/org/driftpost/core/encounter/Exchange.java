@@ -46,7 +46,7 @@ final class Exchange implements Link.Handler {
   private @Nullable Hello delayedHello;
 
   private int roundNumber = -1;
-  private int seenOwnChangeCount;
+  private int seenOwnerChangeCount;
   private int seenChangeCount;
   private boolean timeReceived;
   private boolean endSent;
@@ -73,9 +73,10 @@ final class Exchange implements Link.Handler {
   void startRound() {
     timer.handleRoundStarted(linkClock.getMonotonicMillis(), hasChanged());
     lapsed |= host.hasStayLapsed();
+    getSession().deliveries().flush();
     host.prepareRound();
     seenChangeCount = node.receiver().getChangeCount();
-    seenOwnChangeCount = node.receiver().getOwnChangeCount();
+    seenOwnerChangeCount = node.receiver().getOwnerChangeCount();
     roundNumber++;
     pendingProof = getSession().createProof();
     byte[] codes =
@@ -108,10 +109,10 @@ final class Exchange implements Link.Handler {
         : timer.getDeadlineMillis(hasChanged() || delayedHello != null);
   }
 
-  /** Returns whether the owner's daily limit is used up, and the node has written nothing new. */
+  /** Returns whether the owner's daily limit is used up, and the owner has written nothing new. */
   private boolean isPaused() {
     return round instanceof PhoneRound phoneRound
-        && seenOwnChangeCount == node.receiver().getOwnChangeCount()
+        && seenOwnerChangeCount == node.receiver().getOwnerChangeCount()
         && phoneRound.isAirtimeExhausted();
   }
 
@@ -171,6 +172,7 @@ final class Exchange implements Link.Handler {
       handleTime(body.getShort() & 0xffff);
     } else if (kind == RecordKind.END) {
       endReceived = true;
+      getSession().deliveries().flush();
       round.handlePeerEnd();
     } else if (extension >= 0 && extension < extensions.size()) {
       extensions.get(extension).handleRecord(body.array(), body.position(), body.remaining());
@@ -239,7 +241,7 @@ final class Exchange implements Link.Handler {
   /** The timer ignores what the peer may not see, since an early round shows a change. */
   private boolean hasChanged() {
     if (round instanceof PhoneRound phoneRound && !phoneRound.isPeerTrusted()) {
-      return seenOwnChangeCount != node.receiver().getOwnChangeCount();
+      return seenOwnerChangeCount != node.receiver().getOwnerChangeCount();
     }
     return (hasProvedPeer() || node.role() == Role.RELAY)
         && seenChangeCount != node.receiver().getChangeCount();
@@ -290,6 +292,7 @@ final class Exchange implements Link.Handler {
     if (session != null) {
       session.giver().close();
       session.receiver().close();
+      session.deliveries().flush();
     }
     if (relaySession != null) {
       relaySession.commit();

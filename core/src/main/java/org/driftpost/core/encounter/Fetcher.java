@@ -10,7 +10,6 @@ import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.Query;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.encounter.wire.Request;
-import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.policy.Forwarding;
@@ -73,8 +72,6 @@ final class Fetcher {
       handlePage(Page.decode(body));
     } else if (kind == RecordKind.REQUEST && announcer != null) {
       announcer.handleRequest(Request.decode(body), this::addReply);
-    } else if (kind == RecordKind.REPLY) {
-      handleReply(body);
     }
   }
 
@@ -123,14 +120,6 @@ final class Fetcher {
     if (replies.size() < MAX_REPLY_COUNT) {
       replies.add(new Reply(index, address));
     }
-  }
-
-  private void handleReply(ByteBuffer body) {
-    if (!body.hasRemaining() || Envelope.getLength(body.get(body.position())) != body.remaining()) {
-      throw new MalformedDataException(
-          "reply of " + body.remaining() + " bytes is not one envelope");
-    }
-    node.receiver().deliverIfOwn(body.array(), body.position());
   }
 
   byte @Nullable [] pollQuery() {

@@ -40,19 +40,12 @@ final class HandoffReceiver {
 
   /** Step 2: durably stores the admitted items, and queues the acknowledgment. */
   void handleBatch(Batch batch, Forwarding forwarding) {
-    if (openBatches.size() == Batch.MAX_OPEN_COUNT) {
-      throw new MalformedDataException(
-          "more than " + Batch.MAX_OPEN_COUNT + " unconfirmed batches");
-    }
-    @Nullable Handoff[] handoffs = new Handoff[batch.offsets().length];
-    openBatches.add(handoffs);
+    @Nullable Handoff[] handoffs = openBatch(batch);
     int storedBits = 0;
     for (int item = 0; item < handoffs.length; item++) {
       // A recipient carries its own envelope like any other, so the giver learns nothing.
       node.receiver().deliverIfOwn(batch.buffer(), batch.offsets()[item]);
-      long id = nextHandoffId++;
-      // Whether a count is admitted depends on the store, and the acknowledgment shows it.
-      handoffs[item] = forwarding.disclosure().carriedCopies() ? admit(id, batch, item) : null;
+      handoffs[item] = admit(nextHandoffId++, batch, item);
       storedBits |= handoffs[item] == null ? 0 : 1 << item;
       storeCopy(batch, item, forwarding);
     }
@@ -60,6 +53,24 @@ final class HandoffReceiver {
     node.counters().add(Counter.ENVELOPES_DECLINED, handoffs.length - Integer.bitCount(storedBits));
     node.committer().commit();
     answers.accept(new BatchAnswer(storedBits).encode(RecordKind.ACKNOWLEDGMENT));
+  }
+
+  /** Step 2 without a count: acknowledges no item, whatever the store holds. */
+  void declineBatch(Batch batch) {
+    int itemCount = openBatch(batch).length;
+    nextHandoffId += itemCount;
+    node.counters().add(Counter.ENVELOPES_DECLINED, itemCount);
+    answers.accept(new BatchAnswer(0).encode(RecordKind.ACKNOWLEDGMENT));
+  }
+
+  private @Nullable Handoff[] openBatch(Batch batch) {
+    if (openBatches.size() == Batch.MAX_OPEN_COUNT) {
+      throw new MalformedDataException(
+          "more than " + Batch.MAX_OPEN_COUNT + " unconfirmed batches");
+    }
+    @Nullable Handoff[] handoffs = new Handoff[batch.offsets().length];
+    openBatches.add(handoffs);
+    return handoffs;
   }
 
   /** Delivers and stores cache copies. */

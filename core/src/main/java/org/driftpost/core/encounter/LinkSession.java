@@ -22,6 +22,7 @@ record LinkSession(
     boolean initiator,
     HandoffGiver giver,
     HandoffReceiver receiver,
+    DeliveryQueue deliveries,
     LongHashSet declinedAddresses,
     LongHashSet sentAddresses) {
   /** {@code answers} gets the records that answer the peer's steps of a handoff. */
@@ -43,6 +44,7 @@ record LinkSession(
         initiator,
         giver,
         receiver,
+        new DeliveryQueue(node, link),
         new LongHashSet(),
         new LongHashSet());
   }

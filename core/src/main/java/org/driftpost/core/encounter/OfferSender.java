@@ -108,8 +108,12 @@ final class OfferSender {
     if (openPositions != null || !needsOffer()) {
       return null;
     }
-    IntArrayList positions = queue.pollOffered(nextOfferCount, padding);
-    int count = padding ? nextOfferCount : positions.size();
+    // An unsent envelope is offered in every stay, so its share and the number of entries would
+    // identify its author to a peer without the zone key.
+    boolean disclosed = forwarding.disclosure().carriedCopies();
+    boolean padded = padding || !disclosed;
+    IntArrayList positions = queue.pollOffered(nextOfferCount, padded);
+    int count = padded ? nextOfferCount : positions.size();
     long[] addresses = new long[count];
     // As in an announcement, a padding entry is the value of its position.
     Arrays.setAll(addresses, i -> i);
@@ -121,7 +125,8 @@ final class OfferSender {
       int position = positions.get(i);
       int slot = selection.findSlot(position);
       CopyIndex index = selection.getIndex(position);
-      Share share = slot == CopyIndex.ABSENT ? Share.NONE : forwarding.getShare(index, slot);
+      Share share =
+          slot == CopyIndex.ABSENT || !disclosed ? Share.NONE : forwarding.getShare(index, slot);
       addresses[i] = selection.getAddresses()[position];
       shares[i] = share.encode(node.random());
       openWeights[i] = share.weight();

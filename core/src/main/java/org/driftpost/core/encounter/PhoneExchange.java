@@ -8,6 +8,7 @@ import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.OfferMode;
 import org.driftpost.core.encounter.wire.RecordKind;
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Role;
@@ -53,10 +54,11 @@ final class PhoneExchange implements Round {
     switch (kind) {
       case RecordKind.OFFER -> handleOffer(Offer.decode(body));
       case RecordKind.OFFER_ANSWER -> offers.handleAnswer(body);
-      case RecordKind.COPIES -> handoffs.handleCopies(Batch.decodeCopies(body), forwarding);
+      case RecordKind.COPIES -> handleCopies(Batch.decodeCopies(retainBody(body)));
       case RecordKind.DECLINED -> offers.handleDeclined(body);
-      case RecordKind.BATCH -> handoffs.handleBatch(Batch.decodeHandoffs(body), forwarding);
-      case RecordKind.VACCINES -> handleVaccines(body);
+      case RecordKind.BATCH -> handleBatch(Batch.decodeHandoffs(retainBody(body)));
+      case RecordKind.REPLY -> handleReply(RecordKind.readBytes(body, body.remaining()));
+      case RecordKind.VACCINES -> handleVaccines(RecordKind.readBytes(body, body.remaining()));
       default -> fetcher.handleRecord(kind, body);
     }
   }
@@ -97,13 +99,55 @@ final class PhoneExchange implements Round {
     }
   }
 
-  private void handleVaccines(ByteBuffer body) {
-    if (body.remaining() % Vaccine.BYTES != 0) {
-      throw new MalformedDataException(body.remaining() + " bytes are not whole vaccines");
+  private void handleCopies(Batch batch) {
+    applyRecord(batch.buffer().length, () -> handoffs.handleCopies(batch, forwarding));
+  }
+
+  private void handleBatch(Batch batch) {
+    // Whether a count is admitted depends on the store, and the acknowledgment shows it.
+    if (forwarding.disclosure().carriedCopies()) {
+      handoffs.handleBatch(batch, forwarding);
+    } else {
+      handoffs.declineBatch(batch);
+      handleCopies(batch);
     }
-    for (int offset = body.position(); offset < body.limit(); offset += Vaccine.BYTES) {
-      node.receiver().applyVaccine(body.array(), offset);
+  }
+
+  private void handleReply(byte[] envelope) {
+    if (envelope.length == 0 || Envelope.getLength(envelope[0]) != envelope.length) {
+      throw new MalformedDataException(
+          "reply of " + envelope.length + " bytes is not one envelope");
     }
+    applyRecord(envelope.length, () -> node.receiver().deliverIfOwn(envelope, 0));
+  }
+
+  private void handleVaccines(byte[] items) {
+    if (items.length % Vaccine.BYTES != 0) {
+      throw new MalformedDataException(items.length + " bytes are not whole vaccines");
+    }
+    applyRecord(
+        items.length,
+        () -> {
+          for (int offset = 0; offset < items.length; offset += Vaccine.BYTES) {
+            node.receiver().applyVaccine(items, offset);
+          }
+        });
+  }
+
+  /** Runs {@code action} now, or with the next batch if the peer may not see the store. */
+  private void applyRecord(int recordBytes, Runnable action) {
+    if (forwarding.disclosure().carriedCopies()) {
+      action.run();
+    } else {
+      session.deliveries().addRecord(recordBytes, action);
+    }
+  }
+
+  /** Returns a body that stays valid while it is queued. The link reuses its buffer. */
+  private ByteBuffer retainBody(ByteBuffer body) {
+    return forwarding.disclosure().carriedCopies()
+        ? body
+        : ByteBuffer.wrap(RecordKind.readBytes(body, body.remaining()));
   }
 
   @Override

@@ -345,7 +345,7 @@ public final class LoadedNode implements EncounterHost {
   @Override
   public void prepareRound() {
     runDueTasks();
-    endpoint.sendDueMarkers();
+    receivedCopies.runAutomaticTask(endpoint::sendDueMarkers);
     committer.commitIfDue();
   }
 
@@ -355,8 +355,8 @@ public final class LoadedNode implements EncounterHost {
     relayLinks.runDueTasks();
     movement.runDueTasks();
     policy.runDueTasks();
-    receivedCopies.deliverCarriedIfDue();
-    endpoint.runDueTasks();
+    receivedCopies.runAutomaticTask(receivedCopies::deliverCarriedIfDue);
+    receivedCopies.runAutomaticTask(endpoint::runDueTasks);
     committer.commitIfDue();
     ownCopies.runDueTasks();
     if (isStateSaveDue()) {
@@ -400,7 +400,7 @@ public final class LoadedNode implements EncounterHost {
     encounters.removeClosed();
     // The host may close long after the last frame, and expiry is judged now.
     clock.update();
-    receivedCopies.deliverCarriedIfDue();
+    receivedCopies.runAutomaticTask(receivedCopies::deliverCarriedIfDue);
     commit();
     ownCopies.runDueTasks();
     copies.flush();

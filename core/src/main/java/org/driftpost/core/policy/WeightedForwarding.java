@@ -145,6 +145,10 @@ record WeightedForwarding(
 
   @Override
   public void handlePeerHolds(CopyIndex index, int slot, float weight, boolean atRelay) {
+    if (!disclosure.carriedCopies()) {
+      // The peer could otherwise mark an unsent envelope, and recognize it in another zone.
+      return;
+    }
     giveWeight(index, slot, weight);
     index.setBackoff(slot, index.getBackoff(slot) + 1);
     if (atRelay) {

@@ -77,6 +77,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   private final List<Long> queriedAddresses = new ArrayList<>();
   private int[] queriedZones = new int[0];
   private boolean answering = true;
+  private int answerCode = Offer.WANTED;
   private boolean accepting;
   private boolean salted = true;
   private boolean batchOpen;
@@ -172,6 +173,12 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   /** Leaves the node's offers unanswered, so that its weights stay as they are. */
   public ScriptedPeer ignoreOffers() {
     answering = false;
+    return this;
+  }
+
+  /** Answers every entry of the node's offers with {@code code}. */
+  public ScriptedPeer answerOffers(int code) {
+    answerCode = code;
     return this;
   }
 
@@ -306,7 +313,9 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
         Offer offer = Offer.decode(body);
         offers.add(offer);
         if (answering) {
-          records.add(Offer.encodeAnswers(new byte[offer.values().length]));
+          byte[] codes = new byte[offer.values().length];
+          Arrays.fill(codes, (byte) answerCode);
+          records.add(Offer.encodeAnswers(codes));
         }
       }
       case RecordKind.COPIES -> addOffered(Batch.decodeCopies(body));

@@ -6,10 +6,10 @@ import static org.driftpost.core.encounter.relay.BlockFormat.PAGE_ITEM_BYTES;
 import com.carrotsearch.hppc.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.driftpost.core.carry.CacheItem;
+import org.driftpost.core.encounter.DeliveryQueue;
 import org.driftpost.core.encounter.LinkProof;
 import org.driftpost.core.encounter.NodeParts;
 import org.driftpost.core.encounter.wire.RecordKind;
@@ -30,8 +30,8 @@ final class PhoneEnd implements RelaySession {
   /** Requests name positions in 16 bits. */
   private static final int MAX_POSITION = 0xffff;
 
-  /** One fsync covers the downloads of a second of the link, but at most this many. */
-  private static final int MAX_BATCH_COUNT = 128;
+  /** One fsync covers at most this many uploaded blocks. */
+  private static final int MAX_UPLOAD_BATCH_COUNT = 32;
 
   private final RelayLinks links;
   private final LinkProperties link;
@@ -41,7 +41,10 @@ final class PhoneEnd implements RelaySession {
   private final ArrayDeque<byte[]> urgentRecords = new ArrayDeque<>();
 
   /** The received blocks and reports that are not yet applied. */
-  private final ArrayDeque<Runnable> downloads = new ArrayDeque<>();
+  private final DeliveryQueue downloads;
+
+  /** The sealed blocks that have not yet left. */
+  private final ArrayDeque<byte[]> uploads = new ArrayDeque<>();
 
   /** Null unless the phone had a fix and the zone's key at the start of the round. */
   private @Nullable BlockCipher cipher;
@@ -59,12 +62,14 @@ final class PhoneEnd implements RelaySession {
 
   private int nextPosition;
   private int uploadCount;
+  private int sealedCount;
 
   PhoneEnd(NodeParts node, RelayLinks links, LinkProperties link) {
     this.node = node;
     this.links = links;
     this.link = link;
     allowance = new LinkAllowance(link, node.platform().clock());
+    downloads = new DeliveryQueue(node, link);
   }
 
   @Override
@@ -119,7 +124,7 @@ final class PhoneEnd implements RelaySession {
           && CacheItem.isEnvelope(envelope[0])
           && CacheItem.getLength(envelope[0]) == envelope.length
           && links.tryTakeReport()) {
-        addDownload(() -> getDownloader().handleReport(envelope, 0));
+        downloads.addRecord(BLOCK_BYTES, () -> getDownloader().handleReport(envelope, 0));
       }
     } else if (cipher == null) {
       return;
@@ -133,7 +138,7 @@ final class PhoneEnd implements RelaySession {
       }
       BlockCipher siteCipher = cipher;
       ByteBuffer block = ByteBuffer.wrap(RecordKind.readBytes(body, body.remaining()));
-      addDownload(() -> handleBlock(siteCipher, block));
+      downloads.addRecord(BLOCK_BYTES, () -> handleBlock(siteCipher, block));
     }
   }
 
@@ -148,30 +153,14 @@ final class PhoneEnd implements RelaySession {
     }
   }
 
-  private void addDownload(Runnable download) {
-    downloads.add(download);
-    if (downloads.size() >= Math.min(MAX_BATCH_COUNT, link.bytesPerSecond() / BLOCK_BYTES)) {
-      commit();
-    }
-  }
-
   @Override
   public void handlePeerEnd() {
     commit();
   }
 
-  /**
-   * Applies the downloads, and syncs whether or not one was for this phone. An fsync for deliveries
-   * alone would delay the next frame, and so show the relay which block had the phone's message.
-   */
   @Override
   public void commit() {
-    if (!downloads.isEmpty()) {
-      List<Runnable> batch = new ArrayList<>(downloads);
-      downloads.clear();
-      batch.forEach(Runnable::run);
-      node.committer().requestSync();
-    }
+    downloads.flush();
   }
 
   private void handlePage(BlockCipher siteCipher, ByteBuffer body) {
@@ -208,17 +197,27 @@ final class PhoneEnd implements RelaySession {
 
   @Override
   public byte @Nullable [] pollBulk() {
-    if (cipher == null || uploadCount == 0) {
-      return null;
+    if (uploads.isEmpty() && cipher != null && uploadCount > 0) {
+      sealUploads(cipher);
     }
-    uploadCount--;
+    return uploads.poll();
+  }
+
+  /**
+   * Seals the next blocks, and syncs whether or not one has a new own envelope, which is marked as
+   * sent on disk before it leaves. The batches double, so a link that breaks wastes at most half.
+   */
+  private void sealUploads(BlockCipher siteCipher) {
     if (uploader == null) {
       uploader = new Uploader(node, getVisit(), indexes, allowance.getVisitCount());
-      // New own envelopes lead the upload, and are marked as sent on disk before they leave.
-      node.committer().requestSync();
     }
-    BlockContent block = uploader.createBlock();
-    return cipher.seal(block, node.random().nextLong());
+    int count = Math.min(uploadCount, Math.max(1, Math.min(MAX_UPLOAD_BATCH_COUNT, sealedCount)));
+    uploadCount -= count;
+    sealedCount += count;
+    for (int i = 0; i < count; i++) {
+      uploads.add(siteCipher.seal(uploader.createBlock(), node.random().nextLong()));
+    }
+    node.committer().requestSync();
   }
 
   private RelayVisit getVisit() {

@@ -17,7 +17,8 @@ class RelaySyncTest {
   enum Activity {
     NONE,
     RECEIVES,
-    SENDS
+    SENDS,
+    SENDS_SEVERAL_BLOCKS
   }
 
   @ParameterizedTest
@@ -29,6 +30,7 @@ class RelaySyncTest {
 
     assertThat(listSyncSteps(link, Activity.RECEIVES)).isEqualTo(expected);
     assertThat(listSyncSteps(link, Activity.SENDS)).isEqualTo(expected);
+    assertThat(listSyncSteps(link, Activity.SENDS_SEVERAL_BLOCKS)).isEqualTo(expected);
   }
 
   /** Returns the steps of one visit in which the phone syncs its disk. */
@@ -47,6 +49,11 @@ class RelaySyncTest {
     if (activity == Activity.SENDS) {
       phone.send("contact", "hello");
     }
+    for (int i = 0; activity == Activity.SENDS_SEVERAL_BLOCKS && i < 60; i++) {
+      phone.send("contact", "x".repeat(140));
+    }
+    // Seals the burst's count marker, whose fsync TimingLeakTest shows.
+    network.createPeer(0, 0).removeKeys().visit(phone);
     phone.random.setSeed(1);
     relay.random.setSeed(2);
 
