@@ -6,7 +6,7 @@
 
 **Cause:** Any change of the day zeroed the usage, and the file had one day.
 
-**Fix:** The file keeps four days. The usage carries over when the date goes back, or steps to a day that has had usage. Refusing to go back was
+**Fix:** The file keeps four days. The usage carries over when the date goes back, or steps to a day that has had usage ([CA23](CA23.md) limits that). Refusing to go back was
 rejected: one date in the future would have stopped the gateway until then.
 
 **Cost:** A date that jumps to an unused future day still starts that day's allowance, since the gateway may have been off.

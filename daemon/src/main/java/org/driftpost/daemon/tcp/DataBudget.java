@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * silence the gateway until midnight. Usage is stored ahead of time, so a crash never refunds any.
  */
 final class DataBudget {
-  private static final Pattern FORMAT = Pattern.compile("(1 -?\\d{1,12} \\d{1,18}\n){1,9}");
+  private static final Pattern FORMAT =
+      Pattern.compile("(1 -?\\d{1,12} \\d{1,18}( \\d{1,18})?\n){1,9}");
   private static final long HOUR_MILLIS = TimeUnit.HOURS.toMillis(1);
   private static final int HOURS_PER_DAY = 24;
   private static final int WRITES_PER_CAP = 100;
@@ -46,6 +47,10 @@ final class DataBudget {
 
   private long day;
   private long usedBytes;
+
+  /** The part of {@link #usedBytes} with which the clock entered this day. */
+  private long inheritedBytes;
+
   private long storedBytes;
   private int peakConnectionCount = 1;
   private long writeRetryMillis = Long.MIN_VALUE;
@@ -66,6 +71,7 @@ final class DataBudget {
           String[] fields = line.split(" ", -1);
           day = Long.parseLong(fields[1]);
           earlierBytesByDay.put(day, Long.parseLong(fields[2]));
+          inheritedBytes = fields.length > 3 ? Long.parseLong(fields[3]) : 0;
         }
         usedBytes = Objects.requireNonNull(earlierBytesByDay.remove(day));
       } else {
@@ -127,8 +133,9 @@ final class DataBudget {
   }
 
   /**
-   * Continues with today's usage. If the date goes back, or steps to a day that has had usage, one
-   * of the two dates was wrong, so the usage also carries over.
+   * Continues with today's usage. After a step of the clock the date that it left may have been
+   * wrong, so the bytes transferred under it also count for today and for the later recorded days.
+   * If the date goes back, the whole usage carries over.
    */
   private void updateDay() {
     long today = getToday();
@@ -139,14 +146,19 @@ final class DataBudget {
     if (today == day) {
       return;
     }
+    long addedBytes = stepped ? Math.max(0, usedBytes - inheritedBytes) : 0;
+    earlierBytesByDay.replaceAll(
+        (recordedDay, total) ->
+            total + (recordedDay > day || recordedDay == today ? addedBytes : 0));
     Long recordedBytes = earlierBytesByDay.remove(today);
-    long carriedBytes = today < day || (stepped && recordedBytes != null) ? usedBytes : 0;
+    long carriedBytes = today < day ? usedBytes : 0;
     earlierBytesByDay.put(day, usedBytes);
     if (earlierBytesByDay.size() >= MAX_DAY_COUNT) {
       earlierBytesByDay.remove(earlierBytesByDay.keySet().iterator().next());
     }
     day = today;
     usedBytes = Math.max(carriedBytes, recordedBytes == null ? 0 : recordedBytes);
+    inheritedBytes = usedBytes;
     storedBytes = 0;
     peakConnectionCount = 1;
   }
@@ -163,15 +175,17 @@ final class DataBudget {
 
   private void storeUsage(long bytes) {
     StringBuilder text = new StringBuilder();
-    earlierBytesByDay.forEach((earlierDay, total) -> text.append(formatLine(earlierDay, total)));
-    if (StateFiles.tryWrite(file, text + formatLine(day, bytes), log)) {
+    earlierBytesByDay.forEach(
+        (earlierDay, total) -> text.append(formatDay(earlierDay, total)).append('\n'));
+    text.append(formatDay(day, bytes)).append(inheritedBytes > 0 ? " " + inheritedBytes : "");
+    if (StateFiles.tryWrite(file, text + "\n", log)) {
       storedBytes = bytes;
     } else {
       writeRetryMillis = clock.getMonotonicMillis() + WRITE_RETRY_MILLIS;
     }
   }
 
-  private static String formatLine(long dayNumber, long bytes) {
-    return "1 " + dayNumber + " " + bytes + "\n";
+  private static String formatDay(long dayNumber, long bytes) {
+    return "1 " + dayNumber + " " + bytes;
   }
 }

@@ -87,6 +87,26 @@ class DataBudgetTest implements Clock {
     assertThat(budget.isExhausted()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void staleDateChargesTodayOnlyWhatWasUsedUnderIt(boolean restarted) throws IOException {
+    DataBudget budget = openBudget();
+    budget.addTransfer(5_000_000);
+    wallMillis += 25 * HOUR_MILLIS;
+    budget.addTransfer(1000);
+    budget.close();
+    for (int i = 0; i < 2; i++) {
+      stepClock(-1);
+      budget = openBudget();
+      budget.addTransfer(1000);
+      budget.close();
+    }
+
+    stepClock(2);
+
+    assertThat((restarted ? openBudget() : budget).getUsedBytes()).isEqualTo(3 * 1104);
+  }
+
   @Test
   void gatewayPausesWhileItCannotStoreItsUsage() throws IOException {
     Path subdirectory = directory.resolve("missing");
