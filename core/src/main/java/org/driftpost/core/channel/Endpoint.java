@@ -184,7 +184,8 @@ public final class Endpoint {
     MessageRouter router =
         new MessageRouter(
             context, messages, held, referrals, teams, listOwner, subscriber, notices, losses);
-    Reconnections reconnections = new Reconnections(context, handshakes, devices, merger, pairs);
+    Reconnections reconnections =
+        new Reconnections(context, handshakes, contacts, devices, merger, pairs);
     Receiver.Handlers handlers = new Receiver.Handlers(router, reconnections, subscriber, pairs);
     receiver = new Receiver(context, addresses, zoneUpdater, keyUpdater, handlers);
     GroupSender sender = new GroupSender(context, transmitter, lists, notices);

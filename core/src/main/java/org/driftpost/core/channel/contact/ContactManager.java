@@ -235,6 +235,19 @@ public record ContactManager(
     return inviteDevice(channel);
   }
 
+  /**
+   * Takes an unconfirmed device from {@code channel}, because the owner has connected it as another
+   * contact. The withheld messages wait for the next device, as after {@link #replaceDevice}.
+   */
+  void releaseDevice(Channel channel) {
+    // Without its key, the device is neither recorded as replaced nor merged.
+    channel.session.setPeerStaticKey(null);
+    devices.forgetDevice(channel);
+    inviteDevice(channel);
+    channels().markRekeyed(channel);
+    groups().requestScan();
+  }
+
   void reportReplacement(long replacedId, long recipientId) {
     Channel replaced = channels().get(replacedId);
     Channel recipient = channels().get(recipientId);

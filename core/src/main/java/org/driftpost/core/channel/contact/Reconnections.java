@@ -6,6 +6,7 @@ import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.HandshakeHandler;
 import org.driftpost.core.channel.protocol.PacketHandler;
 import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.Referral;
 import org.driftpost.core.channel.state.Session;
@@ -19,6 +20,7 @@ import org.driftpost.core.channel.wire.Packet;
 public record Reconnections(
     ChannelContext context,
     HandshakeHandler handshakes,
+    ContactManager contacts,
     ContactDevices devices,
     ContactMerger merger,
     PairHandshakes pairs)
@@ -44,6 +46,7 @@ public record Reconnections(
       return outcome;
     }
     merger.cancelReconnections(channel);
+    releaseUnconfirmedDevice(channel);
     Channel primary = selectPrimary(channel);
     if (!primary.equals(channel)) {
       String name = channel.name;
@@ -65,12 +68,27 @@ public record Reconnections(
         || !channels().listDuplicates(reconnection).contains(contact)
         || contact.zones.peerSeconds > packet.sealedSeconds) {
       merger.cancelReconnection(reconnection);
+    } else if (contact.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)
+        && !contact.equals(channels().findContact(reconnection.name))) {
+      channels().promoteReconnection(reconnection);
+      releaseUnconfirmedDevice(reconnection);
     } else {
       String name = reconnection.name;
       transferSession(reconnection, contact);
       merger.mergeDuplicates(contact);
       if (channels().find(name) == null) {
         channels().renameKeepingName(contact, name);
+      }
+    }
+  }
+
+  /**
+   * An invitation shows whose the device is, and not that a team's creator has named it rightly.
+   */
+  private void releaseUnconfirmedDevice(Channel connected) {
+    for (Channel other : channels().listDuplicates(connected)) {
+      if (other.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)) {
+        contacts.releaseDevice(other);
       }
     }
   }

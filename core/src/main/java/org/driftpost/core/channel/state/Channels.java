@@ -240,6 +240,15 @@ public final class Channels {
     return channel;
   }
 
+  /** Lists a channel of {@link #createReconnection} as a contact of its own. The caller saves. */
+  public void promoteReconnection(Channel reconnection) {
+    String name = reconnection.name;
+    reconnection.name = "";
+    reconnection.primaryId = 0;
+    rename(reconnection, find(name) == null ? name : selectUnusedName(name));
+    markRekeyed(reconnection);
+  }
+
   public void rename(Channel channel, String newName) {
     String name = checkName(newName, channel);
     releaseFormerName(name);
