@@ -162,6 +162,7 @@ public final class Channels {
     return channel != null || key.isEmpty()
         ? channel
         : all.stream()
+            .filter(other -> !other.formerName.isEmpty())
             .filter(other -> key.equals(ContactNames.getKey(other.formerName)))
             .findFirst()
             .orElse(null);
@@ -276,16 +277,23 @@ public final class Channels {
     }
   }
 
-  /** Returns {@code name}, with a numeric suffix if it is in use. */
+  /** Returns {@code name}, with a numeric suffix if it finds a contact, or is about to. */
   public String selectUnusedName(String name) {
     String candidate = name;
-    for (int number = 2; find(candidate) != null; number++) {
+    for (int number = 2; isNameInUse(candidate); number++) {
       candidate = name + "-" + number;
       if (!ContactNames.isValid(candidate)) {
         candidate = ContactNames.truncate(name, MAX_SUFFIXED_NAME_BYTES) + "-" + number;
       }
     }
     return candidate;
+  }
+
+  private boolean isNameInUse(String name) {
+    String key = ContactNames.getKey(name);
+    return findContact(name) != null
+        || all.stream()
+            .anyMatch(other -> !other.isContact() && key.equals(ContactNames.getKey(other.name)));
   }
 
   private String checkName(String typedName, @Nullable Channel owner) {
