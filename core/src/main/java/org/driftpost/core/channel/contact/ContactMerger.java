@@ -95,12 +95,23 @@ public record ContactMerger(ChannelContext context) implements ChannelService {
     return !inbox().selectMessages(entry -> entry.channel.equals(channel)).isEmpty();
   }
 
-  /** Returns whether it changed the group. A list drops a member that it has twice. */
+  /**
+   * Returns whether it changed the group. Of a list's two members, one keeps the removed duplicate
+   * as its contact, and so ends.
+   */
   private static boolean moveMembership(Group group, Channel duplicate, Channel primary) {
     List<GroupMember> members = group.members;
     int primaryIndex = group.findIndex(primary.id);
-    if (group.announceOnly && primaryIndex >= 0 && members.get(primaryIndex).isActive()) {
-      return false;
+    if (group.announceOnly && group.isOwned() && primaryIndex >= 0) {
+      int duplicateIndex = group.findIndex(duplicate.id);
+      if (members.get(primaryIndex).isActive()
+          || duplicateIndex < 0
+          || !members.get(duplicateIndex).isActive()) {
+        return false;
+      }
+      members.get(primaryIndex).contactId = duplicate.id;
+      members.get(duplicateIndex).contactId = primary.id;
+      return true;
     }
     boolean changed = false;
     for (GroupMember member : members) {

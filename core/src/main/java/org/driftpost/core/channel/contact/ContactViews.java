@@ -153,10 +153,10 @@ public record ContactViews(ChannelContext context) implements ChannelService {
             .toArray();
     for (int index : indexes) {
       long contactId = index < group.members.size() ? group.members.get(index).contactId : 0;
-      Channel contact = channels().find(contactId);
+      Channel contact = channels().findContact(contactId);
       recipients.add(
           new Recipient(
-              contactId,
+              contact == null ? contactId : contact.id,
               contact == null ? "" : contact.name,
               progress.isRecipient(index)
                   ? progress.getState(index, state)
