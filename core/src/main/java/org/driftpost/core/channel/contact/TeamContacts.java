@@ -107,7 +107,13 @@ public record TeamContacts(
     if (!entry.isActive() || (previous != null && !member.matches(previous))) {
       discardOffered(channel, previous);
     }
-    Channel contact = index.find(entry.staticKey());
+    // The creator's member waits for its contact's next device, whoever now has the revoked one.
+    boolean awaitsDevice =
+        channel.getGroup().isOwned()
+            && entry.kind() == RosterEntry.Kind.DEVICE_REVOKED
+            && previous != null
+            && ContactDevices.wasReplaced(previous, entry.staticKey());
+    Channel contact = awaitsDevice ? previous : index.find(entry.staticKey());
     boolean isNewDevice = contact == null;
     if (isNewDevice) {
       contact = previous != null ? previous : index.find(entry.memberId());

@@ -172,7 +172,13 @@ public record TeamRosters(ChannelContext context, ContactDevices devices)
           && !member.isActive()
           && canJoin(contact)
           && (replaced || !member.matches(contact))) {
-        admit(team, member, contact);
+        GroupMember holder = team.findByDevice(contact);
+        if (holder != null && holder.isActive()) {
+          // The new device is in the team already, and a roster must name it once.
+          revoke(team, member, Kind.REMOVED);
+        } else {
+          admit(team, member, contact);
+        }
       }
     }
     excludeBlocked(team);
