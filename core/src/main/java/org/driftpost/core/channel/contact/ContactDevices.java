@@ -24,6 +24,7 @@ public record ContactDevices(ChannelContext context, ReferralNotices notices, Co
     merger.mergeDuplicates(channel);
     if (channel.session.peerStaticKey != null) {
       addReplacedKey(channel, channel.session.peerStaticKey);
+      channel.markReplaced(clock().getWallSeconds());
     }
     notices.withdrawIntroductions(channel);
     endSession(channel);

@@ -28,7 +28,7 @@ public record LossCheck(ChannelContext context, Transmitter transmitter) impleme
   /** Bounds the airtime that one restore costs each contact. */
   private static final int MAX_MESSAGE_COUNT = 1000;
 
-  /** Asks {@code contact} about the newest messages that it has acknowledged. */
+  /** Asks {@code contact} about the newest messages that its present device has acknowledged. */
   void sendQueries(Channel contact) {
     long oldestSeconds = clock().getWallSeconds() - Origin.MAX_RESEND_AGE_SECONDS;
     List<OutboxEntry> held =
@@ -36,7 +36,9 @@ public record LossCheck(ChannelContext context, Transmitter transmitter) impleme
             .entries
             .select(
                 entry ->
-                    entry.getWrittenSeconds() > oldestSeconds && Outbox.isHeldBy(entry, contact));
+                    entry.getWrittenSeconds() > oldestSeconds
+                        && entry.createdSeconds >= contact.replacedSeconds
+                        && Outbox.isHeldBy(entry, contact));
     int firstIndex = Math.max(0, held.size() - MAX_MESSAGE_COUNT);
     for (int end = held.size(); end > firstIndex; end -= MAX_NOTICE_ITEM_COUNT) {
       ByteBuffer body = ByteBuffer.allocate(Messenger.MAX_MESSAGE_BYTES).put(QUERY);

@@ -49,6 +49,9 @@ public final class Channel {
   /** The hashes of the static keys of the contact's replaced devices, the latest first. */
   public long[] replacedKeyHashes = Fields.NO_LONGS;
 
+  /** When the contact's latest device was replaced, or 0. */
+  public long replacedSeconds;
+
   /** Set if this is no contact, but the name and the conversation of a group. */
   public @Nullable Group group;
 
@@ -246,6 +249,7 @@ public final class Channel {
   /** Makes each timer beyond {@code limitSeconds} due, because a clock that was ahead set it. */
   public void resetTimers(long nowSeconds, long limitSeconds, int keyPeriodSeconds) {
     resendDueSeconds = 0;
+    replacedSeconds = Math.min(replacedSeconds, nowSeconds);
     receiptDueSeconds = resetBeyond(receiptDueSeconds, limitSeconds);
     zones.updateDueSeconds = resetBeyond(zones.updateDueSeconds, limitSeconds);
     zones.peerSeconds = resetBeyond(zones.peerSeconds, nowSeconds + Epochs.MAX_FUTURE_SECONDS);
@@ -289,6 +293,10 @@ public final class Channel {
 
   public void setRestriction(@Nullable DeviceRestriction restriction) {
     this.restriction = restriction;
+  }
+
+  public void markReplaced(long nowSeconds) {
+    replacedSeconds = nowSeconds;
   }
 
   public void setReplacedKeyHashes(long[] replacedKeyHashes) {

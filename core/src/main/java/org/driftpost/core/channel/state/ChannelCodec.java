@@ -130,6 +130,7 @@ final class ChannelCodec {
     channel.zones.encodeExtension(output);
     Fields.putVarints(output, channel.primaryId, channel.abandonedSessionId);
     Fields.putString(output, channel.formerName);
+    Fields.putVarints(output, channel.replacedSeconds);
   }
 
   private static void decodeExtension(Channel channel, ByteBuffer input, int flags, int version) {
@@ -161,6 +162,7 @@ final class ChannelCodec {
       channel.primaryId = Fields.getLongVarint(input);
       channel.abandonedSessionId = Fields.getLongVarint(input);
       channel.formerName = Fields.getString(input);
+      channel.replacedSeconds = Fields.getLongVarint(input);
     } else {
       channel.zones.migrateFormerZones();
     }
