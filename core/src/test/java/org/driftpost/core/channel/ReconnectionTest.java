@@ -1,0 +1,207 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An invitation of a known device changes no recipient, membership or decision of the owner. */
+class ReconnectionTest extends GroupFixture {
+  private final TestEndpoint ben = addContact("ben");
+  private final TestEndpoint cai = addContact("cai");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void invitationDoesNotConfirmTheDeviceThatATeamNames(boolean ownerInvites) {
+    TestEndpoint dawa = replaceBenInTeam();
+    cai.send("ben", "private");
+    long teamMessageId = cai.send("group", "pending for the team");
+
+    if (ownerInvites) {
+      connect(cai, "cai 2", dawa, "dawa");
+    } else {
+      connect(dawa, "dawa", cai, "cai 2");
+    }
+    exchangeAll(RECEIPT_HOURS);
+    cai.restart();
+    cai.send("ben", "later and private");
+    cai.send("dawa", "for dawa");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(dawa.receiveTexts()).containsExactlyInAnyOrder("pending for the team", "for dawa");
+    assertThat(getState(cai, teamMessageId)).isEqualTo(State.DELIVERED);
+    assertThat(listMemberNames(cai)).containsExactlyInAnyOrder("alice", "dawa");
+
+    TestEndpoint newPhone = createEndpoint();
+    newPhone.getMessenger().acceptInvitation("cai", cai.getMessenger().replaceContact("ben"));
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(newPhone.receiveTexts()).containsExactly("private", "later and private");
+  }
+
+  @Test
+  void invitationAcceptedUnderTheContactsNameConfirmsItsDevice() {
+    TestEndpoint newPhone = replaceBenInTeam();
+    cai.send("ben", "private");
+
+    connect(newPhone, "ben", cai, "cai 2");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(newPhone.receiveTexts()).containsExactly("private");
+    assertThat(cai.getContact("ben").problem()).isNull();
+  }
+
+  @Test
+  void teamMemberDoesNotTakeAFormerName() {
+    TestEndpoint otherBen = createEndpoint();
+    connect(cai, "cai", otherBen, "ben");
+    connect(cai, "cai", otherBen, "worker 17");
+    createGroup(false, "ben", "cai");
+
+    cai.send("ben", "private");
+    exchangeAll(2);
+
+    assertThat(ben.receiveTexts()).isEmpty();
+    assertThat(otherBen.receiveTexts()).containsExactly("private");
+  }
+
+  @Test
+  void teamMemberDoesNotTakeTheNameOfAPendingReconnection() {
+    TestEndpoint otherBen = createEndpoint();
+    connect(cai, "cai", otherBen, "worker 17");
+    cai.getMessenger().acceptInvitation("ben", otherBen.getMessenger().createInvitation("cai 2"));
+    alice.getMessenger().createGroup("group", List.of("ben", "cai"), false);
+    exchangeAll(1, otherBen);
+    List.of(ben, cai).forEach(GroupFixture::acceptGroup);
+    exchangeAll(RECEIPT_HOURS);
+
+    cai.send("ben", "private");
+    exchangeAll(2);
+
+    assertThat(ben.receiveTexts()).isEmpty();
+    assertThat(otherBen.receiveTexts()).containsExactly("private");
+  }
+
+  @Test
+  void reinvitedFormerMemberIsInTheListOnce() {
+    createGroup(true, "ben", "cai");
+    long earlierId = alice.send("group", "earlier");
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(ben.receiveTexts()).containsExactly("earlier");
+    setMembers("cai");
+    exchangeAll(RECEIPT_HOURS);
+    String uri = alice.getMessenger().createInvitation("ben 2");
+    setMembers("cai", "ben 2");
+    ben.getMessenger().acceptInvitation("alice", uri);
+    exchangeAll(RECEIPT_HOURS);
+    setMembers("cai", "ben 2");
+
+    long id = alice.send("group", "later");
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(listStates(alice, id)).containsExactlyInAnyOrder("cai DELIVERED", "ben 2 DELIVERED");
+    assertThat(listStates(alice, earlierId)).containsExactly("ben 2 DELIVERED", "cai DELIVERED");
+    assertThat(ben.receiveTexts()).containsExactly("later");
+    leaveGroup(ben);
+    assertThat(listMemberNames(alice)).containsExactly("cai");
+  }
+
+  @Test
+  void memberThatTakesAnothersReplacementIsInTheTeamOnce() {
+    TestEndpoint spare = addContact("spare");
+    createGroup(false, "ben", "cai", "spare");
+    endpoints.remove(ben);
+    spare.getMessenger().acceptInvitation("alice", alice.getMessenger().replaceContact("ben"));
+    exchangeAll(RECEIPT_HOURS);
+
+    long creatorsId = alice.send("group", "from alice");
+    long membersId = cai.send("group", "from cai");
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(listStates(alice, creatorsId))
+        .containsExactlyInAnyOrder("ben DELIVERED", "cai DELIVERED");
+    assertThat(getState(cai, membersId)).isEqualTo(State.DELIVERED);
+    assertThat(spare.receiveTexts()).containsExactlyInAnyOrder("from alice", "from cai");
+    leaveGroup(spare);
+    assertThat(listMemberNames(alice)).containsExactly("cai");
+
+    setMembers("ben", "cai");
+    exchangeAll(1);
+    acceptGroup(spare);
+    exchangeAll(RECEIPT_HOURS);
+    long id = cai.send("group", "after the return");
+    exchangeAll(2 * RECEIPT_HOURS);
+    assertThat(getState(cai, id)).isEqualTo(State.DELIVERED);
+    assertThat(spare.receiveTexts()).containsExactly("after the return");
+  }
+
+  @Test
+  void replacedPhoneUnderANewNameDoesNotTakeTheMembership() {
+    createGroup(false, "ben", "cai");
+    String uri = alice.getMessenger().replaceContact("ben");
+    connect(alice, "alice", ben, "dawa");
+    exchangeAll(1);
+    TestEndpoint newPhone = createEndpoint();
+    newPhone.getMessenger().acceptInvitation("alice", uri);
+    exchangeAll(4);
+    acceptGroup(newPhone);
+
+    alice.send("group", "hello");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(listMemberNames(alice)).containsExactlyInAnyOrder("ben", "cai");
+    assertThat(newPhone.receiveTexts()).containsExactly("hello");
+    assertThat(ben.receiveTexts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ben", "team", "list"})
+  void restoreReportsNoMessageToThePreviousPhoneAsLost(String kind) {
+    String name = kind.equals("ben") ? "ben" : "group";
+    if (name.equals("group")) {
+      createGroup(kind.equals("list"), "ben");
+    }
+    alice.send(name, "to the previous phone");
+    exchangeAll(RECEIPT_HOURS);
+    endpoints.remove(ben);
+    TestEndpoint newPhone = replaceDevice("ben");
+    exchangeAll(2);
+    acceptGroup(newPhone);
+    exchangeAll(RECEIPT_HOURS);
+    MemoryStorage backup = newPhone.storage.copy();
+    alice.send(name, "lost");
+    exchangeAll(RECEIPT_HOURS);
+    inFlight.clear();
+    alice.restart();
+
+    restore(newPhone, backup);
+    exchangeAll(4);
+
+    assertThat(alice.getMessenger().listOutbox(name, 9))
+        .map(SentMessage::refusedCount)
+        .containsExactly(0, 1);
+  }
+
+  /** Returns the device that the creator names for ben, and that cai has not confirmed. */
+  private TestEndpoint replaceBenInTeam() {
+    connect(ben, "ben", cai, "cai");
+    createGroup(false, "ben", "cai");
+    endpoints.remove(ben);
+    TestEndpoint device = replaceDevice("ben");
+    exchangeAll(2);
+    acceptGroup(device);
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
+    return device;
+  }
+
+  private void leaveGroup(TestEndpoint member) {
+    member.getMessenger().leaveGroup(member.getContact("group").id());
+    exchangeAll(RECEIPT_HOURS);
+  }
+}
