@@ -10,6 +10,6 @@
 
 Rejected: resetting the invitee's session at once, because a used, withdrawn or forged invitation would end a working channel; and refusing every such invitation, because only the inviter knows whether the old channel still works. Two first attempts were wrong. Renaming at the acceptance let a forged URI direct a new name to the old session. Keeping the old name at the inviter broke programs that send to the invitation's name, so both names now work.
 
-**Cost.** One probe for each reconnection. A second invitation of a device that has not answered the first is refused. A peer on 0.3.0 still makes a second contact, and only one of its two then has a session here.
+**Cost.** One probe for each reconnection. A second invitation of a device that has not answered the first is refused. A peer on 0.3.0 still makes a second contact; see [GR25](GR25.md).
 
 **Test.** `DuplicateContactTest`, with 60 random orders of crossed handshakes; `invitation_during_team_join_never_delivers.py`, `two_replacements_leave_dead_contact.py`.

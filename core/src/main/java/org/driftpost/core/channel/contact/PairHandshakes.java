@@ -107,11 +107,21 @@ public record PairHandshakes(
     // A reset's serial is the time of its start.
     boolean timedOut =
         session.findHandshake(Kind.REPLY) != null
-            ? (session.usedInvitation == null || !channels().listDuplicates(channel).isEmpty())
+            ? (session.usedInvitation == null || mayHaveCrossed(channel))
                 && channel.zones.peerSeconds <= limitSeconds
             : session.findHandshake(Kind.RECOVERY) != null
                 && session.recovery.ownId.serial() <= limitSeconds;
     return timedOut && session.findHandshake(Kind.PAIR) == null;
+  }
+
+  /**
+   * Returns whether the device may have given up the handshake of an invitation for another.
+   * Release 0.3.0 keeps the sessions of two invitations, and a needless probe would end one of
+   * them.
+   */
+  private boolean mayHaveCrossed(Channel channel) {
+    return channels().listDuplicates(channel).stream()
+        .anyMatch(other -> !other.isContact() || other.introducerId != 0);
   }
 
   /** Tells a contact which root key this node has, until the pending handshake ends. */

@@ -47,6 +47,9 @@ public record Reconnections(
     }
     merger.cancelReconnections(channel);
     releaseUnconfirmedDevice(channel);
+    if (channels().listDuplicates(channel).stream().anyMatch(other -> staysInUse(other, packet))) {
+      return outcome;
+    }
     Channel primary = selectPrimary(channel);
     if (!primary.equals(channel)) {
       String name = channel.name;
@@ -68,7 +71,8 @@ public record Reconnections(
         || !channels().listDuplicates(reconnection).contains(contact)
         || contact.zones.peerSeconds > packet.sealedSeconds) {
       merger.cancelReconnection(reconnection);
-    } else if (contact.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)
+    } else if ((contact.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)
+            || staysInUse(contact, packet))
         && !contact.equals(channels().findContact(reconnection.name))) {
       channels().promoteReconnection(reconnection);
       releaseUnconfirmedDevice(reconnection);
@@ -91,6 +95,13 @@ public record Reconnections(
         contacts.releaseDevice(other);
       }
     }
+  }
+
+  /** A device of release 0.3.0 adds a contact for the new session, and still writes to the old. */
+  private static boolean staysInUse(Channel contact, Packet handshake) {
+    return !handshake.mergesContacts
+        && !contact.session.isFirstHandshakePending()
+        && !contact.session.isStopped();
   }
 
   /** The older contact stays, unless {@code connected} has itself had an earlier device. */

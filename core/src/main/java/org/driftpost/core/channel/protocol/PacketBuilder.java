@@ -32,6 +32,7 @@ public record PacketBuilder(ChannelContext context, KeyUpdater keyUpdater)
   public Packet createHandshake(Channel channel, byte[] message) {
     Packet packet = createPacket(channel, Packet.Kind.HANDSHAKE);
     packet.body = message;
+    packet.mergesContacts = true;
     return packet;
   }
 

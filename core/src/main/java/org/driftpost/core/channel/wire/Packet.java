@@ -69,6 +69,7 @@ public final class Packet {
   private static final int TAG_REPEAT = 21;
   private static final int TAG_ORIGIN = 28;
   private static final int TAG_FORMER_STREAM = 29;
+  private static final int TAG_MERGES_CONTACTS = 30;
 
   // The low 6 bits of these tags count the IDs that follow.
   private static final int TAG_ACKNOWLEDGMENTS = 0x80;
@@ -98,6 +99,9 @@ public final class Packet {
 
   /** Whether an earlier session of the channel numbered the message. */
   public boolean hasFormerStream;
+
+  /** In a handshake, whether the sender keeps one contact for each device, unlike release 0.3.0. */
+  public boolean mergesContacts;
 
   /** Set if the owner has sent the message before. */
   public @Nullable Origin origin;
@@ -209,6 +213,9 @@ public final class Packet {
     if (hasFormerStream) {
       output.put((byte) TAG_FORMER_STREAM);
     }
+    if (mergesContacts) {
+      output.put((byte) TAG_MERGES_CONTACTS);
+    }
   }
 
   /** Returns the packet that fills the rest of {@code input}, or null if it is malformed. */
@@ -303,6 +310,7 @@ public final class Packet {
       case TAG_REPEAT -> isRepeat = true;
       case TAG_ORIGIN -> origin = Origin.decode(input);
       case TAG_FORMER_STREAM -> hasFormerStream = true;
+      case TAG_MERGES_CONTACTS -> mergesContacts = true;
       case TAG_RECIPIENT_INSTANCE -> recipientInstance = input.getInt();
       case TAG_GROUP -> group = GroupOption.decode(input, isShortTeamId);
       case TAG_SIGNATURE -> signature = Fields.getBytes(input, Ed25519.SIGNATURE_BYTES);
