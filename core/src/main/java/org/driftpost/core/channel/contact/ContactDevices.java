@@ -127,7 +127,7 @@ public record ContactDevices(ChannelContext context, ReferralNotices notices, Co
     byte[] key = channel.session.peerStaticKey;
     channel.setReferral(null);
     if (key != null) {
-      channels().reports.removeReport(key);
+      channels().reports.declineReport(key);
     }
     for (Channel other : channels().getAll()) {
       if (other.equals(channel) || (key != null && other.hasDevice(key))) {

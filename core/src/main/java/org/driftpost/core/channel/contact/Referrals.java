@@ -38,6 +38,7 @@ public record Referrals(ChannelContext context, ContactDevices devices, PairHand
     Arrays.stream(notice.replacedKeyHashes())
         .limit(Notice.MAX_REPLACED_KEYS)
         .filter(hash -> invitation == null || hash != Fields.hash64(invitation.staticKey()))
+        .filter(hash -> !notice.isRepeat() || !channels().reports.isDeclined(hash))
         .forEach(hash -> applyReport(sender, hash));
     if (invitation != null) {
       applyIntroduction(sender, notice, invitation);

@@ -55,7 +55,7 @@ public final class SentReports implements ChannelService {
 
   /** Reports {@code keyHashes} to {@code recipient}, or refuses before any change. */
   void sendReport(Channel recipient, long[] keyHashes) {
-    sendNotices(recipient, keyHashes);
+    sendNotices(recipient, keyHashes, false);
     Reports earlier = byContactId.get(recipient.id);
     long[] merged =
         LongStream.concat(
@@ -91,7 +91,7 @@ public final class SentReports implements ChannelService {
         Arrays.stream(reports.keyHashes()).filter(hash -> !isInUse(hash, devices)).toArray();
     store().commitIfStagingIsFull();
     try {
-      sendNotices(recipient, reports.sessionMark() == 0 ? Fields.NO_LONGS : keyHashes);
+      sendNotices(recipient, reports.sessionMark() == 0 ? Fields.NO_LONGS : keyHashes, true);
       saveReports(recipient, sessionMark, keyHashes);
     } catch (RefusedException heldOrFull) {
       // The mark still differs, so the next scan tries again.
@@ -105,14 +105,18 @@ public final class SentReports implements ChannelService {
     return contact != null && key != null && Fields.hash64(key) == keyHash && contact.isOpen();
   }
 
-  private void sendNotices(Channel recipient, long[] keyHashes) {
+  private void sendNotices(Channel recipient, long[] keyHashes, boolean isRepeat) {
     int step = Notice.MAX_REPLACED_KEYS;
     Notice[] notices = new Notice[(keyHashes.length + step - 1) / step];
     for (int index = 0; index < notices.length; index++) {
       int end = Math.min(keyHashes.length, (index + 1) * step);
       notices[index] =
           new Notice(
-              Notice.Type.REPLACEMENT, null, "", Arrays.copyOfRange(keyHashes, index * step, end));
+              Notice.Type.REPLACEMENT,
+              null,
+              "",
+              Arrays.copyOfRange(keyHashes, index * step, end),
+              isRepeat);
     }
     Channel[] recipients = new Channel[notices.length];
     Arrays.fill(recipients, recipient);

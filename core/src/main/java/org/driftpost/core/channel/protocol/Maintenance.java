@@ -80,6 +80,7 @@ public final class Maintenance implements ChannelService {
     inbox().markAllHandedOut();
     long nowSeconds = clock().getNowSeconds();
     identity().startRestore(nowSeconds);
+    channels().reports.removeDeclined();
     for (Channel channel : channels().getAll()) {
       Session session = channel.session;
       store().commitIfStagingIsFull();

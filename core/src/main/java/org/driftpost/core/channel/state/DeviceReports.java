@@ -3,6 +3,7 @@ package org.driftpost.core.channel.state;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import com.carrotsearch.hppc.cursors.ObjectCursor;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class DeviceReports {
   private static final int VERSION = 1;
 
+  /** A declined report has the {@code reporterId} 0. */
   private record Report(int recordId, long reporterId) {}
 
   private final ChannelStore store;
@@ -47,20 +49,43 @@ public final class DeviceReports {
     return count;
   }
 
-  /** Keeps an earlier report of {@code keyHash}. The caller has reserved space. */
+  public boolean isDeclined(long keyHash) {
+    Report report = byKeyHash.get(keyHash);
+    return report != null && report.reporterId() == 0;
+  }
+
+  /** Keeps an earlier report of {@code keyHash} unless declined. The caller has reserved space. */
   public void addReport(long keyHash, long reporterId) {
-    if (!byKeyHash.containsKey(keyHash)) {
-      byte[] body =
-          Fields.encode(output -> output.put((byte) VERSION).putLong(keyHash).putLong(reporterId));
-      int recordId = store.put(-1, RecordType.DEVICE_REPORT, body, 0);
-      byKeyHash.put(keyHash, new Report(recordId, reporterId));
+    if (!byKeyHash.containsKey(keyHash) || isDeclined(keyHash)) {
+      saveReport(keyHash, reporterId);
     }
   }
 
-  public void removeReport(byte[] staticKey) {
-    Report report = byKeyHash.remove(Fields.hash64(staticKey));
-    if (report != null) {
-      store.records.remove(report.recordId());
+  /** The caller has reserved space. */
+  public void declineReport(byte[] staticKey) {
+    if (findReporterId(staticKey) != 0) {
+      saveReport(Fields.hash64(staticKey), 0);
     }
+  }
+
+  /** Follows a restore, which may have lost a report that came after a decline. */
+  public void removeDeclined() {
+    long[] keyHashes = byKeyHash.keys().toArray();
+    // The map's order varies between runs.
+    Arrays.sort(keyHashes);
+    for (long keyHash : keyHashes) {
+      if (isDeclined(keyHash)) {
+        store.records.remove(byKeyHash.remove(keyHash).recordId());
+      }
+    }
+  }
+
+  private void saveReport(long keyHash, long reporterId) {
+    Report earlier = byKeyHash.get(keyHash);
+    byte[] body =
+        Fields.encode(output -> output.put((byte) VERSION).putLong(keyHash).putLong(reporterId));
+    int recordId =
+        store.put(earlier == null ? -1 : earlier.recordId(), RecordType.DEVICE_REPORT, body, 0);
+    byKeyHash.put(keyHash, new Report(recordId, reporterId));
   }
 }

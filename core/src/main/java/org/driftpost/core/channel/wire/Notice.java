@@ -13,9 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param invitation the keys of an introduced device; null unless the type is an introduction
  * @param name the introducer's name for that contact
  * @param replacedKeyHashes identify the contact's devices that have been replaced
+ * @param isRepeat whether the node repeats a report without its owner's action
  */
 public record Notice(
-    Type type, @Nullable Invitation invitation, String name, long[] replacedKeyHashes) {
+    Type type,
+    @Nullable Invitation invitation,
+    String name,
+    long[] replacedKeyHashes,
+    boolean isRepeat) {
   /** The ordinal is the wire code. */
   public enum Type {
     INTRODUCTION_TO_RESPONDER,
@@ -29,6 +34,10 @@ public record Notice(
   private static final int MAX_NAME_BYTES =
       Messenger.MAX_MESSAGE_BYTES - 3 - Invitation.ENCODED_BYTES - MAX_REPLACED_KEYS * Long.BYTES;
 
+  public Notice(Type type, @Nullable Invitation invitation, String name, long[] replacedKeyHashes) {
+    this(type, invitation, name, replacedKeyHashes, false);
+  }
+
   public byte[] encode() {
     ByteBuffer output = ByteBuffer.allocate(Messenger.MAX_MESSAGE_BYTES).put((byte) type.ordinal());
     if (invitation != null) {
@@ -36,6 +45,9 @@ public record Notice(
       Fields.putString(output, ContactNames.truncate(name, MAX_NAME_BYTES));
     }
     Fields.putLongList(output, replacedKeyHashes);
+    if (isRepeat) {
+      output.put((byte) 1);
+    }
     return Fields.toArray(output);
   }
 
@@ -55,7 +67,8 @@ public record Notice(
           type,
           introduces ? Invitation.decode(input) : null,
           introduces ? ContactNames.normalize(Fields.getString(input)) : "",
-          input.hasRemaining() ? Fields.getLongList(input) : Fields.NO_LONGS);
+          input.hasRemaining() ? Fields.getLongList(input) : Fields.NO_LONGS,
+          input.hasRemaining() && input.get() != 0);
     } catch (BufferUnderflowException | RefusedException malformed) {
       return null;
     }
