@@ -159,7 +159,7 @@ public final class Endpoint {
 
     referralNotices = new ReferralNotices(context, transmitter);
     ContactMerger merger = new ContactMerger(context);
-    ContactDevices devices = new ContactDevices(context, referralNotices, merger);
+    ContactDevices devices = new ContactDevices(context, referralNotices, merger, losses);
     PairHandshakes pairs = new PairHandshakes(context, handshaker, handshakes, devices);
     ContactManager contacts =
         new ContactManager(

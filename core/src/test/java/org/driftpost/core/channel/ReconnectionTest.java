@@ -187,6 +187,55 @@ class ReconnectionTest extends GroupFixture {
         .containsExactly(0, 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reconnectionBeforeTheRecoveryStillReportsLostMessages(boolean restoredInvites) {
+    MemoryStorage backup = ben.storage.copy();
+    long id = alice.send("ben", "lost");
+    exchangeAll(RECEIPT_HOURS);
+    inFlight.clear();
+    restore(ben, backup);
+    // The reset is lost.
+    ben.takeEnvelopes();
+    TestEndpoint inviter = restoredInvites ? ben : alice;
+    TestEndpoint invitee = restoredInvites ? alice : ben;
+    invitee
+        .getMessenger()
+        .acceptInvitation("again", inviter.getMessenger().createInvitation("again"));
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(alice.getMessenger().findSentMessage(id).refusedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void declinedReportIsRepeatedOnlyAfterARestoreOrByItsAuthor() {
+    connect(ben, "ben", cai, "cai");
+    reportReplacement(alice, "ben", "cai");
+    exchangeAll(RECEIPT_HOURS);
+    declineContact(cai, "ben");
+    cai.restart();
+
+    connect(alice, "alice", cai, "cai 2");
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(cai.getContact("ben").problem()).isNull();
+
+    MemoryStorage backup = cai.storage.copy();
+    alice
+        .getMessenger()
+        .reportReplacement(alice.getContact("ben").id(), alice.getContact("cai").id());
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_REPORTED);
+
+    inFlight.clear();
+    restore(cai, backup);
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_REPORTED);
+  }
+
+  private static void declineContact(TestEndpoint endpoint, String name) {
+    endpoint.getMessenger().declineContact(endpoint.getContact(name).id());
+  }
+
   /** Returns the device that the creator names for ben, and that cai has not confirmed. */
   private TestEndpoint replaceBenInTeam() {
     connect(ben, "ben", cai, "cai");

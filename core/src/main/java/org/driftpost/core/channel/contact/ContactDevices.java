@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.stream.LongStream;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
+import org.driftpost.core.channel.protocol.LossCheck;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.OutboxEntry;
@@ -15,7 +16,8 @@ import org.driftpost.core.channel.wire.Notice;
 import org.driftpost.core.channel.wire.Zones;
 
 /** Ends a contact's session, and blocks devices. Every method only stages. */
-public record ContactDevices(ChannelContext context, ReferralNotices notices, ContactMerger merger)
+public record ContactDevices(
+    ChannelContext context, ReferralNotices notices, ContactMerger merger, LossCheck losses)
     implements ChannelService {
 
   /** Cuts the contact's device off, and keeps the pending messages for the next one. */
@@ -38,10 +40,15 @@ public record ContactDevices(ChannelContext context, ReferralNotices notices, Co
     String introducerName = channel.introducerName;
     DeviceRestriction restriction = channel.restriction;
     boolean unconfirmed = channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED);
+    boolean endsRecovery =
+        channel.session.recovery.isUnconfirmed() && !channel.session.isFirstHandshakePending();
     endSession(channel);
     channel.forgetDevice();
     channel.setIntroducer(introducerId, introducerName);
     channel.setRestriction(unconfirmed ? restriction : null);
+    if (endsRecovery) {
+      losses.requestQueries(channel);
+    }
   }
 
   /** Returns a restriction from which the owner can return to the contact's current device. */

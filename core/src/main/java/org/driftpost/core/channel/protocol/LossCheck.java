@@ -19,6 +19,7 @@ import org.driftpost.core.envelope.Envelope;
 public record LossCheck(ChannelContext context, Transmitter transmitter) implements ChannelService {
   private static final byte QUERY = 8;
   private static final byte REPORT = 9;
+  private static final byte QUERY_REQUEST = 10;
 
   /** The low 32 bits of a message's first ID, and of the ID of its latest send. */
   private static final int ITEM_BYTES = 2 * Integer.BYTES;
@@ -50,17 +51,24 @@ public record LossCheck(ChannelContext context, Transmitter transmitter) impleme
     }
   }
 
-  /** Returns false if {@code body} is neither a query nor a report. */
+  /** Tells {@code contact} of a restore whose reset it will never get. */
+  public void requestQueries(Channel contact) {
+    sendNotice(contact, ByteBuffer.allocate(1).put(QUERY_REQUEST));
+  }
+
+  /** Returns false if {@code body} is another kind of notice. */
   public boolean applyNotice(Channel sender, byte[] body) {
     ByteBuffer input = ByteBuffer.wrap(body);
     int code = input.hasRemaining() ? input.get() : 0;
     if (code == QUERY) {
       answerQuery(sender, input);
+    } else if (code == QUERY_REQUEST) {
+      sendQueries(sender);
     }
     while (code == REPORT && input.remaining() >= Integer.BYTES) {
       outbox().handleLoss(sender, input.getInt());
     }
-    return code == QUERY || code == REPORT;
+    return code == QUERY || code == REPORT || code == QUERY_REQUEST;
   }
 
   private void answerQuery(Channel author, ByteBuffer input) {
