@@ -222,7 +222,7 @@ class ReconnectionTest extends GroupFixture {
     MemoryStorage backup = cai.storage.copy();
     alice
         .getMessenger()
-        .reportReplacement(alice.getContact("ben").id(), alice.getContact("cai").id());
+        .reportReplacement(alice.getContact("ben").id(), alice.getContact("cai 2").id());
     exchangeAll(RECEIPT_HOURS);
     assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_REPORTED);
 
