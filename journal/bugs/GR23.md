@@ -6,7 +6,7 @@
 
 **Cause.** The reconnection cleared the `UNCONFIRMED` restriction. The invitation shows that the key is Dave's, not that it is Bob's.
 
-**Fix.** The invited contact keeps the device, and the unconfirmed contact gives it up and waits for its next one (`Reconnections.releaseUnconfirmedDevice`). Accepting the invitation under the contact's own name still confirms the device. Rejected: merging with the restriction kept, because either decision would then send one person's messages to the other; and returning to the earlier device, which may be stolen.
+**Fix.** The invited contact keeps the device, and the unconfirmed contact gives it up and waits for its next one (`ContactManager.releaseUnconfirmedDevice`). Accepting the invitation under the contact's own name still confirms the device. Rejected: merging with the restriction kept, because either decision would then send one person's messages to the other; and returning to the earlier device, which may be stolen.
 
 **Cost.** If the phone really is Bob's, Alice has two contacts until she runs `contact replace bob`, and can no longer decline to return to his earlier phone.
 

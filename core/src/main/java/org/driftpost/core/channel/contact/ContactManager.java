@@ -236,16 +236,21 @@ public record ContactManager(
   }
 
   /**
-   * Takes an unconfirmed device from {@code channel}, because the owner has connected it as another
-   * contact. The withheld messages wait for the next device, as after {@link #replaceDevice}.
+   * Takes the device of {@code connected} from each other contact for which only a team's creator
+   * has named it. Their withheld messages wait for the next device, as after {@link
+   * #replaceDevice}.
    */
-  void releaseDevice(Channel channel) {
-    // Without its key, the device is neither recorded as replaced nor merged.
-    channel.session.setPeerStaticKey(null);
-    devices.forgetDevice(channel);
-    inviteDevice(channel);
-    channels().markRekeyed(channel);
-    groups().requestScan();
+  void releaseUnconfirmedDevice(Channel connected) {
+    for (Channel other : channels().listDuplicates(connected)) {
+      if (other.hasRestriction(Kind.UNCONFIRMED)) {
+        // Without its key, the device is neither recorded as replaced nor merged.
+        other.session.setPeerStaticKey(null);
+        devices.forgetDevice(other);
+        inviteDevice(other);
+        channels().markRekeyed(other);
+        groups().requestScan();
+      }
+    }
   }
 
   void reportReplacement(long replacedId, long recipientId) {
@@ -341,9 +346,12 @@ public record ContactManager(
       channel.setIntroducer(introducer.id, introducer.name);
     }
     channel.zones.startWithZones(zones().getOwnZones());
+    // A device that is already a contact ignores its half of the introduction.
+    boolean isKnownDevice = mergeContactsOf(invitation.staticKey(), channel);
     // After a restore, the other side may still have a channel, and so ignore the introduction.
     // After three days, it may hold a later introduction whose copy for this node has expired.
-    if (invitation.firstEpoch() == Invitation.PERMANENT
+    if (isKnownDevice
+        || invitation.firstEpoch() == Invitation.PERMANENT
         || identity().restoreSeconds != 0
         || invitation.firstEpoch() < Epochs.getOldestLiveEpoch(clock().getNowSeconds())) {
       pairs.connect(channel, invitation.staticKey(), invitation.zone());
@@ -353,6 +361,19 @@ public record ContactManager(
       channel.session.setPeerStaticKey(invitation.staticKey());
       handshaker.awaitInitiation(channel.session, invitation);
     }
+  }
+
+  /**
+   * Merges the contacts with that device into {@code channel}, and returns whether there were any.
+   */
+  private boolean mergeContactsOf(byte[] staticKey, Channel channel) {
+    channel.session.setPeerStaticKey(staticKey);
+    boolean hasDuplicates = !channels().listDuplicates(channel).isEmpty();
+    releaseUnconfirmedDevice(channel);
+    devices.merger().mergeKeepingNames(channel);
+    // The channel has had no session with that device, and must not attribute its streams to it.
+    channel.session.setPeerStaticKey(null);
+    return hasDuplicates;
   }
 
   /** Ignores a request for a new channel, or returns from an unconfirmed device to the earlier. */

@@ -46,7 +46,7 @@ public record Reconnections(
       return outcome;
     }
     merger.cancelReconnections(channel);
-    releaseUnconfirmedDevice(channel);
+    contacts.releaseUnconfirmedDevice(channel);
     if (channels().listDuplicates(channel).stream().anyMatch(other -> staysInUse(other, packet))) {
       return outcome;
     }
@@ -75,24 +75,13 @@ public record Reconnections(
             || staysInUse(contact, packet))
         && !contact.equals(channels().findContact(reconnection.name))) {
       channels().promoteReconnection(reconnection);
-      releaseUnconfirmedDevice(reconnection);
+      contacts.releaseUnconfirmedDevice(reconnection);
     } else {
       String name = reconnection.name;
       transferSession(reconnection, contact);
       merger.mergeDuplicates(contact);
       if (channels().find(name) == null) {
         channels().renameKeepingName(contact, name);
-      }
-    }
-  }
-
-  /**
-   * An invitation shows whose the device is, and not that a team's creator has named it rightly.
-   */
-  private void releaseUnconfirmedDevice(Channel connected) {
-    for (Channel other : channels().listDuplicates(connected)) {
-      if (other.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)) {
-        contacts.releaseDevice(other);
       }
     }
   }
