@@ -127,6 +127,7 @@ public record ContactManager(
   /** A block covers the device, and so removes every contact that has it. */
   void remove(Channel channel, boolean blocks) {
     if (blocks && channel.session.state != Session.State.REJECTED) {
+      channels().listDuplicates(channel).forEach(scheduler.transmitter()::withdrawInitiation);
       devices.merger().cancelReconnections(channel);
       channels().listDuplicates(channel).forEach(duplicate -> removeChannel(duplicate, true));
     }
