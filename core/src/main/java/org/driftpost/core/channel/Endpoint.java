@@ -91,6 +91,7 @@ public final class Endpoint {
 
   private final GroupManager groups;
   private final MarkerSender markers;
+  private final LossCheck losses;
   private final ReferralNotices referralNotices;
   private final GroupMessageMigration groupMigration;
   private final Messenger messenger;
@@ -149,7 +150,7 @@ public final class Endpoint {
 
     addresses = new AddressTable(clock, random, policy, zones, channels);
     MessageHandler messages = new MessageHandler(context, transmitter);
-    LossCheck losses = new LossCheck(context, transmitter);
+    losses = new LossCheck(context, transmitter);
     ResetHandler resets = new ResetHandler(context, handshaker, transmitter, losses);
     HandshakeHandler handshakes = new HandshakeHandler(context, handshaker, transmitter, resets);
 
@@ -334,6 +335,7 @@ public final class Endpoint {
             });
       }
       referralNotices.runDueTasks();
+      losses.runDueTasks();
       unsentResets.runDueTasks();
       scheduler.runDueTasks();
       addresses.checkRanking();

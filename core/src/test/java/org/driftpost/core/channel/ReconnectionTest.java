@@ -232,6 +232,53 @@ class ReconnectionTest extends GroupFixture {
     assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_REPORTED);
   }
 
+  @Test
+  void backupFromBeforeAReconnectionReportsItsRestoreAndItsLoss() {
+    MemoryStorage backup = ben.storage.copy();
+    connect(alice, "alice 2", ben, "ben 2");
+    long id = alice.send("ben", "lost");
+    exchangeAll(RECEIPT_HOURS);
+    inFlight.clear();
+
+    restore(ben, backup);
+    exchangeAll(RECEIPT_HOURS);
+    alice.restart();
+
+    assertThat(alice.getMessenger().findSentMessage(id).refusedCount()).isEqualTo(1);
+    assertThat(alice.getContact("ben 2").restoredSeconds()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptedOfferMergesTheContactThatHasItsDevice(boolean swapsRoles) {
+    connect(ben, "ben", cai, "cai");
+    endpoints.remove(ben);
+    TestEndpoint newPhone = replaceDevice("ben");
+    alice.getMessenger().introduceContacts(swapsRoles ? "ben" : "cai", swapsRoles ? "cai" : "ben");
+    exchangeAll(1, newPhone);
+    connect(cai, "cai", newPhone, "ben new");
+    cai.send("ben new", "one");
+    exchangeAll(2);
+
+    cai.confirmContact("ben");
+    cai.send("ben", "two");
+    cai.send("ben new", "three");
+    exchangeAll(4);
+
+    assertThat(describeConversation(newPhone, "cai")).containsExactly("one", "two", "three");
+    assertThat(cai.getMessenger().listContacts()).hasSize(2);
+  }
+
+  @Test
+  void removalWithdrawsTheHandshakeOfAReconnection() {
+    ben.getMessenger().acceptInvitation("alice", alice.getMessenger().createInvitation("ben 2"));
+    ben.getMessenger().removeContact("alice");
+    exchangeAll(1);
+
+    assertThat(alice.getContact("ben").name()).isEqualTo("ben");
+    assertThat(alice.getContact("ben 2").state()).isEqualTo(Contact.State.INVITED);
+  }
+
   private static void declineContact(TestEndpoint endpoint, String name) {
     endpoint.getMessenger().declineContact(endpoint.getContact(name).id());
   }

@@ -54,6 +54,28 @@ class RestoreRepeatTest extends GroupFixture {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"bob", "team", "list"})
+  void receiptOfTheLostDiskThatFollowsTheResetHidesNoLoss(String kind) {
+    String name = kind.equals("bob") ? "bob" : "group";
+    if (name.equals("group")) {
+      createGroup(kind.equals("list"), "bob");
+    }
+    MemoryStorage backup = bob.storage.copy();
+    long id = alice.send(name, "lost");
+    bob.fetch(alice.takeEnvelopes());
+    bob.send("alice", "carries the receipt");
+    List<byte[]> receipt = bob.takeEnvelopes();
+    restore(bob, backup);
+
+    alice.fetch(bob.takeEnvelopes());
+    alice.fetch(receipt);
+    assertThat(getState(alice, id)).isEqualTo(State.DELIVERED);
+    exchangeAll(4);
+
+    assertThat(alice.resendRefusedMessages(name)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void cursorFromAClockThatWasAheadSkipsNothing(boolean backupIsAhead) {
     MemoryStorage backup = bob.storage.copy();

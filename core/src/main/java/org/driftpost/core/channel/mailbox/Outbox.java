@@ -5,8 +5,12 @@ import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.api.SentMessage;
@@ -57,6 +61,8 @@ public final class Outbox {
   private final LongObjectHashMap<OutboxEntry> byIdempotencyHash = new LongObjectHashMap<>();
 
   private final List<Long> obsoleteAddresses = new ArrayList<>(0);
+  private final Map<Channel, Set<OutboxEntry>> lateReceipts = new LinkedHashMap<>();
+
   private long cancellationScanSeconds;
 
   /** The epoch of the first message that was sealed since the start, or 0. */
@@ -303,6 +309,18 @@ public final class Outbox {
     }
     return entry.channel.group != null
         && entry.progress.isHeld(entry.channel.group.findIndex(contact.id));
+  }
+
+  /**
+   * Returns and forgets the messages that each contact acknowledged after the news of its restore.
+   */
+  public Map<Channel, Set<OutboxEntry>> takeLateReceipts() {
+    if (lateReceipts.isEmpty()) {
+      return Collections.emptyMap();
+    }
+    Map<Channel, Set<OutboxEntry>> taken = new LinkedHashMap<>(lateReceipts);
+    lateReceipts.clear();
+    return Collections.unmodifiableMap(taken);
   }
 
   /** Stages that {@code contact} lacks a delivered message, which can then be sent again. */
@@ -594,6 +612,9 @@ public final class Outbox {
 
   /** Vaccinates the message's other envelopes if copies have left, and else only withdraws them. */
   private void markDelivered(OutboxEntry entry, long vaccinatedAddress) {
+    if (entry.isListed() && !entry.hasAnyFlag(OutboxEntry.DELIVERED)) {
+      recordLateReceipt(entry, entry.channel);
+    }
     boolean vaccinates =
         entry.expirySeconds > clock.getNowSeconds()
             && (vaccinatedAddress != 0 || entry.hasAnyFlag(OutboxEntry.SENT));
@@ -613,6 +634,12 @@ public final class Outbox {
     finish(entry, OutboxEntry.DELIVERED);
   }
 
+  private void recordLateReceipt(OutboxEntry entry, Channel contact) {
+    if (contact.session.recovery.mayHaveReachedLostDisk(entry.createdSeconds)) {
+      lateReceipts.computeIfAbsent(contact, key -> new HashSet<>()).add(entry);
+    }
+  }
+
   private void confirmNotice(OutboxEntry entry) {
     Transmission.GroupLink link = entry.transmission == null ? null : entry.transmission.groupLink;
     if (link != null && !link.isCopy()) {
@@ -625,6 +652,9 @@ public final class Outbox {
     int index = entry.channel.group == null ? -1 : entry.channel.group.findIndex(member.id);
     if (progress.isRecipient(index) && !progress.isDelivered(index)) {
       progress.markAnswered(index, accepted);
+      if (accepted) {
+        recordLateReceipt(entry, member);
+      }
       setFlags(entry, OutboxEntry.SENT);
       saveProgress(entry);
     }

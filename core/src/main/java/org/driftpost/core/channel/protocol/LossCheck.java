@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.IntHashSet;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Predicate;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.mailbox.Outbox;
 import org.driftpost.core.channel.state.Channel;
@@ -31,13 +32,33 @@ public record LossCheck(ChannelContext context, Transmitter transmitter) impleme
 
   /** Asks {@code contact} about the newest messages that its present device has acknowledged. */
   void sendQueries(Channel contact) {
+    sendQueries(contact, entry -> true);
+  }
+
+  /**
+   * Asks about the messages whose receipts have followed the first query, perhaps from a lost disk.
+   */
+  public void runDueTasks() {
+    outbox()
+        .takeLateReceipts()
+        .forEach(
+            (contact, entries) -> {
+              store().commitIfStagingIsFull();
+              if (!contact.removed) {
+                channels().runIsolated(contact, () -> sendQueries(contact, entries::contains));
+              }
+            });
+  }
+
+  private void sendQueries(Channel contact, Predicate<OutboxEntry> filter) {
     long oldestSeconds = clock().getWallSeconds() - Origin.MAX_RESEND_AGE_SECONDS;
     List<OutboxEntry> held =
         outbox()
             .entries
             .select(
                 entry ->
-                    entry.getWrittenSeconds() > oldestSeconds
+                    filter.test(entry)
+                        && entry.getWrittenSeconds() > oldestSeconds
                         && entry.createdSeconds >= contact.replacedSeconds
                         && Outbox.isHeldBy(entry, contact));
     int firstIndex = Math.max(0, held.size() - MAX_MESSAGE_COUNT);
@@ -63,6 +84,8 @@ public record LossCheck(ChannelContext context, Transmitter transmitter) impleme
     if (code == QUERY) {
       answerQuery(sender, input);
     } else if (code == QUERY_REQUEST) {
+      sender.session.recovery.markPeerRestored(clock().getNowSeconds());
+      channels().markChanged(sender);
       sendQueries(sender);
     }
     while (code == REPORT && input.remaining() >= Integer.BYTES) {

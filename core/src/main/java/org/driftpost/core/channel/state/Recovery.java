@@ -138,6 +138,16 @@ public final class Recovery {
     return true;
   }
 
+  /** Records a restore of the contact that a first handshake has resolved, without a reset. */
+  public void markPeerRestored(long nowSeconds) {
+    peerRestoreNoticeSeconds = nowSeconds;
+  }
+
+  /** Returns whether a lost disk of the contact may have had a message of this time. */
+  public boolean mayHaveReachedLostDisk(long createdSeconds) {
+    return createdSeconds <= peerRestoreNoticeSeconds && mayPrecedeRestore(createdSeconds);
+  }
+
   public void requestDecision(byte[] reset, int senderZones) {
     unverifiedReset = reset;
     unverifiedZones = senderZones;
