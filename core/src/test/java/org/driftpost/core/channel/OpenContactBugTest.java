@@ -14,6 +14,21 @@ class OpenContactBugTest extends GroupFixture {
   private final TestEndpoint cai = addContact("cai");
 
   @Test
+  @ExpectedToFail(
+      value = "a moved message takes the next number",
+      withExceptions = AssertionError.class)
+  void mergeKeepsTheOrderOfWriting() {
+    String invitation = alice.getMessenger().createInvitation("ben 2");
+    alice.send("ben 2", "first");
+    clock.advanceSeconds(2);
+    alice.send("ben", "second");
+    ben.getMessenger().acceptInvitation("alice", invitation);
+    exchangeAll(4);
+
+    assertThat(describeConversation(ben, "alice")).containsExactly("first", "second");
+  }
+
+  @Test
   @ExpectedToFail(value = "the two ends share no key", withExceptions = AssertionError.class)
   void backupWithOnlyAnInvitationRecoversItsChannel() {
     String invitation = ben.getMessenger().createInvitation("cai");
