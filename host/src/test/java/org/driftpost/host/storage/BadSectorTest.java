@@ -169,7 +169,7 @@ class BadSectorTest {
     String name = "v1-0.log";
     byte[] content = new byte[256 * SECTOR_BYTES];
     Files.write(directory.resolve(name), content);
-    long end = content.length - SECTOR_BYTES;
+    int end = content.length - SECTOR_BYTES;
 
     try (FileStorage files = new FailingFileStorage(directory, name, SECTOR_BYTES, end)) {
       assertThatThrownBy(() -> files.read(name, 0, content, 0, content.length))
