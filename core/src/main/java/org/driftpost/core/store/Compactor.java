@@ -145,7 +145,7 @@ final class Compactor {
     if (!isOldest || segment.liveBytes > 0) {
       copyEntries(segment, isOldest);
     }
-    writer.writeRetire(segment);
+    writer.writeRetire(segment.sequence, isOldest);
     writer.endCommit(1, rollbackPending);
     segments.delete(segment);
   }
@@ -154,6 +154,7 @@ final class Compactor {
     byte[] bytes = segments.readSegment(segment, new byte[segment.sizeBytes]);
     EntryScanner scanner = new EntryScanner(segment, bytes, segment.sizeBytes);
     BitSet updatedIds = new BitSet();
+    long retiredUpToSequence = -1;
     while (scanner.moveToNext()) {
       int kind = scanner.getKind();
       int id = scanner.getId();
@@ -161,6 +162,8 @@ final class Compactor {
         if (!isOldest) {
           updatedIds.set(id);
         }
+      } else if (kind == EntryFormat.RETIRE && scanner.isFlagged()) {
+        retiredUpToSequence = Math.max(retiredUpToSequence, scanner.getRetiredSequence());
       } else if ((kind == EntryFormat.PUT || kind == EntryFormat.MIRROR)
           && index.isStoredAt(id, segment, scanner.getStart())) {
         int bodyOffset = scanner.getStart() + EntryFormat.BODY_OFFSET;
@@ -170,6 +173,10 @@ final class Compactor {
     }
     if (segment.liveBytes != 0 || (scanner.getDamagedRegionCount() > 0 && !segment.damaged)) {
       throw new IOException("Store file " + segment.name + " was damaged after it was opened");
+    }
+    // A file copy can bring back those segments, whose removal entries no longer exist.
+    if (!isOldest && retiredUpToSequence >= 0) {
+      writer.writeRetire(retiredUpToSequence, true);
     }
     // An update still matters if it may override a body in an older segment.
     for (int id = updatedIds.nextSetBit(0); id >= 0; id = updatedIds.nextSetBit(id + 1)) {

@@ -13,7 +13,10 @@ final class EntryFormat {
   static final int COMMIT = 0x57;
   static final int END = 0x58;
 
-  /** On a record entry: it is protected. On a commit marker: a rollback is not yet handled. */
+  /**
+   * On a record entry: it is protected. On a commit marker: a rollback is not yet handled. On a
+   * retire entry: it applies to all older segments too.
+   */
   static final int FLAG = 0x80;
 
   static final int TAG_BYTES = 1;

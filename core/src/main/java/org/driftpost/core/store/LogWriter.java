@@ -96,11 +96,12 @@ final class LogWriter {
     index.remove(id);
   }
 
-  /** Declares that the commit makes {@code segment} redundant. */
-  void writeRetire(Segment segment) throws IOException {
+  /** Declares segment {@code sequence} redundant, with {@code includesOlder} all before it too. */
+  void writeRetire(long sequence, boolean includesOlder) throws IOException {
     reserveInHead(EntryFormat.RETIRE_BYTES);
-    beginEntry(EntryFormat.RETIRE, EntryFormat.RETIRE_BYTES);
-    writeField(Long.BYTES, segment.sequence);
+    beginEntry(
+        EntryFormat.RETIRE | (includesOlder ? EntryFormat.FLAG : 0), EntryFormat.RETIRE_BYTES);
+    writeField(Long.BYTES, sequence);
     endEntry();
     needsSeal = true;
   }

@@ -3,8 +3,10 @@ package org.driftpost.core.store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.Storage;
@@ -19,6 +21,14 @@ final class Recovery {
   private final RecordIndex index;
   private final Watermark watermark;
   private final Set<Segment> retiredSegments = new LinkedHashSet<>();
+
+  /**
+   * The segment count in the last commit of each former head: an intact segment that ends with a
+   * commit though another follows it. A file copy that is older than the rest leaves one.
+   */
+  private final Map<Segment, Integer> formerHeadSegmentCounts = new LinkedHashMap<>();
+
+  private boolean indexStale;
   private byte[] buffer = new byte[0];
   private int damagedRegionCount;
   private boolean protectedEntryLost;
@@ -67,6 +77,10 @@ final class Recovery {
     for (Segment segment : segments.getAll()) {
       replaySegment(segment);
     }
+    indexStale = tryKeepOlderCopy() || (headDurable && tryKeepNewerCopy());
+    if (indexStale) {
+      return true;
+    }
     // The first commit then compacts it.
     segments.getHead().damaged |= !headDurable;
     for (Segment segment : retiredSegments) {
@@ -83,6 +97,53 @@ final class Recovery {
     if (logEnd < watermark.commitEnd()) {
       damagedRegionCount++;
       protectedEntryLost |= logEnd < watermark.protectedEnd();
+    }
+    return true;
+  }
+
+  /** Returns whether segments of a second copy were deleted, so that recovery must be repeated. */
+  boolean isIndexStale() {
+    return indexStale;
+  }
+
+  /**
+   * A copy that was put back has overwritten the watermark, and shortened a segment that the newer
+   * log may need. Only that copy is then whole, so this deletes the later segments.
+   */
+  private boolean tryKeepOlderCopy() throws IOException {
+    for (Map.Entry<Segment, Integer> entry : formerHeadSegmentCounts.entrySet()) {
+      Segment segment = entry.getKey();
+      long sealBytes = segment.toPosition(segment.sizeBytes) - watermark.commitEnd();
+      if ((sealBytes == 0 || sealBytes == EntryFormat.MARKER_BYTES)
+          && !retiredSegments.contains(segment)
+          && segments.getAll().indexOf(segment) + 1 >= entry.getValue()) {
+        segments.discardTail(segment, segment.sizeBytes);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Deletes the retired segments that an older copy has brought back, if the log is whole without
+   * them. Their records would otherwise outlive removal entries that compaction has dropped.
+   */
+  private boolean tryKeepNewerCopy() throws IOException {
+    List<Segment> retired = new ArrayList<>(segments.getAll());
+    retired.retainAll(retiredSegments);
+    List<Segment> remaining = new ArrayList<>(segments.getAll());
+    remaining.removeAll(retiredSegments);
+    // A former head that the last commit does not count has lost only its retire entry.
+    remaining.removeAll(formerHeadSegmentCounts.keySet());
+    if (remaining.size() < expectedSegmentCount
+        || remaining.stream().anyMatch(segment -> segment.damaged)
+        || retired.stream()
+            .noneMatch(each -> each.liveBytes > 0 || formerHeadSegmentCounts.containsKey(each))) {
+      return false;
+    }
+    // Oldest first, since a retire entry is in a later segment than the one that it names.
+    for (Segment segment : retired) {
+      segments.delete(segment);
     }
     return true;
   }
@@ -145,15 +206,17 @@ final class Recovery {
     EntryScanner scanner = scanSegment(segment, segment.sizeBytes);
     int finalKind = segment == segments.getHead() ? EntryFormat.COMMIT : EntryFormat.END;
     boolean complete = false;
+    boolean endsWithCommit = false;
     int previousPutId = -1;
     while (scanner.moveToNext()) {
       int kind = scanner.getKind();
       complete = kind == finalKind && scanner.getEnd() == segment.sizeBytes;
+      endsWithCommit = kind == EntryFormat.COMMIT && scanner.getEnd() == segment.sizeBytes;
       if (kind == EntryFormat.COMMIT || kind == EntryFormat.END) {
         replayMarker(segment, scanner);
         previousPutId = -1;
       } else if (kind == EntryFormat.RETIRE) {
-        markRetired(scanner.getRetiredSequence(), segment);
+        markRetired(scanner.getRetiredSequence(), scanner.isFlagged(), segment);
       } else if (kind != EntryFormat.PADDING) {
         segment.protectedEntryCount += scanner.isFlagged() ? 1 : 0;
         if (kind != EntryFormat.MIRROR || scanner.getId() != previousPutId) {
@@ -161,6 +224,9 @@ final class Recovery {
         }
         previousPutId = kind == EntryFormat.PUT ? scanner.getId() : -1;
       }
+    }
+    if (endsWithCommit && !complete && scanner.getDamagedRegionCount() == 0) {
+      formerHeadSegmentCounts.put(segment, expectedSegmentCount);
     }
     int regionCount =
         Math.max(scanner.getDamagedRegionCount(), complete ? 0 : 1)
@@ -200,9 +266,10 @@ final class Recovery {
     }
   }
 
-  private void markRetired(long sequence, Segment current) {
+  private void markRetired(long sequence, boolean includesOlder, Segment current) {
     for (Segment segment : segments.getAll()) {
-      if (segment.sequence == sequence && sequence < current.sequence) {
+      if ((includesOlder ? segment.sequence <= sequence : segment.sequence == sequence)
+          && sequence < current.sequence) {
         retiredSegments.add(segment);
       }
     }

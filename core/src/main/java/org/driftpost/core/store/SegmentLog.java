@@ -2,6 +2,7 @@ package org.driftpost.core.store;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.Storage;
@@ -57,6 +58,11 @@ final class SegmentLog {
     Recovery recovery = new Recovery(segments);
     if (!recovery.recoverLog()) {
       return null;
+    }
+    if (recovery.isIndexStale()) {
+      SegmentLog remaining = Objects.requireNonNull(recover(storage));
+      remaining.compactor.rollbackPending = true;
+      return remaining;
     }
     segments.index.trimToSize();
     SegmentLog log = new SegmentLog(segments, recovery.getDamagedRegionCount());

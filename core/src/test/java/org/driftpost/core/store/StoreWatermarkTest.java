@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import org.driftpost.core.platform.ForwardingStorage;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Storage;
 import org.driftpost.core.platform.Watermark;
@@ -16,25 +15,6 @@ import org.junit.jupiter.api.Test;
 
 /** Damage to a log whose host keeps its watermark. */
 class StoreWatermarkTest {
-  private static final class WatermarkStorage extends ForwardingStorage {
-    private Watermark watermark;
-
-    WatermarkStorage(Storage delegate, Watermark watermark) {
-      super(delegate);
-      this.watermark = watermark;
-    }
-
-    @Override
-    public Watermark readWatermark() {
-      return watermark;
-    }
-
-    @Override
-    public void writeWatermark(Watermark update) {
-      watermark = update;
-    }
-  }
-
   private final MemoryStorage files = new MemoryStorage();
   private final WatermarkStorage storage = new WatermarkStorage(files, Watermark.NONE);
   private final SeededRandom random = new SeededRandom(1);
@@ -54,7 +34,7 @@ class StoreWatermarkTest {
       for (int bit = 0; bit < files.getSize(name) * Byte.SIZE; bit++) {
         MemoryStorage damaged = files.copy();
         flipBit(damaged, name, bit);
-        RecordStore reopened = openStore(new WatermarkStorage(damaged, storage.watermark));
+        RecordStore reopened = openStore(new WatermarkStorage(damaged, storage.readWatermark()));
         assertThat(listRecords(reopened)).isEqualTo(expected);
         assertThat(reopened.isRollbackPossible()).isFalse();
         assertThat(reopened.getDamagedRegionCount()).isEqualTo(1);
