@@ -23,6 +23,8 @@ import org.driftpost.host.storage.SecretSource;
 import org.driftpost.operator.directory.OperatorState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An old or partial copy of the operator's directory catches up, or is refused. */
 class DirectoryRestoreTest {
@@ -133,6 +135,110 @@ class DirectoryRestoreTest {
   }
 
   @Test
+  void revocationOfAnOldCopyAppliesToTheReplacementOfACourier() throws IOException {
+    operator.enrollCourier("bus", "Ford");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("network", "revoke", "bus");
+    String code = operator.enrollCourier("bus", "Ford");
+    TestNode seized = TestNode.create(root, "seized", "--enrollment", code, "--no-encrypt");
+    byte[] laterFile = restoreOldCopy(backup);
+    operator.run("network", "revoke", "bus");
+
+    assertThat(supplyFile(laterFile)).contains("Revoked bus again");
+    assertThat(operator.installUpdate(seized)).isEqualTo("revoked Ford");
+  }
+
+  @Test
+  void revocationOfAnOldCopyAppliesToTheReplacementOfARelay() throws IOException {
+    operator.run("relay", "provision", "Ford");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("relay", "revoke", "Ford");
+    TestNode seized = operator.installRelay("ford");
+    operator.enrollCourier("bus", "Ford");
+    byte[] laterFile = restoreOldCopy(backup);
+    operator.run("relay", "revoke", "Ford");
+
+    assertThat(supplyFile(laterFile)).contains("Added the courier bus");
+    assertThat(operator.installUpdate(seized)).isEqualTo("revoked Ford");
+  }
+
+  @Test
+  void revocationBeforeTheBackupIsNotRepeated() throws IOException {
+    operator.enrollCourier("bus", "Ford");
+    operator.run("relay", "provision", "Ford");
+    operator.run("network", "revoke", "bus");
+    operator.run("relay", "revoke", "Ford");
+    operator.run("network", "revoke", "Market");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("network", "revoke", "Market");
+    TestNode relay = operator.installRelay("ford");
+    String code = operator.enrollCourier("bus", "Ford");
+    TestNode courier = TestNode.create(root, "bus", "--enrollment", code, "--no-encrypt");
+    operator.enrollCourier("truck", "Ford");
+
+    assertThat(supplyFile(restoreOldCopy(backup))).contains("caught up").doesNotContain("repeats");
+    operator.run("network", "revoke", "Market");
+
+    assertThat(operator.installUpdate(courier)).isEqualTo("enrolled Ford");
+    assertThat(operator.installUpdate(relay)).isEqualTo("enrolled Ford");
+  }
+
+  @Test
+  void villageThatAnOldCopyAddsAgainKeepsItsCode() throws IOException {
+    operator.run("network", "update", "--rotate-key");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    String spreadsheet = operator.writeSpreadsheet(ROWS + "Mill,-3.345,36.8,150\n");
+    operator.run("network", "update", spreadsheet);
+    TestNode phone = operator.createPhone("phone", "Mill");
+    operator.enrollCourier("bus", "Ford");
+    byte[] laterFile = restoreOldCopy(backup);
+    operator.run("network", "update", spreadsheet);
+
+    supplyFile(laterFile);
+    operator.run("network", "revoke", "Ford");
+
+    assertThat(operator.installUpdate(phone)).isEqualTo("enrolled Mill");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void missedFileIsMergedThoughItsSerialNumberIsNotHigher(int extraUpdateCount) throws IOException {
+    TestNode ford = operator.createPhone("ford", "Ford");
+    TestNode market = operator.createPhone("market", "Market");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("network", "revoke", "Ford");
+    byte[] missedFile = restoreOldCopy(backup);
+    operator.run("network", "revoke", "Market");
+    for (int index = 0; index < extraUpdateCount; index++) {
+      operator.enrollCourier("bus" + index, "Ford");
+    }
+
+    supplyFile(missedFile);
+
+    assertThat(operator.installUpdate(ford)).isEqualTo("revoked Ford");
+    assertThat(operator.installUpdate(market)).isEqualTo("revoked Market");
+    int serialNumber = operator.readNetwork().getSerialNumber();
+    supplyFile(missedFile);
+    assertThat(operator.readNetwork().getSerialNumber()).isEqualTo(serialNumber);
+  }
+
+  @Test
+  void repeatedRotationReusesNoKeyGenerationOfTheOldCopy() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    for (String name : List.of("bus", "truck", "van")) {
+      operator.enrollCourier(name, "Ford");
+    }
+    byte[] laterFile = restoreOldCopy(backup);
+    operator.run("network", "revoke", "Ford");
+    operator.run("network", "revoke", "Market");
+    int usedNumber = operator.readNetwork().getKeySchedule().getNewestNumber();
+
+    supplyFile(laterFile);
+
+    assertThat(operator.readNetwork().getKeySchedule().getNewestNumber()).isGreaterThan(usedNumber);
+  }
+
+  @Test
   void laterFileWithoutASnapshotNeedsTheSpreadsheetAndAConfirmation() throws IOException {
     byte[] backup = Files.readAllBytes(getStateFile());
     String rows = ROWS + "Mill,-3.345,36.8,150\n";
@@ -179,6 +285,19 @@ class DirectoryRestoreTest {
         "--store-passphrase-file=" + passphrase);
 
     encrypted.run("network", "revoke", "Ford", "--passphrase-file=" + passphrase);
+  }
+
+  /** Restores {@code backup}, and returns the network file that this discards. */
+  private byte[] restoreOldCopy(byte[] backup) throws IOException {
+    byte[] file = Files.readAllBytes(operator.getNetworkPath());
+    restoreStateAlone(backup);
+    return file;
+  }
+
+  /** Copies {@code file} to network.dpn, and returns the notices of the next command. */
+  private String supplyFile(byte[] file) throws IOException {
+    Files.write(operator.getNetworkPath(), file);
+    return operator.tryRun("network", "health").err();
   }
 
   private void restoreStateAlone(byte[] backup) throws IOException {

@@ -7,10 +7,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.driftpost.core.crypto.Ed25519;
@@ -125,7 +127,11 @@ public final class NetworkDirectory implements Closeable {
     NetworkFile written = readWrittenFile();
     NetworkFile latest = written != null && installed.isSupersededBy(written) ? written : installed;
     if (!latest.isSupersededBy(state.network()) && !state.hasNetwork(latest)) {
-      catchUp(latest, dryRun);
+      catchUp(latest, installed, dryRun);
+    } else if (written != null && isForkedFile(written)) {
+      catchUp(written, installed, dryRun);
+    } else if (written != null && tryMergeEarlierFile(written, dryRun)) {
+      noticeListener.accept("repeat any other change of network file " + written.getSerialNumber());
     } else if (!dryRun
         && !state.needsUpgrade()
         && !(state.hasNetwork(installed) && state.hasNetwork(written))) {
@@ -151,7 +157,8 @@ public final class NetworkDirectory implements Closeable {
     }
   }
 
-  private void catchUp(NetworkFile latest, boolean dryRun) throws IOException {
+  private void catchUp(NetworkFile latest, NetworkFile installed, boolean dryRun)
+      throws IOException {
     OperatorState later = StateSnapshot.readState(state.signingKey(), latest);
     if (later == null) {
       unmergedFile = latest;
@@ -163,20 +170,79 @@ public final class NetworkDirectory implements Closeable {
             .formatted(StateFile.NAME, latest.getSerialNumber()));
     merger.listDifferences().forEach(line -> noticeListener.accept("  " + line));
     OperatorState merged = merger.getMergedState();
-    if (merger.hasLostChanges()) {
-      Instant now = node.readTime();
-      NetworkUpdate update = new NetworkUpdate(merged, now, false, false);
-      merger.repeatChanges(update, now);
-      merged = update.buildChange().next();
-      noticeListener.accept(
-          "network file %s repeats the revocations, rotations and couriers that the old copy had signed"
-              .formatted(merged.network().getSerialNumber()));
+    // The node refuses a file with the serial number of its own.
+    if (merger.hasLostChanges()
+        || !(later.hasNetwork(installed)
+            || latest.getSerialNumber() > installed.getSerialNumber())) {
+      merged = repeatChanges(merger, "the old copy");
     }
+    commitMerge(merged, merger.movesOffice(), dryRun);
+  }
+
+  /**
+   * Returns whether another copy of this directory has signed {@code file} under the current serial
+   * number.
+   */
+  private boolean isForkedFile(NetworkFile file) {
+    NetworkFile own = state.network();
+    return Arrays.equals(file.getSignerKey(), own.getSignerKey())
+        && !file.isRelayEdition()
+        && file.getSerialNumber() == own.getSerialNumber()
+        && !state.hasNetwork(file);
+  }
+
+  /** Repeats the changes of {@code file}, if it has a revocation that the later state lacks. */
+  private boolean tryMergeEarlierFile(NetworkFile file, boolean dryRun) throws IOException {
+    OperatorState earlier =
+        file.isSupersededBy(state.network())
+            ? StateSnapshot.readState(state.signingKey(), file)
+            : null;
+    if (earlier == null) {
+      return false;
+    }
+    StateMerger merger = new StateMerger(earlier, state);
+    if (!merger.hasLostRevocations()) {
+      return false;
+    }
+    commitMerge(repeatChanges(merger, "another copy"), false, dryRun);
+    return true;
+  }
+
+  private OperatorState repeatChanges(StateMerger merger, String signerDescription)
+      throws IOException {
+    Instant now = node.readTime();
+    OperatorState merged = merger.getMergedState();
+    NetworkUpdate update =
+        new NetworkUpdate(merged, merged.readEditionNeededSeconds(), now, false, false);
+    merger.repeatChanges(update, now);
+    merged = update.buildChange().next();
+    noticeListener.accept(
+        "network file %s repeats the revocations, rotations and couriers that %s had signed"
+            .formatted(merged.network().getSerialNumber(), signerDescription));
+    merger.listRepeatedRevocations().forEach(line -> noticeListener.accept("  " + line));
+    return merged;
+  }
+
+  private void commitMerge(OperatorState merged, boolean setPosition, boolean dryRun)
+      throws IOException {
     if (dryRun) {
       state = merged;
     } else {
-      publishState(merged, merger.movesOffice());
+      publishState(merged, setPosition);
     }
+  }
+
+  /**
+   * Returns the time from which relays need each edition, by its serial number. For a file without
+   * a snapshot, the modification time of network.dpn stands for the time of signing.
+   */
+  public Map<Integer, Long> readEditionNeededSeconds() throws IOException {
+    Map<Integer, Long> recorded = state.readEditionNeededSeconds();
+    Path file = path.resolve(NETWORK_FILE_NAME);
+    return recorded.isEmpty() && Files.exists(file)
+        ? StateSnapshot.addEditions(
+            recorded, state.network(), Files.getLastModifiedTime(file).toInstant())
+        : recorded;
   }
 
   /** Returns the state from which to issue codes and bundles. Refuses one that is out of date. */
@@ -207,6 +273,7 @@ public final class NetworkDirectory implements Closeable {
     OperatorState current = unmergedFile == null ? state : state.withNetwork(unmergedFile);
     return new NetworkUpdate(
         state.needsUpgrade() ? current.withOffice(findOffice()) : current,
+        readEditionNeededSeconds(),
         node.readTime(),
         unmergedFile != null,
         state.needsUpgrade());

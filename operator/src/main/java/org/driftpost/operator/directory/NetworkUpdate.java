@@ -37,6 +37,9 @@ public final class NetworkUpdate {
   /** The previous entry of each relay that is not new, by its new name. */
   private final Map<String, RelayEntry> previousEntries = new HashMap<>();
 
+  private final List<Revocation> revocations;
+  private final Map<Integer, Long> editionNeededSeconds;
+
   private boolean rowsReplaced;
 
   /** Whether the map must be encoded again, though each relay keeps its zone. */
@@ -45,7 +48,15 @@ public final class NetworkUpdate {
   private boolean officeChosen;
 
   /** {@code now} is the time of the operator's node, which {@code clock set} may have corrected. */
-  NetworkUpdate(OperatorState previous, Instant now, boolean fromOldBackup, boolean upgrade) {
+  NetworkUpdate(
+      OperatorState previous,
+      Map<Integer, Long> editionNeededSeconds,
+      Instant now,
+      boolean fromOldBackup,
+      boolean upgrade)
+      throws IOException {
+    this.editionNeededSeconds = editionNeededSeconds;
+    revocations = new ArrayList<>(previous.readRevocations());
     this.now = now;
     this.previous = previous;
     this.fromOldBackup = fromOldBackup;
@@ -69,6 +80,7 @@ public final class NetworkUpdate {
     previousEntries.putAll(RowMatcher.matchRows(old, rows));
     Map<String, String> newNames = new HashMap<>();
     previousEntries.forEach((name, entry) -> newNames.put(entry.name(), name));
+    revocations.replaceAll(revocation -> revocation.renameVillage(newNames));
     state =
         old.withRelays(rows.stream().map(this::createEntry).toList())
             .withCouriers(renameStops(old.couriers(), newNames));
@@ -127,6 +139,16 @@ public final class NetworkUpdate {
       throw new RefusedException(relay.name() + " is not provisioned");
     }
     state = state.withRelay(relay.withProvision(Provision.NONE));
+    addRevocation(Revocation.create(KeyHolder.Kind.RELAY, relay.name()));
+  }
+
+  void addRevocation(Revocation revocation) {
+    // A village's holder number shows whether another copy knows of its last revocation.
+    if (revocation.kind() == KeyHolder.Kind.VILLAGE) {
+      revocations.removeIf(
+          old -> old.kind() == revocation.kind() && old.name().equals(revocation.name()));
+    }
+    revocations.add(revocation);
   }
 
   /**
@@ -137,6 +159,7 @@ public final class NetworkUpdate {
     if (courier == null) {
       RelayEntry village = state.findRelay(name).orElseGet(() -> getOnlyVillage(name));
       state = state.withRelay(village.withVillageHolder(holderNumbers.next()));
+      addRevocation(Revocation.create(KeyHolder.Kind.VILLAGE, village.name()));
       return village.name();
     }
     if (state.findRelay(name).isPresent()) {
@@ -146,6 +169,7 @@ public final class NetworkUpdate {
               + "' is both a village and a courier; rename the village with 'network update' first");
     }
     replaceCouriers(state.couriers().stream().filter(c -> !c.equals(courier)).toList());
+    addRevocation(Revocation.create(KeyHolder.Kind.COURIER, courier.name()));
     return courier.name();
   }
 
@@ -213,7 +237,9 @@ public final class NetworkUpdate {
         name -> state = state.withRelay(state.getRelay(name).withProvision(Provision.NONE)));
     addKeyHolders();
     state = state.withNetwork(builder.removeExpiredKeyGenerations(now.getEpochSecond()).build());
-    state = StateSnapshot.attachSnapshot(state.mapRelays(this::recordRetiredZone), now);
+    state =
+        StateSnapshot.attachSnapshot(
+            state.mapRelays(this::recordRetiredZone), editionNeededSeconds, revocations, now);
     return new NetworkChange(
         previous, state, previousEntries, misplacedNames, officeChosen, fromOldBackup);
   }

@@ -6,13 +6,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -85,18 +85,15 @@ public record OperatorState(
             .allMatch(each -> network.get(each) == other.network.get(each));
   }
 
-  /** Returns the time of the file's signing or of a later key switch; {@code now} if unknown. */
-  public Instant findLastChangeTime(Instant now) throws IOException {
+  /** Returns the time from which relays need each edition; empty if the file has no snapshot. */
+  public Map<Integer, Long> readEditionNeededSeconds() throws IOException {
     StateSnapshot snapshot = StateSnapshot.readSnapshot(signingKey, network);
-    long switchSeconds =
-        network
-            .getKeySchedule()
-            .addFirstGeneration()
-            .getCurrentGeneration(now.getEpochSecond())
-            .startSeconds();
-    return snapshot == null
-        ? now
-        : Instant.ofEpochSecond(Math.max(snapshot.signedSeconds(), switchSeconds));
+    return snapshot == null ? Map.of() : snapshot.editionNeededSeconds();
+  }
+
+  List<Revocation> readRevocations() throws IOException {
+    StateSnapshot snapshot = StateSnapshot.readSnapshot(signingKey, network);
+    return snapshot == null ? List.of() : snapshot.revocations();
   }
 
   public List<RelayRow> listRows() {

@@ -1,5 +1,6 @@
 package org.driftpost.operator.directory;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -7,8 +8,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.driftpost.core.network.KeyGeneration;
+import org.driftpost.core.network.KeyHolder.Kind;
 import org.driftpost.core.network.KeySchedule;
+import org.driftpost.operator.plan.RelayRow;
 
 /**
  * Merges the state of an old backup with that of a later network file. The later state wins, but
@@ -23,11 +27,35 @@ final class StateMerger {
   /** The entry in {@code own} of each village of {@code later}, by its later name. */
   private final Map<String, RelayEntry> ownEntries;
 
-  StateMerger(OperatorState own, OperatorState later) {
+  /** The later name of each village, by its name in {@code own}. */
+  private final Map<String, String> laterNames = new HashMap<>();
+
+  /** The revocations that only the backup has, with the later names. */
+  private final List<Revocation> lostRevocations;
+
+  StateMerger(OperatorState own, OperatorState later) throws IOException {
     this.own = own;
     this.later = later;
     laterNumbers = later.collectHolderNumbers();
     ownEntries = RowMatcher.matchRows(own, later.listRows());
+    ownEntries.forEach((name, old) -> laterNames.put(old.name(), name));
+    Set<Integer> laterIds =
+        later.readRevocations().stream().map(Revocation::id).collect(Collectors.toSet());
+    lostRevocations =
+        own.readRevocations().stream()
+            .filter(
+                revocation ->
+                    !laterIds.contains(revocation.id()) && !isReplacementKnownLater(revocation))
+            .map(revocation -> revocation.renameVillage(laterNames))
+            .toList();
+  }
+
+  /** A state lists only the last revocation of each village, so its ID can be gone. */
+  private boolean isReplacementKnownLater(Revocation revocation) {
+    return revocation.kind() == Kind.VILLAGE
+        && own.findRelay(revocation.name())
+            .filter(village -> isUnknownLater(village.villageHolder()))
+            .isEmpty();
   }
 
   /** Returns the later state, with the provisions that only the backup has. */
@@ -37,7 +65,32 @@ final class StateMerger {
 
   /** Returns one line for each difference between the backup and the later state. */
   List<String> listDifferences() {
-    return own.needsUpgrade() ? List.of() : compareStates().listChanges();
+    if (own.needsUpgrade()) {
+      return List.of();
+    }
+    List<String> lines = new ArrayList<>(compareStates().listChanges());
+    later.couriers().stream()
+        .filter(courier -> own.findCourier(courier.name()).isEmpty() && !isRevokedByBackup(courier))
+        .forEach(courier -> lines.add("Added the courier " + courier.name() + "."));
+    for (RelayEntry village : later.relays()) {
+      RelayEntry old = ownEntries.get(village.name());
+      if (old != null && isUnknownLater(old.villageHolder()) && !hasLostRevocation(village)) {
+        lines.add(village.name() + ": a phone with a code from the old copy needs a new code.");
+      }
+    }
+    return lines;
+  }
+
+  List<String> listRepeatedRevocations() {
+    return lostRevocations.stream()
+        .map(
+            lost ->
+                "Revoked "
+                    + (lost.kind() == Kind.RELAY ? "the relay of " : "")
+                    + lost.name()
+                    + " again.")
+        .distinct()
+        .toList();
   }
 
   boolean movesOffice() {
@@ -52,25 +105,37 @@ final class StateMerger {
    * Returns whether the backup has signed a revocation, rotation or courier that must be repeated.
    */
   boolean hasLostChanges() {
-    return !later.network().getRevokedNumbers().containsAll(own.network().getRevokedNumbers())
-        || hasLostRotation()
-        || !mergeCouriers().equals(later.couriers());
+    return hasLostRevocations() || hasLostRotation() || !mergeCouriers().equals(later.couriers());
+  }
+
+  boolean hasLostRevocations() {
+    return !lostRevocations.isEmpty()
+        || !later.network().getRevokedNumbers().containsAll(own.network().getRevokedNumbers());
   }
 
   /** Adds the lost changes to {@code update}, which starts from {@link #getMergedState}. */
   void repeatChanges(NetworkUpdate update, Instant now) {
     own.network().getRevokedNumbers().forEach(update.getBuilder()::revokeCertificate);
+    lostRevocations.forEach(update::addRevocation);
     update.replaceHolders(getMergedState().relays().stream().map(this::repeatRevocations).toList());
     update.replaceCouriers(mergeCouriers());
     if (hasLostRotation()) {
       long remainingSeconds = getNewestStart(own) - now.getEpochSecond();
-      update.rotateKeys(Duration.ofSeconds(Math.max(0, remainingSeconds)));
+      // A generation with the number and start of one of the backup's would have its keys.
+      int skippedCount =
+          Math.max(
+              0,
+              own.network().getKeySchedule().getNewestNumber()
+                  - later.network().getKeySchedule().getNewestNumber());
+      for (int index = 0; index <= skippedCount; index++) {
+        update.rotateKeys(Duration.ofSeconds(Math.max(0, remainingSeconds)));
+      }
     }
   }
 
   private RelayEntry repeatRevocations(RelayEntry relay) {
     RelayEntry result = relay;
-    if (own.network().isRevoked(relay.provision().certificateNumber())) {
+    if (hasLostRelayRevocation(relay)) {
       result = restoreProvision(relay.withProvision(RelayEntry.Provision.NONE));
     }
     if (hasLostRevocation(relay)) {
@@ -90,11 +155,21 @@ final class StateMerger {
 
   /** The later state may have replaced the revoked code too, by one that the backup never knew. */
   private boolean hasLostRevocation(RelayEntry village) {
-    RelayEntry old = ownEntries.get(village.name());
     return own.network().isRevoked(village.villageHolder())
+        || isRevokedByName(Kind.VILLAGE, village.name());
+  }
+
+  private boolean hasLostRelayRevocation(RelayEntry relay) {
+    RelayEntry old = ownEntries.get(relay.name());
+    return own.network().isRevoked(relay.provision().certificateNumber())
         || (old != null
-            && isUnknownLater(old.villageHolder())
-            && own.network().getKeySchedule().getNewestNumber() > 0);
+            && !old.provision().equals(relay.provision())
+            && isRevokedByName(Kind.RELAY, relay.name()));
+  }
+
+  private boolean isRevokedByName(Kind kind, String laterName) {
+    return lostRevocations.stream()
+        .anyMatch(lost -> lost.kind() == kind && RelayRow.isSameName(lost.name(), laterName));
   }
 
   private boolean hasLostRotation() {
@@ -109,8 +184,6 @@ final class StateMerger {
   private List<Courier> mergeCouriers() {
     List<Courier> couriers = new ArrayList<>(later.couriers());
     couriers.removeIf(this::isRevokedByBackup);
-    Map<String, String> laterNames = new HashMap<>();
-    ownEntries.forEach((name, old) -> laterNames.put(old.name(), name));
     for (Courier courier : NetworkUpdate.renameStops(own.couriers(), laterNames)) {
       if (isUnknownLater(courier.holderNumber())
           && later.withCouriers(couriers).findCourier(courier.name()).isEmpty()
@@ -122,7 +195,10 @@ final class StateMerger {
   }
 
   private boolean isRevokedByBackup(Courier courier) {
-    return own.network().isRevoked(courier.holderNumber());
+    return own.network().isRevoked(courier.holderNumber())
+        || (isRevokedByName(Kind.COURIER, courier.name())
+            && own.couriers().stream()
+                .noneMatch(old -> old.holderNumber() == courier.holderNumber()));
   }
 
   private boolean isUnknownLater(int number) {

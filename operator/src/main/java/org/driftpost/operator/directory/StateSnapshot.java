@@ -5,34 +5,62 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
+import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.OperatorRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The encrypted copy of the operator's state in each update, from which an old backup catches up.
+ *
+ * @param editionNeededSeconds the time from which relays need each edition, by its serial number
  */
 record StateSnapshot(
     int version,
-    long signedSeconds,
+    Map<Integer, Long> editionNeededSeconds,
+    List<Revocation> revocations,
     String office,
     List<RelayEntry> relays,
     List<Courier> couriers) {
   private static final int VERSION = 1;
 
   /** Returns {@code state} with its snapshot in its network file. */
-  static OperatorState attachSnapshot(OperatorState state, Instant now) throws IOException {
+  static OperatorState attachSnapshot(
+      OperatorState state,
+      Map<Integer, Long> previousNeededSeconds,
+      List<Revocation> revocations,
+      Instant now)
+      throws IOException {
+    Map<Integer, Long> neededSeconds = addEditions(previousNeededSeconds, state.network(), now);
     byte[] json =
         JsonFiles.encodeCompactly(
             new StateSnapshot(
-                VERSION, now.getEpochSecond(), state.office(), state.relays(), state.couriers()));
+                VERSION,
+                neededSeconds,
+                revocations,
+                state.office(),
+                state.relays(),
+                state.couriers()));
     try (InputStream compressed = new DeflaterInputStream(new ByteArrayInputStream(json))) {
       return state.withNetwork(
           OperatorRecord.attachRecord(
               state.signingKey(), state.network(), compressed.readAllBytes()));
     }
+  }
+
+  /** Returns {@code previousNeededSeconds} with the editions of {@code file}. */
+  static Map<Integer, Long> addEditions(
+      Map<Integer, Long> previousNeededSeconds, NetworkFile file, Instant signingTime) {
+    Map<Integer, Long> neededSeconds = new TreeMap<>(previousNeededSeconds);
+    for (KeyGeneration generation : file.getKeySchedule().addFirstGeneration().generations()) {
+      long seconds = Math.max(signingTime.getEpochSecond(), generation.startSeconds());
+      neededSeconds.merge(file.getRelayEdition(seconds).getSerialNumber(), seconds, Math::min);
+    }
+    return neededSeconds;
   }
 
   /** Returns the state in which {@code file} was signed, or null if it has no snapshot. */

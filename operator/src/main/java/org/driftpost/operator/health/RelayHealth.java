@@ -64,13 +64,14 @@ public record RelayHealth(String name, State state, @Nullable DatedReport latest
     OperatorState state = directory.getState();
     int neededSerialNumber =
         state.network().getRelayEdition(now.getEpochSecond()).getSerialNumber();
-    Instant updateDeadline = state.findLastChangeTime(now).plus(silenceThreshold);
+    Map<Integer, Long> neededSeconds = directory.readEditionNeededSeconds();
     Instant cutoff = now.minus(silenceThreshold);
     return state.relays().stream()
         .map(
             relay ->
                 assess(relay, latestByContact.get(relay.provision().toContactName()), cutoff)
-                    .checkNetwork(state.findZone(relay), neededSerialNumber, updateDeadline))
+                    .checkNetwork(
+                        state.findZone(relay), neededSerialNumber, neededSeconds, silenceThreshold))
         .sorted(Comparator.comparing(RelayHealth::state))
         .toList();
   }
@@ -97,16 +98,25 @@ public record RelayHealth(String name, State state, @Nullable DatedReport latest
 
   /**
    * A relay refuses every phone if it is in another zone than its village, and may if it lacks an
-   * update. An update gets until {@code updateDeadline} to reach it.
+   * update. Each edition gets {@code updateTimeout} to reach it, from its time in {@code
+   * neededSeconds}.
    */
-  RelayHealth checkNetwork(int expectedZone, int neededSerialNumber, Instant updateDeadline) {
+  RelayHealth checkNetwork(
+      int expectedZone,
+      int neededSerialNumber,
+      Map<Integer, Long> neededSeconds,
+      Duration updateTimeout) {
     if (state != State.OK || latest == null) {
       return this;
     }
     long zone = latest.report().getNumber(HealthReport.ZONE);
+    long serialNumber = latest.report().getNumber(HealthReport.NETWORK);
+    long cutoffSeconds = latest.created().minus(updateTimeout).getEpochSecond();
     boolean failing =
-        latest.report().getNumber(HealthReport.NETWORK) < neededSerialNumber
-            ? latest.created().isAfter(updateDeadline)
+        serialNumber < neededSerialNumber
+            ? neededSeconds.entrySet().stream()
+                .anyMatch(
+                    needed -> needed.getKey() > serialNumber && needed.getValue() < cutoffSeconds)
             : zone >= 0 && zone != expectedZone;
     return failing ? new RelayHealth(name, State.WARNING, latest) : this;
   }

@@ -2,6 +2,7 @@ package org.driftpost.operator.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import org.driftpost.host.health.HealthReport;
@@ -10,6 +11,8 @@ import org.driftpost.operator.health.RelayHealth.State;
 import org.junit.jupiter.api.Test;
 
 class RelayHealthTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
   private final RelayHealth health =
       new RelayHealth(
           "Mill",
@@ -20,13 +23,21 @@ class RelayHealthTest {
 
   @Test
   void relayInAnotherZoneOfTheCurrentFileHasAWarning() {
-    assertThat(health.checkNetwork(0, 2, Instant.MAX).state()).isEqualTo(State.WARNING);
-    assertThat(health.checkNetwork(1, 2, Instant.MIN).state()).isEqualTo(State.OK);
+    assertThat(health.checkNetwork(0, 2, Map.of(2, 0L), TIMEOUT).state()).isEqualTo(State.WARNING);
+    assertThat(health.checkNetwork(1, 2, Map.of(2, -99L), TIMEOUT).state()).isEqualTo(State.OK);
   }
 
   @Test
   void outdatedFileIsAWarningOnlyAfterTheDeadline() {
-    assertThat(health.checkNetwork(0, 3, Instant.MAX).state()).isEqualTo(State.OK);
-    assertThat(health.checkNetwork(1, 3, Instant.MIN).state()).isEqualTo(State.WARNING);
+    assertThat(health.checkNetwork(0, 3, Map.of(2, -99L, 3, -10L), TIMEOUT).state())
+        .isEqualTo(State.OK);
+    assertThat(health.checkNetwork(1, 3, Map.of(3, -11L), TIMEOUT).state())
+        .isEqualTo(State.WARNING);
+  }
+
+  @Test
+  void laterEditionDoesNotRestartTheTimeout() {
+    assertThat(health.checkNetwork(1, 4, Map.of(3, -11L, 4, 0L), TIMEOUT).state())
+        .isEqualTo(State.WARNING);
   }
 }

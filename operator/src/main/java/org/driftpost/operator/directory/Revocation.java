@@ -1,0 +1,24 @@
+package org.driftpost.operator.directory;
+
+import java.security.SecureRandom;
+import java.util.Map;
+import org.driftpost.core.network.KeyHolder;
+
+/**
+ * A revocation that the operator has ordered by name. It also applies to a replacement of which an
+ * old copy did not know.
+ *
+ * @param id random, since two copies can each revoke the same holder number
+ */
+record Revocation(int id, KeyHolder.Kind kind, String name) {
+  static Revocation create(KeyHolder.Kind kind, String name) {
+    return new Revocation(new SecureRandom().nextInt(), kind, name);
+  }
+
+  /** Follows the renaming of a village, if this revokes its code or its relay. */
+  Revocation renameVillage(Map<String, String> newNames) {
+    return kind == KeyHolder.Kind.COURIER
+        ? this
+        : new Revocation(id, kind, newNames.getOrDefault(name, name));
+  }
+}
