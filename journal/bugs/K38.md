@@ -11,3 +11,4 @@
 **Cost.** Each failure reloads the node and ends its open encounters, hourly while it lasts. A new record type.
 
 **Test.** `StoredRecordTest`, which also changes every byte of four record types; `ChannelFailureTest`; `InternalErrorTest`.
+The first fix also quarantined movement and envelope records of a later version. `StoredRecordTest` checks that they stop the start, like the other types.

@@ -46,17 +46,17 @@ class StoredRecordTest {
   void undecodableRecordIsQuarantinedUnlessTheNodeNeedsItOrALaterReleaseWroteIt() {
     createRecords();
     List<UnaryOperator<byte[]>> truncations =
-        List.of(body -> new byte[0], body -> Arrays.copyOf(body, body.length / 2));
+        List.of(
+            body -> new byte[0],
+            body -> Arrays.copyOf(body, body.length / 2),
+            body -> Arrays.copyOf(body, body.length - 1));
 
     for (RecordType type : REQUIRED_TYPES) {
       truncations.forEach(truncation -> checkRejection(type, truncation));
-      checkRejection(type, body -> Arrays.copyOf(body, body.length - 1));
       checkRejection(type, StoredRecordTest::setLaterVersion);
     }
     for (RecordType type : OPTIONAL_TYPES) {
       truncations.forEach(truncation -> checkQuarantine(type, truncation));
-    }
-    for (RecordType type : List.of(RecordType.CHANNEL, RecordType.INBOX, RecordType.OUTBOX)) {
       checkRejection(type, StoredRecordTest::setLaterVersion);
     }
   }

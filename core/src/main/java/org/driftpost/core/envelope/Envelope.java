@@ -33,7 +33,7 @@ public final class Envelope {
   private static final int VERSION_2_FIRST_BYTE = 0x18;
 
   /** First bytes from this value on are free for other items that share a store or a link. */
-  private static final int FIRST_BYTE_LIMIT = 0x70;
+  public static final int FIRST_BYTE_LIMIT = 0x70;
 
   private static final int SECONDS_PER_HOUR = 3600;
 

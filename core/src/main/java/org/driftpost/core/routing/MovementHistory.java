@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.store.RecordBody;
 
 /** The node's own recent zone visits, home zone and trip. It never leaves the device. */
 final class MovementHistory {
@@ -176,9 +177,8 @@ final class MovementHistory {
 
   /** Decodes a record, and replaces the zones that the network has since retired. */
   static MovementHistory decode(byte[] bytes, int offset, int length, RouteTable routes) {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes, offset, length);
+    ByteBuffer buffer = RecordBody.open(bytes, offset, length, VERSION);
     if (length < HEADER_BYTES
-        || buffer.get() != VERSION
         || length != HEADER_BYTES + (bytes[offset + HEADER_BYTES - 1] & 0xff) * VISIT_BYTES) {
       throw new MalformedDataException("unsupported movement record of " + length + " bytes");
     }
