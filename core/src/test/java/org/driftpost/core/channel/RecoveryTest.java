@@ -324,13 +324,19 @@ class RecoveryTest extends EndpointPairFixture {
   void answersOfOneDayHaveDistinctAddresses() {
     int count = SendChain.RECOVERY_INDEX_COUNT + SendChain.ANSWER_INDEX_COUNT;
     MemoryStorage backup = bob.storage.copy();
+    Set<Long> resetAddresses = new HashSet<>();
+    int overflowCount = 0;
     for (int restore = 0; restore < count; restore++) {
       clock.advanceSeconds(1);
       bob.restore(backup);
-      alice.fetch(bob.takeEnvelopes());
+      // Once earlier resets crowd the window, an answer has a second copy at an overflow address.
+      overflowCount += resetAddresses.size() >= SendChain.CROWDED_INDEX_COUNT ? 1 : 0;
+      List<byte[]> resets = bob.takeEnvelopes();
+      resets.forEach(reset -> resetAddresses.add(Envelope.getAddress(reset, 0)));
+      alice.fetch(resets);
     }
 
-    assertThat(alice.usedAddresses).hasSizeBetween(count, 2 * count).doesNotHaveDuplicates();
+    assertThat(alice.usedAddresses).hasSize(count + overflowCount).doesNotHaveDuplicates();
   }
 
   @Test
