@@ -35,6 +35,24 @@ class BackupTest {
   }
 
   @Test
+  void storeKeyFileReplacesTheSecretOfTheBackup() throws IOException {
+    String passphrase = writePassphrase("backup passphrase");
+    TestNode node = TestNode.create(root, "a", passphrase);
+    node.run("invite", "create", "ben", passphrase);
+    String backup = root.resolve("backup").toString();
+    node.run("backup", "export", backup, passphrase);
+    // Neither UTF-8 nor free of a line ending, so reading it as a passphrase would fail.
+    Path key = Files.writeString(root.resolve("key"), "\u00ff".repeat(31) + "\n", ISO_8859_1);
+    TestNode restored = new TestNode(root.resolve("restored"));
+
+    restored.run("backup", "restore", backup, passphrase, "--store-key-file=" + key);
+
+    restored.checkFailure(1, "wrong passphrase", "status", passphrase);
+    assertThat(restored.listField("name", "contact", "list", "--key-file=" + key))
+        .containsExactly("ben");
+  }
+
+  @Test
   void restoredNodeHandsOutNothingTwiceAndItsChannelRecovers() throws Exception {
     TestNode a = TestNode.create(root, "a");
     TestNode b = TestNode.create(root, "b");
