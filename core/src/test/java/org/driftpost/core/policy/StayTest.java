@@ -18,6 +18,7 @@ import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.node.LoadedNode;
+import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.testing.RecordLog;
 import org.driftpost.core.testing.ScriptedPeer;
 import org.driftpost.core.testing.TestDevice;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What starts and ends a stay, links between zones, and private travel. */
 class StayTest {
   private static final int FAR_SITE = 5;
+  private static final int SMALL_STORE_BYTES = 300_000;
 
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(6).build(), 1);
   private final TestDevice phone = network.addPhone(0);
@@ -314,12 +316,42 @@ class StayTest {
     assertThat(contact.receiveTexts()).containsExactly("hello");
   }
 
+  @Test
+  void countedCopiesOfEarlierStaysDoNotAccumulate() {
+    TestDevice traveller = network.addDevice(Role.PHONE, 0, SMALL_STORE_BYTES, NodeListener.NONE);
+    CopyIndex privateCopies = getLoadedNode(traveller).copies.getCopies(Label.PRIVATE);
+    for (int stay = 0; stay < 4; stay++) {
+      List<byte[]> offered = network.createEnvelopes(200, 5, network.getZone(2));
+      network.createPeer(stay % 2, stay % 2).offer(offered, 2).visit(traveller);
+      traveller.moveTo(1 - stay % 2);
+    }
+
+    assertThat((long) privateCopies.getCountedBytes()).isBetween(1L, SMALL_STORE_BYTES / 8L);
+  }
+
+  @Test
+  void admissionValueOfAnEarlierStayIsReset() {
+    TestDevice traveller = network.addDevice(Role.PHONE, 0, SMALL_STORE_BYTES, NodeListener.NONE);
+    network.createPeer(0, 0).sendCopies(network.createEnvelopes(1500, 5, 0), 4).visit(traveller);
+    assertThat(network.createPeer(0, 0).visit(traveller).claims.get(0).admissionValue())
+        .isPositive();
+
+    traveller.moveTo(1);
+
+    // A claim shows this value only once the new stay has filled its budget.
+    assertThat(getLoadedNode(traveller))
+        .extracting("policy.cacheBudget.evictedValue")
+        .isEqualTo(0f);
+  }
+
+  private static LoadedNode getLoadedNode(TestDevice device) {
+    return (LoadedNode) PropertyOrFieldSupport.EXTRACTION.getValueOf("loaded", device.node);
+  }
+
   /** No link shows the labels, so this reads the store, after a link has run the due tasks. */
   private long countLocalCopies() {
     network.createPeer(FAR_SITE, 0).visit(phone);
-    LoadedNode loaded =
-        (LoadedNode) PropertyOrFieldSupport.EXTRACTION.getValueOf("loaded", phone.node);
-    CopyIndex localCopies = loaded.copies.getCopies(Label.LOCAL);
+    CopyIndex localCopies = getLoadedNode(phone).copies.getCopies(Label.LOCAL);
     return TestNetwork.getAddresses(envelopes).stream().filter(localCopies::contains).count();
   }
 }
