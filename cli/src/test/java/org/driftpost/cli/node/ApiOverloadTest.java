@@ -97,7 +97,9 @@ class ApiOverloadTest {
   }
 
   @Test
-  @ExpectedToFail("At its limit, the JDK's server refuses the new connection, not an idle one")
+  @ExpectedToFail(
+      value = "At its limit, the JDK's server refuses the new connection, not an idle one",
+      withExceptions = AssertionError.class)
   void idleConnectionsDoNotBlockTheApi(@TempDir Path root) throws Exception {
     TestNode other = TestNode.create(root, "phone");
     List<Socket> sockets = new ArrayList<>();
@@ -118,7 +120,9 @@ class ApiOverloadTest {
   }
 
   @Test
-  @ExpectedToFail("The JDK's server answers a malformed URL itself, in HTML")
+  @ExpectedToFail(
+      value = "The JDK's server answers a malformed URL itself, in HTML",
+      withExceptions = AssertionError.class)
   void malformedUrlGetsAJsonError() throws IOException {
     try (Socket socket = openSocket()) {
       assertThat(exchangeText(socket, "/v1/inbox?contact=%zz")).contains("\"code\"");

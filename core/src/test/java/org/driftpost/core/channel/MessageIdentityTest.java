@@ -331,7 +331,7 @@ class MessageIdentityTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void lostResendOfACancelledMessageIsAGap() {
     long id = alice.send("bob", "lost");
     alice.getMessenger().cancelMessage(id);

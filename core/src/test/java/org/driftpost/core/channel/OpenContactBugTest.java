@@ -76,6 +76,8 @@ class OpenContactBugTest extends GroupFixture {
     alice.getMessenger().renameContact(alice.getContact("ben").id(), name);
     alice.getMessenger().createGroup("group", List.of(name, "cai"), false);
     exchangeAll(1);
+    endpoints.forEach(GroupFixture::acceptGroup);
+    exchangeAll(RECEIPT_HOURS + 2);
 
     assertThat(cai.getMessenger().listContacts()).extracting(Contact::name).contains(name);
   }

@@ -119,7 +119,7 @@ class RestoreRepeatTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void originalAndItsCopyShowAMessageOnlyOnceInAll() {
     TestEndpoint copy = startCopy(bob);
     clock.advanceSeconds(HOUR_SECONDS);
@@ -133,7 +133,7 @@ class RestoreRepeatTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void messageThatArrivesAfterAClockHasCaughtUpIsNotShownAgain() {
     MemoryStorage backup = bob.storage.copy();
     long correctMillis = clock.getWallMillis();

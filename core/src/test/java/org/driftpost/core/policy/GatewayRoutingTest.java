@@ -161,7 +161,7 @@ class GatewayRoutingTest {
 
   /** A copy loses half of its weight when it leaves, whether or not it arrives. */
   @Test
-  @ExpectedToFail
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void copyOutlastsLinksThatBreakWhileItIsInFlight() {
     List<byte[]> envelopes = network.createEnvelopes(1, 2, network.getZone(FAR_SITE));
     network

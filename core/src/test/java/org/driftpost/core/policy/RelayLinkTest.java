@@ -240,7 +240,7 @@ class RelayLinkTest {
   }
 
   @Test
-  @ExpectedToFail
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void authorUploadsIfItsOnlyNeighborNeverVisitsTheRelay() {
     network.connect(phone, "phone", network.addPhone(0), "recipient");
     phone.send("recipient", "hello");

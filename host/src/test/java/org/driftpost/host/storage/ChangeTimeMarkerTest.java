@@ -55,7 +55,9 @@ class ChangeTimeMarkerTest {
   }
 
   @Test
-  @ExpectedToFail("chown changes the status-change time of every anchor")
+  @ExpectedToFail(
+      value = "chown changes the status-change time of every anchor",
+      withExceptions = AssertionError.class)
   void changeOfOwnerIsNoRestore() throws Exception {
     runShell("chown -R $(id -u) store");
     assertThat(marker.isIntact()).isTrue();

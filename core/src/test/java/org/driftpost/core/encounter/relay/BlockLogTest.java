@@ -191,7 +191,7 @@ class BlockLogTest {
   }
 
   @Test
-  @ExpectedToFail
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void lastUploadUnderADateThatIsTooLateIsDeletedDespiteDailyRestarts() {
     long wallMillis = network.clock.getWallMillis();
     network.clock.setWallMillis(wallMillis + 365 * 86_400_000L);

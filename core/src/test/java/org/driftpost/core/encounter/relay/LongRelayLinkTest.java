@@ -70,7 +70,7 @@ class LongRelayLinkTest {
 
   /** A BLE host closes a link after its first round, and each visit starts at the newest block. */
   @Test
-  @ExpectedToFail
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void repeatedBleVisitsReachOlderBlocks() {
     ScriptedUploader.upload(network, 0, relay, network.sealMessages(phone, 1, 1));
     uploadOtherBlocks(480);
@@ -164,7 +164,7 @@ class LongRelayLinkTest {
 
   /** A known limit: an allowance that followed the store would show the store to the relay. */
   @Test
-  @ExpectedToFail
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void burstOnAnOpenLinkReachesTheRelay() {
     TestDevice gateway = network.addPhone(0);
     TestLink link = new TestLink(gateway, relay, UDP).runFor(5, false);
