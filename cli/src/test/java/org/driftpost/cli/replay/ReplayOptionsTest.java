@@ -37,6 +37,12 @@ class ReplayOptionsTest {
   private static final int DAY_SECONDS = 86_400;
   private static final int DURATION_SECONDS = 3 * DAY_SECONDS;
 
+  /**
+   * Phone 1's village in each of the first hours. Its trips make every zone adjoin zone 0, so the
+   * commuter's code has the key of each zone on its route.
+   */
+  private static final List<Integer> MOVER_VILLAGES = List.of(0, 2, 0, 3);
+
   private static final String DELIVERED = "/delivery/all/within_ttl";
   private static final String RADIO_SECONDS = "/phone_airtime_s_per_day/radio/mean";
   private static final String WIFI_SECONDS = "/phone_airtime_s_per_day/wifi/mean";
@@ -72,7 +78,7 @@ class ReplayOptionsTest {
 
   @BeforeAll
   static void replayWithDefaults() throws IOException {
-    writeScenario();
+    writeScenario(scenario, MOVER_VILLAGES);
     defaultReport = runReplay("--hardware=scenario");
   }
 
@@ -81,7 +87,7 @@ class ReplayOptionsTest {
         new OptionCase(
             "--hardware=scenario",
             report -> {
-              assertThat(report.at(DELIVERED).asDouble()).isGreaterThan(0.6);
+              assertThat(report.at(DELIVERED).asDouble()).isGreaterThan(1 - SHARE_TOLERANCE);
               assertThat(report.at("/payload_share").asDouble()).isStrictlyBetween(0.0, 1.0);
               assertThat(report.at("/reenrollments").asInt()).isOne();
               assertThat(report.at("/delivery/urgent/offered").asInt(-1)).isZero();
@@ -134,7 +140,11 @@ class ReplayOptionsTest {
             }),
         new OptionCase(
             "--couriers=0.13",
-            report -> assertHigher(report, "/relay_counters/frame_bytes_received", 1)),
+            report -> {
+              assertUnchangedDelivery(report);
+              // Phone 1 is a courier, and has the key of its new zone.
+              assertThat(report.at("/reenrollments").asInt(-1)).isZero();
+            }),
         new OptionCase("--private-travel=1", report -> assertLower(report, DELIVERED, 0.95)),
         new OptionCase(
             "--no-reenrollment",
@@ -180,6 +190,21 @@ class ReplayOptionsTest {
   @MethodSource("listCases")
   void optionHasItsEffect(OptionCase optionCase) {
     optionCase.check().accept(runReplay(optionCase.options()));
+  }
+
+  @Test
+  void onlyACourierCarriesOutOfAZoneThatDoesNotAdjoinItsHome(@TempDir Path directory)
+      throws IOException {
+    // No trip joins zones 0 and 2, so the commuter's village code lacks the key of zone 2.
+    writeScenario(directory, List.of(0, 0, 3));
+    JsonNode workerReport = runReplay(directory, "--couriers=0");
+    JsonNode courierReport = runReplay(directory, "--couriers=0.13");
+
+    assertThat(workerReport.at(DELIVERED).asDouble()).isBetween(0.6, 0.9);
+    assertThat(courierReport.at(DELIVERED).asDouble()).isGreaterThan(1 - SHARE_TOLERANCE);
+    String relayBytes = "/relay_counters/frame_bytes_received";
+    assertThat(courierReport.requiredAt(relayBytes).asLong())
+        .isGreaterThan(workerReport.requiredAt(relayBytes).asLong());
   }
 
   @Test
@@ -240,10 +265,14 @@ class ReplayOptionsTest {
         .isGreaterThan(factor * defaultReport.requiredAt(pointer).asDouble());
   }
 
-  /** Returns report.json of a run without a violation, in which each village is a zone. */
   private static JsonNode runReplay(String options) {
+    return runReplay(scenario, options);
+  }
+
+  /** Returns report.json of a run without a violation, in which each village is a zone. */
+  private static JsonNode runReplay(Path directory, String options) {
     List<String> arguments =
-        new ArrayList<>(List.of("replay", scenario.toString(), "--out=" + output));
+        new ArrayList<>(List.of("replay", directory.toString(), "--out=" + output));
     arguments.addAll(List.of("--threads=2", "--set=min_zone_population=1"));
     arguments.addAll(List.of(options.split(" ")));
     StringWriter text = new StringWriter();
@@ -258,16 +287,19 @@ class ReplayOptionsTest {
     }
   }
 
-  private static int getVillage(int phone, int timeSeconds) {
+  private static int getVillage(int phone, int timeSeconds, List<Integer> moverVillages) {
     if (phone == 0) {
       return List.of(0, 1, 2, 3, 2, 1).get(timeSeconds / (4 * 3600) % 6);
     }
-    return phone == 1 && timeSeconds > 2 * 3600 ? VILLAGE_COUNT - 1 : phone / 4;
+    return phone == 1
+        ? moverVillages.get(Math.min(timeSeconds / 3600, moverVillages.size() - 1))
+        : phone / 4;
   }
 
-  private static void writeScenario() throws IOException {
+  private static void writeScenario(Path directory, List<Integer> moverVillages)
+      throws IOException {
     Files.writeString(
-        scenario.resolve("scenario.toml"),
+        directory.resolve("scenario.toml"),
         """
         duration_s = %d
         message_ttl_s = %d
@@ -298,12 +330,12 @@ class ReplayOptionsTest {
     for (int time = 0; time < DURATION_SECONDS; time += 50) {
       int phone = random.nextInt(PHONE_COUNT);
       int peer = (phone + 1 + random.nextInt(PHONE_COUNT - 1)) % PHONE_COUNT;
-      int village = getVillage(phone, time);
+      int village = getVillage(phone, time, moverVillages);
       if (time % 200 == 0 && time < DURATION_SECONDS / 2) {
         messages.add("%d,%d,%d,60".formatted(time, phone, peer));
       }
       boolean withRelay = random.nextInt(16) == 0;
-      if (withRelay || getVillage(peer, time) == village) {
+      if (withRelay || getVillage(peer, time, moverVillages) == village) {
         encounters.add(
             "%d,%d,%d,%d,%s,%d,0"
                 .formatted(
@@ -315,9 +347,9 @@ class ReplayOptionsTest {
                     village * VILLAGE_SPACING_METRES));
       }
     }
-    Files.write(scenario.resolve("nodes.csv"), nodes);
-    Files.write(scenario.resolve("channels.csv"), channels);
-    Files.write(scenario.resolve("encounters.csv"), encounters);
-    Files.write(scenario.resolve("messages.csv"), messages);
+    Files.write(directory.resolve("nodes.csv"), nodes);
+    Files.write(directory.resolve("channels.csv"), channels);
+    Files.write(directory.resolve("encounters.csv"), encounters);
+    Files.write(directory.resolve("messages.csv"), messages);
   }
 }
