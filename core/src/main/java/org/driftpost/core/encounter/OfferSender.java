@@ -41,6 +41,10 @@ final class OfferSender {
   private final LinkSession session;
   private final int roundNumber;
   private final OfferMode peerMode;
+
+  /** Set for a gateway of release 0.3.0, whose metered link cannot afford duplicates. */
+  private final boolean offersPrefixes;
+
   private final NodeParts node;
   private final HandoffGiver giver;
   private final Forwarding forwarding;
@@ -68,6 +72,7 @@ final class OfferSender {
     this.roundNumber = roundNumber;
     this.peerMode = peerMode;
     this.forwarding = forwarding;
+    offersPrefixes = peerMode == OfferMode.UNSALTED && session.link().isGateway();
     node = session.node();
     giver = session.giver();
     declinedAddresses = session.declinedAddresses();
@@ -80,7 +85,7 @@ final class OfferSender {
     queue = forwarding.selectOffered(false);
     remainingBytes =
         forwarding.getPayloadBudgetBytes()
-            / (peerMode == OfferMode.UNSALTED ? UNSALTED_BUDGET_DIVISOR : 1);
+            / (peerMode == OfferMode.UNSALTED && !offersPrefixes ? UNSALTED_BUDGET_DIVISOR : 1);
     LinkProperties link = session.link();
     cached = new RecordBuilder(RecordKind.COPIES, link);
     counted = new RecordBuilder(RecordKind.BATCH, link);
@@ -135,7 +140,11 @@ final class OfferSender {
     padding = false;
     nextOfferCount = Math.min(Offer.MAX_ENTRY_COUNT, 2 * nextOfferCount);
     AddressPrf salt = session.createOfferSalt(roundNumber, sentOfferCount++, true);
-    return new Offer(Offer.computeValues(salt, addresses), shares).encode();
+    int[] values = Offer.computeValues(salt, addresses);
+    for (int i = 0; offersPrefixes && i < positions.size(); i++) {
+      values[i] = CopyIndex.getPrefix(addresses[i]);
+    }
+    return new Offer(values, shares).encode();
   }
 
   void handleAnswer(ByteBuffer body) {
@@ -221,7 +230,9 @@ final class OfferSender {
     }
     Share share = forwarding.getShare(index, slot);
     forwarding.handleSent(index, slot, share);
-    if (peerMode != OfferMode.SALTED) {
+    // Release 0.3.0 may adjust a count of 1 to 0 and delete the copy, so it gets that one again.
+    boolean mayBeDeleted = peerMode == OfferMode.UNSALTED && givenCount == 1;
+    if (peerMode != OfferMode.SALTED && !offersPrefixes && !mayBeDeleted) {
       session.sentAddresses().add(index.getAddress(slot));
     }
     sentWeights[selection.getLabel(position).ordinal()].addTo(

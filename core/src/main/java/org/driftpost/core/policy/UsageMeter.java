@@ -10,6 +10,8 @@ import org.driftpost.core.platform.Clock;
  * Measures airtime and flash writes against the owner's daily limits, as leaky buckets. A peer
  * could mark the phone by filling one, so a worker link sees only those of this stay. A resident
  * link sees those of the whole time in this zone, or each lapse of the fix would lift the limits.
+ * The stay's airtime is measured against the default limits, since the owner's would identify the
+ * phone in every zone.
  */
 public final class UsageMeter {
   public static final int LEVEL_BYTES = 3 * Float.BYTES;
@@ -32,6 +34,15 @@ public final class UsageMeter {
       radio = Math.max(0, radio + radioChange);
       wifi = Math.max(0, wifi + wifiChange);
       flash = Math.max(0, flash + flashChange);
+    }
+
+    void addAirtime(LinkProperties link, int length, UsageLimits limits) {
+      double seconds = (double) length / link.bytesPerSecond();
+      if (link.kind() == LinkKind.WIFI) {
+        add(0, seconds / limits.wifiSeconds(), 0);
+      } else if (!link.isGateway()) {
+        add(seconds / limits.radioSeconds(), 0, 0);
+      }
     }
 
     void convertLimits(UsageLimits from, UsageLimits to) {
@@ -64,19 +75,15 @@ public final class UsageMeter {
 
   public void setLimits(UsageLimits newLimits) {
     drainLevels();
-    stayLevels.convertLimits(limits, newLimits);
+    stayLevels.flash = stayLevels.flash * limits.flashBytes() / newLimits.flashBytes();
     zoneLevels.convertLimits(limits, newLimits);
     limits = newLimits;
     limited = limitedByDefault || !newLimits.equals(UsageLimits.DEFAULT);
   }
 
   public void recordFrame(LinkProperties link, int length) {
-    double seconds = (double) length / link.bytesPerSecond();
-    if (link.kind() == LinkKind.WIFI) {
-      addToLevels(0, seconds / limits.wifiSeconds(), 0);
-    } else if (!link.isGateway()) {
-      addToLevels(seconds / limits.radioSeconds(), 0, 0);
-    }
+    stayLevels.addAirtime(link, length, UsageLimits.DEFAULT);
+    zoneLevels.addAirtime(link, length, limits);
   }
 
   /** Counts a cached item, and returns false, with nothing counted, at the flash limit. */

@@ -258,6 +258,28 @@ class DisclosureTest {
     assertThat(phone.node.getCounters().get(Counter.CONTROL_BYTES)).isGreaterThan(controlBytes);
   }
 
+  /** The owner's limit is the same in every zone, so a pause at it would identify the phone. */
+  @ParameterizedTest
+  @CsvSource({"2000, true", "400000, false"})
+  void workerLinkPausesAtTheDefaultLimitAndNotAtTheOwners(int recordCount, boolean continues) {
+    phone.node.setUsageLimits(new UsageLimits(60, 1, 1_000_000));
+    ScriptedPeer observer = createPeer(LinkClass.WORKER);
+    byte[] unknownRecord = RecordKind.createRecord(50, new byte[250]);
+    for (int i = 0; i < recordCount; i++) {
+      observer.addRecord(unknownRecord);
+    }
+    observer.visit(phone);
+    TestDevice visitor = network.addPhone(FAR_SITE);
+    visitor.moveTo(HOME_SITE);
+    TestLink link = new TestLink(phone, visitor, TestLink.WIFI).runFor(1, false);
+    long controlBytes = phone.node.getCounters().get(Counter.CONTROL_BYTES);
+
+    link.runFor(10, false);
+
+    assertThat(phone.node.getCounters().get(Counter.CONTROL_BYTES) > controlBytes)
+        .isEqualTo(continues);
+  }
+
   private List<byte[]> sealMessageToPhone() {
     TestDevice sender = network.addPhone(HOME_SITE);
     network.connect(sender, "sender", phone, "phone");

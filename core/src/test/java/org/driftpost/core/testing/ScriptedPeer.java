@@ -82,6 +82,10 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   private boolean salted = true;
   private boolean batchOpen;
   private int storedCount;
+  private int roundNumber;
+  private int lastRoundNumber;
+  private byte[] handshakeHash = new byte[0];
+  private boolean initiator;
   private byte[] nodeSalt = new byte[0];
   private byte[] firstOfferSalt = new byte[0];
 
@@ -201,6 +205,12 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
     return this;
   }
 
+  /** Starts {@code count} more rounds, each at the node's end record. */
+  public ScriptedPeer addRounds(int count) {
+    lastRoundNumber += count;
+    return this;
+  }
+
   /** Replaces the announcement with one page of {@code values}. */
   public ScriptedPeer announce(int valueBits, int... values) {
     announcement = createPage(valueBits, values);
@@ -250,6 +260,12 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   public void handleEstablished(byte[] handshakeHash, boolean initiator) {
     nodeSalt = Salt.deriveAnnouncementSalt(handshakeHash, !initiator, 0);
     firstOfferSalt = Salt.deriveOfferSalt(handshakeHash, !initiator, 0, 0);
+    this.handshakeHash = handshakeHash;
+    this.initiator = initiator;
+    startRound();
+  }
+
+  private void startRound() {
     long nowSeconds = network.clock.getWallMillis() / 1000;
     LinkProof proof =
         new LinkProof(keyring, nowSeconds, network.getZone(site), handshakeHash, initiator);
@@ -284,7 +300,11 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
             RecordKind.SIGNATURE,
             signature == null ? new byte[ZoneKey.SIGNATURE_BYTES] : signature));
     records.addFirst(
-        new Hello(role, 0, Hello.toCoarseTime(nowSeconds), proof.createCodes(network.random))
+        new Hello(
+                role,
+                roundNumber,
+                Hello.toCoarseTime(nowSeconds),
+                proof.createCodes(network.random))
             .encode());
   }
 
@@ -330,6 +350,12 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
         storedCount += Integer.bitCount(BatchAnswer.decode(body).itemBits());
         records.add(new BatchAnswer(0).encode(RecordKind.CONFIRMATION));
         batchOpen = false;
+      }
+      case RecordKind.END -> {
+        if (roundNumber < lastRoundNumber) {
+          roundNumber++;
+          startRound();
+        }
       }
       default -> {}
     }
