@@ -118,7 +118,8 @@ class ApkIT {
     new ClassReader(Files.readAllBytes(file)).accept(node, 0);
     for (MethodNode method : node.methods) {
       for (AbstractInsnNode instruction : method.instructions) {
-        if (instruction instanceof MethodInsnNode call && call.owner.startsWith("java/")) {
+        if (instruction instanceof MethodInsnNode call
+            && (call.owner.startsWith("java/") || Files.exists(getClassFile(call.owner)))) {
           call.itf = isInterface(call.owner);
         }
       }
@@ -129,7 +130,15 @@ class ApkIT {
   }
 
   private static boolean isInterface(String internalName) throws IOException {
-    return (new ClassReader(internalName).getAccess() & Opcodes.ACC_INTERFACE) != 0;
+    ClassReader reader =
+        internalName.startsWith("java/")
+            ? new ClassReader(internalName)
+            : new ClassReader(Files.readAllBytes(getClassFile(internalName)));
+    return (reader.getAccess() & Opcodes.ACC_INTERFACE) != 0;
+  }
+
+  private static Path getClassFile(String internalName) {
+    return classes.resolve(internalName + ".class");
   }
 
   private static List<Path> listClassFiles() throws IOException {
