@@ -74,6 +74,20 @@ public class AppDeliveryTest {
     assertFilesLack(bob.directory, "Alice");
   }
 
+  @Test
+  public void codeWhoseDataResemblesAFinderPatternIsScanned() throws IOException {
+    String code =
+        "driftpost-enrollment:ATtqJ7zOtqQtYqOo0CpvDXNlMhV3HeJDpjrASKGLWdop"
+            + "AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAACMqaEc9N8c_Hm2e5889lg0kLL_2gYZynOweCHEeA";
+    InstalledApp alice = enrollFromFile("alice");
+    BridgeClient page = alice.getPage();
+    int scanId = page.sendRequest("POST", "/app/scan");
+
+    TestCamera.scanCode(alice, page.controller.get(), alice, code);
+
+    assertThat(page.getReply(scanId).body().path("text").asText()).isEqualTo(code);
+  }
+
   private InstalledApp enrollFromFile(String name) throws IOException {
     File file = phones.newFile();
     Files.writeString(file.toPath(), TestValley.createEnrollmentCode());

@@ -9,7 +9,7 @@ import com.google.zxing.PlanarYUVLuminanceSource;
 import com.google.zxing.ReaderException;
 import com.google.zxing.Result;
 import com.google.zxing.common.HybridBinarizer;
-import com.google.zxing.qrcode.QRCodeReader;
+import com.google.zxing.multi.qrcode.QRCodeMultiReader;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -112,8 +112,10 @@ final class CameraPreview extends SurfaceView implements SurfaceHolder.Callback 
   private void decodeFrame(byte[] frame, int width, int height) {
     var source = new PlanarYUVLuminanceSource(frame, width, height, 0, 0, width, height, false);
     try {
-      Result code = new QRCodeReader().decode(new BinaryBitmap(new HybridBinarizer(source)));
-      post(() -> textListener.accept(code.getText()));
+      // The reader of single codes gives up where the data resembles a finder pattern.
+      Result[] codes =
+          new QRCodeMultiReader().decodeMultiple(new BinaryBitmap(new HybridBinarizer(source)));
+      post(codes.length == 0 ? this::requestFrame : () -> textListener.accept(codes[0].getText()));
     } catch (ReaderException e) {
       post(this::requestFrame);
     }
