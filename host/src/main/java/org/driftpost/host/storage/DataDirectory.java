@@ -134,7 +134,12 @@ public final class DataDirectory {
     try {
       // A killed daemon leaves its address, whose port another program may own by now.
       if (lock != null && readApiAddress() != null) {
-        writeApiAddress("");
+        if (lock.isOtherDirectoryLocked()) {
+          // The address may be that of a snapshot's original. A deletion needs no free space.
+          Files.delete(path.resolve(ADDRESS_NAME));
+        } else {
+          writeApiAddress("");
+        }
       }
     } catch (IOException e) {
       if (lock != null) {
@@ -184,11 +189,9 @@ public final class DataDirectory {
       try {
         PrivateFiles.replaceFile(file, line);
         return;
-      } catch (IOException diskFull) {
-        // A starting daemon overwrites the shared file. Erasing it could hide the other's daemon.
-        if (address.isEmpty()) {
-          return;
-        }
+      } catch (IOException ignored) {
+        // On a full disk both share the address, until tryLock of the other directory deletes its
+        // link.
       }
     }
     try (FileChannel channel = PrivateFiles.openOrCreate(file)) {

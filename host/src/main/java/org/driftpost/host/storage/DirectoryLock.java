@@ -3,6 +3,8 @@ package org.driftpost.host.storage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
@@ -19,8 +21,10 @@ public final class DirectoryLock implements Closeable {
 
   private final Path file;
   private final FileChannel channel;
+  private final long position;
 
-  private DirectoryLock(Path file, FileChannel channel) {
+  private DirectoryLock(Path file, FileChannel channel, long position) {
+    this.position = position;
     this.file = file;
     this.channel = channel;
   }
@@ -42,8 +46,9 @@ public final class DirectoryLock implements Closeable {
       channel = shared ? FileChannel.open(file) : PrivateFiles.openOrCreate(file);
       // A snapshot by cp -al shares the file, so each directory locks the byte at its inode number.
       long inode = (Long) Files.getAttribute(directory, "unix:ino");
-      locked = channel.tryLock(Math.floorMod(inode, Long.MAX_VALUE), 1, shared) != null;
-      return locked ? new DirectoryLock(file, channel) : null;
+      long position = Math.floorMod(inode, Long.MAX_VALUE);
+      locked = channel.tryLock(position, 1, shared) != null;
+      return locked ? new DirectoryLock(file, channel, position) : null;
     } finally {
       if (!locked) {
         if (channel != null) {
@@ -51,6 +56,22 @@ public final class DirectoryLock implements Closeable {
         }
         LOCKED_FILES.remove(file);
       }
+    }
+  }
+
+  /** Returns whether a directory that shares the lock file, as a snapshot does, is in use. */
+  boolean isOtherDirectoryLocked() throws IOException {
+    return isRangeLocked(0, position) || isRangeLocked(position + 1, Long.MAX_VALUE);
+  }
+
+  private boolean isRangeLocked(long start, long end) throws IOException {
+    if (start == end) {
+      return false;
+    }
+    try (FileLock probe = channel.tryLock(start, end - start, true)) {
+      return probe == null;
+    } catch (OverlappingFileLockException lockedByThisProcess) {
+      return true;
     }
   }
 

@@ -69,10 +69,11 @@ class HardLinkSnapshotTest {
     }
     try (DirectoryLock unused = original.tryLock()) {
       original.writeApiAddress("http://127.0.0.1:2");
+      assertThat(PrivateFiles.hasOtherLink(original.getPath().resolve("api-address"))).isTrue();
       try (DirectoryLock lock = snapshot.tryLock()) {
         assertThat(lock).isNotNull();
         assertThat(original.readApiAddress()).isEqualTo("http://127.0.0.1:2");
-        assertThat(PrivateFiles.hasOtherLink(original.getPath().resolve("api-address"))).isTrue();
+        assertThat(snapshot.readApiAddress()).isNull();
       }
     }
   }
