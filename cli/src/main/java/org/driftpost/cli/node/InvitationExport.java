@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ import picocli.CommandLine.ExitCode;
 
 /**
  * Invites the people of a spreadsheet. Until the output is written, a checkpoint file lists the
- * contacts that the export did not create. A repeat can thus tell the invitations of an interrupted
+ * rows whose names other contacts had. A repeat can thus tell the invitations of an interrupted
  * run, which it exports, from those of other people with the same names, which it must not give
  * out.
  */
@@ -40,21 +41,30 @@ final class InvitationExport {
 
   /** Returns the exit status. {@code outputFile} appears only if it holds an invitation. */
   int writeTo(Path outputFile) throws IOException {
-    JsonNode contacts = node.execute(Route.LIST_CONTACTS);
+    Map<String, JsonNode> contacts = listContactsByKey();
     // An unwritable output must stop the command before it creates any contact.
     PrivateFiles.createFile(outputFile, new byte[0]);
     Files.delete(outputFile);
     Path checkpointFile = getCheckpointFile();
+    // The checkpoint holds row indexes, since it is not encrypted.
+    List<String> allNames = List.copyOf(invitees.rows().keySet());
     if (Files.exists(checkpointFile)) {
-      collectInvitations(contacts, Set.copyOf(Files.readAllLines(checkpointFile)));
+      collectInvitations(
+          contacts,
+          Files.readAllLines(checkpointFile).stream()
+              .map(line -> allNames.get(Integer.parseInt(line)))
+              .collect(Collectors.toSet()));
     }
-    Set<String> otherIds =
-        contacts
-            .valueStream()
-            .filter(contact -> !urisByName.containsKey(contact.path("name").asText()))
-            .map(InvitationExport::getId)
-            .collect(Collectors.toSet());
-    PrivateFiles.replaceFile(checkpointFile, String.join("\n", otherIds).getBytes(UTF_8));
+    Set<String> takenNames = new HashSet<>();
+    StringBuilder checkpoint = new StringBuilder();
+    for (int index = 0; index < allNames.size(); index++) {
+      String name = allNames.get(index);
+      if (contacts.containsKey(ContactNames.getKey(name)) && !urisByName.containsKey(name)) {
+        takenNames.add(name);
+        checkpoint.append(index).append('\n');
+      }
+    }
+    PrivateFiles.replaceFile(checkpointFile, checkpoint.toString().getBytes(UTF_8));
     int exitStatus = ExitCode.OK;
     for (List<String> batch : batches) {
       int batchStatus =
@@ -66,7 +76,7 @@ final class InvitationExport {
       exitStatus = Math.max(exitStatus, batchStatus);
     }
     // A request that met a disk error may have taken effect.
-    collectInvitations(node.execute(Route.LIST_CONTACTS), otherIds);
+    collectInvitations(listContactsByKey(), takenNames);
     String line = "Wrote no file.";
     if (!urisByName.isEmpty()) {
       PrivateFiles.createFile(outputFile, ContactTables.formatInvitations(invitees, urisByName));
@@ -87,23 +97,22 @@ final class InvitationExport {
    * Reads the invitations of the batches whose results were lost. Batches take effect whole and in
    * order, so after one with a missing contact, every new contact is another command's.
    */
-  private void collectInvitations(JsonNode contacts, Set<String> otherIds) {
-    Map<String, JsonNode> contactsByKey = new HashMap<>();
-    contacts.forEach(
-        contact -> contactsByKey.put(ContactNames.getKey(contact.path("name").asText()), contact));
+  private void collectInvitations(Map<String, JsonNode> contactsByKey, Set<String> takenNames) {
     for (List<String> batch : batches) {
       if (batch.stream().anyMatch(urisByName::containsKey)) {
         continue;
       }
-      List<String> names = batch.stream().filter(ContactNames::isValid).toList();
+      List<String> names =
+          batch.stream()
+              .filter(name -> ContactNames.isValid(name) && !takenNames.contains(name))
+              .toList();
       if (!names.stream().map(ContactNames::getKey).allMatch(contactsByKey::containsKey)) {
         return;
       }
       for (String name : names) {
         JsonNode contact = requireNonNull(contactsByKey.get(ContactNames.getKey(name)));
         if (contact.path("name").asText().equals(name)
-            && contact.path("state").asText().equals("invited")
-            && !otherIds.contains(getId(contact))) {
+            && contact.path("state").asText().equals("invited")) {
           JsonNode invitation =
               node.execute(Route.GET_INVITATION, createObject().put("name", name));
           urisByName.put(name, invitation.path("uri").asText());
@@ -112,7 +121,11 @@ final class InvitationExport {
     }
   }
 
-  private static String getId(JsonNode contact) {
-    return contact.required("contact_id").asText();
+  private Map<String, JsonNode> listContactsByKey() {
+    Map<String, JsonNode> contacts = new HashMap<>();
+    for (JsonNode contact : node.execute(Route.LIST_CONTACTS)) {
+      contacts.put(ContactNames.getKey(contact.path("name").asText()), contact);
+    }
+    return contacts;
   }
 }

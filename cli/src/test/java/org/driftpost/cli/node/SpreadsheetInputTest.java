@@ -113,6 +113,20 @@ class SpreadsheetInputTest {
     assertThat(Files.readString(outputFile)).doesNotContain(otherUris);
   }
 
+  @Test
+  void repeatOfAFailedExportInvitesANameThatHasBecomeFree() throws Exception {
+    List<String> names = IntStream.range(0, 120).mapToObj(index -> "worker " + index).toList();
+    Files.writeString(namesFile, "name\n" + String.join("\n", names));
+    node.run("invite", "create", "worker 7");
+    String[] arguments = {"invite", "export", "" + namesFile, "--out=" + outputFile};
+    runUntilRefusal("worker 7", arguments);
+    node.run("contact", "rename", "worker 7", "driver");
+
+    node.run(arguments);
+
+    assertThat(Files.readAllLines(outputFile)).hasSize(1 + names.size());
+  }
+
   /** The report of the refused row ends the command, after that row's batch. */
   private void runUntilRefusal(String refusedName, String[] arguments) {
     PrintWriter failingWriter =
