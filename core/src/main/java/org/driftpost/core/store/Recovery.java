@@ -164,6 +164,7 @@ final class Recovery {
     if (sealed || watermark.equals(Watermark.NONE) || logEnd <= watermark.commitEnd()) {
       return true;
     }
+    requireReadableSegments();
     if (!SegmentRewriter.tryRewrite(storage, head)) {
       new ReserveFile(storage).delete();
       if (!SegmentRewriter.tryRewrite(storage, head)) {
@@ -179,12 +180,25 @@ final class Recovery {
       Segment segment = segments.getAll().get(i);
       int committedBytes = findCommittedBytes(segment);
       if (committedBytes > 0) {
+        if (segment != segments.getHead() || committedBytes < segment.sizeBytes) {
+          requireReadableSegments();
+        }
         // Also syncs a commit that a killed process wrote but did not sync.
         segments.discardTail(segment, committedBytes);
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * Storage returns zeros for unreadable sectors until their count exceeds its limit. That error
+   * must precede any change that makes the zeros permanent.
+   */
+  private void requireReadableSegments() throws IOException {
+    for (Segment segment : segments.getAll()) {
+      buffer = segments.readSegment(segment, buffer);
+    }
   }
 
   private int findCommittedBytes(Segment segment) throws IOException {

@@ -45,6 +45,10 @@ public class FileStorage implements Storage, Closeable {
 
   private final Path directory;
   private final boolean writable;
+
+  /** False on a read-only disk, from which a backup salvages whatever can be read. */
+  private final boolean badSectorsLimited;
+
   private final @Nullable WatermarkFile watermarkFile;
 
   /** A log file stays open, so that a snapshot can read it after its deletion. */
@@ -72,9 +76,18 @@ public class FileStorage implements Storage, Closeable {
     this.directory = directory;
     this.watermarkFile = watermarkFile;
     this.writable = writable;
+    badSectorsLimited = writable;
     if (writable) {
       Files.deleteIfExists(directory.resolve(REPLACEMENT_NAME));
     }
+  }
+
+  /** Opens a read-only view of the files of {@code source}, with the same limit on bad sectors. */
+  FileStorage(FileStorage source) {
+    directory = source.directory;
+    watermarkFile = null;
+    writable = false;
+    badSectorsLimited = source.badSectorsLimited;
   }
 
   /** Returns whether the file holds only disposable cache copies. */
@@ -149,7 +162,7 @@ public class FileStorage implements Storage, Closeable {
         readFully(name, position, target, offset, length);
         return;
       } catch (IOException e) {
-        if (!canReadOtherBlock(name) || (writable && !canDiscardSector(name, position))) {
+        if (!canReadOtherBlock(name) || (badSectorsLimited && !canDiscardSector(name, position))) {
           throw e;
         }
       }

@@ -54,7 +54,7 @@ public final class StoreFiles implements Closeable {
 
   /** Captures the files. Call it between two calls on the node, and close the result. */
   public StoreSnapshot openSnapshot() throws IOException {
-    FileStorage view = new FileStorage(directory, null, false);
+    FileStorage view = new FileStorage(files);
     return new StoreSnapshot(view, encrypted == null ? view : encrypted.createView(view));
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -37,6 +38,13 @@ class BadSectorTest {
     FailingFileStorage(Path directory, String namePattern, long start, long end)
         throws IOException {
       super(directory);
+      this.namePattern = namePattern;
+      this.start = start;
+      this.end = end;
+    }
+
+    FailingFileStorage(FileStorage source, String namePattern, long start, long end) {
+      super(source);
       this.namePattern = namePattern;
       this.start = start;
       this.end = end;
@@ -174,6 +182,53 @@ class BadSectorTest {
     try (FileStorage files = new FailingFileStorage(directory, name, SECTOR_BYTES, end)) {
       assertThatThrownBy(() -> files.read(name, 0, content, 0, content.length))
           .hasMessageContaining("Input/output error");
+    }
+  }
+
+  @Test
+  void openThatFailsOnReadErrorsDiscardsNoRecord() throws IOException {
+    Path directory = Files.createDirectory(root.resolve("large"));
+    int recordCount = 300;
+    try (FileStorage files = new FileStorage(directory)) {
+      RecordStore store = RecordStore.create(files, 2_000_000, 0, NodeListener.NONE);
+      byte[] body = new byte[BODY_BYTES];
+      Arrays.fill(body, (byte) 1);
+      long headBytes = 0;
+      for (int i = 0; i < recordCount || headBytes < 8_000 || headBytes > 24_000; i++) {
+        store.insert(RecordType.INBOX, body, 0, BODY_BYTES, 0);
+        store.commit();
+        headBytes = Files.size(Collections.max(PrivateFiles.listFiles(directory, "v1-*.log")));
+        recordCount = Math.max(recordCount, i + 1);
+      }
+    }
+
+    try (FileStorage files = new FailingFileStorage(directory, "v1-.*", 4096, Long.MAX_VALUE)) {
+      assertThatThrownBy(() -> RecordStore.open(files, NodeListener.NONE))
+          .hasMessageContaining("Input/output error");
+    }
+
+    try (FileStorage files = new FileStorage(directory)) {
+      RecordStore store = RecordStore.open(files, NodeListener.NONE);
+      assertThat(store.listIds(RecordType.INBOX).length).isEqualTo(recordCount);
+    }
+  }
+
+  @Test
+  void widespreadReadErrorsFailASnapshotUnlessTheDiskIsReadOnly() throws IOException {
+    Path directory = Files.createDirectory(root.resolve("large"));
+    Files.write(directory.resolve("v1-0.log"), new byte[256 * SECTOR_BYTES]);
+
+    assertThatThrownBy(() -> writeArchiveWithReadErrors(directory, true))
+        .hasMessageContaining("Input/output error");
+    writeArchiveWithReadErrors(directory, false);
+  }
+
+  private static void writeArchiveWithReadErrors(Path directory, boolean writable)
+      throws IOException {
+    try (FileStorage files = new FileStorage(directory, null, writable);
+        FileStorage view = new FailingFileStorage(files, ".*", SECTOR_BYTES, Long.MAX_VALUE);
+        StoreSnapshot snapshot = new StoreSnapshot(view, view)) {
+      snapshot.writeArchive(OutputStream.nullOutputStream());
     }
   }
 
