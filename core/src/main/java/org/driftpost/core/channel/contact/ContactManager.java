@@ -65,13 +65,19 @@ public record ContactManager(
     checkInvitation(invitation);
     Channel known = new DeviceIndex(channels()).find(invitation.staticKey());
     Channel channel =
-        known != null && known.hasDevice(invitation.staticKey())
+        known != null && known.hasDevice(invitation.staticKey()) && mayReconnect(known, name)
             ? prepareReconnection(known, name)
             : channels().create(name);
     channel.zones.startWithZones(zones().getOwnZones());
     handshaker.acceptInvitation(channel.session, invitation);
     saveAndSend(channel);
     return channel.isContact() ? channel.id : channel.primaryId;
+  }
+
+  /** A device that only a team's creator has named may be another person's. */
+  private boolean mayReconnect(Channel contact, String name) {
+    return !contact.hasRestriction(Kind.UNCONFIRMED)
+        || contact.equals(channels().findContact(name));
   }
 
   /**

@@ -4,6 +4,7 @@ import java.util.List;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.DeviceRestriction.Kind;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupMember;
 import org.driftpost.core.channel.state.OutboxEntry;
@@ -14,10 +15,12 @@ import org.driftpost.core.channel.state.OutboxEntry;
  */
 public record ContactMerger(ChannelContext context) implements ChannelService {
 
-  /** Merges every other contact with the device of {@code primary} into it. */
+  /**
+   * Merges every other contact with the device of {@code primary} into it, if {@link #canMerge}.
+   */
   void mergeDuplicates(Channel primary) {
     for (Channel other : channels().listDuplicates(primary)) {
-      if (other.isContact()) {
+      if (canMerge(other, primary)) {
         moveContent(other, primary);
         removeDuplicate(other, primary);
       }
@@ -28,12 +31,19 @@ public record ContactMerger(ChannelContext context) implements ChannelService {
   void mergeKeepingNames(Channel primary) {
     String name = primary.name;
     for (Channel other : channels().listDuplicates(primary)) {
-      name = other.isContact() ? other.name : name;
+      name = canMerge(other, primary) ? other.name : name;
     }
     mergeDuplicates(primary);
     if (!name.equals(primary.name)) {
       channels().renameKeepingName(primary, name);
     }
+  }
+
+  /** A contact whose device is unconfirmed may be another person, and stays separate. */
+  private static boolean canMerge(Channel duplicate, Channel primary) {
+    return duplicate.isContact()
+        && !duplicate.hasRestriction(Kind.UNCONFIRMED)
+        && !primary.hasRestriction(Kind.UNCONFIRMED);
   }
 
   /** Ends each channel on which an invitation is to reconnect {@code contact}. */

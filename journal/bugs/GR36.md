@@ -1,0 +1,13 @@
+# GR36: an offer accepted after the removal of its duplicate never connects
+
+**Found by.** an independent test of contacts and groups, by a model.
+
+**Symptom.** The contact stayed `connecting` without a problem, and the duplicate could not be unblocked.
+
+**Cause.** `mergeContactsOf` sees no removed contact, so `acceptReferral` starts the introduction's handshake, which the device ignores.
+
+**Fix.** None; the bug is open. A blocked device probably needs the pair handshake.
+
+**Cost.** None so far.
+
+**Test.** `ContactIdentityTest.offerAcceptedAfterTheRemovalOfItsDuplicateConnects`, which is expected to fail.
