@@ -7,7 +7,7 @@
 **Cause.** network.dpn was read only if it superseded the node's file.
 
 **Fix.** A different network.dpn with the current serial number is merged like a later one, and a new file is signed. One with a lower serial number is merged if it has a revocation that
-the state lacks; the state then wins in all else.
+the state lacks (extended by [OP40](OP40.md) and [OP41](OP41.md)); the state then wins in all else.
 
 **Cost.** The operator must copy the missed file to network.dpn. Nodes neither transfer nor install a file that is not later, so without that step the missed revocation is still undone ([OP12](OP12.md)).
 

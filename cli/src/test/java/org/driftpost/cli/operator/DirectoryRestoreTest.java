@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.driftpost.cli.node.TestNode;
+import org.driftpost.core.network.KeySchedule;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Village;
@@ -222,6 +223,65 @@ class DirectoryRestoreTest {
     assertThat(operator.readNetwork().getSerialNumber()).isEqualTo(serialNumber);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Ford", "bus"})
+  void missedFileWithALowerSerialNumberKeepsTheCurrentReplacement(String holderName)
+      throws IOException {
+    operator.enrollCourier("bus", "Ford");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    TestNode seized = replacePhone(holderName, "seized");
+    byte[] missedFile = restoreOldCopy(backup);
+    TestNode replacement = replacePhone(holderName, "replacement");
+    operator.enrollCourier("truck", "Ford");
+
+    supplyFile(missedFile);
+
+    assertThat(operator.installUpdate(seized)).isEqualTo("revoked Ford");
+    assertThat(operator.installUpdate(replacement)).isEqualTo("enrolled Ford");
+    int serialNumber = operator.readNetwork().getSerialNumber();
+    supplyFile(missedFile);
+    assertThat(operator.readNetwork().getSerialNumber()).isEqualTo(serialNumber);
+  }
+
+  @Test
+  void missedFileWithoutARevocationIsMerged() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.enrollCourier("bus", "Ford");
+    operator.run("network", "update", "--rotate-key");
+    byte[] missedFile = restoreOldCopy(backup);
+    for (String name : List.of("truck", "van", "boat")) {
+      operator.enrollCourier(name, "Ford");
+    }
+
+    supplyFile(missedFile);
+
+    assertThat(operator.readNetwork().getKeySchedule().getNewestNumber()).isPositive();
+    int serialNumber = operator.readNetwork().getSerialNumber();
+    supplyFile(missedFile);
+    assertThat(operator.readNetwork().getSerialNumber()).isEqualTo(serialNumber);
+    operator.run("network", "revoke", "bus");
+  }
+
+  @Test
+  void catchUpKeepsACompletedKeySwitchBeforeAPendingOne() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    for (String name : List.of("bus", "truck", "van")) {
+      operator.enrollCourier(name, "Ford");
+    }
+    byte[] laterFile = restoreOldCopy(backup);
+    operator.run("network", "revoke", "Ford", "--overlap=0s");
+    operator.run("network", "revoke", "Market");
+    KeySchedule before = operator.readNetwork().getKeySchedule();
+
+    supplyFile(laterFile);
+
+    KeySchedule after = operator.readNetwork().getKeySchedule();
+    long pendingSeconds = before.generations().get(1).startSeconds();
+    assertThat(after.getCurrentGeneration(pendingSeconds - 1).number())
+        .isGreaterThan(before.getNewestNumber());
+    assertThat(after.generations().get(1).startSeconds()).isEqualTo(pendingSeconds);
+  }
+
   @Test
   void repeatedRotationReusesNoKeyGenerationOfTheOldCopy() throws IOException {
     byte[] backup = Files.readAllBytes(getStateFile());
@@ -285,6 +345,19 @@ class DirectoryRestoreTest {
         "--store-passphrase-file=" + passphrase);
 
     encrypted.run("network", "revoke", "Ford", "--passphrase-file=" + passphrase);
+  }
+
+  /** Revokes the village Ford or a courier, and enrolls a phone with the new code. */
+  private TestNode replacePhone(String holderName, String phoneName) throws IOException {
+    operator.run("network", "revoke", holderName);
+    return holderName.equals("Ford")
+        ? operator.createPhone(phoneName, holderName)
+        : TestNode.create(
+            root,
+            phoneName,
+            "--enrollment",
+            operator.enrollCourier(holderName, "Ford"),
+            "--no-encrypt");
   }
 
   /** Restores {@code backup}, and returns the network file that this discards. */

@@ -191,7 +191,10 @@ public final class NetworkDirectory implements Closeable {
         && !state.hasNetwork(file);
   }
 
-  /** Repeats the changes of {@code file}, if it has a revocation that the later state lacks. */
+  /**
+   * Repeats the changes of {@code file}, if it has a revocation, rotation or courier that the state
+   * lacks.
+   */
   private boolean tryMergeEarlierFile(NetworkFile file, boolean dryRun) throws IOException {
     OperatorState earlier =
         file.isSupersededBy(state.network())
@@ -200,8 +203,8 @@ public final class NetworkDirectory implements Closeable {
     if (earlier == null) {
       return false;
     }
-    StateMerger merger = new StateMerger(earlier, state);
-    if (!merger.hasLostRevocations()) {
+    StateMerger merger = StateMerger.createForMissedFile(earlier, state);
+    if (!merger.hasLostChanges()) {
       return false;
     }
     commitMerge(repeatChanges(merger, "another copy"), false, dryRun);

@@ -33,7 +33,15 @@ final class StateMerger {
   /** The revocations that only the backup has, with the later names. */
   private final List<Revocation> lostRevocations;
 
+  /** The revocations of {@code later} that take precedence, with the later names. */
+  private final List<Revocation> overridingRevocations;
+
   StateMerger(OperatorState own, OperatorState later) throws IOException {
+    this(own, later, List.of());
+  }
+
+  private StateMerger(OperatorState own, OperatorState later, List<Revocation> overriding)
+      throws IOException {
     this.own = own;
     this.later = later;
     laterNumbers = later.collectHolderNumbers();
@@ -48,6 +56,22 @@ final class StateMerger {
                     !laterIds.contains(revocation.id()) && !isReplacementKnownLater(revocation))
             .map(revocation -> revocation.renameVillage(laterNames))
             .toList();
+    overridingRevocations =
+        overriding.stream().map(revocation -> revocation.renameVillage(laterNames)).toList();
+  }
+
+  /**
+   * Merges a missed file that has a lower serial number than {@code current}. If both have revoked
+   * a village or courier, {@code current} keeps its holder, and that of {@code missed} is revoked.
+   */
+  static StateMerger createForMissedFile(OperatorState missed, OperatorState current)
+      throws IOException {
+    List<Revocation> overriding =
+        new StateMerger(current, missed)
+            .lostRevocations.stream()
+                .filter(revocation -> revocation.kind() != Kind.RELAY)
+                .toList();
+    return new StateMerger(missed, current, overriding);
   }
 
   /** A state lists only the last revocation of each village, so its ID can be gone. */
@@ -83,6 +107,7 @@ final class StateMerger {
 
   List<String> listRepeatedRevocations() {
     return lostRevocations.stream()
+        .filter(lost -> isRevokedByName(lost.kind(), lost.name()))
         .map(
             lost ->
                 "Revoked "
@@ -108,7 +133,7 @@ final class StateMerger {
     return hasLostRevocations() || hasLostRotation() || !mergeCouriers().equals(later.couriers());
   }
 
-  boolean hasLostRevocations() {
+  private boolean hasLostRevocations() {
     return !lostRevocations.isEmpty()
         || !later.network().getRevokedNumbers().containsAll(own.network().getRevokedNumbers());
   }
@@ -116,6 +141,7 @@ final class StateMerger {
   /** Adds the lost changes to {@code update}, which starts from {@link #getMergedState}. */
   void repeatChanges(NetworkUpdate update, Instant now) {
     own.network().getRevokedNumbers().forEach(update.getBuilder()::revokeCertificate);
+    listOverriddenHolders().forEach(update.getBuilder()::revokeCertificate);
     lostRevocations.forEach(update::addRevocation);
     update.replaceHolders(getMergedState().relays().stream().map(this::repeatRevocations).toList());
     update.replaceCouriers(mergeCouriers());
@@ -127,10 +153,42 @@ final class StateMerger {
               0,
               own.network().getKeySchedule().getNewestNumber()
                   - later.network().getKeySchedule().getNewestNumber());
+      Duration overlap = Duration.ofSeconds(Math.max(0, remainingSeconds));
+      boolean switchFirst = remainingSeconds > 0 && hasLostKeySwitch(now);
       for (int index = 0; index <= skippedCount; index++) {
-        update.rotateKeys(Duration.ofSeconds(Math.max(0, remainingSeconds)));
+        update.rotateKeys(switchFirst ? Duration.ZERO : overlap);
+      }
+      if (switchFirst) {
+        update.rotateKeys(overlap);
       }
     }
+  }
+
+  /** Returns whether the backup has already switched keys at a time that {@code later} lacks. */
+  private boolean hasLostKeySwitch(Instant now) {
+    KeySchedule ownSchedule = own.network().getKeySchedule().addFirstGeneration();
+    long startSeconds = ownSchedule.getCurrentGeneration(now.getEpochSecond()).startSeconds();
+    List<KeyGeneration> generations =
+        later.network().getKeySchedule().addFirstGeneration().generations();
+    return startSeconds > generations.get(0).startSeconds()
+        && generations.stream().noneMatch(generation -> generation.startSeconds() == startSeconds);
+  }
+
+  /**
+   * Returns the holder numbers that only {@code own} has, and that {@code later} revokes by name.
+   */
+  private List<Integer> listOverriddenHolders() {
+    List<Integer> numbers = new ArrayList<>();
+    ownEntries.forEach(
+        (name, old) -> {
+          if (containsRevocation(overridingRevocations, Kind.VILLAGE, name)) {
+            numbers.add(old.villageHolder());
+          }
+        });
+    own.couriers().stream()
+        .filter(courier -> containsRevocation(overridingRevocations, Kind.COURIER, courier.name()))
+        .forEach(courier -> numbers.add(courier.holderNumber()));
+    return numbers.stream().filter(this::isUnknownLater).toList();
   }
 
   private RelayEntry repeatRevocations(RelayEntry relay) {
@@ -168,8 +226,15 @@ final class StateMerger {
   }
 
   private boolean isRevokedByName(Kind kind, String laterName) {
-    return lostRevocations.stream()
-        .anyMatch(lost -> lost.kind() == kind && RelayRow.isSameName(lost.name(), laterName));
+    return containsRevocation(lostRevocations, kind, laterName)
+        && !containsRevocation(overridingRevocations, kind, laterName);
+  }
+
+  private static boolean containsRevocation(List<Revocation> revocations, Kind kind, String name) {
+    return revocations.stream()
+        .anyMatch(
+            revocation ->
+                revocation.kind() == kind && RelayRow.isSameName(revocation.name(), name));
   }
 
   private boolean hasLostRotation() {
@@ -177,6 +242,7 @@ final class StateMerger {
     int laterNumber = later.network().getKeySchedule().getNewestNumber();
     return ownNumber > laterNumber
         || (ownNumber == laterNumber && getNewestStart(own) != getNewestStart(later))
+        || !listOverriddenHolders().isEmpty()
         || later.relays().stream().anyMatch(this::hasLostRevocation)
         || later.couriers().stream().anyMatch(this::isRevokedByBackup);
   }
@@ -186,6 +252,7 @@ final class StateMerger {
     couriers.removeIf(this::isRevokedByBackup);
     for (Courier courier : NetworkUpdate.renameStops(own.couriers(), laterNames)) {
       if (isUnknownLater(courier.holderNumber())
+          && !containsRevocation(overridingRevocations, Kind.COURIER, courier.name())
           && later.withCouriers(couriers).findCourier(courier.name()).isEmpty()
           && later.findRelay(courier.name()).isEmpty()) {
         couriers.add(courier);
