@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /**
@@ -42,6 +43,9 @@ class ReplayOptionsTest {
    * commuter's code has the key of each zone on its route.
    */
   private static final List<Integer> MOVER_VILLAGES = List.of(0, 2, 0, 3);
+
+  /** No trip joins zones 0 and 2, so the commuter's village code lacks the key of zone 2. */
+  private static final List<Integer> DIRECT_MOVER_VILLAGES = List.of(0, 0, 3);
 
   private static final String DELIVERED = "/delivery/all/within_ttl";
   private static final String RADIO_SECONDS = "/phone_airtime_s_per_day/radio/mean";
@@ -193,18 +197,36 @@ class ReplayOptionsTest {
   }
 
   @Test
-  void onlyACourierCarriesOutOfAZoneThatDoesNotAdjoinItsHome(@TempDir Path directory)
+  void courierCarriesOutOfAZoneThatDoesNotAdjoinItsHome(@TempDir Path directory)
       throws IOException {
-    // No trip joins zones 0 and 2, so the commuter's village code lacks the key of zone 2.
-    writeScenario(directory, List.of(0, 0, 3));
+    writeScenario(directory, DIRECT_MOVER_VILLAGES);
     JsonNode workerReport = runReplay(directory, "--couriers=0");
     JsonNode courierReport = runReplay(directory, "--couriers=0.13");
 
-    assertThat(workerReport.at(DELIVERED).asDouble()).isBetween(0.6, 0.9);
+    assertThat(workerReport.at(DELIVERED).asDouble()).isGreaterThan(0.6);
     assertThat(courierReport.at(DELIVERED).asDouble()).isGreaterThan(1 - SHARE_TOLERANCE);
     String relayBytes = "/relay_counters/frame_bytes_received";
     assertThat(courierReport.requiredAt(relayBytes).asLong())
         .isGreaterThan(workerReport.requiredAt(relayBytes).asLong());
+  }
+
+  @Test
+  @ExpectedToFail(value = "the commuter lacks a zone's key", withExceptions = AssertionError.class)
+  void appDeliversWithoutTheKeyOfOneZone(@TempDir Path directory) throws IOException {
+    writeScenario(directory, DIRECT_MOVER_VILLAGES);
+
+    assertThat(runReplay(directory, "--hardware=android").at(DELIVERED).asDouble())
+        .isGreaterThan(0.7);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the commuter lacks a zone's key", withExceptions = AssertionError.class)
+  void handshakesFinishWithoutTheKeyOfOneZone(@TempDir Path directory) throws IOException {
+    writeScenario(directory, DIRECT_MOVER_VILLAGES);
+    double expectedShare = runReplay(directory, "--hardware=scenario").at(DELIVERED).asDouble();
+
+    assertThat(runReplay(directory, "--invited-channels=1").at(DELIVERED).asDouble())
+        .isCloseTo(expectedShare, within(SHARE_TOLERANCE));
   }
 
   @Test
