@@ -2,6 +2,7 @@ package org.driftpost.cli.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -110,7 +111,9 @@ class ApiOverloadTest {
         sockets.add(new Socket(url.getHost(), url.getPort()));
       }
       try (Socket socket = new Socket(url.getHost(), url.getPort())) {
-        assertThat(exchangeText(socket, "/openapi.json")).startsWith("HTTP/1.1 200");
+        // A refusal is an empty response or a reset, depending on when the request arrives.
+        String response = assertDoesNotThrow(() -> exchangeText(socket, "/openapi.json"));
+        assertThat(response).startsWith("HTTP/1.1 200");
       }
     } finally {
       for (Socket socket : sockets) {
