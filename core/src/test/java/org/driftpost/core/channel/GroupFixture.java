@@ -2,10 +2,16 @@ package org.driftpost.core.channel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.wire.KeyChain;
+import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.testing.MemoryStorage;
 
@@ -94,6 +100,25 @@ abstract class GroupFixture extends EndpointPairFixture {
     clock.advanceSeconds(HOUR_SECONDS);
     endpoint.restore(backup);
     clock.advanceSeconds(HOUR_SECONDS);
+  }
+
+  /** Returns the envelope for {@code recipient} as release 0.3.0 seals it. */
+  static byte[] removeMergeTag(TestEndpoint recipient, byte[] envelope) {
+    recipient.fetch(List.of());
+    AddressTable.Match match = recipient.endpoint.addresses.find(Envelope.getAddress(envelope, 0));
+    if (match == null) {
+      return envelope;
+    }
+    byte[] key = KeyChain.deriveEnvelopeKey(match.window().deriveEpochKey());
+    byte[] header = Arrays.copyOf(envelope, Envelope.HEADER_BYTES);
+    byte[] plaintext =
+        Siv.open(key, header, Arrays.copyOfRange(envelope, header.length, envelope.length));
+    long expirySeconds = Envelope.getExpirySeconds(envelope, 0);
+    Packet packet = Packet.decode(ByteBuffer.wrap(plaintext), expirySeconds);
+    packet.mergesContacts = false;
+    ByteBuffer output = ByteBuffer.allocate(plaintext.length);
+    packet.encode(output, expirySeconds);
+    return org.bouncycastle.util.Arrays.concatenate(header, Siv.seal(key, header, output.array()));
   }
 
   static Contact.Membership getMembership(TestEndpoint endpoint) {

@@ -3,6 +3,7 @@ package org.driftpost.core.channel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -144,6 +145,27 @@ class ListDeliveryTest extends GroupFixture {
 
     assertThat(bob.receiveTexts()).containsExactly("hello");
     assertThat(getState(alice, id)).isEqualTo(State.DELIVERED);
+  }
+
+  @Test
+  void restoredMemberRefusesTheSharedEnvelopeOfAnOwnerThatSendsNoCopy() {
+    bob = addContact("bob");
+    addContact("carol");
+    createGroup(true, "bob", "carol");
+    long id = alice.send("group", "hello");
+    List<byte[]> shared = selectShared(alice.takeEnvelopes());
+    bob.restore(bob.storage);
+    alice.fetch(bob.takeEnvelopes());
+    List<byte[]> answer = alice.takeEnvelopes();
+    // The other envelopes hold the copy, which release 0.3.0 may not send.
+    answer.removeIf(envelope -> Arrays.equals(envelope, removeMergeTag(bob, envelope)));
+    bob.fetch(answer.stream().map(envelope -> removeMergeTag(bob, envelope)).toList());
+
+    bob.fetch(shared);
+    clock.advanceSeconds(13 * HOUR_SECONDS);
+    alice.fetch(bob.takeEnvelopes());
+
+    assertThat(listStates(alice, id)).contains("bob REFUSED");
   }
 
   /** Returns those of {@code envelopes} that are on a list's chain. */

@@ -2,14 +2,7 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
-import org.driftpost.core.channel.address.AddressTable;
-import org.driftpost.core.channel.wire.KeyChain;
-import org.driftpost.core.channel.wire.Packet;
-import org.driftpost.core.crypto.Siv;
-import org.driftpost.core.envelope.Envelope;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,7 +31,8 @@ class MixedReleaseReconnectionTest extends GroupFixture {
           .getMessenger()
           .acceptInvitation("alice", alice.getMessenger().createInvitation("bob 2"));
     }
-    alice.fetch(second.takeEnvelopes().stream().map(this::removeMergeTag).toList());
+    alice.fetch(
+        second.takeEnvelopes().stream().map(envelope -> removeMergeTag(alice, envelope)).toList());
     // Carriers take longer than the timeout of a probe.
     exchangeAll(4, first, second);
     alice.restart();
@@ -53,24 +47,5 @@ class MixedReleaseReconnectionTest extends GroupFixture {
         .containsExactlyInAnyOrder("bob: from the first", "bob 2: from the second");
     assertThat(List.of(first.receiveTexts(), second.receiveTexts()))
         .containsExactly(List.of("to the first"), List.of("to the second"));
-  }
-
-  /** Returns the envelope for alice as release 0.3.0 seals it. */
-  private byte[] removeMergeTag(byte[] envelope) {
-    alice.fetch(List.of());
-    AddressTable.Match match = alice.endpoint.addresses.find(Envelope.getAddress(envelope, 0));
-    if (match == null) {
-      return envelope;
-    }
-    byte[] key = KeyChain.deriveEnvelopeKey(match.window().deriveEpochKey());
-    byte[] header = Arrays.copyOf(envelope, Envelope.HEADER_BYTES);
-    byte[] plaintext =
-        Siv.open(key, header, Arrays.copyOfRange(envelope, header.length, envelope.length));
-    long expirySeconds = Envelope.getExpirySeconds(envelope, 0);
-    Packet packet = Packet.decode(ByteBuffer.wrap(plaintext), expirySeconds);
-    packet.mergesContacts = false;
-    ByteBuffer output = ByteBuffer.allocate(plaintext.length);
-    packet.encode(output, expirySeconds);
-    return org.bouncycastle.util.Arrays.concatenate(header, Siv.seal(key, header, output.array()));
   }
 }

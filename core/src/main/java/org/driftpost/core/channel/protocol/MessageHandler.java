@@ -110,6 +110,7 @@ public record MessageHandler(ChannelContext context, Transmitter transmitter)
     // In place of a list's shared envelope, a restored member gets a copy, which decides.
     isFinal &=
         packet.signature == null
+            || !channel.session.recovery.peerSendsListCopies
             || channel.session.recovery.ownId.generation() == 0
             || packet.createdSeconds - packet.maxSenderLeadSeconds > identity().restoreSeconds;
     if (isFinal && Receipts.hasMaxRefusals(channel)) {

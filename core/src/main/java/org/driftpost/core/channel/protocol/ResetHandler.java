@@ -33,6 +33,8 @@ public record ResetHandler(
     for (int index = 0; index < session.recoveryKeys.getCount(); index++) {
       byte[] key = session.recoveryKeys.getKey(index, session.getRootKey());
       if (Reset.isAuthentic(packet.body, key)) {
+        // Only releases after 0.3.0 set this option.
+        session.recovery.setPeerSendsListCopies(packet.mergesContacts);
         if (reset.type() == Reset.Type.REQUEST) {
           listenOnEarlyChain(session, reset, key, Epochs.getEpoch(packet.sealedSeconds));
         }

@@ -16,6 +16,9 @@ public final class Recovery {
 
   private static final byte[] NO_RESET = new byte[0];
 
+  private static final int ORIGINAL = 1;
+  private static final int PEER_SENDS_LIST_COPIES = 2;
+
   public ResetId ownId = ResetId.NONE;
 
   /** The highest reset of the contact since this node's last restore. */
@@ -47,6 +50,13 @@ public final class Recovery {
 
   public int unverifiedZones;
   public boolean awaitsDecision;
+
+  /** Whether the contact, unlike release 0.3.0, follows a restore with copies of list messages. */
+  public boolean peerSendsListCopies;
+
+  public void setPeerSendsListCopies(boolean sendsCopies) {
+    peerSendsListCopies = sendsCopies;
+  }
 
   public void markOriginal() {
     original = true;
@@ -169,7 +179,10 @@ public final class Recovery {
     Fields.putVarints(
         output, staleUntilSeconds, exceededBits + 1, peerRestoreSeconds, peerRestoreNoticeSeconds);
     output.putInt(peerInstance).putInt(unverifiedZones);
-    Fields.putVarints(output, awaitsDecision ? 1 : 0, original ? 1 : 0);
+    Fields.putVarints(
+        output,
+        awaitsDecision ? 1 : 0,
+        (original ? ORIGINAL : 0) | (peerSendsListCopies ? PEER_SENDS_LIST_COPIES : 0));
     Fields.putVariable(output, unverifiedReset);
   }
 
@@ -183,7 +196,9 @@ public final class Recovery {
     peerInstance = input.getInt();
     unverifiedZones = input.getInt();
     awaitsDecision = Fields.getVarint(input) != 0;
-    original = Fields.getVarint(input) != 0;
+    int flags = Fields.getVarint(input);
+    original = (flags & ORIGINAL) != 0;
+    peerSendsListCopies = (flags & PEER_SENDS_LIST_COPIES) != 0;
     unverifiedReset = Fields.getVariable(input);
   }
 }
