@@ -166,7 +166,8 @@ public final class MailboxCommands {
       footer = {
         "%nStates: queued (still only here), sent (another device has a copy),",
         "delivered (a receipt came back), unconfirmed (expired without a receipt),",
-        "refused (it will not arrive; see 'message resend'), cancelled."
+        "refused (their device lacks it, but may have shown it before a restore;",
+        "see 'message resend'), cancelled."
       })
   static void showOutbox(
       @Mixin ListingSession node,

@@ -50,7 +50,10 @@ public final class MessageCommand {
   void listRecipients(
       @Mixin NodeSession node, @Parameters(paramLabel = "ID", description = ID_HELP) String id) {
     JsonNode recipients = node.execute(Route.LIST_RECIPIENTS, createObject().put("id", id));
-    recipients.forEach(recipient -> node.printFields(recipient, "%s  %s", "name", "state"));
+    for (JsonNode recipient : recipients) {
+      String note = recipient.path("lost").asBoolean() ? OutputLines.LOST_NOTE : "";
+      node.printFields(recipient, "%s  %s" + note, "name", "state");
+    }
   }
 
   @Command(name = "cancel", description = "Withdraw a queued message, of which no copy has left.")

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** How the commands show contacts and messages to a person. */
 final class OutputLines {
+  static final String LOST_NOTE = " (since lost in a restore)";
+
   private static final String DECIDE = "; run 'contact accept' or 'contact decline'";
 
   private OutputLines() {}
@@ -82,10 +84,15 @@ final class OutputLines {
   }
 
   private static String describeProgress(JsonNode message) {
+    int refusedCount = message.path("refused_count").asInt();
     if (message.path("recipient_count").asInt() > 1) {
-      int refusedCount = message.path("refused_count").asInt();
       return formatFields(message, " (delivered to %s of %s", "delivered_count", "recipient_count")
-          + (refusedCount > 0 ? ", refused by " + refusedCount + ")" : ")");
+          + (refusedCount > 0 ? ", refused or lost by " + refusedCount + ")" : ")");
+    }
+    if (refusedCount > 0
+        && message.path("state").asText().equals("delivered")
+        && !message.path("resent").asBoolean()) {
+      return LOST_NOTE;
     }
     return switch (message.path("queued_reason").asText()) {
       case "no_position" -> " (this device needs a position)";

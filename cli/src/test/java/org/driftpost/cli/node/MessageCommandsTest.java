@@ -125,14 +125,31 @@ class MessageCommandsTest {
     b = new TestNode(root.resolve("restored"));
     b.run("backup", "restore", backup, key);
 
-    a.meetUntil(b, () -> a.run("status").contains("2 of your messages were not delivered"));
+    a.meetUntil(b, () -> a.run("status").contains("2 of your messages are missing"));
     assertThat(b.run("status")).contains("is a copy");
     assertThat(a.run("message", "resend", "--all").lines()).hasSize(2);
     deliverMessages(2);
 
     assertThat(b.listField("text", "receive")).containsExactly("one", "two");
-    assertThat(a.run("status")).doesNotContain("not delivered");
+    assertThat(a.run("status")).doesNotContain("are missing");
     assertThat(a.run("message", "resend", "--all")).isEmpty();
+  }
+
+  @Test
+  void deliveredMessageThatARestoreLostIsMarked() throws Exception {
+    String key = "--passphrase-file=" + Files.writeString(root.resolve("passphrase"), "secret");
+    String backup = root.resolve("backup").toString();
+    b.run("backup", "export", backup, key);
+    a.run("send", "b", "one");
+    deliverMessages(1);
+    b = new TestNode(root.resolve("restored"));
+    b.run("backup", "restore", backup, key);
+
+    a.meetUntil(b, () -> a.run("status").contains("may have shown them earlier"));
+
+    assertThat(a.run("outbox")).contains("to b (since lost in a restore)");
+    assertThat(a.run("message", "recipients", a.listField("id", "outbox").get(0)))
+        .contains("b  delivered (since lost in a restore)");
   }
 
   @Test
@@ -151,7 +168,7 @@ class MessageCommandsTest {
         TestNode.create(root, "carrier"), () -> !a.listField("state", "outbox").contains("queued"));
     b = new TestNode(root.resolve("restored"));
     b.run("backup", "restore", backup, key);
-    a.meetUntil(b, () -> a.run("status").contains("3 of your messages were not delivered"));
+    a.meetUntil(b, () -> a.run("status").contains("3 of your messages are missing"));
     a.run("group", "set-members", "team", "c");
 
     assertThat(a.run("message", "resend", "--all").lines()).hasSize(2);

@@ -3,6 +3,7 @@ package org.driftpost.core.channel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,6 +40,21 @@ class MemberStateTest extends GroupFixture {
     assertThat(carol.receiveTexts()).containsExactly("hello");
     assertThat(bob.receiveTexts()).containsExactly("hello");
     assertThat(listStates(alice, resendId)).containsExactly("bob DELIVERED", "carol DELIVERED");
+  }
+
+  @Test
+  void memberThatLostAMessageIsMarked() {
+    MemoryStorage backup = bob.storage.copy();
+    long id = alice.send("group", "hello");
+    exchangeAll(RECEIPT_HOURS);
+    inFlight.clear();
+    restore(bob, backup);
+    exchangeAll(4);
+
+    assertThat(alice.getMessenger().listRecipients(id))
+        .filteredOn(SentMessage.Recipient::lost)
+        .map(SentMessage.Recipient::name)
+        .containsExactly("bob");
   }
 
   @Test

@@ -186,7 +186,8 @@ public final class JsonViews {
     return Json.createObject()
         .put("contact_id", formatId(recipient.contactId()))
         .put("name", recipient.name())
-        .put("state", formatName(recipient.state()));
+        .put("state", formatName(recipient.state()))
+        .put("lost", recipient.lost());
   }
 
   static ObjectNode toJson(Conversation conversation) {

@@ -32,7 +32,9 @@ enum Warning {
   ENROLLMENT_REVOKED("The operator has revoked this device's keys. %s with a new code."),
   ENROLLED_ELSEWHERE("You seem to have moved to another zone. %s with your new village's code."),
   CONTACT_NEEDS_DECISION("%s of your contacts need a decision. Run 'driftpost contact list'."),
-  MESSAGES_REFUSED("%s of your messages were not delivered. Run 'driftpost message resend --all'.");
+  MESSAGES_REFUSED(
+      "%s of your messages are missing on a recipient's device, which may have shown them earlier."
+          + " Run 'driftpost message resend --all'.");
 
   private final String format;
 

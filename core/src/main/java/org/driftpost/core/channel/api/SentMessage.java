@@ -32,8 +32,12 @@ public record SentMessage(
     int refusedCount,
     boolean hasLeft,
     int missedCount) {
-  /** The state of a message for one contact. */
-  public record Recipient(long contactId, String name, State state) {}
+  /**
+   * The state of a message for one contact.
+   *
+   * @param lost whether it was delivered, and the contact has since restored a backup without it
+   */
+  public record Recipient(long contactId, String name, State state, boolean lost) {}
 
   /** What the sender knows about a message. */
   public enum State {

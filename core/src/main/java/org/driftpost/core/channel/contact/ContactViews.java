@@ -137,7 +137,9 @@ public record ContactViews(ChannelContext context) implements ChannelService {
     Group group = entry.channel.group;
     List<Recipient> recipients = new ArrayList<>();
     if (entry.progress == null || group == null) {
-      recipients.add(new Recipient(entry.channel.id, entry.channel.name, state));
+      boolean isLost =
+          state == SentMessage.State.DELIVERED && entry.hasAnyFlag(OutboxEntry.REFUSED);
+      recipients.add(new Recipient(entry.channel.id, entry.channel.name, state, isLost));
       return recipients;
     }
 
@@ -158,9 +160,8 @@ public record ContactViews(ChannelContext context) implements ChannelService {
           new Recipient(
               contact == null ? contactId : contact.id,
               contact == null ? "" : contact.name,
-              progress.isRecipient(index)
-                  ? progress.getState(index, state)
-                  : SentMessage.State.CANCELLED));
+              progress.getState(index, state),
+              progress.isDelivered(index) && !progress.isHeld(index)));
     }
     return recipients;
   }

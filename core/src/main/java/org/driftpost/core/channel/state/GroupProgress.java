@@ -145,6 +145,9 @@ public final class GroupProgress {
 
   /** Returns one member's state, given that of the whole message. */
   public SentMessage.State getState(int index, SentMessage.State state) {
+    if (!recipients.get(index)) {
+      return sent.get(index) ? SentMessage.State.UNCONFIRMED : SentMessage.State.CANCELLED;
+    }
     if (!isOutstanding(index)) {
       return delivered.get(index) ? SentMessage.State.DELIVERED : SentMessage.State.REFUSED;
     }

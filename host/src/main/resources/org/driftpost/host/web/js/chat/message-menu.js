@@ -43,7 +43,8 @@ export function getResendKey({ delivered_count: deliveredCount, recipient_count:
 }
 
 /** Creates a list of a group message's members, those that lack it first. */
-function createRecipientList(recipients) {
+function createRecipientList(members) {
+  const recipients = members.map(({ name, state, lost }) => ({ name, state: lost ? 'refused' : state }));
   const hasMessage = ({ state }) => state === 'delivered';
   const createRow = ({ name, state }) =>
     createElement(
