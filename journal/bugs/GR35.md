@@ -6,8 +6,8 @@
 
 **Cause.** The history stays on the removed duplicate under its name, which the primary then takes.
 
-**Fix.** None; the bug is open. The history must move to the primary, or stay listed.
+**Fix.** Every merge moves all messages to the remaining contact (`InboxMerger`), so no merged contact keeps a conversation. Rejected: showing two channels as one conversation, because order keys are public, and a late message could not find its position.
 
-**Cost.** None so far.
+**Cost.** A merge rewrites the moved records. Where the two conversations overlap in time, their gaps are no longer shown.
 
-**Test.** `ContactIdentityTest.acceptedOfferKeepsTheConversationOfTheMergedContact`, which is expected to fail.
+**Test.** `ContactIdentityTest.acceptedOfferKeepsTheConversationOfTheMergedContact`, `mergedConversationKeepsItsOrderAndIsDeletedWhole`, `mergeInterleavesTwoConversationsByTheirTimesOfWriting`.

@@ -6,8 +6,8 @@
 
 **Cause.** `mergeContactsOf` sees no removed contact, so `acceptReferral` starts the introduction's handshake, which the device ignores.
 
-**Fix.** None; the bug is open. A blocked device probably needs the pair handshake.
+**Fix.** An offered device that this node has ever known, also as blocked or replaced, gets the pair handshake.
 
-**Cost.** None so far.
+**Cost.** None.
 
-**Test.** `ContactIdentityTest.offerAcceptedAfterTheRemovalOfItsDuplicateConnects`, which is expected to fail.
+**Test.** `ContactIdentityTest.offerAcceptedAfterTheRemovalOfItsDuplicateConnects`.

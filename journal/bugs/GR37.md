@@ -6,8 +6,8 @@
 
 **Cause.** `Channels.renameKeepingName` keeps only the oldest name.
 
-**Fix.** None; the bug is open. Keeping every former name changes the channel's record.
+**Fix.** A contact keeps all its former names, and a merge passes those of the duplicate on. An invitation that is accepted under another contact's former name releases that name at once.
 
-**Cost.** None so far.
+**Cost.** The names' bytes, until the owner renames the contact.
 
-**Test.** `ContactIdentityTest.teamMemberDoesNotTakeTheSecondFormerName`, which is expected to fail.
+**Test.** `ContactIdentityTest.teamMemberDoesNotTakeTheSecondFormerName`, `nameOfAnAcceptedInvitationNoLongerFindsItsFormerHolder`.

@@ -6,8 +6,8 @@
 
 **Cause.** `ContactDevices.forgetDevice` sets `replacedSeconds`, which stays when the same static key returns, so `LossCheck` omits the earlier messages.
 
-**Fix.** None; the bug is open. The cutoff must depend on which device returns.
+**Fix.** `DeviceHistory` records which device each period's messages were for, so a device that returns is asked about its own. A pending message that follows to the next device is marked as that device's; the cutoff had omitted it too.
 
-**Cost.** None so far.
+**Cost.** Up to 8 periods in a channel's record, and 4 bytes in each message that followed.
 
-**Test.** `ContactIdentityTest.restoreOfAReplacedDeviceReportsLostMessages`, which is expected to fail.
+**Test.** `ContactIdentityTest.restoreOfAReplacedDeviceReportsLostMessages`, `lossOfAMessageThatFollowedToTheNewDeviceIsReported`.

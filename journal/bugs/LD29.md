@@ -6,8 +6,8 @@
 
 **Cause.** `resetSession` requests the loss query only for an unconfirmed recovery, which the removal has erased.
 
-**Fix.** None; the bug is open. The unblock must request the query.
+**Fix.** The request no longer depends on the ended session: each first handshake in the 30 days after a restore is followed by one. That also covers a backup that lacks the contact. Queries, answers and requests are renewed when they expire, and are withdrawn when their device is cut off.
 
-**Cost.** None so far.
+**Cost.** One notice for each first handshake in those days, also to a new contact, whose node so learns the time of the restore.
 
-**Test.** `ContactIdentityTest.unblockAfterARestoreReportsLostMessages`, which is expected to fail.
+**Test.** `ContactIdentityTest.unblockAfterARestoreReportsLostMessages`, `invitationAfterARestoreWithoutTheContactReportsLostMessages`, `expiredLossQueryIsRepeated`.

@@ -159,7 +159,7 @@ public final class Endpoint {
     composer = new MessageComposer(context, transmitter);
 
     referralNotices = new ReferralNotices(context, transmitter);
-    ContactMerger merger = new ContactMerger(context);
+    ContactMerger merger = new ContactMerger(context, transmitter);
     ContactDevices devices = new ContactDevices(context, referralNotices, merger, losses);
     PairHandshakes pairs = new PairHandshakes(context, handshaker, handshakes, devices);
     ContactManager contacts =

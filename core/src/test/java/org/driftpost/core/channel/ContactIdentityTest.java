@@ -2,10 +2,10 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A contact keeps its recipient, names and history when its device changes. */
 class ContactIdentityTest extends GroupFixture {
@@ -41,7 +41,6 @@ class ContactIdentityTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void teamMemberDoesNotTakeTheSecondFormerName() {
     TestEndpoint otherBen = createEndpoint();
     connect(cai, "cai", otherBen, "driver");
@@ -56,7 +55,6 @@ class ContactIdentityTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void restoreOfAReplacedDeviceReportsLostMessages() {
     long id = loseMessageByRestore();
     ben.getMessenger().acceptInvitation("alice", alice.getMessenger().replaceContact("ben"));
@@ -66,7 +64,6 @@ class ContactIdentityTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void unblockAfterARestoreReportsLostMessages() {
     long id = loseMessageByRestore();
     long contactId = ben.getContact("alice").id();
@@ -78,7 +75,6 @@ class ContactIdentityTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void acceptedOfferKeepsTheConversationOfTheMergedContact() {
     connectOfferedDevice().send("cai", "hello");
     exchangeAll(2);
@@ -89,7 +85,6 @@ class ContactIdentityTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void offerAcceptedAfterTheRemovalOfItsDuplicateConnects() {
     TestEndpoint newPhone = connectOfferedDevice();
     cai.getMessenger().removeContact("ben new");
@@ -99,6 +94,142 @@ class ContactIdentityTest extends GroupFixture {
     exchangeAll(RECEIPT_HOURS);
 
     assertThat(newPhone.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void mergedConversationKeepsItsOrderAndIsDeletedWhole() {
+    TestEndpoint newPhone = connectOfferedDevice();
+    newPhone.send("cai", "delayed text");
+    newPhone.takeEnvelopes();
+    newPhone.send("cai", "second text");
+    exchangeAll(1);
+
+    cai.confirmContact("ben");
+    cai.restart();
+    assertThat(describeConversation(cai, "ben new")).containsExactly("gap of 1", "second text");
+    newPhone.send("cai", "third text");
+    exchangeAll(4);
+
+    assertThat(describeConversation(cai, "ben new"))
+        .containsExactly("delayed text", "second text", "third text");
+    cai.getMessenger().deleteConversation(cai.getContact("ben new").id());
+    assertThat(cai.containsText("second text")).isFalse();
+  }
+
+  @Test
+  void mergeInterleavesTwoConversationsByTheirTimesOfWriting() {
+    TestEndpoint spare = addContact("spare");
+    List<String> texts = List.of("one", "two", "three", "four", "five");
+    for (int index = 0; index < texts.size(); index++) {
+      (index % 2 == 0 ? ben : spare).send("alice", texts.get(index));
+      exchangeAll(1);
+    }
+
+    spare.getMessenger().acceptInvitation("alice", alice.getMessenger().replaceContact("ben"));
+    exchangeAll(4);
+    alice.restart();
+
+    assertThat(describeConversation(alice, "ben")).isEqualTo(texts);
+    assertThat(alice.getMessenger().findContact("spare").name()).isEqualTo("ben");
+  }
+
+  @Test
+  void nameOfAnAcceptedInvitationNoLongerFindsItsFormerHolder() {
+    connect(alice, "alice", ben, "ben 2");
+
+    alice.getMessenger().acceptInvitation("ben", cai.getMessenger().createInvitation("alice 2"));
+
+    assertRefused("unknown_contact", () -> alice.send("ben", "for cai"));
+  }
+
+  @Test
+  void replacementWithdrawsTheHandshakeOfAReconnection() {
+    ben.getMessenger().acceptInvitation("alice", alice.getMessenger().createInvitation("ben 2"));
+    ben.getMessenger().replaceContact("alice");
+    exchangeAll(1);
+
+    assertThat(alice.getContact("ben 2").hasInvitation()).isTrue();
+  }
+
+  @Test
+  void replacedPhoneRejoinsATeamUnderANewName() {
+    createGroup(false, "ben", "cai");
+    String uri = alice.getMessenger().replaceContact("ben");
+    connect(alice, "alice", ben, "dawa");
+    createEndpoint().getMessenger().acceptInvitation("alice", uri);
+    exchangeAll(4);
+
+    setMembers("ben", "cai", "dawa");
+    exchangeAll(RECEIPT_HOURS);
+    endpoints.forEach(GroupFixture::acceptGroup);
+    exchangeAll(RECEIPT_HOURS);
+    cai.getMessenger().declineContact(cai.getContact("ben").id());
+    cai.send("group", "from cai");
+    cai.send("ben", "private");
+    ben.send("group", "from dawa");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(listMemberNames(cai)).containsExactlyInAnyOrder("alice", "ben", "dawa");
+    assertThat(ben.receiveTexts()).containsExactly("from cai");
+    assertThat(cai.receiveTexts()).containsExactly("from dawa");
+  }
+
+  @Test
+  void declinedDeviceOfATeamIsNotRecordedAsReplaced() {
+    createGroup(false, "ben", "cai");
+    replaceDevice("ben");
+    exchangeAll(2);
+
+    cai.getMessenger().declineContact(cai.getContact("ben").id());
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(cai.getContact("ben").problem()).isNull();
+    assertThat(cai.getContact("ben").hasReplacedDevice()).isFalse();
+  }
+
+  @Test
+  void lossOfAMessageThatFollowedToTheNewDeviceIsReported() {
+    endpoints.remove(ben);
+    long id = alice.send("ben", "lost");
+    clock.advanceSeconds(HOUR_SECONDS);
+    TestEndpoint newPhone = createEndpoint();
+    newPhone.getMessenger().acceptInvitation("alice", alice.getMessenger().replaceContact("ben"));
+    MemoryStorage backup = newPhone.storage.copy();
+    alice.restart();
+    exchangeAll(RECEIPT_HOURS);
+    inFlight.clear();
+
+    restore(newPhone, backup);
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(alice.getMessenger().findSentMessage(id).refusedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void invitationAfterARestoreWithoutTheContactReportsLostMessages() {
+    MemoryStorage backup = ben.storage.copy();
+    connect(cai, "cai", ben, "ben");
+    long id = cai.send("ben", "lost");
+    exchangeAll(RECEIPT_HOURS);
+    restore(ben, backup);
+
+    connect(cai, "cai", ben, "ben 2");
+    exchangeAll(4);
+
+    assertThat(cai.getMessenger().findSentMessage(id).refusedCount()).isEqualTo(1);
+    assertThat(cai.getContact("ben 2").restoredSeconds()).isPositive();
+  }
+
+  @Test
+  void expiredLossQueryIsRepeated() {
+    long id = loseMessageByRestore();
+    clock.advanceSeconds(DAY_SECONDS);
+    alice.fetch(ben.takeEnvelopes());
+    exchangeAll(4 * 24, ben);
+
+    exchangeAll(4 * 24);
+
+    assertThat(alice.getMessenger().findSentMessage(id).refusedCount()).isEqualTo(1);
   }
 
   /** Returns the device that a team names for ben, and whose invitation cai accepts as dawa. */

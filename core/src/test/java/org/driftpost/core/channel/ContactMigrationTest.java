@@ -57,7 +57,13 @@ class ContactMigrationTest extends GroupFixture {
     assertThat(describeConversation(device, "alice")).containsExactly("pending 1", "pending 2");
     assertThat(bob.receiveTexts()).isEmpty();
     assertThat(describePage(alice.getMessenger().listConversation(duplicateId, null, true, 9)))
-        .containsExactlyInAnyOrder("second channel", "second reply");
+        .containsExactly(
+            "first channel",
+            "first reply",
+            "second channel",
+            "second reply",
+            "pending 1",
+            "pending 2");
   }
 
   /** Here alice has the contacts "carol", whose session bob has lost, and "carol-2". */

@@ -29,22 +29,6 @@ class OpenContactBugTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a replaced key still finds its former contact",
-      withExceptions = AssertionError.class)
-  void replacedPhoneRejoinsATeamUnderANewName() {
-    createGroup(false, "ben", "cai");
-    String uri = alice.getMessenger().replaceContact("ben");
-    connect(alice, "alice", ben, "dawa");
-    createEndpoint().getMessenger().acceptInvitation("alice", uri);
-    exchangeAll(4);
-    setMembers("ben", "cai", "dawa");
-    exchangeAll(RECEIPT_HOURS);
-
-    assertThat(listMemberNames(cai)).containsExactlyInAnyOrder("alice", "ben", "dawa");
-  }
-
-  @Test
   @ExpectedToFail(value = "the two ends share no key", withExceptions = AssertionError.class)
   void backupWithOnlyAnInvitationRecoversItsChannel() {
     String invitation = ben.getMessenger().createInvitation("cai");

@@ -26,12 +26,25 @@ public record ContactDevices(
     merger.mergeDuplicates(channel);
     if (channel.session.peerStaticKey != null) {
       addReplacedKey(channel, channel.session.peerStaticKey);
-      channel.markReplaced(clock().getWallSeconds());
     }
-    notices.withdrawIntroductions(channel);
+    releaseDevice(channel);
+  }
+
+  /** As {@link #forgetDevice}, but the device is neither recorded as replaced nor merged. */
+  void releaseDevice(Channel channel) {
+    endDevicePeriod(channel);
+    notices.withdrawNotices(channel);
     endSession(channel);
+    outbox().redirectMessages(channel);
     channel.forgetDevice();
     stopLists(channel);
+  }
+
+  /** Records that later messages are not for the contact's current device, unless it returns. */
+  void endDevicePeriod(Channel channel) {
+    if (channel.session.peerStaticKey != null) {
+      channel.deviceHistory.endPeriod(channel.getDeviceHash(), clock().getWallSeconds());
+    }
   }
 
   /** Starts the channel over with the same device, which has lost its end. */
@@ -40,15 +53,10 @@ public record ContactDevices(
     String introducerName = channel.introducerName;
     DeviceRestriction restriction = channel.restriction;
     boolean unconfirmed = channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED);
-    boolean endsRecovery =
-        channel.session.recovery.isUnconfirmed() && !channel.session.isFirstHandshakePending();
     endSession(channel);
     channel.forgetDevice();
     channel.setIntroducer(introducerId, introducerName);
     channel.setRestriction(unconfirmed ? restriction : null);
-    if (endsRecovery) {
-      losses.requestQueries(channel);
-    }
   }
 
   /** Returns a restriction from which the owner can return to the contact's current device. */

@@ -2,6 +2,7 @@ package org.driftpost.core.channel.contact;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.Handshaker;
@@ -133,7 +134,7 @@ public record ContactManager(
   /** A block covers the device, and so removes every contact that has it. */
   void remove(Channel channel, boolean blocks) {
     if (blocks && channel.session.state != Session.State.REJECTED) {
-      channels().listDuplicates(channel).forEach(scheduler.transmitter()::withdrawInitiation);
+
       devices.merger().cancelReconnections(channel);
       channels().listDuplicates(channel).forEach(duplicate -> removeChannel(duplicate, true));
     }
@@ -151,7 +152,8 @@ public record ContactManager(
     scheduler.transmitter().withdrawInitiation(channel);
     context.drafts().saveDraft(channel, new byte[0]);
     if (!channel.isIntroduced()) {
-      devices.notices().withdrawIntroductions(channel);
+      devices.notices().withdrawNotices(channel);
+      devices.endDevicePeriod(channel);
     }
     // The holder of a used invitation has never had a channel to the inviter's device.
     if (blocks && channel.session.state != Session.State.REJECTED) {
@@ -250,14 +252,16 @@ public record ContactManager(
   void releaseUnconfirmedDevice(Channel connected) {
     for (Channel other : channels().listDuplicates(connected)) {
       if (other.hasRestriction(Kind.UNCONFIRMED)) {
-        // Without its key, the device is neither recorded as replaced nor merged.
-        other.session.setPeerStaticKey(null);
-        devices.forgetDevice(other);
-        inviteDevice(other);
-        channels().markRekeyed(other);
-        groups().requestScan();
+        awaitNextDevice(other);
       }
     }
+  }
+
+  private void awaitNextDevice(Channel contact) {
+    devices.releaseDevice(contact);
+    inviteDevice(contact);
+    channels().markRekeyed(contact);
+    groups().requestScan();
   }
 
   void reportReplacement(long replacedId, long recipientId) {
@@ -343,18 +347,21 @@ public record ContactManager(
     if (notice == null || invitation == null) {
       throw createNothingOffered(channel);
     }
+    Channel introducer = channels().find(Referrals.getIntroducerId(channel));
+    // A device that is or was a contact ignores its half of the introduction.
+    boolean isKnownDevice =
+        !channel.isIntroduced() && new DeviceIndex(channels()).find(invitation.staticKey()) != null;
     if (channel.hasDevice(invitation.staticKey())) {
       // A repeated introduction of one device does not replace that device.
-      channel.session.setPeerStaticKey(null);
+      devices.releaseDevice(channel);
+    } else {
+      devices.forgetDevice(channel);
     }
-    Channel introducer = channels().find(Referrals.getIntroducerId(channel));
-    devices.forgetDevice(channel);
     if (introducer != null) {
       channel.setIntroducer(introducer.id, introducer.name);
     }
     channel.zones.startWithZones(zones().getOwnZones());
-    // A device that is already a contact ignores its half of the introduction.
-    boolean isKnownDevice = mergeContactsOf(invitation.staticKey(), channel);
+    isKnownDevice |= mergeContactsOf(invitation.staticKey(), channel);
     // After a restore, the other side may still have a channel, and so ignore the introduction.
     // After three days, it may hold a later introduction whose copy for this node has expired.
     if (isKnownDevice
@@ -386,8 +393,10 @@ public record ContactManager(
   /** Ignores a request for a new channel, or returns from an unconfirmed device to the earlier. */
   private void declineDevice(Channel channel, DeviceRestriction restriction) {
     prepareHandshake();
-    if (restriction.kind() == Kind.UNCONFIRMED && restriction.zone() != Zones.NONE) {
-      devices.forgetDevice(channel);
+    if (restriction.kind() == Kind.UNCONFIRMED && isDeviceInUse(restriction.staticKey(), channel)) {
+      awaitNextDevice(channel);
+    } else if (restriction.kind() == Kind.UNCONFIRMED && restriction.zone() != Zones.NONE) {
+      devices.releaseDevice(channel);
       reconnect(channel, restriction);
     } else if (restriction.kind() == Kind.UNCONFIRMED) {
       remove(channel, true);
@@ -397,6 +406,13 @@ public record ContactManager(
     }
     channels().markChanged(channel);
     saveAndSend(channel);
+  }
+
+  /** Returns whether the device has since become another contact's, or is blocked as such. */
+  private boolean isDeviceInUse(byte[] staticKey, Channel formerHolder) {
+    return Stream.concat(channels().listContacts().stream(), channels().getRemoved().stream())
+        .filter(other -> !other.equals(formerHolder))
+        .anyMatch(other -> other.hasDevice(staticKey) || other.blocksDevice(staticKey));
   }
 
   /** The device's earlier handshakes belong to the channel that this node has erased. */

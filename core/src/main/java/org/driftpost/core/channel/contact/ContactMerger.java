@@ -3,6 +3,7 @@ package org.driftpost.core.channel.contact;
 import java.util.List;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
+import org.driftpost.core.channel.protocol.Transmitter;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.DeviceRestriction.Kind;
 import org.driftpost.core.channel.state.Group;
@@ -10,10 +11,12 @@ import org.driftpost.core.channel.state.GroupMember;
 import org.driftpost.core.channel.state.OutboxEntry;
 
 /**
- * Makes one contact of two that have the same device. The session of the duplicate ends, and what
- * it has yet to send passes to the primary. Every method only stages, apart from a full commit.
+ * Makes one contact of two that have the same device. The session of the duplicate ends, and its
+ * ID, names, messages and memberships pass to the primary. Every method only stages, apart from a
+ * full commit.
  */
-public record ContactMerger(ChannelContext context) implements ChannelService {
+public record ContactMerger(ChannelContext context, Transmitter transmitter)
+    implements ChannelService {
 
   /**
    * Merges every other contact with the device of {@code primary} into it, if {@link #canMerge}.
@@ -27,7 +30,7 @@ public record ContactMerger(ChannelContext context) implements ChannelService {
     }
   }
 
-  /** As {@link #mergeDuplicates}, but both names stay valid, the duplicate's as the listed one. */
+  /** As {@link #mergeDuplicates}, but lists the contact under the duplicate's name. */
   void mergeKeepingNames(Channel primary) {
     String name = primary.name;
     for (Channel other : channels().listDuplicates(primary)) {
@@ -56,6 +59,7 @@ public record ContactMerger(ChannelContext context) implements ChannelService {
   }
 
   void cancelReconnection(Channel reconnection) {
+    transmitter.withdrawInitiation(reconnection);
     reconnection.setPrimaryId(0);
     reconnection.setLabel("");
     channels().remove(reconnection, null, null);
@@ -63,13 +67,12 @@ public record ContactMerger(ChannelContext context) implements ChannelService {
 
   /** Changes no key, so both contacts still work if a crash interrupts it. */
   void moveContent(Channel duplicate, Channel primary) {
-    boolean keepsHistory = hasReceivedMessages(duplicate);
+    new InboxMerger(context).moveMessages(duplicate, primary);
     for (OutboxEntry entry : outbox().entries.select(each -> each.channel.equals(duplicate))) {
       store().commitIfStagingIsFull();
-      boolean isPending = outbox().isPending(entry);
-      if (entry.isListed() ? isPending || !keepsHistory : entry.isReferral()) {
+      if (entry.isListed() || entry.isReferral()) {
         outbox().moveEntry(entry, primary);
-      } else if (!entry.isListed()) {
+      } else {
         // A group sends its copies and notices again.
         outbox().remove(entry);
       }
@@ -87,22 +90,9 @@ public record ContactMerger(ChannelContext context) implements ChannelService {
     channels().requestResendScan(primary);
   }
 
-  /** A conversation with received messages stays readable under the duplicate's name. */
   void removeDuplicate(Channel duplicate, Channel primary) {
-    boolean keepsHistory = hasReceivedMessages(duplicate);
-    receipts().dropPending(duplicate);
-    duplicate.setPrimaryId(duplicate.isContact() ? primary.id : 0);
-    channels().remove(duplicate, null, null);
+    channels().merge(duplicate, primary);
     identity().requestErasure();
-    if (!keepsHistory) {
-      duplicate.setLabel("");
-      channels().save(duplicate);
-      channels().forget(duplicate);
-    }
-  }
-
-  private boolean hasReceivedMessages(Channel channel) {
-    return !inbox().selectMessages(entry -> entry.channel.equals(channel)).isEmpty();
   }
 
   /**

@@ -262,6 +262,9 @@ public record PairHandshakes(
       queueProbe(session);
     }
     listen(channel);
+    if (outcome == Outcome.APPLIED) {
+      devices.losses().requestQueries(channel);
+    }
     return outcome;
   }
 

@@ -1,6 +1,5 @@
 package org.driftpost.core.channel.contact;
 
-import java.util.List;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.HandshakeHandler;
@@ -37,18 +36,26 @@ public record Reconnections(
     if (!wasPending || session.isFirstHandshakePending() || session.isStopped()) {
       return outcome;
     }
-    if (!channel.isContact()) {
+    if (channel.isContact()) {
+      finishConnection(channel, packet, wasInvited);
+    } else {
       finishReconnection(channel, packet);
-      return outcome;
     }
-    List<Channel> duplicates = channels().listDuplicates(channel);
-    if (duplicates.isEmpty()) {
-      return outcome;
+    if (!session.channel.removed) {
+      devices.losses().requestQueries(session.channel);
+    }
+    return outcome;
+  }
+
+  private void finishConnection(Channel channel, Packet packet, boolean wasInvited) {
+    Session session = channel.session;
+    if (channels().listDuplicates(channel).isEmpty()) {
+      return;
     }
     merger.cancelReconnections(channel);
     contacts.releaseUnconfirmedDevice(channel);
     if (channels().listDuplicates(channel).stream().anyMatch(other -> staysInUse(other, packet))) {
-      return outcome;
+      return;
     }
     Channel primary = selectPrimary(channel);
     if (!primary.equals(channel)) {
@@ -61,7 +68,6 @@ public record Reconnections(
       // The device may have given this handshake up for one that crossed it.
       pairs.queueProbe(session);
     }
-    return outcome;
   }
 
   private void finishReconnection(Channel reconnection, Packet packet) {

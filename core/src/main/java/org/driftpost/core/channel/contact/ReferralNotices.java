@@ -3,19 +3,21 @@ package org.driftpost.core.channel.contact;
 import java.util.List;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
+import org.driftpost.core.channel.protocol.LossCheck;
 import org.driftpost.core.channel.protocol.Transmitter;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Notice;
+import org.driftpost.core.channel.wire.Origin;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Durations;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Repeats this node's introductions and replacement reports until they are acknowledged. Every
- * method only stages.
+ * Repeats this node's introductions, replacement reports and loss notices until they are
+ * acknowledged. Every method only stages.
  */
 public final class ReferralNotices implements ChannelService {
   private static final int SCAN_PERIOD_SECONDS = Durations.HOUR_SECONDS;
@@ -53,12 +55,17 @@ public final class ReferralNotices implements ChannelService {
     }
   }
 
-  /** Cancels the introductions to and of the contact's current device, which is being cut off. */
-  void withdrawIntroductions(Channel contact) {
+  /**
+   * Cancels the introductions to and of the contact's current device, which is being cut off, and
+   * the notices about its losses.
+   */
+  void withdrawNotices(Channel contact) {
     for (OutboxEntry entry : outbox().entries.select(OutboxEntry::isReferral)) {
-      Invitation invitation = findInvitation(entry.readText(store()));
-      if (invitation != null
-          && (entry.channel.equals(contact) || contact.hasDevice(invitation.staticKey()))) {
+      byte[] body = entry.readText(store());
+      Invitation invitation = findInvitation(body);
+      if (entry.channel.equals(contact)
+          ? !isReport(body)
+          : invitation != null && contact.hasDevice(invitation.staticKey())) {
         outbox().finish(entry, OutboxEntry.CANCELLED);
       }
     }
@@ -70,7 +77,7 @@ public final class ReferralNotices implements ChannelService {
     Channel subject = invitation == null ? null : devices.find(invitation.staticKey());
     store().commitIfStagingIsFull();
     if (invitation == null
-        ? !isReport(body)
+        ? !isReport(body) && !isUsefulLossNotice(entry.channel, body)
         : subject == null || !subject.hasDevice(invitation.staticKey())) {
       outbox().remove(entry);
     } else if ((subject == null || !subject.isReplacementPending())
@@ -82,6 +89,12 @@ public final class ReferralNotices implements ChannelService {
       outbox().remove(entry);
       transmitter.enqueue(renewed, body);
     }
+  }
+
+  /** After that long without an answer, no lost message could be sent again. */
+  private boolean isUsefulLossNotice(Channel contact, byte[] body) {
+    return LossCheck.isLossNotice(body)
+        && !contact.isUnansweredSince(scanSeconds - Origin.MAX_RESEND_AGE_SECONDS);
   }
 
   private static boolean isReport(byte[] body) {

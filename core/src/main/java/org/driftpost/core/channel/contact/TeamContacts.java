@@ -107,22 +107,22 @@ public record TeamContacts(
     if (!entry.isActive() || (previous != null && !member.matches(previous))) {
       discardOffered(channel, previous);
     }
-    // The creator's member waits for its contact's next device, whoever now has the revoked one.
-    boolean awaitsDevice =
-        channel.getGroup().isOwned()
-            && entry.kind() == RosterEntry.Kind.DEVICE_REVOKED
-            && previous != null
-            && ContactDevices.wasReplaced(previous, entry.staticKey());
-    Channel contact = awaitsDevice ? previous : index.find(entry.staticKey());
-    boolean isNewDevice = contact == null;
+    Group team = channel.getGroup();
+    Channel contact = findHolder(entry, previous, index);
+    Channel formerHolder = isReusedDevice(team, member, contact, index) ? contact : null;
+    boolean isNewDevice = contact == null || formerHolder != null;
     if (isNewDevice) {
       contact = previous != null ? previous : index.find(entry.memberId());
+    }
+    if (formerHolder != null && formerHolder.equals(contact)) {
+      contact = null;
+      member.contactId = 0;
+      member.deviceHash = 0;
     }
     if (contact != null && contact.removed && contact.restriction == null) {
       contact = null;
     }
     // The creator's own entry has no name.
-    Group team = channel.getGroup();
     String name =
         GroupNotices.toValidName(
             entry.name().isEmpty() ? team.creatorName : entry.name(), "creator");
@@ -153,6 +153,53 @@ public record TeamContacts(
     }
   }
 
+  /** Returns the contact that has or had the device of {@code entry}. */
+  private static @Nullable Channel findHolder(
+      RosterEntry entry, @Nullable Channel previous, DeviceIndex index) {
+    Channel holder = index.find(entry.staticKey());
+    if (previous == null
+        || holder == null
+        || !ContactDevices.wasReplaced(previous, entry.staticKey())) {
+      return holder;
+    }
+    // A member waits for its contact's next device, whoever now has the revoked one.
+    return entry.kind() == RosterEntry.Kind.DEVICE_REVOKED || isFormerHolder(holder, entry)
+        ? previous
+        : holder;
+  }
+
+  private static boolean isFormerHolder(Channel holder, RosterEntry entry) {
+    return !holder.removed && !holder.hasDevice(entry.staticKey());
+  }
+
+  /**
+   * Returns whether the creator has given a replaced device of {@code holder} to another person. A
+   * creator that does not know of the replacement may name a stolen device, which stays cut off.
+   */
+  private boolean isReusedDevice(
+      Group team, GroupMember member, @Nullable Channel holder, DeviceIndex index) {
+    RosterEntry entry = Objects.requireNonNull(member.getEntry());
+    if (holder == null || team.isOwned() || !entry.isActive() || !isFormerHolder(holder, entry)) {
+      return false;
+    }
+    if (member.contactId != holder.id && channels().find(member.contactId) != null) {
+      return true;
+    }
+    return team.members.stream()
+        .filter(other -> !other.equals(member) && other.contactId == holder.id)
+        .map(GroupMember::getEntry)
+        .filter(Objects::nonNull)
+        .anyMatch(
+            other ->
+                hasFirstDevice(entry)
+                    ? !hasFirstDevice(other)
+                    : !holder.equals(index.find(entry.memberId())));
+  }
+
+  private static boolean hasFirstDevice(RosterEntry entry) {
+    return entry.memberId() == Fields.hash64(entry.staticKey());
+  }
+
   /**
    * Follows the roster from a device that it had to the next, unless the owner knows a later one.
    */
@@ -160,7 +207,9 @@ public record TeamContacts(
       Channel channel, GroupMember member, Channel contact, boolean isNewDevice) {
     RosterEntry entry = Objects.requireNonNull(member.getEntry());
     byte[] key = contact.session.peerStaticKey;
+    // The member's deviceHash stays that of a device which the owner has declined.
     if (key == null
+        || member.deviceHash == hashKey(entry.staticKey())
         || !(member.deviceHash == hashKey(key)
             || (isNewDevice && entry.memberId() == Fields.hash64(key)))
         || !PairHandshakes.isValid(entry.staticKey(), entry.zone())) {

@@ -141,6 +141,27 @@ public final class Inbox {
     return entry;
   }
 
+  /** Returns the entries of what {@code author} has sent, also the hidden and the held ones. */
+  public List<InboxEntry> selectEntries(Channel author) {
+    List<InboxEntry> selected = entries.select(entry -> entry.channel.equals(author));
+    held.stream().filter(entry -> entry.channel.equals(author)).forEach(selected::add);
+    return selected;
+  }
+
+  /** Stages that the entry, which has no pending receipt, is one of {@code author}. */
+  public void moveEntry(InboxEntry entry, Channel author, long orderKey) {
+    byte[] text = entry.hasAnyFlag(InboxEntry.HIDDEN) ? null : entry.readText(store);
+    countPinnedBytes(entry, -1);
+    delivered.remove(entry.messageId ^ entry.channel.id);
+    entry.moveTo(author, orderKey);
+    entries.saveRecord(entry, Fields.encode(output -> entry.encode(output, text)));
+    delivered.put(entry.messageId ^ author.id, entry);
+    countPinnedBytes(entry, 1);
+    updateReadOrderKey(entry);
+    receivableSorted = false;
+    channels.markChanged(entry.getConversation());
+  }
+
   /** Stages the listing of the held messages that are due, and returns them. */
   public List<InboxEntry> releaseHeld() {
     return held.isEmpty() ? Collections.emptyList() : release(entry -> !isTooEarly(entry));
@@ -336,6 +357,10 @@ public final class Inbox {
       receivable.add(entry);
       receivableSorted = false;
     }
+    updateReadOrderKey(entry);
+  }
+
+  private static void updateReadOrderKey(InboxEntry entry) {
     if (entry.isListed()
         && (entry.hasAnyFlag(InboxEntry.HANDED_OUT) || !entry.hasAnyFlag(InboxEntry.UNREAD))) {
       entry.getConversation().markReadUpTo(entry.orderKey);

@@ -212,6 +212,19 @@ public final class Outbox {
     channels.markChanged(contact);
   }
 
+  /** Stages that the pending messages are for the contact's next device. */
+  public void redirectMessages(Channel contact) {
+    for (OutboxEntry entry : new ArrayList<>(contact.pendingMessages)) {
+      if (entry.isListed() && isPending(entry)) {
+        entry.markRedirected();
+        store.commitIfStagingIsFull();
+        if (store.reserveSpace(0)) {
+          save(entry, entry.readText(store));
+        }
+      }
+    }
+  }
+
   /** Stages that the unexpired messages which the contact's removal stopped are sent again. */
   public void resumeMessages(Channel channel) {
     for (OutboxEntry entry : entries.selectListed(channel)) {
@@ -219,6 +232,7 @@ public final class Outbox {
           && !entry.hasAnyFlag(OutboxEntry.FINISHED | OutboxEntry.RESENT)
           && entry.expirySeconds > clock.getConfirmedWallSeconds()) {
         entry.setTransmission(new Transmission());
+        entry.markRedirected();
         channel.pendingMessages.add(entry);
       }
     }
@@ -299,7 +313,9 @@ public final class Outbox {
 
   /** Returns whether {@code contact} has acknowledged the message, and is not known to lack it. */
   public static boolean isHeldBy(OutboxEntry entry, Channel contact) {
-    if (!entry.isListed() || entry.hasAnyFlag(OutboxEntry.RESENT)) {
+    if (!entry.isListed()
+        || entry.hasAnyFlag(OutboxEntry.RESENT)
+        || !entry.isForCurrentDevice(contact)) {
       return false;
     }
     if (entry.progress == null) {

@@ -11,6 +11,7 @@ import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Origin;
+import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.envelope.Envelope;
 
 /**
@@ -59,7 +60,6 @@ public record LossCheck(ChannelContext context, Transmitter transmitter) impleme
                 entry ->
                     filter.test(entry)
                         && entry.getWrittenSeconds() > oldestSeconds
-                        && entry.createdSeconds >= contact.replacedSeconds
                         && Outbox.isHeldBy(entry, contact));
     int firstIndex = Math.max(0, held.size() - MAX_MESSAGE_COUNT);
     for (int end = held.size(); end > firstIndex; end -= MAX_NOTICE_ITEM_COUNT) {
@@ -72,9 +72,23 @@ public record LossCheck(ChannelContext context, Transmitter transmitter) impleme
     }
   }
 
-  /** Tells {@code contact} of a restore whose reset it will never get. */
+  /**
+   * Follows each first handshake. It replaces the session that would have carried a reset, or the
+   * queries that followed one, and the backup may not even hold {@code contact}.
+   */
   public void requestQueries(Channel contact) {
-    sendNotice(contact, ByteBuffer.allocate(1).put(QUERY_REQUEST));
+    long restoreSeconds = identity().restoreSeconds;
+    if (restoreSeconds != 0
+        && restoreSeconds + Origin.MAX_RESEND_AGE_SECONDS > clock().getNowSeconds()) {
+      sendNotice(
+          contact,
+          ByteBuffer.allocate(1 + Integer.BYTES).put(QUERY_REQUEST).putInt((int) restoreSeconds));
+    }
+  }
+
+  /** Returns whether {@code body} is a query, its answer or a request for one. */
+  public static boolean isLossNotice(byte[] body) {
+    return body.length > 0 && body[0] >= QUERY && body[0] <= QUERY_REQUEST;
   }
 
   /** Returns false if {@code body} is another kind of notice. */
@@ -83,15 +97,30 @@ public record LossCheck(ChannelContext context, Transmitter transmitter) impleme
     int code = input.hasRemaining() ? input.get() : 0;
     if (code == QUERY) {
       answerQuery(sender, input);
-    } else if (code == QUERY_REQUEST) {
-      sender.session.recovery.markPeerRestored(clock().getNowSeconds());
-      channels().markChanged(sender);
-      sendQueries(sender);
+    } else if (code == QUERY_REQUEST && input.remaining() >= Integer.BYTES) {
+      answerRequest(sender, Fields.getSeconds(input));
     }
     while (code == REPORT && input.remaining() >= Integer.BYTES) {
       outbox().handleLoss(sender, input.getInt());
     }
-    return code == QUERY || code == REPORT || code == QUERY_REQUEST;
+    return isLossNotice(body);
+  }
+
+  /** The owner is not told of a restore from before the first message in either direction. */
+  private void answerRequest(Channel sender, long restoreSeconds) {
+    long limitSeconds = restoreSeconds + Packet.MAX_LEAD_SECONDS;
+    Predicate<OutboxEntry> isEarlier =
+        entry -> entry.createdSeconds <= limitSeconds && Outbox.isHeldBy(entry, sender);
+    if (!outbox().entries.select(isEarlier).isEmpty()
+        || inbox()
+            .hasEntry(
+                entry ->
+                    entry.deviceHash == sender.getDeviceHash()
+                        && entry.createdSeconds <= restoreSeconds)) {
+      sender.session.recovery.markPeerRestored(clock().getNowSeconds());
+      channels().markChanged(sender);
+    }
+    sendQueries(sender);
   }
 
   private void answerQuery(Channel author, ByteBuffer input) {

@@ -21,8 +21,8 @@ public final class Channel {
 
   public String name;
 
-  /** The name before an invitation renamed the contact, which commands still accept; or empty. */
-  public String formerName = "";
+  /** The names from before a reconnection or a merge, which commands still accept. */
+  final List<String> formerNames = new ArrayList<>(0);
 
   /** Whether the contact is removed, and the channel only labels its history. */
   public boolean removed;
@@ -49,8 +49,7 @@ public final class Channel {
   /** The hashes of the static keys of the contact's replaced devices, the latest first. */
   public long[] replacedKeyHashes = Fields.NO_LONGS;
 
-  /** When the contact's latest device was replaced, or 0. */
-  public long replacedSeconds;
+  public final DeviceHistory deviceHistory = new DeviceHistory();
 
   /** Set if this is no contact, but the name and the conversation of a group. */
   public @Nullable Group group;
@@ -174,6 +173,10 @@ public final class Channel {
     return Arrays.equals(session.peerStaticKey, staticKey);
   }
 
+  public boolean blocksDevice(byte[] staticKey) {
+    return removed && restriction != null && Arrays.equals(restriction.staticKey(), staticKey);
+  }
+
   /** Identifies the contact's latest device, or the channel if it has had no static key. */
   public long getDeviceHash() {
     if (session.peerStaticKey != null) {
@@ -249,7 +252,7 @@ public final class Channel {
   /** Makes each timer beyond {@code limitSeconds} due, because a clock that was ahead set it. */
   public void resetTimers(long nowSeconds, long limitSeconds, int keyPeriodSeconds) {
     resendDueSeconds = 0;
-    replacedSeconds = Math.min(replacedSeconds, nowSeconds);
+    deviceHistory.limitTimes(nowSeconds);
     receiptDueSeconds = resetBeyond(receiptDueSeconds, limitSeconds);
     zones.updateDueSeconds = resetBeyond(zones.updateDueSeconds, limitSeconds);
     zones.peerSeconds = resetBeyond(zones.peerSeconds, nowSeconds + Epochs.MAX_FUTURE_SECONDS);
@@ -293,10 +296,6 @@ public final class Channel {
 
   public void setRestriction(@Nullable DeviceRestriction restriction) {
     this.restriction = restriction;
-  }
-
-  public void markReplaced(long nowSeconds) {
-    replacedSeconds = nowSeconds;
   }
 
   public void setReplacedKeyHashes(long[] replacedKeyHashes) {

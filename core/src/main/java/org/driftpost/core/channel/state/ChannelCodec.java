@@ -129,8 +129,9 @@ final class ChannelCodec {
     Fields.putVarints(output, channel.sendOrder.sessionStream);
     channel.zones.encodeExtension(output);
     Fields.putVarints(output, channel.primaryId, channel.abandonedSessionId);
-    Fields.putString(output, channel.formerName);
-    Fields.putVarints(output, channel.replacedSeconds);
+    Fields.putVarint(output, channel.formerNames.size());
+    channel.formerNames.forEach(name -> Fields.putString(output, name));
+    channel.deviceHistory.encode(output);
   }
 
   private static void decodeExtension(Channel channel, ByteBuffer input, int flags, int version) {
@@ -161,8 +162,10 @@ final class ChannelCodec {
       channel.zones.decodeExtension(input);
       channel.primaryId = Fields.getLongVarint(input);
       channel.abandonedSessionId = Fields.getLongVarint(input);
-      channel.formerName = Fields.getString(input);
-      channel.replacedSeconds = Fields.getLongVarint(input);
+      for (int remaining = Fields.getVarint(input); remaining > 0; remaining--) {
+        channel.formerNames.add(Fields.getString(input));
+      }
+      channel.deviceHistory.decode(input);
     } else {
       channel.zones.migrateFormerZones();
     }

@@ -139,12 +139,10 @@ public final class Channels {
     return duplicates;
   }
 
-  /** As {@link #find(long)}, but the ID of a merged contact without history names its primary. */
+  /** As {@link #find(long)}, but the ID of a merged contact names its primary. */
   public @Nullable Channel findContact(long id) {
     Channel channel = byId.get(id);
-    return channel != null && channel.primaryId != 0 && (channel.name.isEmpty() || !channel.removed)
-        ? findContact(channel.primaryId)
-        : channel;
+    return channel != null && channel.primaryId != 0 ? findContact(channel.primaryId) : channel;
   }
 
   public List<Channel> getRemoved() {
@@ -162,8 +160,8 @@ public final class Channels {
     return channel != null || key.isEmpty()
         ? channel
         : all.stream()
-            .filter(other -> !other.formerName.isEmpty())
-            .filter(other -> key.equals(ContactNames.getKey(other.formerName)))
+            .filter(
+                other -> other.formerNames.stream().map(ContactNames::getKey).anyMatch(key::equals))
             .findFirst()
             .orElse(null);
   }
@@ -251,27 +249,42 @@ public final class Channels {
   }
 
   public void rename(Channel channel, String newName) {
-    String name = checkName(newName, channel);
-    releaseFormerName(name);
-    byNameKey.remove(ContactNames.getKey(channel.name));
-    byNameKey.put(ContactNames.getKey(name), channel);
-    channel.name = name;
-    channel.formerName = "";
+    renameKeepingName(channel, newName);
+    channel.formerNames.clear();
   }
 
-  /** As {@link #rename}, but the name that programs may still use goes on finding the contact. */
+  /** As {@link #rename}, but the names that programs may still use go on finding the contact. */
   public void renameKeepingName(Channel channel, String newName) {
-    String formerName = channel.formerName.isEmpty() ? channel.name : channel.formerName;
-    rename(channel, newName);
-    channel.formerName = formerName.equals(channel.name) ? "" : formerName;
+    String name = checkName(newName, channel);
+    byNameKey.remove(ContactNames.getKey(channel.name));
+    if (!channel.name.isEmpty()) {
+      channel.formerNames.add(channel.name);
+    }
+    channel.name = name;
+    byNameKey.put(ContactNames.getKey(name), channel);
+    releaseFormerName(name, 0);
+  }
+
+  /** Stages that {@code duplicate} is gone, and that its ID and names find {@code primary}. */
+  public void merge(Channel duplicate, Channel primary) {
+    if (duplicate.isContact()) {
+      primary.formerNames.addAll(duplicate.formerNames);
+      primary.formerNames.add(duplicate.name);
+      save(primary);
+    }
+    duplicate.primaryId = duplicate.isContact() ? primary.id : 0;
+    remove(duplicate, null, null);
+    duplicate.name = "";
+    save(duplicate);
+    forget(duplicate);
   }
 
   /** A name that passes to another contact must not find its former holder again later. */
-  private void releaseFormerName(String name) {
+  private void releaseFormerName(String name, long exemptContactId) {
+    String key = ContactNames.getKey(name);
     for (Channel other : all) {
-      if (!other.formerName.isEmpty()
-          && ContactNames.getKey(other.formerName).equals(ContactNames.getKey(name))) {
-        other.formerName = "";
+      if (other.id != exemptContactId
+          && other.formerNames.removeIf(former -> key.equals(ContactNames.getKey(former)))) {
         save(other);
       }
     }
@@ -327,7 +340,7 @@ public final class Channels {
     channel.sendOrder.savedSequence = channel.sendOrder.lastSequence;
     channel.needsMigration = false;
     if (isNew && !byId.containsKey(channel.id)) {
-      releaseFormerName(channel.isContact() ? channel.name : "");
+      releaseFormerName(channel.name, channel.primaryId);
       index(channel);
     }
   }
@@ -361,8 +374,11 @@ public final class Channels {
     channel.restriction = block;
     channel.referral = offer;
     channel.receiveOrder.hideMissingBefore(Long.MAX_VALUE);
-    channel.replacedKeyHashes = block == null ? Fields.NO_LONGS : channel.replacedKeyHashes;
-    channel.formerName = "";
+    if (block == null) {
+      channel.replacedKeyHashes = Fields.NO_LONGS;
+      channel.deviceHistory.clear();
+    }
+    channel.formerNames.clear();
     channel.removed = true;
     removed.add(channel);
     try {
@@ -389,7 +405,7 @@ public final class Channels {
    */
   public void forget(Channel channel) {
     assert channel.removed : "only a removed channel can be forgotten";
-    Channel primary = find(channel.primaryId);
+    Channel primary = findContact(channel.primaryId);
     if (channel.restriction == null
         && channel.group == null
         && (primary == null || primary.removed)) {

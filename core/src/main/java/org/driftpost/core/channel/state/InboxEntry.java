@@ -68,6 +68,12 @@ public final class InboxEntry extends MessageEntry {
     return expirySeconds - Math.min(MAX_EXPIRY_MARGIN_SECONDS, marginSeconds);
   }
 
+  /** Passes the entry to another contact. */
+  public void moveTo(Channel author, long newOrderKey) {
+    channel = author;
+    orderKey = newOrderKey;
+  }
+
   @Override
   public boolean isListed() {
     return recordId >= 0 && !hasAnyFlag(HIDDEN | HELD);

@@ -43,6 +43,7 @@ public final class OutboxEntry extends MessageEntry {
   private static final int OPTION_REPEAT = 2;
   private static final int OPTION_LEFT_EARLIER = 4;
   private static final int OPTION_NEEDS_RECEIPT = 8;
+  private static final int OPTION_REDIRECTED = 16;
   private static final int FIXED_BYTES = 1 + 3 * 8 + 2 * 4;
 
   /** Version 1 has its latest envelope here, between the expiry and the creation time. */
@@ -71,6 +72,9 @@ public final class OutboxEntry extends MessageEntry {
 
   /** Whether a vaccine at one of its addresses may be that of another message. */
   public boolean needsReceipt;
+
+  /** When the message passed from another device or contact to its recipient, or 0. */
+  private long redirectedSeconds;
 
   /** In a resend, the {@link #getPosition} of the first send. */
   private long firstPosition;
@@ -126,6 +130,18 @@ public final class OutboxEntry extends MessageEntry {
     stream = 0;
     sequence = 0;
     repeat = false;
+    markRedirected();
+  }
+
+  /** Records that the message is for the next or current device of its contact. */
+  public void markRedirected() {
+    redirectedSeconds = channel.deviceHistory.getStartSeconds();
+  }
+
+  /** Returns whether the message went to the current device of {@code contact}, if to any. */
+  public boolean isForCurrentDevice(Channel contact) {
+    return contact.deviceHistory.isCurrentDeviceAt(
+        Math.max(createdSeconds, redirectedSeconds), contact.getDeviceHash());
   }
 
   public void copyPosition(OutboxEntry other) {
@@ -263,10 +279,14 @@ public final class OutboxEntry extends MessageEntry {
         (urgent ? OPTION_URGENT : 0)
             | (repeat ? OPTION_REPEAT : 0)
             | (leftEarlier ? OPTION_LEFT_EARLIER : 0)
-            | (needsReceipt ? OPTION_NEEDS_RECEIPT : 0));
+            | (needsReceipt ? OPTION_NEEDS_RECEIPT : 0)
+            | (redirectedSeconds != 0 ? OPTION_REDIRECTED : 0));
     Origin.encodeOptional(origin, output);
     if (origin != null) {
       output.putLong(firstPosition);
+    }
+    if (redirectedSeconds != 0) {
+      output.putInt((int) redirectedSeconds);
     }
   }
 
@@ -309,6 +329,7 @@ public final class OutboxEntry extends MessageEntry {
     if (version > 3) {
       entry.origin = Origin.decodeOptional(input);
       entry.firstPosition = entry.origin == null ? 0 : input.getLong();
+      entry.redirectedSeconds = (options & OPTION_REDIRECTED) == 0 ? 0 : Fields.getSeconds(input);
     }
     entry.getTransmission().loaded = true;
     return entry;

@@ -76,15 +76,39 @@ public final class ReceiveOrder {
       selectDevice(endedDeviceHash);
     }
     long rank = streams.get(streams.size() - 1).rank() + 1;
-    for (Stream stream : streams) {
-      if (stream.lastSequence() > 0) {
-        formerStreams.removeIf(former -> former.id() == stream.id());
-        formerStreams.add(stream);
-      }
-    }
-    formerStreams.subList(0, Math.max(0, formerStreams.size() - MAX_STREAM_COUNT)).clear();
+    streams.stream().filter(stream -> stream.lastSequence() > 0).forEach(this::addFormerStream);
     streams.clear();
     streams.add(new Stream(0, rank, 0));
+  }
+
+  /**
+   * Starts a session, and ranks the streams of {@code other} after all earlier ones. Returns what
+   * is added to each order key of {@code other}, whose device has {@code otherDeviceHash}.
+   */
+  public long appendOrder(ReceiveOrder other, long endedDeviceHash, long otherDeviceHash) {
+    startSession(endedDeviceHash);
+    other.startSession(otherDeviceHash);
+    selectDevice(other.deviceHash);
+    long rankOffset = streams.get(0).rank();
+    long keyOffset = rankOffset << Integer.SIZE;
+    for (Stream stream : other.formerStreams) {
+      addFormerStream(new Stream(stream.id(), stream.rank() + rankOffset, stream.lastSequence()));
+    }
+    streams.set(0, new Stream(0, other.streams.get(0).rank() + rankOffset, 0));
+    other
+        .missing
+        .tailMap(other.firstShownKey)
+        .forEach((firstKey, lastKey) -> putRange(firstKey + keyOffset, lastKey + keyOffset));
+    if (other.firstShownKey > 0 || other.firstCompleteKey > 0 || other.cancelledKeys.length > 0) {
+      firstCompleteKey = streams.get(0).getKey(0);
+    }
+    return keyOffset;
+  }
+
+  private void addFormerStream(Stream stream) {
+    formerStreams.removeIf(former -> former.id() == stream.id());
+    formerStreams.add(stream);
+    formerStreams.subList(0, Math.max(0, formerStreams.size() - MAX_STREAM_COUNT)).clear();
   }
 
   /**
