@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.List;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
@@ -58,6 +59,44 @@ class ZoneUpdateTest extends EndpointPairFixture {
     bob.homeZone = 2;
     exchangeEnvelopes(4);
     assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+  void receiptsReachATravellerInEitherZone(int currentZone, boolean hasReplyMessage) {
+    alice.tripZone = 2;
+    exchangeEnvelopes(RECEIPT_HOURS);
+    for (int i = 0; i < 10; i++) {
+      alice.send("bob", "text " + i);
+    }
+    bob.fetch(alice.takeEnvelopes());
+    if (hasReplyMessage) {
+      bob.send("alice", "reply");
+    }
+    clock.advanceSeconds(RECEIPT_HOURS * HOUR_SECONDS);
+    alice.fetch(selectZone(bob.takeEnvelopes(), currentZone));
+    assertThat(alice.getOutboxStates()).hasSize(10).containsOnly(SentMessage.State.DELIVERED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void refusalReachesATravellerInEitherZone(int currentZone) {
+    alice.tripZone = 2;
+    exchangeEnvelopes(RECEIPT_HOURS);
+    alice.send("bob", "before the restore");
+    List<byte[]> delayed = alice.takeEnvelopes();
+    bob.restore(bob.storage);
+    bob.fetch(delayed);
+    for (int hour = 0; hour < 2 * RECEIPT_HOURS; hour++) {
+      clock.advanceSeconds(HOUR_SECONDS);
+      alice.fetch(selectZone(bob.takeEnvelopes(), currentZone));
+      bob.fetch(alice.takeEnvelopes());
+    }
+    assertThat(alice.getOutboxStates()).containsExactly(SentMessage.State.REFUSED);
+  }
+
+  private static List<byte[]> selectZone(List<byte[]> envelopes, int zone) {
+    return envelopes.stream().filter(envelope -> Envelope.getZone(envelope, 0) == zone).toList();
   }
 
   @Test

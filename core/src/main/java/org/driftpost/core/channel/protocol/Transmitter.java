@@ -85,27 +85,36 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
       channel.markUnanswered(clock().getNowSeconds());
       outbox().checkAddressReuse(entry, chain.getEpoch(clock().getNowSeconds()));
     }
-    for (int zone : destinations) {
-      if (!Zones.covers(coveredZones, zone)) {
-        Packet packet = packets.createMessage(entry, text);
-        Sealed sealed = seal(channel, chain, packet, zone, true);
-        transmission.setLatestAddress(channel.session.getSendChainNumber(), sealed.index());
-        outbox().addEnvelope(entry, sealed.address());
-        if (packet.kind == Packet.Kind.MESSAGE) {
-          context
-              .listener()
-              .onEnvelopeCreated(entry.messageId, Envelope.getAddress(sealed.envelope(), 0), zone);
-        }
-        carrier().addOwnEnvelope(sealed.envelope(), getPriority(entry));
-        if (packet.keyShare != null) {
-          channels().save(channel);
-        } else {
-          channels().saveSendCount(channel, sealed.address().space(), sealed.index() + 1);
-        }
+    int[] newDestinations =
+        Arrays.stream(destinations).filter(zone -> !Zones.covers(coveredZones, zone)).toArray();
+    if (newDestinations.length > 0) {
+      Packet packet = packets.createMessage(entry, text);
+      int sizeClass = addOptions(channel, packet, newDestinations.length == destinations.length);
+      for (int zone : newDestinations) {
+        sendMessageToZone(entry, chain, packet, zone, sizeClass);
       }
     }
     outbox().save(entry, text);
     return true;
+  }
+
+  private void sendMessageToZone(
+      OutboxEntry entry, SendChain chain, Packet packet, int zone, int sizeClass) {
+    Channel channel = entry.channel;
+    Sealed sealed = seal(channel, chain, packet, zone, sizeClass);
+    entry.getTransmission().setLatestAddress(channel.session.getSendChainNumber(), sealed.index());
+    outbox().addEnvelope(entry, sealed.address());
+    if (packet.kind == Packet.Kind.MESSAGE) {
+      context
+          .listener()
+          .onEnvelopeCreated(entry.messageId, Envelope.getAddress(sealed.envelope(), 0), zone);
+    }
+    carrier().addOwnEnvelope(sealed.envelope(), getPriority(entry));
+    if (packet.keyShare != null) {
+      channels().save(channel);
+    } else {
+      channels().saveSendCount(channel, sealed.address().space(), sealed.index() + 1);
+    }
   }
 
   /**
@@ -297,7 +306,9 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
       Packet packet = packets.createPacket(channel, Packet.Kind.RECEIPT);
       packet.replyRequested = true;
       carrier()
-          .addOwnEnvelope(seal(channel, chain, packet, zone, false).envelope(), Priority.CONTROL);
+          .addOwnEnvelope(
+              seal(channel, chain, packet, zone, selectSizeClass(packet)).envelope(),
+              Priority.CONTROL);
       context.counters().add(Counter.RECEIPTS_SENT, 1);
     }
     return true;
@@ -309,9 +320,10 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
     if (chain == null || !canSend(chain, destinations)) {
       return false;
     }
+    Packet packet = packets.createPacket(channel, Packet.Kind.RECEIPT);
+    int sizeClass = addOptions(channel, packet, true);
     for (int zone : destinations) {
-      Packet packet = packets.createPacket(channel, Packet.Kind.RECEIPT);
-      carrier().addOwnEnvelope(seal(channel, chain, packet, zone, true).envelope(), priority);
+      carrier().addOwnEnvelope(seal(channel, chain, packet, zone, sizeClass).envelope(), priority);
       context.counters().add(Counter.RECEIPTS_SENT, 1);
     }
     return true;
@@ -332,11 +344,9 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
     return AddressSpace.pack(chain.getEpoch(clock().getNowSeconds()), zones().getSpaceZone(zone));
   }
 
-  private Sealed seal(
-      Channel channel, SendChain chain, Packet packet, int zone, boolean withOptions) {
+  private Sealed seal(Channel channel, SendChain chain, Packet packet, int zone, int sizeClass) {
     int space = getSpace(chain, zone);
     int index = takeIndex(channel, chain, space, packet);
-    int sizeClass = withOptions ? addOptions(channel, packet) : selectSizeClass(packet);
     return sealAt(chain, packet, zone, sizeClass, space, index);
   }
 
@@ -364,9 +374,12 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
     return new Sealed(envelope, address, index);
   }
 
-  /** Fills {@code packet} with options up to the size class that it returns. */
-  private int addOptions(Channel channel, Packet packet) {
-    boolean withReceipts = context.policy().sendsReceipts();
+  /**
+   * Fills {@code packet} with options up to the size class that it returns. They then count as
+   * sent, and the contact may be in either of its zones, so each zone gets the same packet.
+   */
+  private int addOptions(Channel channel, Packet packet, boolean goesToAllZones) {
+    boolean withReceipts = goesToAllZones && context.policy().sendsReceipts();
     int preferredBytes = packets.getPreferredBytes(channel, packet, withReceipts);
     int sizeClass = Envelope.selectSizeClass(ENVELOPE_OVERHEAD_BYTES + preferredBytes);
     if (sizeClass == Envelope.SIZE_CLASS_COUNT - 1
