@@ -2,6 +2,7 @@ package org.driftpost.replay.fault;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.driftpost.core.Node;
@@ -25,8 +26,15 @@ final class ConversationRun {
     CANCEL,
     RESEND,
     RESTORE,
-    OUTAGE
+    OUTAGE,
+    SECOND_INVITATION,
+    BLOCK_AND_UNBLOCK,
+    TRIP,
+    POWER_OFF
   }
+
+  private static final Set<Action> EXTENDED_ACTIONS =
+      EnumSet.range(Action.SECOND_INVITATION, Action.POWER_OFF);
 
   private static final List<String> OWNERS = List.of("office", "ben", "cai", "dawa", "eli");
   private static final int CAPACITY_BYTES = 400_000;
@@ -46,6 +54,7 @@ final class ConversationRun {
 
   private final SimulationContext context;
   private final Topology topology;
+  private final boolean extended;
   private final boolean hasGateways;
   private final boolean phonesMeet;
   private final int stepCount;
@@ -56,17 +65,28 @@ final class ConversationRun {
   private final List<Phone> phones;
   private final ConversationChecker checker;
   private final ConvergenceChecker convergence;
+  private final Trips trips;
+  private final Set<Device> poweredOff = new HashSet<>();
+  private long firstStepMillis = SimulationContext.START_MILLIS;
 
-  ConversationRun(SimulationContext context, boolean onlyRestores) {
+  ConversationRun(SimulationContext context, Simulator.Kind kind) {
     this.context = context;
-    hasGateways = context.drawChance(0.25);
+    boolean onlyRestores = kind == Simulator.Kind.RESTORES;
+    extended = kind == Simulator.Kind.EXTENDED;
+    hasGateways = context.drawChance(extended ? 0.5 : 0.25);
     phonesMeet = context.drawChance(0.25);
     topology = Topology.getEnrolled(context, hasGateways ? 2 : 1, hasGateways);
     // Each run enables only some actions, since one kind can mask the effects of another.
     for (Action action : Action.values()) {
-      if (context.drawChance(action == Action.RESTORE || action == Action.EDIT_GROUP ? 0.5 : 0.3)) {
+      boolean frequent = action == Action.RESTORE || action == Action.EDIT_GROUP;
+      if (EXTENDED_ACTIONS.contains(action)
+          ? extended && context.drawChance(0.6)
+          : context.drawChance(frequent ? 0.5 : 0.3)) {
         actions.add(action);
       }
+    }
+    if (!hasGateways) {
+      actions.remove(Action.TRIP);
     }
     if (onlyRestores) {
       actions.clear();
@@ -78,6 +98,7 @@ final class ConversationRun {
     phones = owners.phones;
     checker = new ConversationChecker(context, phones, owners.postsByText);
     convergence = new ConvergenceChecker(context, owners);
+    trips = new Trips(context, topology);
   }
 
   void run() {
@@ -91,6 +112,12 @@ final class ConversationRun {
     if (context.drawChance(0.85)) {
       runRoundTrip();
     }
+    if (extended && context.drawChance(0.1)) {
+      owners.addIdleChannels(context.drawElement(phones));
+    }
+    if (actions.contains(Action.POWER_OFF)) {
+      runDaysWithPowerOffs();
+    }
     for (int step = 0; step < stepCount; step++) {
       runStep();
     }
@@ -100,6 +127,10 @@ final class ConversationRun {
 
     converge(Integer.MAX_VALUE);
     int firstProbeIndex = owners.postCount;
+    if (actions.contains(Action.TRIP) && context.random.nextBoolean()) {
+      trips.startStatedTrip(context.drawElement(phones).device, 2 * SimulationContext.DAY_MILLIS);
+      runRoundTrip();
+    }
     sendProbes();
     converge(firstProbeIndex);
     advanceTime(SimulationContext.DAY_MILLIS);
@@ -188,12 +219,59 @@ final class ConversationRun {
           }
         }
       }
+      case SECOND_INVITATION -> owners.inviteAgain(phone);
+      case BLOCK_AND_UNBLOCK -> {
+        owners.block(phone);
+        if (context.random.nextBoolean()) {
+          runRoundTrip();
+        }
+        owners.unblock(phone);
+      }
+      case TRIP -> {
+        trips.startOrEndTrip(phone.device);
+        if (context.random.nextBoolean()) {
+          runRoundTrip();
+        }
+      }
+      case POWER_OFF ->
+          runPowerOff(devices.stream().filter(each -> context.drawChance(0.6)).toList());
       case OUTAGE -> {
-        if (context.nowMillis < SimulationContext.START_MILLIS + 6 * SimulationContext.DAY_MILLIS) {
+        if (context.nowMillis < firstStepMillis + 6 * SimulationContext.DAY_MILLIS) {
           context.log("everything in transit expires");
           advanceTime(4 * SimulationContext.DAY_MILLIS);
         }
       }
+    }
+  }
+
+  /** Lets the confirmed time of some devices fall behind, since it advances only with uptime. */
+  private void runDaysWithPowerOffs() {
+    List<Device> affected = devices.stream().filter(each -> context.drawChance(0.6)).toList();
+    for (int day = context.drawSkewed(12); day > 0; day--) {
+      runPowerOff(affected);
+      runRoundTrip();
+      advanceTime(context.random.nextLong(12 * SimulationContext.HOUR_MILLIS));
+    }
+    firstStepMillis = context.nowMillis;
+  }
+
+  /** Switches {@code affected} off for 8 to 16 hours, in which the other devices keep meeting. */
+  private void runPowerOff(List<Device> affected) {
+    context.recordEvent(Statistic.POWER_OFFS, "%s are switched off", affected);
+    for (Device device : affected) {
+      device.endDiskFault();
+      if (context.random.nextBoolean()) {
+        device.callNode(Node::close);
+        device.cyclePower();
+      }
+    }
+    poweredOff.addAll(affected);
+    meetCarriers();
+    advanceTime(context.random.nextLong(8, 17) * SimulationContext.HOUR_MILLIS);
+    poweredOff.clear();
+    for (Device device : affected) {
+      device.cyclePower();
+      device.moveTo(device.site);
     }
   }
 
@@ -228,6 +306,10 @@ final class ConversationRun {
   /** Runs round trips without faults until nothing is pending. */
   private void converge(int firstProbeIndex) {
     context.count(Statistic.CONVERGENCE_CHECKS);
+    if (actions.contains(Action.TRIP) && firstProbeIndex == Integer.MAX_VALUE) {
+      // A device that is not yet a contact knows only the home zone.
+      phones.forEach(phone -> trips.endTrip(phone.device));
+    }
     int deadline = DEADLINE_ROUND_TRIPS;
     for (int roundTrip = 1; ; roundTrip++) {
       context.count(Statistic.ROUND_TRIPS_TO_CONVERGE);
@@ -262,20 +344,27 @@ final class ConversationRun {
         owners.confirmContacts(phone);
         owners.resend(phone, Set.of(SentMessage.State.REFUSED));
       }
-      for (int pass = 0; pass < 2; pass++) {
-        for (Phone phone : phones) {
-          meet(phone.device, carriers.get(phone.device.homeSite), LinkGroup.PERFECT);
-        }
-        if (pass == 0) {
-          meet(carriers.get(0), carriers.get(1), LinkGroup.PERFECT);
-        }
-      }
+      meetCarriers();
       advanceTime(ONE_WAY_MILLIS);
+    }
+  }
+
+  private void meetCarriers() {
+    for (int pass = 0; pass < 2; pass++) {
+      for (Phone phone : phones) {
+        meet(phone.device, carriers.get(phone.device.site), LinkGroup.PERFECT);
+      }
+      if (pass == 0) {
+        meet(carriers.get(0), carriers.get(1), LinkGroup.PERFECT);
+      }
     }
   }
 
   /** Runs an encounter, if the run's topology lets these two meet. */
   private void meet(Device first, Device second, LinkGroup.Conditions conditions) {
+    if (poweredOff.contains(first) || poweredOff.contains(second)) {
+      return;
+    }
     LinkProperties link =
         conditions.equals(LinkGroup.PERFECT)
             ? LinkGroup.FAST_LINK
@@ -283,9 +372,9 @@ final class ConversationRun {
     boolean gateways = hasGateways && carriers.containsAll(List.of(first, second));
     boolean mayMeet = phonesMeet || carriers.contains(first) || carriers.contains(second);
     if (context.countIf(gateways, Statistic.GATEWAY_LINKS)
-        || (mayMeet && first.homeSite == second.homeSite)) {
-      first.moveTo(first.homeSite);
-      second.moveTo(second.homeSite);
+        || (mayMeet && first.site == second.site)) {
+      first.moveTo(first.site);
+      second.moveTo(second.site);
       LinkGroup.runEncounter(first, second, conditions, gateways ? LinkGroup.GATEWAY_LINK : link);
       checker.checkChangedPhones();
     }
@@ -293,6 +382,8 @@ final class ConversationRun {
 
   private void advanceTime(long millis) {
     context.nowMillis += millis;
-    devices.forEach(device -> device.callNode(Node::runDueTasks));
+    devices.stream()
+        .filter(device -> !poweredOff.contains(device))
+        .forEach(device -> device.callNode(Node::runDueTasks));
   }
 }

@@ -19,12 +19,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The owners' actions in a {@link ConversationRun}. Each also updates what the checkers expect. */
 final class Owners {
+  private static final String INVITATION_SUFFIX = "-invitation";
+
   /** The first is the office, which invites every other one, introduces them and replaces them. */
   final List<Phone> phones = new ArrayList<>();
 
   final List<GroupModel> groups = new ArrayList<>();
   final Map<String, Post> postsByText = new LinkedHashMap<>();
   int postCount;
+  private int invitationCount;
 
   private final SimulationContext context;
   private final List<Runnable> erasureChecks = new ArrayList<>();
@@ -40,9 +43,46 @@ final class Owners {
     String invitation =
         replaced == null
             ? office.getMessenger().createInvitation(phone.owner)
-            : office.getMessenger().replaceContact(phone.owner);
+            : office.getMessenger().replaceContact(office.getContactName(phone.owner));
     phone.getMessenger().acceptInvitation(office.owner, invitation);
     office.addPeer(phone);
+  }
+
+  /** Exchanges another invitation with a contact, which may rename that contact on either side. */
+  void inviteAgain(Phone inviter) {
+    Phone invitee = context.drawOther(phones, inviter);
+    Contact known = invitee.findConnected(inviter);
+    if (known == null || !inviter.peers.contains(invitee) || !inviter.mayConnect(invitee)) {
+      return;
+    }
+    String suffix = INVITATION_SUFFIX + invitationCount++;
+    String name = context.random.nextBoolean() ? known.name() : inviter.owner + suffix;
+    context.recordEvent(
+        Statistic.SECOND_INVITATIONS,
+        "%s invites %s%s, who calls it %s",
+        inviter,
+        invitee,
+        suffix,
+        name);
+    // A call that a crash interrupts may have taken effect, so that its repetition is refused.
+    inviter.change(messenger -> messenger.createInvitation(invitee.owner + suffix));
+    Contact invited = inviter.getMessenger().findContact(invitee.owner + suffix);
+    String uri = invited == null ? null : inviter.getMessenger().findInvitation(invited.id());
+    if (uri != null) {
+      invitee.change(messenger -> messenger.acceptInvitation(name, uri));
+    }
+  }
+
+  /** Gives {@code phone} channels whose addresses compete with those of its real contacts. */
+  void addIdleChannels(Phone phone) {
+    int channelCount = context.random.nextInt(30, 120);
+    context.recordEvent(
+        Statistic.PHONES_WITH_MANY_CHANNELS, "%s gets %s idle channels", phone, channelCount);
+    int zone = phone.device.getNode().getStatus().homeZone();
+    for (int i = 0; i < channelCount; i++) {
+      byte[] secret = context.createRandomSource().nextBytes(32);
+      phone.getMessenger().importChannel("idle" + i, secret, true, zone);
+    }
   }
 
   void replacePhone(Phone old, Phone replacement) {
@@ -67,6 +107,12 @@ final class Owners {
   private void cutOff(Phone phone, Phone other) {
     phone.distrusted.add(other);
     phone.removePeer(other);
+    // An open invitation would admit that device again.
+    for (Contact contact : phone.listContacts(other.owner)) {
+      if (contact.hasInvitation() && contact.name().contains(INVITATION_SUFFIX)) {
+        phone.change(messenger -> messenger.removeContact(contact.name()));
+      }
+    }
     for (Post post : listPosts(post -> post.author == phone)) {
       SentMessage sent = phone.getMessenger().findSentMessage(post.id);
       if (sent != null && sent.state() == SentMessage.State.QUEUED) {
@@ -167,7 +213,8 @@ final class Owners {
             .filter(peer -> context.drawChance(0.8))
             .map(peer -> peer.owner)
             .toList();
-    creator.change(messenger -> messenger.createGroup(group.name, owners, announceOnly));
+    List<String> names = owners.stream().map(creator::getContactName).toList();
+    creator.change(messenger -> messenger.createGroup(group.name, names, announceOnly));
     if (creator.findGroup(group) != null) {
       context.log("%s creates %s of %s", creator, group, owners);
       groups.add(group);
@@ -181,10 +228,10 @@ final class Owners {
     Contact contact = group.creator.findGroup(group);
     Set<String> owners = group.creator.getRoster(group);
     boolean member = !owners.remove(phone.owner) && owners.add(phone.owner);
+    List<String> names = owners.stream().map(group.creator::getContactName).toList();
     if (contact != null
         && (!member || group.creator.peers.contains(phone))
-        && group.creator.change(
-            messenger -> messenger.setGroupMembers(contact.id(), List.copyOf(owners)))) {
+        && group.creator.change(messenger -> messenger.setGroupMembers(contact.id(), names))) {
       context.log("%s sets %s to %s", group.creator, group, owners);
       context.count(member ? Statistic.MEMBERS_ADDED : Statistic.MEMBERS_REMOVED);
       recordChange(group, group.creator, phone.owner, member);

@@ -1,5 +1,6 @@
 package org.driftpost.replay.fault;
 
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -122,12 +123,21 @@ final class Phone implements Device.Observer {
     return null;
   }
 
-  /** If a restored invitation holds {@code baseName}, a team connects that worker under another. */
+  /**
+   * A second invitation renames a contact. If a restored invitation holds {@code baseName}, a team
+   * connects that worker under another name.
+   */
   String getContactName(String baseName) {
     Contact named = getMessenger().findContact(baseName);
+    if (named == null) {
+      return listContacts(baseName).stream()
+          .min(Comparator.comparing(Contact::hasInvitation))
+          .map(Contact::name)
+          .orElse(baseName);
+    }
     for (Phone peer : peers) {
       Contact connected = peer.owner.equals(baseName) ? findConnected(peer) : null;
-      if (connected != null && named != null && named.state() == Contact.State.INVITED) {
+      if (connected != null && named.state() == Contact.State.INVITED) {
         return connected.name();
       }
     }

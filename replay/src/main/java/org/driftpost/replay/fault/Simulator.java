@@ -27,10 +27,15 @@ public final class Simulator {
     CONVERSATION,
     KEYS,
     /** A long conversation whose only action is a restore, so that resets meet earlier ones. */
-    RESTORES
+    RESTORES,
+    /**
+     * A conversation with second invitations, short blocks, trips, power-offs and idle channels.
+     */
+    EXTENDED
   }
 
   public static final long FIRST_RESTORES_SEED = 1_000_000_000_000L;
+  public static final long FIRST_EXTENDED_SEED = 2 * FIRST_RESTORES_SEED;
 
   /** The totals of a set of runs, and why each failed seed failed. */
   public record Result(Map<Statistic, Long> statistics, SortedMap<Long, Throwable> failures) {}
@@ -71,8 +76,7 @@ public final class Simulator {
     try {
       switch (getKind(seed)) {
         case STORAGE -> runStorage(context);
-        case CONVERSATION -> new ConversationRun(context, false).run();
-        case RESTORES -> new ConversationRun(context, true).run();
+        case CONVERSATION, RESTORES, EXTENDED -> new ConversationRun(context, getKind(seed)).run();
         case KEYS -> new KeyRun(context).run();
       }
     } catch (RuntimeException | Error e) {
@@ -86,7 +90,7 @@ public final class Simulator {
 
   private static Kind getKind(long seed) {
     if (seed >= FIRST_RESTORES_SEED) {
-      return Kind.RESTORES;
+      return seed < FIRST_EXTENDED_SEED ? Kind.RESTORES : Kind.EXTENDED;
     }
     return seed % 10 < 5 ? Kind.STORAGE : seed % 10 < 9 ? Kind.CONVERSATION : Kind.KEYS;
   }

@@ -30,12 +30,20 @@ class SimulatorTest {
 
   private static Simulator.Result getResult(Simulator.Kind kind) throws InterruptedException {
     if (!RESULTS.containsKey(kind)) {
-      long firstSeed = kind == Simulator.Kind.RESTORES ? Simulator.FIRST_RESTORES_SEED : 1;
-      int seedCount = kind == Simulator.Kind.RESTORES ? 100 : 800;
       RESULTS.put(
-          kind, Simulator.runSeeds(firstSeed, firstSeed + seedCount - 1, Set.of(kind), 2, null));
+          kind,
+          switch (kind) {
+            case RESTORES -> runSeeds(kind, Simulator.FIRST_RESTORES_SEED, 100);
+            case EXTENDED -> runSeeds(kind, Simulator.FIRST_EXTENDED_SEED, 60);
+            default -> runSeeds(kind, 1, 800);
+          });
     }
     return RESULTS.get(kind);
+  }
+
+  private static Simulator.Result runSeeds(Simulator.Kind kind, long firstSeed, int seedCount)
+      throws InterruptedException {
+    return Simulator.runSeeds(firstSeed, firstSeed + seedCount - 1, Set.of(kind), 2, null);
   }
 
   @ParameterizedTest
