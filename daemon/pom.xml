@@ -18,6 +18,11 @@
       <artifactId>jackson-dataformat-toml</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.eclipse.jetty</groupId>
+      <artifactId>jetty-server</artifactId>
+      <version>12.1.13</version>
+    </dependency>
+    <dependency>
       <groupId>io.prometheus</groupId>
       <artifactId>prometheus-metrics-exposition-textformats</artifactId>
       <version>1.10.0</version>
@@ -32,7 +37,7 @@
       <artifactId>dbus-java-transport-native-unixsocket</artifactId>
       <version>5.2.2</version>
     </dependency>
-    <!-- Silences dbus-java, whose log would name peers. -->
+    <!-- Silences dbus-java and Jetty, whose logs would name peers and contacts. -->
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-nop</artifactId>

@@ -32,6 +32,8 @@ raise the number of clients needed. A non-blocking server (Jetty, Netty) adds se
 are queued, interrupt those whose client has made no progress for 1 s. A slow reader is left alone as long as a thread is free. With that
 timeout disabled, `ApiOverloadTest` fails by its socket timeout.
 
+That did not hold against hundreds of connections, so release 0.4.0 uses Jetty ([CL9](bugs/CL9.md)). The timeout remains for clients with a token.
+
 ## Large bodies
 
 A limit on bytes does not bound a JSON tree: `[],` takes 3 bytes on the wire, and tens of bytes in memory. The parser now stops at 8,192 tokens

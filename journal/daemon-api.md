@@ -3,7 +3,7 @@
 **Problem.** A box must answer within 2 s of starting in a 64 MB heap, and commands must behave the same with and without a daemon.
 
 **Server.** The JDK's `com.sun.net.httpserver` met both limits at the first attempt, so Javalin (Jetty and Kotlin) was not measured. Its `nodelay` property is set,
-because it writes headers and body separately.
+because it writes headers and body separately. Release 0.4.0 replaced it by Jetty ([CL9](bugs/CL9.md)).
 
 **One code path.** `NodeApi` maps a route and JSON parameters to a JSON result. The server calls it on the event loop; a command that gets the directory's lock calls it
 directly. `receive --wait` polls: a long request would hand messages to a client that had been killed.

@@ -135,9 +135,11 @@ class HttpApiTest {
   @Test
   void foreignHostOrOriginIsRefusedEvenWithTheToken() throws IOException {
     String request = "GET /v1/status";
-    for (String host : List.of("Host: page.example", "Host: 127.0.0.1.example", "Accept: */*")) {
+    for (String host : List.of("Host: page.example", "Host: 127.0.0.1.example")) {
       assertThat(sendRaw(request, "", host, tokenHeader).statusCode()).isEqualTo(403);
     }
+    // HTTP/1.1 requires the header Host.
+    assertThat(sendRaw(request, "", tokenHeader).statusCode()).isEqualTo(400);
     for (String origin : List.of("http://page.example", "http://127.0.0.1:1", "null")) {
       assertThat(send(request, "", "Origin: " + origin).statusCode()).isEqualTo(403);
     }
@@ -150,7 +152,8 @@ class HttpApiTest {
     assertThat(page.statusCode()).isEqualTo(200);
     assertThat(page.headers()).contains("default-src 'self'", "frame-ancestors 'none'");
     assertThat(page.body()).doesNotContain(phone.directory().loadApiToken());
-    assertThat(send("GET /../api-token", "").statusCode()).isEqualTo(404);
+    assertThat(send("GET /../api-token", "").statusCode()).isEqualTo(400);
+    assertThat(send("GET /js/../api-token", "").statusCode()).isEqualTo(404);
   }
 
   @Test

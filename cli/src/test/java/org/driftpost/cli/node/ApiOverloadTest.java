@@ -2,11 +2,11 @@ package org.driftpost.cli.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.StringWriter;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Large bodies and stalled clients, against a daemon process with the smallest supported heap. */
 class ApiOverloadTest {
@@ -98,23 +97,20 @@ class ApiOverloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "At its limit, the JDK's server refuses the new connection, not an idle one",
-      withExceptions = AssertionError.class)
-  void idleConnectionsDoNotBlockTheApi(@TempDir Path root) throws Exception {
-    TestNode other = TestNode.create(root, "phone");
+  void authenticatedClientsThatStallAreDisconnected() throws Exception {
     List<Socket> sockets = new ArrayList<>();
-    try (DaemonProcess process = other.startProcess()) {
-      process.getStatus();
-      URI url = URI.create(process.getDirectory().readApiAddress());
-      for (int index = 0; index < 520; index++) {
-        sockets.add(new Socket(url.getHost(), url.getPort()));
+    try {
+      for (int index = 0; index < CLIENT_COUNT; index++) {
+        sockets.add(openSocket());
+        // The body never arrives.
+        String request =
+            "%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: 9\r\n\r\n"
+                .formatted(SEND, daemon.getDirectory().loadApiToken());
+        sockets.get(index).getOutputStream().write(request.getBytes(UTF_8));
       }
-      try (Socket socket = new Socket(url.getHost(), url.getPort())) {
-        // A refusal is an empty response or a reset, depending on when the request arrives.
-        String response = assertDoesNotThrow(() -> exchangeText(socket, "/openapi.json"));
-        assertThat(response).startsWith("HTTP/1.1 200");
-      }
+
+      assertThat(sendRequest("GET /v1/status", "")).isEqualTo(200);
+      assertThat(sockets.get(0).getInputStream().read()).isEqualTo(-1);
     } finally {
       for (Socket socket : sockets) {
         socket.close();
@@ -122,20 +118,61 @@ class ApiOverloadTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The JDK's server answers a malformed URL itself, in HTML",
-      withExceptions = AssertionError.class)
-  void malformedUrlGetsAJsonError() throws IOException {
-    try (Socket socket = openSocket()) {
-      assertThat(exchangeText(socket, "/v1/inbox?contact=%zz")).contains("\"code\"");
+  /** The server accepts connections in order, so the request finds the limit of 512 reached. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "GET /v1/st",
+        "POST /v1/session HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9\r\n\r\n{"
+      })
+  void stalledConnectionsDoNotBlockTheApi(String requestStart) throws Exception {
+    List<Socket> sockets = new ArrayList<>();
+    try (Socket eventSocket = openSocket()) {
+      BufferedReader events = writeRequest(eventSocket, "GET /v1/events", "");
+      assertThat(events.readLine()).contains("200");
+      for (int index = 0; index < 600; index++) {
+        sockets.add(openSocket());
+        sockets.get(index).getOutputStream().write(requestStart.getBytes(UTF_8));
+      }
+
+      assertThat(sendRequest("GET /v1/status", "")).isEqualTo(200);
+      // The oldest connection has an authenticated request, and so still gets events.
+      node.run("invite", "create", "stalled " + requestStart.length());
+      assertThat(events.lines().filter("event: changed"::equals).limit(2).count()).isEqualTo(2);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
     }
   }
 
-  private static String exchangeText(Socket socket, String target) throws IOException {
-    String request = "GET " + target + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
-    socket.getOutputStream().write(request.getBytes(UTF_8));
-    return new String(socket.getInputStream().readAllBytes(), UTF_8);
+  @ParameterizedTest
+  @ValueSource(strings = {"/v1/inbox?contact=%zz", "/v1/%zz", "/v1/inbox?contact=a b", "/../x"})
+  void malformedUrlGetsAJsonError(String target) throws IOException {
+    assertThat(exchangeText(target)).startsWith("HTTP/1.1 400").contains("\"code\":\"malformed\"");
+  }
+
+  @Test
+  void longUrlGetsAJsonError() throws IOException {
+    assertThat(exchangeText("/v1/inbox?contact=" + "a".repeat(17_000)))
+        .startsWith("HTTP/1.1 414")
+        .contains("\"code\":\"too_large\"");
+  }
+
+  @Test
+  void streamedResponseIsChunkedOnAConnectionThatCloses() throws IOException {
+    assertThat(exchangeText("/v1/backup"))
+        .containsIgnoringCase("Transfer-Encoding: chunked")
+        .endsWith("\r\n0\r\n\r\n");
+  }
+
+  private static String exchangeText(String target) throws IOException {
+    try (Socket socket = openSocket()) {
+      StringWriter response = new StringWriter();
+      writeRequest(socket, "GET " + target, "", "Connection: close\r\n").transferTo(response);
+      return response.toString();
+    }
   }
 
   private static void checkConcurrentRequests(
@@ -155,16 +192,24 @@ class ApiOverloadTest {
   }
 
   private static int sendRequest(String operation, String body) throws IOException {
-    String request =
-        "%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
-            .formatted(
-                operation, daemon.getDirectory().loadApiToken(), body.getBytes(UTF_8).length, body);
     try (Socket socket = openSocket()) {
-      socket.getOutputStream().write(request.getBytes(UTF_8));
-      String statusLine =
-          new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine();
-      return Integer.parseInt(statusLine.substring(9, 12));
+      return Integer.parseInt(writeRequest(socket, operation, body).readLine().substring(9, 12));
     }
+  }
+
+  /** Sends an authenticated request, and returns the reader of its response. */
+  private static BufferedReader writeRequest(
+      Socket socket, String operation, String body, String... headerLines) throws IOException {
+    String request =
+        "%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n%s\r\n%s"
+            .formatted(
+                operation,
+                daemon.getDirectory().loadApiToken(),
+                body.getBytes(UTF_8).length,
+                String.join("", headerLines),
+                body);
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
   }
 
   private static Socket openSocket() throws IOException {

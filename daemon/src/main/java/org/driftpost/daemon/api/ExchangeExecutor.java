@@ -11,7 +11,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Runs HTTP exchanges on a fixed number of threads. The JDK's server blocks a thread for as long as
+ * Runs HTTP exchanges on a fixed number of threads. An exchange blocks its thread for as long as
  * its client neither sends nor reads, so while exchanges are queued, stalled ones are interrupted,
  * which closes their connections. Thread-safe.
  */

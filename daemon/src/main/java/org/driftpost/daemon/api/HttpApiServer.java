@@ -5,20 +5,16 @@ import static org.driftpost.daemon.api.ApiExchange.JSON_TYPE;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.SequenceWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.BindException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
+import java.nio.channels.ServerSocketChannel;
+import java.util.Map;
 import java.util.concurrent.Callable;
-import org.driftpost.core.model.RefusedException;
+import java.util.concurrent.ConcurrentHashMap;
 import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.daemon.host.Metrics;
-import org.driftpost.daemon.host.StateFiles;
 import org.driftpost.host.api.ApiError;
 import org.driftpost.host.api.ApiRequest;
 import org.driftpost.host.api.Json;
@@ -28,28 +24,41 @@ import org.driftpost.host.api.Parameters;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.api.Scope;
 import org.driftpost.host.api.WebResource;
-import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.loop.EventLoop;
 import org.driftpost.host.storage.StoreSnapshot;
 import org.driftpost.host.udp.SocketAddresses;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.io.Connection;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.component.LifeCycle;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the API and the chat page on a loopback address, with the JDK's HTTP server. */
+/**
+ * Serves the API and the chat page on a loopback address. Only an authenticated request gets a
+ * thread that may wait for its client.
+ */
 public final class HttpApiServer implements Closeable {
   private static final int THREAD_COUNT = EventStream.MAX_CLIENTS + 8;
   private static final int MAX_BUFFERED_ITEM_COUNT = 1000;
-  private static final int MAX_BIND_COUNT = 100;
+  private static final int MAX_CONNECTION_COUNT = 512;
+  private static final int MAX_HEADER_BYTES = 16 * 1024;
+  private static final int IO_THREAD_COUNT = 6;
 
-  static {
-    // Headers and body are separate writes, which Nagle's algorithm would delay by 40 ms.
-    System.setProperty("sun.net.httpserver.nodelay", "true");
-    // Seconds for a request to arrive.
-    System.setProperty("sun.net.httpserver.maxReqTime", "10");
-    // Each open connection holds buffers of about 30 KB.
-    System.setProperty("jdk.httpserver.maxConnections", "512");
-  }
+  private final Server server = new Server(new QueuedThreadPool(IO_THREAD_COUNT, 2));
+  private final ConnectionLimiter limiter = new ConnectionLimiter(MAX_CONNECTION_COUNT);
+  private final InetSocketAddress localAddress;
 
-  private final HttpServer server;
+  /** All responses share these arrays, so a client that does not read holds no copy. */
+  private final Map<String, byte[]> resourcesByPath = new ConcurrentHashMap<>();
+
   private final ExchangeExecutor executor = new ExchangeExecutor(THREAD_COUNT);
   private final Object networkFileLock = new Object();
   private final ApiCredentials credentials;
@@ -70,91 +79,91 @@ public final class HttpApiServer implements Closeable {
     this.host = host;
     this.events = events;
     api = new NodeApi(host);
-    server =
-        address == null ? bindStablePort(host, ownerToken, loop.getLog()) : bindAddress(address);
-    credentials = new ApiCredentials(ownerToken, server.getAddress().getPort());
-    server.setExecutor(executor);
-    server.createContext("/", this::handleExchange);
-    server.start();
+    ServerSocketChannel channel =
+        address == null
+            ? ApiSocket.bindStablePort(host, ownerToken, loop.getLog())
+            : ApiSocket.bindAddress(address);
+    localAddress = (InetSocketAddress) channel.getLocalAddress();
+    credentials = new ApiCredentials(ownerToken, localAddress.getPort());
+    startServer(channel);
   }
 
   public String getBaseUrl() {
-    return "http://" + SocketAddresses.format(server.getAddress());
+    return "http://" + SocketAddresses.format(localAddress);
   }
 
   @Override
   public synchronized void close() {
-    server.stop(0);
+    LifeCycle.stop(server);
     executor.shutDown();
   }
 
-  /**
-   * Binds the port of the daemon's last run, because an open chat page reconnects only there. A
-   * file records each move to a later port of the directory's sequence, so that no start moves
-   * back.
-   */
-  private static HttpServer bindStablePort(HostedNode host, String ownerToken, DaemonLog log)
-      throws IOException {
-    Path file = host.getDirectory().resolve("api-port-index");
-    String text = StateFiles.readText(file);
-    int lastIndex = text.matches("[0-9]{1,9}") ? Integer.parseInt(text) : 0;
-    for (int index = lastIndex; ; index++) {
-      int port = ApiCredentials.derivePort(ownerToken, index);
-      try {
-        HttpServer server =
-            HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
-        if (index != lastIndex) {
-          log.logWarning("the API's last port is in use; run 'driftpost chat' again");
-          StateFiles.tryWrite(file, String.valueOf(index), log);
-        }
-        return server;
-      } catch (BindException e) {
-        if (index == lastIndex + MAX_BIND_COUNT) {
-          throw new IOException("cannot serve the API on loopback: " + e.getMessage(), e);
-        }
-      }
-    }
+  private void startServer(ServerSocketChannel channel) throws IOException {
+    HttpConfiguration configuration = new HttpConfiguration();
+    configuration.setSendServerVersion(false);
+    configuration.setRequestHeaderSize(MAX_HEADER_BYTES);
+    // The cache takes about 100 KB for each connection.
+    configuration.setHeaderCacheSize(0);
+    ServerConnector connector =
+        new ServerConnector(server, 0, 1, new HttpConnectionFactory(configuration));
+    connector.setIdleTimeout(ApiExchange.IDLE_TIMEOUT_MILLIS);
+    connector.addEventListener(limiter);
+    connector.open(channel);
+    server.addConnector(connector);
+    server.setErrorHandler(this::handleProtocolError);
+    server.setHandler(
+        new Handler.Abstract() {
+          @Override
+          public boolean handle(Request request, Response response, Callback callback) {
+            ApiExchange exchange = new ApiExchange(request, response, callback, executor);
+            runStep(exchange, () -> dispatchRequest(exchange));
+            return true;
+          }
+        });
+    LifeCycle.start(server);
   }
 
-  private static HttpServer bindAddress(InetSocketAddress address) throws IOException {
-    String text = SocketAddresses.format(address);
-    if (!address.getAddress().isLoopbackAddress()) {
-      throw new RefusedException(
-          "--api " + text + " is not a loopback address; use an SSH tunnel for remote access");
-    }
+  /** Answers a request that is not valid HTTP. Jetty has set the status code. */
+  private boolean handleProtocolError(Request request, Response response, Callback callback) {
+    int statusCode = response.getStatus();
+    ApiError error =
+        switch (statusCode) {
+          case HttpStatus.URI_TOO_LONG_414, HttpStatus.REQUEST_HEADER_FIELDS_TOO_LARGE_431 ->
+              new ApiError(
+                  statusCode,
+                  "too_large",
+                  "the URL and the headers exceed " + MAX_HEADER_BYTES + " bytes");
+          case HttpStatus.INTERNAL_SERVER_ERROR_500, HttpStatus.SERVICE_UNAVAILABLE_503 ->
+              new ApiError(statusCode, "unavailable", "the request was aborted");
+          default ->
+              new ApiError(statusCode, "malformed", "the URL or a header is not valid HTTP/1.1");
+        };
+    new ApiExchange(request, response, callback, executor).sendError(error);
+    return true;
+  }
+
+  /** Runs a part of an exchange, and ends the exchange if that part fails. */
+  private void runStep(ApiExchange exchange, ApiExchange.Step step) {
     try {
-      return HttpServer.create(address, 0);
+      step.run();
     } catch (IOException e) {
-      throw new IOException("cannot serve the API on " + text + ": " + e.getMessage(), e);
-    }
-  }
-
-  private void handleExchange(HttpExchange http) throws IOException {
-    WebResource.HEADERS.forEach(http.getResponseHeaders()::set);
-    ApiExchange exchange = new ApiExchange(http, executor);
-    try {
-      dispatchRequest(exchange, http.getRequestMethod(), http.getRequestURI().getPath());
+      exchange.abortConnection(e);
     } catch (RuntimeException e) {
       ApiError error = ApiError.convertException(e);
       if (!error.isRefusal() && !(e instanceof ApiError)) {
         loop.reportFailure(e);
       }
-      exchange.sendJson(error.getStatusCode(), error.toJson());
+      exchange.sendError(error);
+    } catch (Error e) {
+      exchange.abortConnection(e);
+      throw e;
     }
-    // After an exception the server drops the connection. Closing the exchange instead would make a
-    // partial chunked response look complete.
-    http.close();
   }
 
-  private void dispatchRequest(ApiExchange exchange, String method, String path)
-      throws IOException {
+  private void dispatchRequest(ApiExchange exchange) throws IOException {
     exchange.checkOrigin();
-
-    WebResource resource = method.equals("GET") ? WebResource.open(path) : null;
-    if (resource != null) {
-      try (InputStream content = resource.content()) {
-        exchange.sendBytes(200, resource.contentType(), content.readAllBytes());
-      }
+    String path = exchange.getPath();
+    if (exchange.getMethod().equals("GET") && trySendResource(exchange, path)) {
       return;
     }
     Scope scope =
@@ -163,6 +172,36 @@ public final class HttpApiServer implements Closeable {
             : exchange.authenticate(credentials);
     Route route = exchange.findRoute();
     scope.checkAccess(route);
+    if (route == Route.START_SESSION) {
+      exchange.readAnonymousBody(body -> runStep(exchange, () -> startSession(exchange, body)));
+      return;
+    }
+    Connection connection = exchange.getConnection();
+    limiter.markBusy(connection);
+    exchange.suspendIdleTimeout(() -> limiter.markIdle(connection));
+    executor.execute(() -> runStep(exchange, () -> serveRoute(exchange, route)));
+  }
+
+  private boolean trySendResource(ApiExchange exchange, String path) throws IOException {
+    WebResource resource = WebResource.open(path);
+    if (resource == null) {
+      return false;
+    }
+    try (InputStream content = resource.content()) {
+      byte[] bytes = content.readAllBytes();
+      exchange.sendBytesAsync(
+          200, resource.contentType(), resourcesByPath.computeIfAbsent(path, unused -> bytes));
+    }
+    return true;
+  }
+
+  private void startSession(ApiExchange exchange, byte[] body) throws IOException {
+    ApiRequest request = exchange.parseRequest(Route.START_SESSION, body);
+    String nonce = new Parameters(request.route(), request.parameters()).getText("nonce");
+    exchange.sendJsonAsync(200, credentials.answerChallenge(nonce));
+  }
+
+  private void serveRoute(ApiExchange exchange, Route route) throws IOException {
     if (ApiExchange.hasNetworkFile(route)) {
       // The smallest heap holds only one such body.
       synchronized (networkFileLock) {
@@ -171,28 +210,27 @@ public final class HttpApiServer implements Closeable {
     } else {
       executeRequest(exchange.readRequest(route), exchange);
     }
+    exchange.completeResponse();
   }
 
   private void executeRequest(ApiRequest request, ApiExchange exchange) throws IOException {
     Route route = request.route();
     Parameters parameters = new Parameters(route, request.parameters());
     switch (route) {
-      case START_SESSION ->
-          exchange.sendJson(200, credentials.answerChallenge(parameters.getText("nonce")));
       case WATCH_EVENTS -> events.serveClient(exchange);
       case WIPE_NODE -> wipeNode(request, exchange);
       case EXPORT_BACKUP -> sendBackup(exchange);
-      case SAVE_BACKUP -> exchange.sendJson(200, saveBackup(parameters.getText("passphrase")));
+      case SAVE_BACKUP -> exchange.sendJson(saveBackup(parameters.getText("passphrase")));
       case LIST_INBOX, LIST_OUTBOX -> sendMessages(request, exchange);
       case GET_METRICS ->
-          exchange.sendBytes(200, Metrics.CONTENT_TYPE, executeOnNode(request).binaryValue());
+          exchange.sendBytes(Metrics.CONTENT_TYPE, executeOnNode(request).binaryValue());
       default -> {
         JsonNode result = executeOnNode(request);
         if (Math.max(result.size(), result.path("conversations").size())
             > MAX_BUFFERED_ITEM_COUNT) {
           Json.getMapper().writeValue(exchange.startChunked(JSON_TYPE), result);
         } else {
-          exchange.sendJson(200, result);
+          exchange.sendJson(result);
         }
       }
     }
@@ -204,7 +242,7 @@ public final class HttpApiServer implements Closeable {
         MessageListing.open(request, page -> executeOnNode(new ApiRequest(request.route(), page)));
     JsonNode page = pager.readPage();
     if (!pager.hasNextPage()) {
-      exchange.sendJson(200, page);
+      exchange.sendJson(page);
       return;
     }
     // After a failure the writer stays open, because closing it would complete the array.
@@ -220,7 +258,6 @@ public final class HttpApiServer implements Closeable {
     writer.close();
   }
 
-  /** The node goes on during the transfer, and the archive is never in memory. */
   /** The node goes on while the file is written. */
   private JsonNode saveBackup(String passphrase) {
     long wallMillis = callNode(host::getWallMillis);
@@ -231,6 +268,7 @@ public final class HttpApiServer implements Closeable {
     }
   }
 
+  /** The node goes on during the transfer, and the archive is never in memory. */
   private void sendBackup(ApiExchange exchange) throws IOException {
     try (StoreSnapshot snapshot = callNode(() -> host.getStore().openSnapshot())) {
       snapshot.writeArchive(exchange.startChunked("application/zip"));
@@ -239,8 +277,7 @@ public final class HttpApiServer implements Closeable {
 
   /** A wipe stops the daemon, so the lock holds off {@link #close} until the response is out. */
   private synchronized void wipeNode(ApiRequest request, ApiExchange exchange) throws IOException {
-    exchange.sendJson(200, executeOnNode(request));
-    exchange.http().close();
+    exchange.sendJson(executeOnNode(request));
   }
 
   private JsonNode executeOnNode(ApiRequest request) {
