@@ -8,6 +8,9 @@
 
 **Fix.** For 15 minutes after its restore, the member gets a copy. It does not refuse a shared envelope of that time, since the refusal could overtake the copy.
 
-**Cost.** An owner of 0.3.0 sees no refusal for those 15 minutes, and sends its copy at the receipt timeout.
+An owner on 0.3.0 sends no such copy before the receipt timeout, so at first its message was neither shown nor refused, as an independent test of mixed releases found.
+The member now tells the release from the owner's reset, and refuses as 0.3.0 does.
+
+**Cost.** None.
 
 **Test.** `ListDeliveryTest`; `list_message_refused_after_known_restore.py`.

@@ -6,8 +6,10 @@
 
 **Cause.** Its release took a new list number on both disks.
 
-**Fix.** An entry from a backup keeps its number.
+**Fix.** An entry that is due by the restore keeps its number, and is not handed out. The first version did that for every held entry, so `receive` and paging skipped
+one that the lost disk cannot have released. That one now stays new.
 
-**Cost.** A client that has paged past it misses one that the lost disk never released. The conversation shows it.
+**Cost.** A client can miss a message that became due between the loss of the disk and the restore; the conversation shows it. The backup does not tell when the disk was lost.
+A lost disk whose clock was ahead of that of the restore can have released a message that is not due ([K24](K24.md)).
 
-**Test.** `RestoreRepeatTest.messageThatWasHeldInTheBackupIsNotListedAsNewAgain`; `held_message_repeats_after_restore.py`.
+**Test.** `RestoreRepeatTest.messageThatWasHeldInTheBackupIsNotListedAsNewAgain`, `HeldMessageTest`; `held_message_repeats_after_restore.py`.

@@ -18,7 +18,7 @@ from primitives import (
 
 RECEIPT, MESSAGE, NOTICE, HANDSHAKE = range(4)
 STATUS, TRIP, REPLY_REQUESTED, TTL, SEALING_TIME, MESSAGE_ID, STREAM, KEY_SHARE, INSTANCE = range(1, 10)
-OPTION_BYTES = dict(zip(range(1, 10), [4, 2, 0, 3, 4, 8, 2, 36, 4])) | {20: 4, 21: 0, 28: 12, 29: 0, 30: 0}
+OPTION_BYTES = dict(zip(range(1, 10), [4, 2, 0, 3, 4, 8, 2, 36, 4])) | {20: 4, 21: 0, 28: 12, 29: 0, 30: 0, 34: 12}
 ACKNOWLEDGMENTS = 0x80
 REQUEST, ANSWER = b"\0", b"\1"
 NO_ZONE = 65535

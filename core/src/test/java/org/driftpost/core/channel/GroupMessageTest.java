@@ -248,7 +248,7 @@ class GroupMessageTest extends GroupFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void messageThatHasLeftForARemovedMemberStaysSentAcrossARestart(boolean blocks) {
+  void messageThatHasLeftForARemovedMemberStaysUnconfirmedAcrossARestart(boolean blocks) {
     createGroup(false, "ben");
     long id = alice.send("group", "hello");
     alice.takeEnvelopes();
@@ -259,8 +259,8 @@ class GroupMessageTest extends GroupFixture {
     }
     alice.restart();
     alice.runDueTasks();
-    assertThat(listStates(alice, id)).containsExactly("ben SENT");
-    assertThat(getState(alice, id)).isEqualTo(SentMessage.State.SENT);
+    assertThat(listStates(alice, id)).containsExactly("ben UNCONFIRMED");
+    assertThat(getState(alice, id)).isEqualTo(SentMessage.State.UNCONFIRMED);
   }
 
   @Test

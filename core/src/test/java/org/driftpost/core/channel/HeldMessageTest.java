@@ -2,6 +2,7 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.driftpost.core.channel.api.MessageQuery;
 import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.testing.SettableClock;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,6 +55,34 @@ class HeldMessageTest extends EndpointPairFixture {
     passHours(1);
 
     assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void messageThatIsStillHeldAtARestoreIsHandedOutAndPaged() {
+    bob.restore(bob.storage);
+    long cursor = bob.getMessenger().findSentMessage(bob.send("alice", "later")).sequenceNumber();
+
+    passHours(1);
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+    assertThat(bob.getMessenger().listInbox(MessageQuery.selectAfter(null, cursor, 9))).hasSize(1);
+  }
+
+  @Test
+  void resendOfAHeldMessageIsAcknowledgedOnlyAfterTheRelease() {
+    long id = alice.getMessenger().send("bob", new byte[1], 60, null);
+    TestEndpoint.exchangeDirectly(alice, bob);
+    aheadClock.advanceSeconds(61);
+    long resendId = alice.getMessenger().resendMessage(id);
+    TestEndpoint.exchangeDirectly(alice, bob);
+    bob.restart();
+    TestEndpoint.exchangeDirectly(alice, bob);
+    assertThat(GroupFixture.getState(alice, resendId)).isEqualTo(State.SENT);
+
+    passHours(RECEIPT_HOURS + 1);
+
+    assertThat(GroupFixture.getState(alice, resendId)).isEqualTo(State.DELIVERED);
+    assertThat(bob.getMessenger().listInbox(null, 9)).hasSize(2);
   }
 
   private void passHours(int hourCount) {

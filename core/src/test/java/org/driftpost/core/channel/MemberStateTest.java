@@ -1,5 +1,6 @@
 package org.driftpost.core.channel;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -43,6 +44,55 @@ class MemberStateTest extends GroupFixture {
   }
 
   @Test
+  void memberThatIsRemovedAfterItsCopyLeftDoesNotKeepTheMessagePending() {
+    long id = alice.send("group", "hello");
+    exchangeAll(RECEIPT_HOURS, carol);
+    inFlight.clear();
+    setMembers("bob");
+    alice.restart();
+
+    assertThat(getState(alice, id)).isEqualTo(State.DELIVERED);
+    assertThat(listStates(alice, id)).containsExactly("bob DELIVERED", "carol UNCONFIRMED");
+
+    setMembers("bob", "carol");
+    exchangeAll(1);
+    acceptGroup(carol);
+    alice.getMessenger().resendMessage(id);
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(carol.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void receiptOfARemovedMemberStillCounts() {
+    setMembers("carol");
+    exchangeAll(RECEIPT_HOURS);
+    long id = alice.send("group", "hello");
+    carol.fetch(alice.takeEnvelopes());
+    setMembers("bob");
+    alice.restart();
+    assertThat(getState(alice, id)).isEqualTo(State.UNCONFIRMED);
+
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(getState(alice, id)).isEqualTo(State.DELIVERED);
+    assertThat(listStates(alice, id)).containsExactly("carol DELIVERED");
+  }
+
+  @Test
+  void memberThatLeftKeepsNoTextOfAResendWhoseMessageItDeleted() {
+    long id = alice.getMessenger().send("group", "secret text".getBytes(UTF_8), HOUR_SECONDS, null);
+    bob.fetch(alice.takeEnvelopes());
+    bob.getMessenger().leaveGroup(bob.getContact("group").id());
+    clock.advanceSeconds(2 * HOUR_SECONDS);
+    alice.getMessenger().resendMessage(id);
+    bob.fetch(alice.takeEnvelopes());
+
+    bob.getMessenger().deleteMessage(id);
+
+    assertThat(bob.containsText("secret text")).isFalse();
+  }
+
+  @Test
   void memberThatLostAMessageIsMarked() {
     MemoryStorage backup = bob.storage.copy();
     long id = alice.send("group", "hello");
@@ -77,6 +127,19 @@ class MemberStateTest extends GroupFixture {
     exchangeAll(2);
     assertThat(carol.receiveTexts()).containsExactly("hello");
     assertThat(alice.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void messageOfAnAuthorWhoseLeaveCrossesItsRemovalIsRefused() {
+    setMembers("carol");
+    exchangeAll(2, bob);
+    long id = bob.send("group", "hello");
+    bob.getMessenger().leaveGroup(bob.getContact("group").id());
+
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(carol.receiveTexts()).isEmpty();
+    assertThat(getState(bob, id)).isEqualTo(State.REFUSED);
   }
 
   @Test

@@ -76,6 +76,72 @@ class RestoreRepeatTest extends GroupFixture {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"bob", "team", "list"})
+  void resendOfAnAcknowledgedMessageIsNotHandedOutAfterASecondRestore(String kind) {
+    String name = kind.equals("bob") ? "bob" : "group";
+    if (name.equals("group")) {
+      createGroup(kind.equals("list"), "bob");
+    }
+    MemoryStorage backup = bob.storage.copy();
+    alice.send(name, "once");
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(bob.receiveTexts()).containsExactly("once");
+    for (int count = 0; count < 2; count++) {
+      inFlight.clear();
+      restore(bob, backup);
+      exchangeAll(4);
+    }
+
+    assertThat(alice.resendRefusedMessages(name)).isEqualTo(1);
+    exchangeAll(2);
+
+    assertThat(describeInbox(bob)).hasSize(1);
+    assertThat(bob.receiveTexts()).isEmpty();
+  }
+
+  @Test
+  void receiptThatFollowsAQueuedResendKeepsItFromBeingHandedOutAgain() {
+    MemoryStorage backup = bob.storage.copy();
+    long id = alice.send("bob", "once");
+    bob.fetch(alice.takeEnvelopes());
+    bob.send("alice", "carries the receipt");
+    List<byte[]> receipt = bob.takeEnvelopes();
+    restore(bob, backup);
+    exchangeAll(RECEIPT_HOURS + 3);
+    alice.getMessenger().resendMessage(id);
+
+    alice.fetch(receipt);
+    exchangeAll(2);
+
+    assertThat(describeInbox(bob)).containsExactly("alice: once");
+    assertThat(bob.receiveTexts()).isEmpty();
+  }
+
+  @Test
+  void cursorOfTheLostDiskDoesNotReturnItsMessagesAgain() {
+    deliverAndPage("in the backup", 0);
+    MemoryStorage backup = bob.storage.copy();
+    long cursor = deliverAndPage("first lost", listAfter(0).get(0).sequenceNumber());
+    cursor = deliverAndPage("second lost", cursor);
+    restore(bob, backup);
+    exchangeAll(4);
+
+    for (SentMessage lost : alice.getMessenger().listOutbox("bob", 2)) {
+      alice.getMessenger().resendMessage(lost.id());
+      exchangeAll(1);
+      bob.restart();
+    }
+
+    deliverAndPage("new", cursor);
+    assertThat(listAfter(0))
+        .map(ReceivedMessage::sequenceNumber)
+        .hasSize(4)
+        .doesNotHaveDuplicates();
+    assertThat(describeConversation(bob, "alice"))
+        .containsExactly("in the backup", "first lost", "second lost", "new");
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void cursorFromAClockThatWasAheadSkipsNothing(boolean backupIsAhead) {
     MemoryStorage backup = bob.storage.copy();

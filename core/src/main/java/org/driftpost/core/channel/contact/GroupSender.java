@@ -87,6 +87,9 @@ public record GroupSender(
     for (int index : previous.listDropped()) {
       if (!progress.isRecipient(index)) {
         progress.dropRecipient(index);
+        if (previous.isSent(index)) {
+          progress.markSent(index);
+        }
       }
     }
     if (progress.listOutstanding().length == 0) {
@@ -139,7 +142,7 @@ public record GroupSender(
     if (channel.isTeam()
         && (group.isCatchingUp()
             ? group.membership == Contact.Membership.LEFT
-            : group.membership == Contact.Membership.REMOVED)) {
+            : isRemoved(group))) {
       stopMessage(entry);
       return;
     }
@@ -151,7 +154,11 @@ public record GroupSender(
       GroupMember member = group.members.get(index);
       // A removal that a catch-up reports may be followed by an addition.
       boolean excluded = group.isCatchingUp() ? member.isBlocked(channels()) : !isRecipient(member);
-      changed |= excluded && progress.dropRecipient(index);
+      if (excluded) {
+        progress.uncover(index, entry.hasAnyFlag(OutboxEntry.LEFT));
+        progress.dropRecipient(index);
+        changed = true;
+      }
     }
     if (group.isCatchingUp()) {
       // The copies from the backup may be for members that were removed since.
@@ -171,7 +178,8 @@ public record GroupSender(
    */
   private void stopMessage(OutboxEntry entry) {
     GroupProgress progress = entry.getProgress();
-    boolean isRemoved = entry.channel.getGroup().membership == Contact.Membership.REMOVED;
+    Group team = entry.channel.getGroup();
+    boolean isRemoved = !team.isCatchingUp() && isRemoved(team);
     if (!isRemoved && entry.hasAnyFlag(OutboxEntry.LEFT)) {
       // It comes from the backup, so it may have arrived.
       new ArrayList<>(progress.copies.values()).forEach(outbox()::remove);
@@ -186,6 +194,14 @@ public record GroupSender(
     }
     progress.awaitsRoster = false;
     outbox().saveProgress(entry);
+  }
+
+  /** A node that has left still shows that membership if its creator then removes it. */
+  private static boolean isRemoved(Group team) {
+    GroupMember own = team.findMember(GroupMember::isSelf);
+    RosterEntry entry = own == null ? null : own.getEntry();
+    return team.membership == Contact.Membership.REMOVED
+        || (entry != null && entry.kind() == RosterEntry.Kind.REMOVED);
   }
 
   private void updateCopies(OutboxEntry entry) {

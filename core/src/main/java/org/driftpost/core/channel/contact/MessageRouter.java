@@ -126,7 +126,8 @@ public record MessageRouter(
     if (channel != null && channel.suspended) {
       return null;
     }
-    if (inbox().find(sender, packet.messageId) != null
+    if ((inbox().find(sender, packet.messageId) != null
+            || inbox().hasShown(sender.getDeviceHash(), packet.getFirstId()))
         && getGroupId(packet) != 0
         && !isListStatus(packet)) {
       // Only the receipt is missing. A sequence number is the list's, and not the contact's.

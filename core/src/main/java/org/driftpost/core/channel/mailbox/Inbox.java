@@ -129,12 +129,18 @@ public final class Inbox {
     }
     entry.addInitialFlags(
         !visible
-            ? InboxEntry.HANDED_OUT | InboxEntry.HIDDEN
+            ? InboxEntry.HANDED_OUT
+                | InboxEntry.HIDDEN
+                | (awaitsOtherSend(entry) ? InboxEntry.HELD : 0)
             : InboxEntry.UNREAD
                 | (isLate(entry) ? InboxEntry.LATE : 0)
                 | (isTooEarly(entry) ? InboxEntry.HELD : 0));
-    if (entry.origin != null && lost.contains(entry.deviceHash, entry.getFirstId())) {
+    if (visible
+        && entry.origin != null
+        && (packet.wasAcknowledged || lost.contains(entry.deviceHash, entry.getFirstId()))) {
+      // A lost disk has listed it, so neither `receive` nor a cursor from that disk returns it.
       entry.addInitialFlags(InboxEntry.HANDED_OUT);
+      entry.setListNumber(identity.takeLostListNumber());
     }
     entries.saveRecord(entry, body);
     index(entry);
@@ -164,7 +170,7 @@ public final class Inbox {
 
   /** Stages the listing of the held messages that are due, and returns them. */
   public List<InboxEntry> releaseHeld() {
-    return held.isEmpty() ? Collections.emptyList() : release(entry -> !isTooEarly(entry));
+    return held.isEmpty() ? Collections.emptyList() : release(this::isDue);
   }
 
   /** Returns the entries of present contacts whose senders may still await a receipt. */
@@ -211,9 +217,13 @@ public final class Inbox {
     return messages;
   }
 
-  /** Stages that no present message is ever handed out. */
+  /** Stages that no held message which a lost disk may have released is ever handed out. */
+  public void markDueHandedOut() {
+    held.stream().filter(this::isDue).forEach(this::markHandedOut);
+  }
+
+  /** Stages that no listed message is ever handed out. */
   public void markAllHandedOut() {
-    held.forEach(this::markHandedOut);
     receivable.forEach(this::markHandedOut);
     receivable.clear();
   }
@@ -233,7 +243,10 @@ public final class Inbox {
   public boolean deleteMessages(Predicate<InboxEntry> filter) {
     release(
         filter.and(
-            entry -> entry.getConversation().removed || entry.hasAnyFlag(InboxEntry.HANDED_OUT)));
+            entry ->
+                entry.getConversation().removed
+                    || (entry.hasAnyFlag(InboxEntry.HANDED_OUT)
+                        && !entry.hasAnyFlag(InboxEntry.HIDDEN))));
     List<InboxEntry> selected = selectMessages(filter.and(InboxEntry::isListed));
     for (InboxEntry entry : selected) {
       store.commitIfStagingIsFull();
@@ -393,6 +406,17 @@ public final class Inbox {
     return entry.orderKey < conversation.readOrderKey
         && !(conversation.isTeam()
             && TeamOrder.isConcurrent(entry.orderKey, conversation.readOrderKey));
+  }
+
+  private boolean isDue(InboxEntry entry) {
+    return entry.hasAnyFlag(InboxEntry.HIDDEN) ? !awaitsOtherSend(entry) : !isTooEarly(entry);
+  }
+
+  /** Returns whether another send of the message is held, so that a receipt would be premature. */
+  private boolean awaitsOtherSend(InboxEntry entry) {
+    InboxEntry other =
+        shown.get(computeIdentityKey(entry.channel.getDeviceHash(), entry.getFirstId()));
+    return other != null && other.hasAnyFlag(InboxEntry.HELD);
   }
 
   private boolean isTooEarly(InboxEntry entry) {

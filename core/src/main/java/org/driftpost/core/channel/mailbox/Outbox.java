@@ -313,18 +313,33 @@ public final class Outbox {
 
   /** Returns whether {@code contact} has acknowledged the message, and is not known to lack it. */
   public static boolean isHeldBy(OutboxEntry entry, Channel contact) {
-    if (!entry.isListed()
-        || entry.hasAnyFlag(OutboxEntry.RESENT)
-        || !entry.isForCurrentDevice(contact)) {
+    return entry.isListed()
+        && !entry.hasAnyFlag(OutboxEntry.RESENT)
+        && isAcknowledgedBy(entry, contact)
+        && (entry.progress == null
+            ? !entry.isRefused()
+            : entry.progress.isHeld(entry.channel.getGroup().findIndex(contact.id)));
+  }
+
+  /** Returns whether the present device of {@code contact} has acknowledged an earlier send. */
+  public boolean isEarlierSendAcknowledged(OutboxEntry message, Channel contact) {
+    return message.origin != null
+        && !entries
+            .select(
+                other ->
+                    other.getFirstId() == message.getFirstId() && isAcknowledgedBy(other, contact))
+            .isEmpty();
+  }
+
+  private static boolean isAcknowledgedBy(OutboxEntry entry, Channel contact) {
+    if (!entry.isForCurrentDevice(contact)) {
       return false;
     }
     if (entry.progress == null) {
-      return entry.channel.equals(contact)
-          && entry.hasAnyFlag(OutboxEntry.DELIVERED)
-          && !entry.isRefused();
+      return entry.channel.equals(contact) && entry.hasAnyFlag(OutboxEntry.DELIVERED);
     }
-    return entry.channel.group != null
-        && entry.progress.isHeld(entry.channel.group.findIndex(contact.id));
+    int index = entry.channel.group == null ? -1 : entry.channel.group.findIndex(contact.id);
+    return index >= 0 && entry.progress.isDelivered(index);
   }
 
   /**
@@ -651,8 +666,25 @@ public final class Outbox {
   }
 
   private void recordLateReceipt(OutboxEntry entry, Channel contact) {
+    if (entry.hasAnyFlag(OutboxEntry.RESENT)) {
+      resealResend(entry, contact);
+    }
     if (contact.session.recovery.mayHaveReachedLostDisk(entry.createdSeconds)) {
       lateReceipts.computeIfAbsent(contact, key -> new HashSet<>()).add(entry);
+    }
+  }
+
+  /** Replaces the envelopes of a resend, which do not say that {@code earlier} is acknowledged. */
+  private void resealResend(OutboxEntry earlier, Channel contact) {
+    for (OutboxEntry entry : contact.pendingMessages) {
+      OutboxEntry message = entry.parent == null ? entry : entry.parent;
+      if (entry.transmission != null
+          && !message.equals(earlier)
+          && message.getFirstId() == earlier.getFirstId()) {
+        withdrawEnvelopes(entry);
+        entry.getTransmission().setSessionId(0);
+        channels.requestResendScan(contact);
+      }
     }
   }
 
@@ -666,7 +698,9 @@ public final class Outbox {
   private void recordAnswer(OutboxEntry entry, Channel member, boolean accepted) {
     GroupProgress progress = entry.getProgress();
     int index = entry.channel.group == null ? -1 : entry.channel.group.findIndex(member.id);
-    if (progress.isRecipient(index) && !progress.isDelivered(index)) {
+    if (progress.isRecipient(index)
+        ? !progress.isDelivered(index)
+        : accepted && progress.mayReachDropped(index)) {
       progress.markAnswered(index, accepted);
       if (accepted) {
         recordLateReceipt(entry, member);

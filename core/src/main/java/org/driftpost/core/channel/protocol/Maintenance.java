@@ -63,7 +63,10 @@ public final class Maintenance implements ChannelService {
         store().commit();
       }
     }
-    if (identity().restorePending && store().records.hasDiskSpace()) {
+    if (identity().restorePending) {
+      if (!store().records.hasDiskSpace()) {
+        return;
+      }
       finishRestore();
     }
     List<InboxEntry> released = inbox().releaseHeld();
@@ -78,6 +81,7 @@ public final class Maintenance implements ChannelService {
 
   private void finishRestore() {
     inbox().markAllHandedOut();
+    inbox().markDueHandedOut();
     long nowSeconds = clock().getNowSeconds();
     identity().startRestore(nowSeconds);
     channels().reports.removeDeclined();

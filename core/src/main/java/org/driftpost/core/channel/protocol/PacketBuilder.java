@@ -49,6 +49,7 @@ public record PacketBuilder(ChannelContext context, KeyUpdater keyUpdater)
     packet.createdSeconds = entry.createdSeconds;
     packet.expirySeconds = entry.expirySeconds;
     packet.origin = message.origin;
+    packet.wasAcknowledged = outbox().isEarlierSendAcknowledged(message, entry.channel);
     if (!message.channel.isTeam()) {
       packet.stream = message.stream;
       packet.isRepeat = message.repeat;

@@ -47,7 +47,7 @@ public final class GroupProgress {
     return recipients.stream().toArray();
   }
 
-  /** Returns the members that left the recipients before any copy could reach them. */
+  /** Returns the members that left the recipients before they answered. */
   public int[] listDropped() {
     return dropped.stream().toArray();
   }
@@ -116,11 +116,20 @@ public final class GroupProgress {
     recipients.set(index);
   }
 
-  /** Drops a recipient that is no longer a member, unless the message may reach it. */
-  public boolean dropRecipient(int index) {
-    recipients.set(index, sent.get(index) || covered.get(index));
-    dropped.set(index, !recipients.get(index));
-    return dropped.get(index);
+  /** Stops waiting for a recipient that is no longer a member. */
+  public void dropRecipient(int index) {
+    recipients.clear(index);
+    dropped.set(index);
+  }
+
+  /** Returns whether the message may have reached a member that is no longer a recipient. */
+  public boolean mayReachDropped(int index) {
+    return index >= 0 && dropped.get(index) && sent.get(index);
+  }
+
+  /** Returns whether each recipient was dropped, so that the message is sent no further. */
+  public boolean isAbandoned() {
+    return recipients.isEmpty() && !dropped.isEmpty() && !awaitsRoster;
   }
 
   public void markSent(int index) {
@@ -128,6 +137,8 @@ public final class GroupProgress {
   }
 
   public void markAnswered(int index, boolean accepted) {
+    recipients.set(index);
+    dropped.clear(index);
     delivered.set(index, accepted || delivered.get(index));
     refused.set(index, !delivered.get(index));
     covered.clear(index);

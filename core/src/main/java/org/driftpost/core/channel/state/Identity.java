@@ -54,6 +54,11 @@ public final class Identity {
   /** The number after which those since the latest restore begin, or 0. */
   private long restoreListNumber;
 
+  /** The highest number that an entry has had since the start, and the highest before a restore. */
+  private long lastEntryNumber;
+
+  private long lastLostNumber;
+
   public int retentionDays = Messenger.DEFAULT_RETENTION_DAYS;
 
   /** When the latest urgent messages were written, unsigned; 0 for none. */
@@ -148,6 +153,7 @@ public final class Identity {
             ? clockNumber
             : lastListNumber + (1 + nowSeconds % Durations.HOUR_SECONDS) * LOST_LIST_NUMBER_COUNT;
     restoreListNumber = lastListNumber;
+    lastLostNumber = lastEntryNumber;
   }
 
   /** Stages that a message of this time has come from a clock that is ahead of this one. */
@@ -193,11 +199,23 @@ public final class Identity {
   }
 
   public long takeListNumber() {
-    return ++lastListNumber;
+    raiseListNumber(lastListNumber + 1);
+    return lastListNumber;
+  }
+
+  /** Returns the next of the numbers that the latest restore has skipped, if there is one. */
+  public long takeLostListNumber() {
+    long number = (lastLostNumber < restoreListNumber ? lastLostNumber : lastListNumber) + 1;
+    raiseListNumber(number);
+    return number;
   }
 
   public void raiseListNumber(long number) {
     lastListNumber = Math.max(lastListNumber, number);
+    lastEntryNumber = Math.max(lastEntryNumber, number);
+    if (number <= restoreListNumber) {
+      lastLostNumber = Math.max(lastLostNumber, number);
+    }
   }
 
   /** Keeps the newest entry's number from being used again after its record is removed. */

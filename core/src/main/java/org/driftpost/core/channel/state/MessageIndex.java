@@ -46,12 +46,12 @@ public final class MessageIndex<E extends MessageEntry> {
     return loaded;
   }
 
-  /** Stages the entry's record. A new one gets a list number. */
+  /** Stages the entry's record. A new one without a list number gets the next. */
   public void saveRecord(E entry, byte[] body) {
-    if (entry.recordId < 0) {
-      entry.setListNumber(identity.takeListNumber());
-    } else {
+    if (entry.recordId >= 0) {
       usedBytes -= store.getRecordBytes(entry.recordId);
+    } else if (!entry.hasAnyFlag(MessageEntry.SHARED_NUMBERING)) {
+      entry.setListNumber(identity.takeListNumber());
     }
     entry.recordId = store.put(entry.recordId, type, body, entry.state);
     usedBytes += store.getRecordBytes(entry.recordId);

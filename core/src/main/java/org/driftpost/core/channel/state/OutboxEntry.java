@@ -257,7 +257,7 @@ public final class OutboxEntry extends MessageEntry {
     if (hasAnyFlag(CANCELLED)) {
       return leftEarlier ? SentMessage.State.UNCONFIRMED : SentMessage.State.CANCELLED;
     }
-    if (expirySeconds <= wallSeconds) {
+    if (expirySeconds <= wallSeconds || (progress != null && progress.isAbandoned())) {
       return SentMessage.State.UNCONFIRMED;
     }
     return hasAnyFlag(LEFT) ? SentMessage.State.SENT : SentMessage.State.QUEUED;

@@ -70,6 +70,7 @@ public final class Packet {
   private static final int TAG_ORIGIN = 28;
   private static final int TAG_FORMER_STREAM = 29;
   private static final int TAG_MERGES_CONTACTS = 30;
+  private static final int TAG_ACKNOWLEDGED_ORIGIN = 34;
 
   // The low 6 bits of these tags count the IDs that follow.
   private static final int TAG_ACKNOWLEDGMENTS = 0x80;
@@ -105,6 +106,9 @@ public final class Packet {
 
   /** Set if the owner has sent the message before. */
   public @Nullable Origin origin;
+
+  /** Whether the recipient's device has acknowledged an earlier send of the message. */
+  public boolean wasAcknowledged;
 
   /** Whether the owner has sent the message at this position before. */
   public boolean isRepeat;
@@ -208,7 +212,7 @@ public final class Packet {
     putIds(output, TAG_REFUSALS, refusals);
     // Release 0.3.0 stops reading at the first of the following tags.
     if (origin != null) {
-      origin.encode(output.put((byte) TAG_ORIGIN));
+      origin.encode(output.put((byte) (wasAcknowledged ? TAG_ACKNOWLEDGED_ORIGIN : TAG_ORIGIN)));
     }
     if (hasFormerStream) {
       output.put((byte) TAG_FORMER_STREAM);
@@ -308,7 +312,10 @@ public final class Packet {
       case TAG_STREAM -> stream |= Fields.getUnsignedShort(input);
       case TAG_STREAM_TIME -> stream |= Fields.getSeconds(input) << Generations.RANDOM_BITS;
       case TAG_REPEAT -> isRepeat = true;
-      case TAG_ORIGIN -> origin = Origin.decode(input);
+      case TAG_ORIGIN, TAG_ACKNOWLEDGED_ORIGIN -> {
+        origin = Origin.decode(input);
+        wasAcknowledged = tag == TAG_ACKNOWLEDGED_ORIGIN;
+      }
       case TAG_FORMER_STREAM -> hasFormerStream = true;
       case TAG_MERGES_CONTACTS -> mergesContacts = true;
       case TAG_RECIPIENT_INSTANCE -> recipientInstance = input.getInt();
