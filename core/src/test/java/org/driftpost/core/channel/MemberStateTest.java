@@ -143,6 +143,17 @@ class MemberStateTest extends GroupFixture {
   }
 
   @Test
+  void removalDuringACatchUpRefusesTheMessagesThatWaitForIt() {
+    restore(bob, bob.storage.copy());
+    long id = bob.send("group", "hello");
+    setMembers("carol");
+
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(getState(bob, id)).isEqualTo(State.REFUSED);
+  }
+
+  @Test
   void leaveDuringACatchUpCancelsTheMessagesThatWaitForIt() {
     MemoryStorage backup = bob.storage.copy();
     restore(bob, backup);

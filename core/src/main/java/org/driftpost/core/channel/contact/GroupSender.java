@@ -140,9 +140,8 @@ public record GroupSender(
       return;
     }
     if (channel.isTeam()
-        && (group.isCatchingUp()
-            ? group.membership == Contact.Membership.LEFT
-            : isRemoved(group))) {
+        && (isRemoved(group)
+            || (group.isCatchingUp() && group.membership == Contact.Membership.LEFT))) {
       stopMessage(entry);
       return;
     }
@@ -178,8 +177,7 @@ public record GroupSender(
    */
   private void stopMessage(OutboxEntry entry) {
     GroupProgress progress = entry.getProgress();
-    Group team = entry.channel.getGroup();
-    boolean isRemoved = !team.isCatchingUp() && isRemoved(team);
+    boolean isRemoved = isRemoved(entry.channel.getGroup());
     if (!isRemoved && entry.hasAnyFlag(OutboxEntry.LEFT)) {
       // It comes from the backup, so it may have arrived.
       new ArrayList<>(progress.copies.values()).forEach(outbox()::remove);
