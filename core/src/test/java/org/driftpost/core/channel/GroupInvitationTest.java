@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.driftpost.core.channel.api.Contact;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -13,6 +14,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What a member gets with, and before it accepts, a group's invitation. */
 class GroupInvitationTest extends GroupFixture {
   private final TestEndpoint ben = addContact("ben");
+
+  @Test
+  void teamRefusesTwoMembersWhoseNamesItsEntriesCutToTheSame() {
+    List<String> names = List.of("क".repeat(30) + "१", "क".repeat(30) + "२");
+    names.forEach(this::addContact);
+
+    assertRefused("name_invalid", () -> alice.getMessenger().createGroup("group", names, false));
+    assertThat(alice.getMessenger().findContact("group")).isNull();
+  }
 
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})

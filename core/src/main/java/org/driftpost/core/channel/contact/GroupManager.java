@@ -1,12 +1,15 @@
 package org.driftpost.core.channel.contact;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.MessageComposer;
@@ -20,6 +23,7 @@ import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.KeyChain;
+import org.driftpost.core.channel.wire.RosterEntry;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.envelope.Envelope;
@@ -326,6 +330,26 @@ public record GroupManager(
     }
   }
 
+  /** Refuses a new member whose name the other members could not tell from that of another. */
+  private static void checkEntryNames(Group team, Set<Channel> members) {
+    Map<String, Channel> byEntryName = new HashMap<>();
+    for (Channel member : members) {
+      Channel other =
+          byEntryName.put(ContactNames.truncate(member.name, RosterEntry.MAX_NAME_BYTES), member);
+      if (other != null
+          && !(TeamRosters.hasMember(team, member) && TeamRosters.hasMember(team, other))) {
+        throw ContactManager.createRefusal(
+            "name_invalid",
+            member,
+            "and '"
+                + other.name
+                + "' do not differ in their first "
+                + RosterEntry.MAX_NAME_BYTES
+                + " bytes, which is all that a team's members see; rename the new member");
+      }
+    }
+  }
+
   /** Refuses invalid members, and a change for which there is no space. */
   private Set<Channel> resolveMembers(Group group, List<String> names) {
     Set<Channel> members = new LinkedHashSet<>();
@@ -348,6 +372,9 @@ public record GroupManager(
         }
       }
       members.add(member);
+    }
+    if (!group.announceOnly) {
+      checkEntryNames(group, members);
     }
     int limit = group.announceOnly ? MAX_LIST_MEMBERS : MAX_TEAM_MEMBERS;
     if (members.isEmpty() || members.size() > limit) {
