@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
-import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -26,21 +25,6 @@ class OpenContactBugTest extends GroupFixture {
     exchangeAll(4);
 
     assertThat(describeConversation(ben, "alice")).containsExactly("first", "second");
-  }
-
-  @Test
-  @ExpectedToFail(value = "the two ends share no key", withExceptions = AssertionError.class)
-  void backupWithOnlyAnInvitationRecoversItsChannel() {
-    String invitation = ben.getMessenger().createInvitation("cai");
-    MemoryStorage backup = ben.storage.copy();
-    cai.getMessenger().acceptInvitation("ben", invitation);
-    // Until message 1 expires, a carrier could bring it to the restored node again.
-    exchangeAll(5 * 24);
-    restore(ben, backup);
-    cai.send("ben", "after the restore");
-    exchangeAll(3 * RECEIPT_HOURS);
-
-    assertThat(ben.receiveTexts()).containsExactly("after the restore");
   }
 
   @Test

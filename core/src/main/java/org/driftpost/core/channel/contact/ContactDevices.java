@@ -34,7 +34,7 @@ public record ContactDevices(
   void releaseDevice(Channel channel) {
     endDevicePeriod(channel);
     notices.withdrawNotices(channel);
-    endSession(channel);
+    endSession(channel, false);
     outbox().redirectMessages(channel);
     channel.forgetDevice();
     stopLists(channel);
@@ -49,14 +49,29 @@ public record ContactDevices(
 
   /** Starts the channel over with the same device, which has lost its end. */
   void resetSession(Channel channel) {
+    for (Channel other : channels().listDuplicates(channel)) {
+      if (!other.isContact()) {
+        other.markCrossed();
+        channels().save(other);
+      }
+    }
     long introducerId = channel.introducerId;
     String introducerName = channel.introducerName;
     DeviceRestriction restriction = channel.restriction;
     boolean unconfirmed = channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED);
-    endSession(channel);
+    // The device may have ranked a message in the session that ends, before its reply arrived.
+    endSession(
+        channel,
+        channel.pendingMessages.stream()
+            .anyMatch(entry -> entry.isListed() && entry.hasEverLeft()));
     channel.forgetDevice();
     channel.setIntroducer(introducerId, introducerName);
     channel.setRestriction(unconfirmed ? restriction : null);
+  }
+
+  /** Returns whether the device may hold a session that this node has erased or lost. */
+  boolean mayHaveHadSession(byte[] staticKey) {
+    return identity().restoreSeconds != 0 || channels().hasFormerDevice(staticKey);
   }
 
   /** Returns a restriction from which the owner can return to the contact's current device. */
@@ -177,7 +192,7 @@ public record ContactDevices(
     }
   }
 
-  private void endSession(Channel channel) {
+  private void endSession(Channel channel, boolean endsStream) {
     outbox().withdrawEnvelopes(channel);
     receipts().dropPending(channel);
     for (OutboxEntry entry : channel.pendingMessages) {
@@ -188,7 +203,8 @@ public record ContactDevices(
     }
     channel.pendingMessages.removeIf(entry -> !outbox().isPending(entry));
     // The next session can show the gaps of a stream only if it gets that stream from its start.
-    if (!channel.session.isFirstHandshakePending()
+    if (endsStream
+        || !channel.session.isFirstHandshakePending()
         || !channel.sendOrder.isAllPending(channel.pendingMessages)) {
       channel.sendOrder.startSession(clock().getNowSeconds(), random());
     }

@@ -94,9 +94,8 @@ public record ContactManager(
               + "', which is still connecting; remove that contact to use this one instead");
     }
     if (contact.session.rootKey != null && contact.session.state != Session.State.REJECTED) {
-      Channel reconnection = channels().createReconnection(contact, name);
-      devices.merger().cancelReconnections(contact);
-      return reconnection;
+      // An earlier reconnection goes on, because its inviter may have switched to it.
+      return channels().createReconnection(contact, name);
     }
     channels().renameKeepingName(contact, name);
     devices.resetSession(contact);
@@ -348,9 +347,6 @@ public record ContactManager(
       throw createNothingOffered(channel);
     }
     Channel introducer = channels().find(Referrals.getIntroducerId(channel));
-    // A device that is or was a contact ignores its half of the introduction.
-    boolean isKnownDevice =
-        !channel.isIntroduced() && new DeviceIndex(channels()).find(invitation.staticKey()) != null;
     if (channel.hasDevice(invitation.staticKey())) {
       // A repeated introduction of one device does not replace that device.
       devices.releaseDevice(channel);
@@ -361,18 +357,19 @@ public record ContactManager(
       channel.setIntroducer(introducer.id, introducer.name);
     }
     channel.zones.startWithZones(zones().getOwnZones());
-    isKnownDevice |= mergeContactsOf(invitation.staticKey(), channel);
-    // After a restore, the other side may still have a channel, and so ignore the introduction.
+    boolean isContact = mergeContactsOf(invitation.staticKey(), channel);
+    // A device that still has a channel ignores its half of the introduction.
     // After three days, it may hold a later introduction whose copy for this node has expired.
-    if (isKnownDevice
+    if (isContact
+        || devices.mayHaveHadSession(invitation.staticKey())
         || invitation.firstEpoch() == Invitation.PERMANENT
-        || identity().restoreSeconds != 0
         || invitation.firstEpoch() < Epochs.getOldestLiveEpoch(clock().getNowSeconds())) {
       pairs.connect(channel, invitation.staticKey(), invitation.zone());
     } else if (notice.type() == Notice.Type.INTRODUCTION_TO_INITIATOR) {
       handshaker.acceptInvitation(channel.session, invitation);
     } else {
       channel.session.setPeerStaticKey(invitation.staticKey());
+      channel.zones.setPeerZones(Zones.pack(invitation.zone(), -1));
       handshaker.awaitInitiation(channel.session, invitation);
     }
   }

@@ -68,16 +68,7 @@ public record ContactMerger(ChannelContext context, Transmitter transmitter)
   /** Changes no key, so both contacts still work if a crash interrupts it. */
   void moveContent(Channel duplicate, Channel primary) {
     new InboxMerger(context).moveMessages(duplicate, primary);
-    for (OutboxEntry entry : outbox().entries.select(each -> each.channel.equals(duplicate))) {
-      store().commitIfStagingIsFull();
-      if (entry.isListed() || entry.isReferral()) {
-        outbox().moveEntry(entry, primary);
-      } else {
-        // A group sends its copies and notices again.
-        outbox().remove(entry);
-      }
-    }
-    duplicate.pendingMessages.clear();
+    moveSentMessages(duplicate, primary);
     context.drafts().moveDraft(duplicate, primary);
     for (Channel channel : groups().getAll()) {
       if (moveMembership(channel.getGroup(), duplicate, primary)) {
@@ -88,6 +79,45 @@ public record ContactMerger(ChannelContext context, Transmitter transmitter)
     }
     groups().requestScan();
     channels().requestResendScan(primary);
+  }
+
+  /** The messages of the contact that has written to the device keep their numbers. */
+  private void moveSentMessages(Channel duplicate, Channel primary) {
+    List<OutboxEntry> moved = listEntries(duplicate);
+    boolean keepsNumbers =
+        moved.stream().anyMatch(entry -> entry.sequence > 0 && entry.hasEverLeft())
+            && (primary.deviceHistory.endsWithOtherDevice(duplicate.getDeviceHash())
+                || (hasPendingMessage(duplicate) && !hasPendingMessage(primary)));
+    if (keepsNumbers) {
+      primary.sendOrder.continueOrder(duplicate.sendOrder, clock().getNowSeconds(), random());
+      channels().save(primary);
+      List<OutboxEntry> numbered = listEntries(primary);
+      numbered.removeIf(entry -> entry.sequence == 0 || entry.parent != null);
+      moveEntries(numbered, primary, false);
+    }
+    moveEntries(moved, primary, keepsNumbers);
+    duplicate.pendingMessages.clear();
+  }
+
+  private boolean hasPendingMessage(Channel contact) {
+    return contact.pendingMessages.stream()
+        .anyMatch(entry -> entry.isListed() && outbox().isPending(entry));
+  }
+
+  private void moveEntries(List<OutboxEntry> entries, Channel primary, boolean keepsNumbers) {
+    for (OutboxEntry entry : entries) {
+      store().commitIfStagingIsFull();
+      if (entry.isListed() || entry.isReferral() || (keepsNumbers && entry.isTombstone())) {
+        outbox().moveEntry(entry, primary, keepsNumbers);
+      } else {
+        // A group sends its copies and notices again, and a cancelled message its cancellation.
+        outbox().remove(entry);
+      }
+    }
+  }
+
+  private List<OutboxEntry> listEntries(Channel contact) {
+    return outbox().entries.select(entry -> entry.channel.equals(contact));
   }
 
   void removeDuplicate(Channel duplicate, Channel primary) {

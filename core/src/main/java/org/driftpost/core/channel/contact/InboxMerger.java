@@ -8,6 +8,7 @@ import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.InboxEntry;
+import org.driftpost.core.envelope.Envelope;
 
 /**
  * Makes one conversation of the messages that two contacts have sent, and keeps each one's order.
@@ -37,17 +38,27 @@ record InboxMerger(ChannelContext context) implements ChannelService {
   }
 
   /** Returns both contacts' messages up to the last of {@code moved} that an own one follows. */
-  private static List<InboxEntry> takeInterleaved(
+  private List<InboxEntry> takeInterleaved(
       ArrayDeque<InboxEntry> moved, ArrayDeque<InboxEntry> own, Channel duplicate) {
     List<InboxEntry> merged = new ArrayList<>();
     int count = 0;
     while (!moved.isEmpty() && !own.isEmpty()) {
-      InboxEntry entry =
-          (WRITING_ORDER.compare(moved.getFirst(), own.getFirst()) < 0 ? moved : own).remove();
+      ArrayDeque<InboxEntry> source =
+          WRITING_ORDER.compare(moved.getFirst(), own.getFirst()) < 0 ? moved : own;
+      if (awaitsPredecessor(source.getFirst())) {
+        break;
+      }
+      InboxEntry entry = source.remove();
       merged.add(entry);
       count = entry.channel.equals(duplicate) ? merged.size() : count;
     }
     return merged.subList(0, count);
+  }
+
+  /** Returns whether a missing message before {@code entry} may still be in transit. */
+  private boolean awaitsPredecessor(InboxEntry entry) {
+    return entry.createdSeconds + Envelope.MAX_TTL_SECONDS > clock().getNowSeconds()
+        && entry.channel.receiveOrder.countMissingBefore(entry.orderKey) > 0;
   }
 
   /** Gives the entries keys of rank 0, which precede those of every stream. */

@@ -43,6 +43,9 @@ public record PairHandshakes(
   /** A handshake that is unanswered this long may use a root key that the contact has dropped. */
   private static final int PROBE_DELAY_SECONDS = 2 * Durations.HOUR_SECONDS;
 
+  /** Longer than most first handshakes take, which a probe that overtakes them starts over. */
+  private static final int FIRST_PROBE_DELAY_SECONDS = Epochs.EPOCH_SECONDS;
+
   /** A reconnection that is unanswered this long has an invitation that was withdrawn. */
   private static final int RECONNECTION_TIMEOUT_SECONDS = 30 * Epochs.EPOCH_SECONDS;
 
@@ -70,6 +73,7 @@ public record PairHandshakes(
 
   /** Listens to each contact whose static key has become known, and queues the due probes. */
   void scanContacts() {
+    HolderKeys holderKeys = new HolderKeys(context, devices.merger().transmitter());
     for (Channel channel : new ArrayList<>(channels().getAll())) {
       if (!channel.isContact()) {
         if (channel.session.isStopped()
@@ -79,6 +83,7 @@ public record PairHandshakes(
         }
         continue;
       }
+      channels().runIsolated(channel, () -> holderKeys.runDueTask(channel));
       if (channel.session.peerStaticKey == null || !channel.isOpen()) {
         continue;
       }
@@ -100,7 +105,7 @@ public record PairHandshakes(
     channels().save(channel);
   }
 
-  /** Returns whether a reset, or the reply to a pair handshake, has timed out without a probe. */
+  /** Returns whether a handshake or a reset has timed out without a probe. */
   private boolean needsProbe(Channel channel) {
     Session session = channel.session;
     long limitSeconds = clock().getNowSeconds() - PROBE_DELAY_SECONDS;
@@ -111,7 +116,18 @@ public record PairHandshakes(
                 && channel.zones.peerSeconds <= limitSeconds
             : session.findHandshake(Kind.RECOVERY) != null
                 && session.recovery.ownId.serial() <= limitSeconds;
-    return timedOut && session.findHandshake(Kind.PAIR) == null;
+    return (timedOut || isInitiationIgnored(channel)) && session.findHandshake(Kind.PAIR) == null;
+  }
+
+  /**
+   * Returns whether message 1 of an invitation or an introduction has timed out. The device may not
+   * listen for it, and yet have this node as a contact.
+   */
+  private boolean isInitiationIgnored(Channel channel) {
+    return channel.session.findHandshake(Kind.INVITATION) != null
+        && !isConnecting(channel)
+        && channel.isUnansweredSince(clock().getNowSeconds() - FIRST_PROBE_DELAY_SECONDS)
+        && channels().listDuplicates(channel).isEmpty();
   }
 
   /**
@@ -253,8 +269,15 @@ public record PairHandshakes(
             Objects.requireNonNull(session.findReceiveChain(Kind.INVITATION, 0)), packet);
     session.receiveChains.removeIf(chain -> chain.kind == Kind.INVITATION);
     session.forgetInvitation();
-    if (outcome == Outcome.APPLIED && mayHaveAnswered(channel, packet)) {
-      // The initiator may yet complete the handshake with that earlier reply.
+    boolean wasAnswered = hasAbandonedSession(channel, HandshakeKeys.getSessionId(packet.body));
+    if (outcome == Outcome.APPLIED && wasAnswered && packet.mergesContacts) {
+      channel.receiveOrder.resumeLatestStream(channel.getDeviceHash());
+    }
+    if (outcome == Outcome.APPLIED
+        && (wasAnswered
+            || packet.sealedSeconds
+                <= identity().restoreSeconds + Envelope.MAX_REMAINING_SECONDS)) {
+      // The initiator may yet complete the handshake with an earlier reply, or a lost disk's.
       handshaker.startRecovery(session);
     }
     if (outcome == Outcome.APPLIED && followsInvitation) {
@@ -268,13 +291,9 @@ public record PairHandshakes(
     return outcome;
   }
 
-  /** Returns whether a lost disk, or a session that has ended, may have answered message 1. */
-  private boolean mayHaveAnswered(Channel channel, Packet packet) {
-    long sessionId = HandshakeKeys.getSessionId(packet.body);
-    return packet.sealedSeconds <= identity().restoreSeconds + Envelope.MAX_REMAINING_SECONDS
-        || channel.abandonedSessionId == sessionId
-        || channels().getRemoved().stream()
-            .anyMatch(other -> other.abandonedSessionId == sessionId);
+  private boolean hasAbandonedSession(Channel channel, long sessionId) {
+    return channel.hasAbandonedSession(sessionId)
+        || channels().getRemoved().stream().anyMatch(other -> other.hasAbandonedSession(sessionId));
   }
 
   private void listen(Channel channel) {

@@ -1,5 +1,7 @@
 package org.driftpost.core.channel.contact;
 
+import java.util.Arrays;
+import java.util.Objects;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.HandshakeHandler;
@@ -9,7 +11,9 @@ import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.Referral;
 import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.channel.wire.Zones;
 
 /**
  * Handles handshakes, and keeps one contact for each device. A first handshake that succeeds with
@@ -29,6 +33,9 @@ public record Reconnections(
   @Override
   public Outcome handlePacket(ReceiveChain chain, Packet packet) {
     Channel channel = chain.channel;
+    if (chain.kind == ReceiveChain.Kind.HOLDER_KEY) {
+      return connectHolder(channel, packet);
+    }
     Session session = channel.session;
     boolean wasInvited = session.state == Session.State.INVITED;
     boolean wasPending = session.isFirstHandshakePending();
@@ -47,11 +54,29 @@ public record Reconnections(
     return outcome;
   }
 
+  /** Connects to the device that used the contact's invitation before this node's restore. */
+  private Outcome connectHolder(Channel contact, Packet packet) {
+    byte[] key = packet.body;
+    int zone = Zones.getHome(packet.senderZones);
+    if (contact.session.state != Session.State.INVITED
+        || key.length != Fields.KEY_BYTES
+        || !PairHandshakes.isValid(key, zone)
+        || Arrays.equals(key, identity().getPublicKey())
+        || (contact.session.peerStaticKey != null && !contact.hasDevice(key))) {
+      return Outcome.REFUSED;
+    }
+    contact.session.setPeerStaticKey(key);
+    contacts.releaseUnconfirmedDevice(contact);
+    pairs.connect(contact, key, zone);
+    return Outcome.APPLIED;
+  }
+
   private void finishConnection(Channel channel, Packet packet, boolean wasInvited) {
     Session session = channel.session;
-    if (channels().listDuplicates(channel).isEmpty()) {
-      return;
-    }
+    boolean mayHaveCrossed =
+        !channels().listDuplicates(channel).isEmpty()
+            || (packet.mergesContacts
+                && devices.mayHaveHadSession(Objects.requireNonNull(session.peerStaticKey)));
     merger.cancelReconnections(channel);
     contacts.releaseUnconfirmedDevice(channel);
     if (channels().listDuplicates(channel).stream().anyMatch(other -> staysInUse(other, packet))) {
@@ -64,7 +89,7 @@ public record Reconnections(
       channels().renameKeepingName(primary, name);
     }
     merger.mergeDuplicates(primary);
-    if (wasInvited && session.state == Session.State.ANSWERED) {
+    if (mayHaveCrossed && wasInvited && session.state == Session.State.ANSWERED) {
       // The device may have given this handshake up for one that crossed it.
       pairs.queueProbe(session);
     }
@@ -84,9 +109,16 @@ public record Reconnections(
       contacts.releaseUnconfirmedDevice(reconnection);
     } else {
       String name = reconnection.name;
+      boolean isAmbiguous =
+          reconnection.crossed && contact.zones.peerSeconds == packet.sealedSeconds;
       transferSession(reconnection, contact);
+      if (isAmbiguous) {
+        // The device used both sessions within one second. A reset shows whether it has this one.
+        pairs.handshaker().startRecovery(contact.session);
+      }
       merger.mergeDuplicates(contact);
-      if (channels().find(name) == null) {
+      Channel holder = channels().findContact(name);
+      if (holder == null || holder.equals(contact)) {
         channels().renameKeepingName(contact, name);
       }
     }

@@ -197,13 +197,20 @@ public final class Outbox {
     entry.setTransmission(previous.restart());
   }
 
-  /** Stages that {@code contact} takes the entry over, and seals it again if it is pending. */
-  public void moveEntry(OutboxEntry entry, Channel contact) {
+  /**
+   * Stages that {@code contact} takes the entry over, and seals it again if it is pending. Unless
+   * {@code keepsNumber} is set, a pending message takes the contact's next number.
+   */
+  public void moveEntry(OutboxEntry entry, Channel contact, boolean keepsNumber) {
     entry.moveTo(contact);
+    if (!keepsNumber) {
+      entry.clearNumber();
+    }
     if (isPending(entry)) {
       forgetEnvelopes(entry);
+      contact.pendingMessages.remove(entry);
       contact.pendingMessages.add(entry);
-      if (entry.isListed()) {
+      if (entry.isListed() && !keepsNumber) {
         contact.sendOrder.assignNext(entry);
         channels.save(contact);
       }

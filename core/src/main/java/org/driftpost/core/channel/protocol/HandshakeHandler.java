@@ -41,7 +41,7 @@ public record HandshakeHandler(
           case RECOVERY -> resets.handleReset(session, packet);
           case REPLY -> handleReply(chain, packet);
           case REJECTION -> handleRejection(session, packet);
-          case EARLY, FINAL, LIST, PAIR -> false;
+          case EARLY, FINAL, LIST, PAIR, HOLDER_KEY -> false;
         };
     return applied ? Outcome.APPLIED : Outcome.REFUSED;
   }

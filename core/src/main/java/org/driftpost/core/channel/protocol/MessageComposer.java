@@ -62,11 +62,11 @@ public record MessageComposer(ChannelContext context, Transmitter transmitter)
 
   /** Returns whether the contact's device may know stream 0 from another channel of this node. */
   private boolean mayHaveHadChannel(Channel channel) {
-    boolean hasKey = channel.session.peerStaticKey != null;
+    byte[] key = channel.session.peerStaticKey;
     return identity().restoreSeconds != 0
-        || channels().getRemoved().stream()
-            .filter(other -> other.restriction != null)
-            .anyMatch(other -> !hasKey || other.getDeviceHash() == channel.getDeviceHash());
+        || (key != null
+            ? channels().hasFormerDevice(key)
+            : channels().getRemoved().stream().anyMatch(other -> other.restriction != null));
   }
 
   /** Sends each of {@code notices} to the recipient at its index: all of them, or none. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
@@ -15,6 +16,8 @@ public final class Channel {
   private static final int DELAY_AVERAGE_COUNT = 4;
 
   private static final float RATE_WEIGHT = 0.25f;
+
+  private static final int MAX_ABANDONED_COUNT = 8;
 
   /** Random, local and nonzero; inbox, outbox and draft records refer to it. */
   public final long id;
@@ -33,8 +36,11 @@ public final class Channel {
    */
   public long primaryId;
 
-  /** The latest handshake that this node answered, and gave up before it was confirmed; or 0. */
-  public long abandonedSessionId;
+  /** In a reconnection, whether another handshake with its device has overlapped it. */
+  public boolean crossed;
+
+  /** The latest handshakes that this node answered, and gave up before they were confirmed. */
+  long[] abandonedSessionIds = Fields.NO_LONGS;
 
   /** The contact who introduced this one, or 0, and its name at that time. */
   public long introducerId;
@@ -165,6 +171,10 @@ public final class Channel {
     source.zones = new ZoneState();
   }
 
+  public void markCrossed() {
+    crossed = true;
+  }
+
   public void setPrimaryId(long primaryId) {
     this.primaryId = primaryId;
   }
@@ -188,6 +198,10 @@ public final class Channel {
     return replacedKeyHashes.length > 0 ? replacedKeyHashes[0] : id;
   }
 
+  public boolean hasAbandonedSession(long sessionId) {
+    return org.bouncycastle.util.Arrays.contains(abandonedSessionIds, sessionId);
+  }
+
   public boolean isTeam() {
     return group != null && !group.announceOnly;
   }
@@ -200,7 +214,13 @@ public final class Channel {
   public void forgetDevice() {
     receiveOrder.startSession(getDeviceHash());
     PendingHandshake reply = session.findHandshake(ReceiveChain.Kind.REPLY);
-    abandonedSessionId = reply == null ? abandonedSessionId : reply.sessionId;
+    if (reply != null) {
+      abandonedSessionIds =
+          LongStream.concat(LongStream.of(reply.sessionId), Arrays.stream(abandonedSessionIds))
+              .distinct()
+              .limit(MAX_ABANDONED_COUNT)
+              .toArray();
+    }
     session = new Session(this);
     referral = null;
     restriction = null;

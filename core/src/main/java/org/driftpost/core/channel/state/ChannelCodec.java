@@ -17,6 +17,7 @@ final class ChannelCodec {
   private static final int HAS_RECOVERY_SEND_CHAIN = 16;
   private static final int REMOVED = 32;
   private static final int HAS_REFERRAL = 64;
+  private static final int CROSSED = 128;
 
   private ChannelCodec() {}
 
@@ -33,6 +34,7 @@ final class ChannelCodec {
                 | (session.recoverySendChain != null ? HAS_RECOVERY_SEND_CHAIN : 0)
                 | (session.sendChain != null ? HAS_SEND_CHAIN : 0)
                 | (channel.removed ? REMOVED : 0)
+                | (channel.crossed ? CROSSED : 0)
                 | (channel.referral != null ? HAS_REFERRAL : 0)));
     Fields.putOptional(output, session.staticPrivateKey);
     Fields.putOptional(output, session.peerStaticKey);
@@ -66,6 +68,7 @@ final class ChannelCodec {
 
     channel.replyPending = (flags & REPLY_PENDING) != 0;
     channel.removed = (flags & REMOVED) != 0;
+    channel.crossed = (flags & CROSSED) != 0;
     session.staticPrivateKey = Fields.getOptional(input);
     session.peerStaticKey = Fields.getOptional(input);
     session.invitationSecret = Fields.getOptional(input);
@@ -128,7 +131,8 @@ final class ChannelCodec {
     Fields.putLongList(output, channel.receiveOrder.cancelledKeys);
     Fields.putVarints(output, channel.sendOrder.sessionStream);
     channel.zones.encodeExtension(output);
-    Fields.putVarints(output, channel.primaryId, channel.abandonedSessionId);
+    Fields.putVarints(output, channel.primaryId);
+    Fields.putLongList(output, channel.abandonedSessionIds);
     Fields.putVarint(output, channel.formerNames.size());
     channel.formerNames.forEach(name -> Fields.putString(output, name));
     channel.deviceHistory.encode(output);
@@ -161,7 +165,7 @@ final class ChannelCodec {
     if (version > 3) {
       channel.zones.decodeExtension(input);
       channel.primaryId = Fields.getLongVarint(input);
-      channel.abandonedSessionId = Fields.getLongVarint(input);
+      channel.abandonedSessionIds = Fields.getLongList(input);
       for (int remaining = Fields.getVarint(input); remaining > 0; remaining--) {
         channel.formerNames.add(Fields.getString(input));
       }

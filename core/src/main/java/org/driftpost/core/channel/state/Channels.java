@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Zones;
@@ -139,6 +140,16 @@ public final class Channels {
     return duplicates;
   }
 
+  /** Returns whether the device is blocked, or was replaced, as that of any contact. */
+  public boolean hasFormerDevice(byte[] staticKey) {
+    long keyHash = Fields.hash64(staticKey);
+    return Stream.concat(all.stream(), removed.stream())
+        .anyMatch(
+            other ->
+                other.blocksDevice(staticKey)
+                    || org.bouncycastle.util.Arrays.contains(other.replacedKeyHashes, keyHash));
+  }
+
   /** As {@link #find(long)}, but the ID of a merged contact names its primary. */
   public @Nullable Channel findContact(long id) {
     Channel channel = byId.get(id);
@@ -236,6 +247,7 @@ public final class Channels {
   public Channel createReconnection(Channel contact, String name) {
     Channel channel = new Channel(random.nextLong() | 1, checkName(name, contact));
     channel.primaryId = contact.id;
+    channel.crossed = contact.session.state != Session.State.ESTABLISHED;
     return channel;
   }
 
@@ -244,7 +256,7 @@ public final class Channels {
     String name = reconnection.name;
     reconnection.name = "";
     reconnection.primaryId = 0;
-    rename(reconnection, find(name) == null ? name : selectUnusedName(name));
+    rename(reconnection, findContact(name) == null ? name : selectUnusedName(name));
     markRekeyed(reconnection);
   }
 
@@ -408,7 +420,7 @@ public final class Channels {
     Channel primary = findContact(channel.primaryId);
     if (channel.restriction == null
         && channel.group == null
-        && (primary == null || primary.removed)) {
+        && (primary == null || (primary.removed && primary.restriction == null))) {
       removeRecord(channel);
       removed.remove(channel);
       byId.remove(channel.id);

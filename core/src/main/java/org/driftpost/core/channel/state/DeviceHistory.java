@@ -32,6 +32,13 @@ public final class DeviceHistory {
     return periods.isEmpty() ? 0 : periods.get(periods.size() - 1).endSeconds();
   }
 
+  /**
+   * Returns whether another device than that with {@code deviceHash} was the last to be cut off.
+   */
+  public boolean endsWithOtherDevice(long deviceHash) {
+    return !periods.isEmpty() && periods.get(periods.size() - 1).deviceHash() != deviceHash;
+  }
+
   /** Returns whether {@code seconds} is in a period of the contact's current device. */
   public boolean isCurrentDeviceAt(long seconds, long currentDeviceHash) {
     for (Period period : periods) {

@@ -124,13 +124,17 @@ public final class OutboxEntry extends MessageEntry {
     repeat = true;
   }
 
-  /** Passes the entry to another contact, in whose order it has no number yet. */
   public void moveTo(Channel contact) {
-    channel = contact;
+    if (!contact.equals(channel)) {
+      channel = contact;
+      markRedirected();
+    }
+  }
+
+  public void clearNumber() {
     stream = 0;
     sequence = 0;
     repeat = false;
-    markRedirected();
   }
 
   /** Records that the message is for the next or current device of its contact. */

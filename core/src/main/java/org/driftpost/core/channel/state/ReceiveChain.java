@@ -28,7 +28,10 @@ public final class ReceiveChain {
     LIST,
 
     /** Message 1 of a new first handshake, under a secret from the two static keys. */
-    PAIR;
+    PAIR,
+
+    /** The static key of the device that has used an invitation, for a restored inviter. */
+    HOLDER_KEY;
 
     /** Returns false if a second device may listen too, and needs its own copy. */
     public boolean hasVaccines() {

@@ -105,6 +105,15 @@ public final class ReceiveOrder {
     return keyOffset;
   }
 
+  /** Continues the latest stream of an ended session, because its sender has not ended it. */
+  public void resumeLatestStream(long senderHash) {
+    if (senderHash == deviceHash && !formerStreams.isEmpty()) {
+      Stream latest = formerStreams.remove(formerStreams.size() - 1);
+      streams.clear();
+      streams.add(latest);
+    }
+  }
+
   private void addFormerStream(Stream stream) {
     formerStreams.removeIf(former -> former.id() == stream.id());
     formerStreams.add(stream);
@@ -120,7 +129,7 @@ public final class ReceiveOrder {
     if (!packet.hasFormerStream || packet.sequence == 0) {
       return packet.stream;
     }
-    if (indexOf(formerStreams, packet.stream) >= 0) {
+    if (indexOf(formerStreams, packet.stream) >= 0 || tryInsertFormerStream(packet.stream)) {
       return packet.stream | FORMER;
     }
     int index = findOrAddStream(packet.stream);
@@ -129,6 +138,25 @@ public final class ReceiveOrder {
       streams.set(index, new Stream(packet.stream, streams.get(index).rank(), UNTRACKED));
     }
     return packet.stream;
+  }
+
+  /** Ranks an unknown stream before a later one that an earlier session has brought, if any. */
+  private boolean tryInsertFormerStream(long id) {
+    int index = 0;
+    while (index < formerStreams.size() && formerStreams.get(index).id() < id) {
+      index++;
+    }
+    if (index == formerStreams.size() || formerStreams.size() == MAX_STREAM_COUNT) {
+      return false;
+    }
+    long highRank = formerStreams.get(index).rank();
+    long lowRank =
+        Math.max(highRank - MAX_STREAM_COUNT, index == 0 ? 0 : formerStreams.get(index - 1).rank());
+    if (highRank - lowRank < 2) {
+      return false;
+    }
+    formerStreams.add(index, new Stream(id, (lowRank + highRank) / 2, UNTRACKED));
+    return true;
   }
 
   /** Returns the key of a message. The caller saves the channel. */
@@ -215,7 +243,7 @@ public final class ReceiveOrder {
   }
 
   /** Returns the length of the run of missing messages that ends just before {@code key}. */
-  long countMissingBefore(long key) {
+  public long countMissingBefore(long key) {
     Map.Entry<Long, Long> range = findRange(key - 1);
     return range == null ? 0 : countMissing(range.getKey() - 1, key);
   }

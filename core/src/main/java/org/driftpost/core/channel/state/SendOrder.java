@@ -62,6 +62,17 @@ public final class SendOrder {
     sessionStream = stream;
   }
 
+  /**
+   * Takes over the streams of {@code other}, which the contact's device knows, for a new session.
+   */
+  public void continueOrder(SendOrder other, long nowSeconds, RandomSource random) {
+    stream = other.stream;
+    lastSequence = other.lastSequence;
+    baseStream = other.baseStream;
+    baseSequence = other.baseSequence;
+    startSession(nowSeconds, random);
+  }
+
   public boolean isFormerStream(long messageStream) {
     return messageStream < sessionStream;
   }

@@ -65,6 +65,7 @@ public final class Session {
 
   private static final int HAS_KEY_UPDATE = 1;
   private static final int HAS_USED_INVITATION = 2;
+  private static final int HAS_HOLDER_KEY_CHAIN = 4;
 
   public Channel channel;
   public State state = State.NONE;
@@ -84,6 +85,9 @@ public final class Session {
 
   /** The hash of the accepted invitation's secret, to refuse a second use. */
   public long acceptedInvitationHash;
+
+  /** Reaches an inviter that has restored a backup with nothing but the accepted invitation. */
+  public @Nullable SendChain holderKeyChain;
 
   /** Fixed by the first handshake, so that every backup of the channel holds it. */
   public byte @Nullable [] rootKey;
@@ -167,6 +171,9 @@ public final class Session {
     staticPrivateKey = privateKey;
     peerStaticKey = invitation.staticKey();
     acceptedInvitationHash = Fields.hash64(invitation.secret());
+    if (invitation.firstEpoch() != Invitation.PERMANENT) {
+      holderKeyChain = new SendChain(Invitation.createHolderKeyChain(invitation.secret()));
+    }
     channel.zones.setPeerZones(Zones.pack(invitation.zone(), -1));
     addReceiveChain(
         ReceiveChain.Kind.REJECTION, 0, Invitation.createRejectionChain(invitation.secret()));
@@ -376,6 +383,9 @@ public final class Session {
     if (recoverySendChain != null) {
       recoverySendChain.eraseBefore(epoch);
     }
+    if (holderKeyChain != null) {
+      holderKeyChain.eraseBefore(epoch);
+    }
     if (findReceiveChain(ReceiveChain.Kind.INVITATION, 0) == null) {
       usedInvitation = null;
     }
@@ -390,7 +400,8 @@ public final class Session {
   void encodeExtension(ByteBuffer output) {
     int flags =
         (keyUpdate != null ? HAS_KEY_UPDATE : 0)
-            | (usedInvitation != null ? HAS_USED_INVITATION : 0);
+            | (usedInvitation != null ? HAS_USED_INVITATION : 0)
+            | (holderKeyChain != null ? HAS_HOLDER_KEY_CHAIN : 0);
     Fields.putVarints(output, state.ordinal(), flags, updateCount, invitationEpoch);
     output.putInt((int) keyUpdateDueSeconds);
     recoveryKeys.encode(output);
@@ -400,6 +411,9 @@ public final class Session {
     }
     if (usedInvitation != null) {
       usedInvitation.rejectionChain().encode(output.putLong(usedInvitation.sessionId()));
+    }
+    if (holderKeyChain != null) {
+      holderKeyChain.encode(output);
     }
   }
 
@@ -420,6 +434,9 @@ public final class Session {
     }
     if ((flags & HAS_USED_INVITATION) != 0) {
       usedInvitation = new UsedInvitation(input.getLong(), SendChain.decode(input));
+    }
+    if ((flags & HAS_HOLDER_KEY_CHAIN) != 0) {
+      holderKeyChain = SendChain.decode(input);
     }
   }
 

@@ -60,6 +60,11 @@ public record Invitation(byte[] staticKey, byte[] secret, int zone, int firstEpo
     return KeyChain.createPermanent(secret, "driftpost rejection");
   }
 
+  /** Returns the chain on which the holder that has used the invitation states its static key. */
+  public static KeyChain createHolderKeyChain(byte[] secret) {
+    return KeyChain.createPermanent(secret, "driftpost holder key");
+  }
+
   /** Returns false if {@code staticKey} has low order or a wrong length. */
   public static boolean isValidKey(byte[] staticKey) {
     try {

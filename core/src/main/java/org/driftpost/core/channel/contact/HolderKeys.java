@@ -1,0 +1,54 @@
+package org.driftpost.core.channel.contact;
+
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
+import org.driftpost.core.channel.protocol.Transmitter;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.ReceiveChain.Kind;
+import org.driftpost.core.channel.state.SendChain;
+import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Invitation;
+
+/**
+ * Tells an inviter who has used its invitation, in case it has restored a backup from before that.
+ * Such a backup has neither the holder's key nor its zone, so only the holder can start.
+ */
+record HolderKeys(ChannelContext context, Transmitter transmitter) implements ChannelService {
+  private static final int SILENCE_TIMEOUT_SECONDS = Epochs.EPOCH_SECONDS;
+
+  /** Stages the inviter's receive chain, or the holder's envelope of the day, if either is due. */
+  void runDueTask(Channel contact) {
+    Session session = contact.session;
+    byte[] secret = session.invitationSecret;
+    SendChain chain = session.holderKeyChain;
+    if (secret != null && needsReceiveChain(session) && reserveSpace()) {
+      session.addReceiveChain(Kind.HOLDER_KEY, 0, Invitation.createHolderKeyChain(secret));
+      channels().markRekeyed(contact);
+      channels().save(contact);
+    } else if (chain != null && isKeyDue(contact, chain) && reserveSpace()) {
+      transmitter.sendToSender(contact, chain, contact.zones.peer, identity().getPublicKey());
+      channels().save(contact);
+    }
+  }
+
+  private static boolean needsReceiveChain(Session session) {
+    return session.state == Session.State.INVITED
+        && session.recovery.isUnconfirmed()
+        && session.findReceiveChain(Kind.HOLDER_KEY, 0) == null;
+  }
+
+  private boolean isKeyDue(Channel contact, SendChain chain) {
+    long nowSeconds = clock().getNowSeconds();
+    return contact.isUnansweredSince(nowSeconds - SILENCE_TIMEOUT_SECONDS)
+        && contact.isOpen()
+        && !contact.session.isFirstHandshakePending()
+        && chain.getEpochCount(Epochs.getEpoch(nowSeconds)) == 0
+        && contact.pendingMessages.stream().anyMatch(outbox()::isPending);
+  }
+
+  private boolean reserveSpace() {
+    store().commitIfStagingIsFull();
+    return store().reserveSpace(0);
+  }
+}
