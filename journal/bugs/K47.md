@@ -23,5 +23,4 @@ A visitor without the key sends a resident copies that it already holds, once on
 
 **Test:** `WorkerLinkInvariantTest`, now with a resident in the compared stay and with peers of the same stay; `DisclosureTest`. `scripts/check-removed-rules` removes each rule.
 `StayTest` checks directly that a stay's end bounds the private counted copies and resets the admission value.
-Five rules have no mutation check, because a worker link no longer shows the `local` label: saved labels apply only to their own stay,
-a private copy or vaccine does not block a local record (two rules), the local budget is fixed, and the count quota is per label. The reset of the usage limits has none either.
+`LabelTest` checks the six rules that no link shows any more, such as the fixed local budget and the count quota of each label.

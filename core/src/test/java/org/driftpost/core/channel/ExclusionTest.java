@@ -2,6 +2,7 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.Contact;
@@ -139,6 +140,34 @@ class ExclusionTest extends GroupFixture {
 
     assertThat(listMemberNames(alice)).isEmpty();
     assertThat(getMembership(ben)).isEqualTo(Membership.REMOVED);
+  }
+
+  /** One of the lost notices is ben's own entry, without which no disk has that entry. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void memberThatRegainsATeamFromAnUnsignedMemberAgreesWithTheCreator(int lostNoticeIndex) {
+    connect(ben, "ben", cai, "cai");
+    MemoryStorage memberBackup = cai.storage.copy();
+    createGroup(false, "cai");
+    MemoryStorage creatorBackup = alice.storage.copy();
+    setMembers("ben", "cai");
+    List<byte[]> notices = new ArrayList<>(alice.takeEnvelopes());
+    notices.remove(lostNoticeIndex);
+    ben.fetch(notices);
+    acceptGroup(ben);
+    inFlight.clear();
+    restore(alice, creatorBackup);
+    restore(cai, memberBackup);
+    exchangeAll(RECEIPT_HOURS, alice);
+    acceptGroup(cai);
+    exchangeAll(RECEIPT_HOURS, alice);
+
+    exchangeAll(2, ben);
+    acceptGroup(cai);
+    exchangeAll(2 * RECEIPT_HOURS, ben);
+
+    assertThat(listMemberNames(cai).contains("ben"))
+        .isEqualTo(listMemberNames(alice).contains("ben"));
   }
 
   @Test
