@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `ExclusionTest`; the seeds.
+**Test.** `ExclusionTest` for the product, and `RosterWitnessTest` for the check.

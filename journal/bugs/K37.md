@@ -5,4 +5,4 @@
 - **Cause:** An error of the check. The node had not reloaded, and the checker's own listing was the first read of the damaged record.
 - **Fix:** The check accepts one damage error from a node that kept running on a damaged disk, and still requires the reload after it to succeed.
 - **Cost:** None.
-- **Test:** The seed, at commit 52d143de with this change.
+- **Test:** `DeviceTest`

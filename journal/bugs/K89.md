@@ -6,7 +6,7 @@
 
 **Cause.** See [GR22](GR22.md).
 
-**Fix.** An outage exempts nothing. A restore exempts only the restored phone's channels, or the pending introductions if it is the introducer's. A block exempts only the introductions of a phone that it parts from the introducer.
+**Fix.** An outage exempts nothing. A restore exempts only the restored phone's channels, and the introducer's also the pending introductions that its backup lacks. A block exempts only the introductions of a phone that it parts from the introducer.
 
 **Cost.** None.
 

@@ -10,6 +10,9 @@ import org.driftpost.core.channel.api.SentMessage;
 
 /** What must hold in a {@link ConversationRun} after some round trips without faults. */
 final class ConvergenceChecker {
+  /** A message with less time left may expire on its way. */
+  private static final long MIN_REMAINING_MILLIS = 9 * SimulationContext.HOUR_MILLIS;
+
   private final SimulationContext context;
   private final List<Phone> phones;
   private final List<GroupModel> groups;
@@ -38,6 +41,7 @@ final class ConvergenceChecker {
     groups.forEach(this::checkRosters);
     posts.forEach(post -> checkDelivery(post, post.index >= firstProbeIndex));
     groups.forEach(this::checkGaps);
+    phones.forEach(phone -> phone.peers.forEach(peer -> checkDirectGaps(phone, peer)));
     return pending;
   }
 
@@ -87,6 +91,12 @@ final class ConvergenceChecker {
         context.countIf(
             entry.witnesses.isEmpty() && !entry.pendingAuthors.isEmpty(),
             Statistic.EXEMPT_ROSTER_CHANGE_LOST_OR_CONCURRENT);
+        context.countIf(
+            group.mayRegain(entry.owner) && !roster.contains(entry.owner),
+            Statistic.EXEMPT_ADDITION_LOST_WITH_THE_CREATORS_DISK);
+        context.countIf(
+            keepsOldDevice(group, entry.owner),
+            Statistic.EXEMPT_REPLACEMENT_UNKNOWN_TO_THE_CREATOR);
         entry.pendingAuthors.clear();
         entry.additionPending = false;
 
@@ -148,11 +158,13 @@ final class ConvergenceChecker {
     SentMessage sent = post.author.getMessenger().findSentMessage(post.id);
     if (sent == null
         || post.cancelled
-        || sent.expirySeconds() * 1000 < context.nowMillis + SimulationContext.DAY_MILLIS) {
+        || sent.expirySeconds() * 1000 < context.nowMillis + MIN_REMAINING_MILLIS) {
       return;
     }
     List<String> reachable =
-        post.requiredReaders.stream().filter(owner -> isReachable(post, owner)).toList();
+        post.requiredReaders.stream()
+            .filter(owner -> isReachable(post, owner) && !isDroppedAndReported(post, owner))
+            .toList();
     List<String> missing = reachable.stream().filter(owner -> !post.wasReadBy(owner)).toList();
     if (!missing.isEmpty()) {
       heldPostCount += awaitsRosterTimeout(post) ? 1 : 0;
@@ -162,10 +174,24 @@ final class ConvergenceChecker {
     }
   }
 
-  /** A restored node's group messages wait up to 24 h for a member that cannot send its roster. */
+  private static boolean isDroppedAndReported(Post post, String owner) {
+    return post.droppableReaders.contains(owner)
+        && post.author.getMessenger().listRecipients(post.id).stream()
+            .anyMatch(
+                recipient ->
+                    Phone.getBaseName(recipient.name()).equals(owner)
+                        && (recipient.state() == SentMessage.State.CANCELLED
+                            || recipient.state() == SentMessage.State.UNCONFIRMED));
+  }
+
+  /**
+   * A restored node's group messages wait up to 24 h for a member that cannot send its roster,
+   * unless the creator sends its own.
+   */
   private boolean awaitsRosterTimeout(Post post) {
     List<String> answering = post.author.peers.stream().map(peer -> peer.owner).toList();
     return post.group != null
+        && !post.author.peers.contains(post.group.creator)
         && context.nowMillis < post.author.restoreMillis + SimulationContext.DAY_MILLIS
         && !answering.containsAll(post.author.getRoster(post.group));
   }
@@ -200,6 +226,46 @@ final class ConvergenceChecker {
         addPending("gap", "%s reports over %s missing messages in %s", member, absentCount, group);
       }
     }
+  }
+
+  /**
+   * The same for the private messages of {@code peer}. If one has expired before a shown one of the
+   * same numbering, and was sent only once, that gap must be reported.
+   */
+  private void checkDirectGaps(Phone phone, Phone peer) {
+    Contact contact = phone.findConnected(peer);
+    int absentCount = 0;
+    int expiredCount = 0;
+    int requiredCount = 0;
+    for (Post post : posts) {
+      if (!post.author.owner.equals(peer.owner) || !post.target.equals(phone.owner)) {
+        continue;
+      }
+      if (phone.shownPosts.contains(post)) {
+        requiredCount = expiredCount;
+      } else if (post.resent || !post.cancelled || !post.inOutbox) {
+        absentCount++;
+        expiredCount += !post.resent && isUnconfirmed(post) ? 1 : 0;
+      }
+    }
+    if (contact != null && contact.missingCount() > absentCount) {
+      addPending("gap", "%s reports over %s missing messages of %s", phone, absentCount, peer);
+    }
+    if (contact != null && contact.missingCount() < requiredCount && hasOneNumbering(phone, peer)) {
+      addPending("gap", "%s reports under %s missing messages of %s", phone, requiredCount, peer);
+    }
+  }
+
+  /** A restore and a new device each start a new numbering. */
+  private boolean hasOneNumbering(Phone phone, Phone peer) {
+    return phones.stream()
+        .filter(each -> each.owner.equals(phone.owner) || each.owner.equals(peer.owner))
+        .noneMatch(each -> each.replaced || each.restoreMillis > 0);
+  }
+
+  private static boolean isUnconfirmed(Post post) {
+    SentMessage sent = post.author.getMessenger().findSentMessage(post.id);
+    return sent != null && sent.state() == SentMessage.State.UNCONFIRMED && post.readers.isEmpty();
   }
 
   private void addPending(String check, String format, Object... arguments) {

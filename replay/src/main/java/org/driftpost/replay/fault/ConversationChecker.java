@@ -44,8 +44,7 @@ record ConversationChecker(
         throw new Violation("conversation", "%s shows %s under %s", phone, post, message.from());
       }
       failIf(!inbox.add(post), "P3", "%s lists %s twice", phone, post);
-      Post previous =
-          post.resent ? null : latestPosts.put(List.of(post.author, message.contactId()), post);
+      Post previous = latestPosts.put(List.of(post.author, message.contactId()), post);
       if (previous != null && previous.index > post.index) {
         throw new Violation("order", "%s shows %s after %s", phone, post, previous.text);
       }
@@ -60,7 +59,10 @@ record ConversationChecker(
         continue;
       }
       context.log("%s shows %s", phone, post);
-      if (!post.readers.add(phone) && !(post.resent && post.restoredReaders.remove(phone))) {
+      boolean isNewToDisk = phone.shownPosts.add(post);
+      if (!post.readers.add(phone)
+          && !context.countIf(
+              post.resent && isNewToDisk, Statistic.EXEMPT_RESEND_SHOWN_AGAIN_AFTER_A_RESTORE)) {
         throw new Violation("P3", "%s shows %s a second time", phone, post);
       }
       failIf(post.cancelled, "cancellation", "%s shows %s, which was cancelled", phone, post);

@@ -52,6 +52,9 @@ final class ConversationRun {
   /** Half a round trip. A receipt waits for up to three privacy delays. */
   private static final long ONE_WAY_MILLIS = 3000L * Topology.SHORT_DELAY_SECONDS;
 
+  final Owners owners;
+  final ConvergenceChecker convergence;
+
   private final SimulationContext context;
   private final Topology topology;
   private final boolean extended;
@@ -61,10 +64,8 @@ final class ConversationRun {
   private final List<Action> actions = new ArrayList<>();
   private final List<Device> devices = new ArrayList<>();
   private final List<Device> carriers = new ArrayList<>();
-  private final Owners owners;
   private final List<Phone> phones;
   private final ConversationChecker checker;
-  private final ConvergenceChecker convergence;
   private final Trips trips;
   private final Set<Device> poweredOff = new HashSet<>();
   private long firstStepMillis = SimulationContext.START_MILLIS;
@@ -102,6 +103,13 @@ final class ConversationRun {
   }
 
   void run() {
+    createDevices();
+    runSteps();
+    checkFinalState();
+  }
+
+  /** Creates the carriers, and 3 to 5 phones that have accepted the office's invitations. */
+  void createDevices() {
     for (int i = 0; i < 2; i++) {
       carriers.add(addDevice("carrier" + i, hasGateways ? i : 0).createCarrier(hasGateways));
     }
@@ -109,6 +117,9 @@ final class ConversationRun {
     for (String owner : OWNERS.subList(1, context.random.nextInt(3, OWNERS.size() + 1))) {
       owners.invite(createPhone(owner, ""), null);
     }
+  }
+
+  private void runSteps() {
     if (context.drawChance(0.85)) {
       runRoundTrip();
     }
@@ -124,7 +135,9 @@ final class ConversationRun {
     if (context.drawChance(0.3)) {
       new ForwardingChecker(context, topology, hasGateways).check(context.drawElement(carriers));
     }
+  }
 
+  void checkFinalState() {
     converge(Integer.MAX_VALUE);
     int firstProbeIndex = owners.postCount;
     if (actions.contains(Action.TRIP) && context.random.nextBoolean()) {
@@ -180,7 +193,7 @@ final class ConversationRun {
 
   private void runAction(Action action, Phone phone, GroupModel group) {
     switch (action) {
-      case EDIT_GROUP -> owners.editGroup(group);
+      case EDIT_GROUP -> owners.toggleMember(group, context.drawOther(phones, group.creator));
       case LEAVE_GROUP -> owners.leaveGroup(phone, group);
       case INTRODUCE -> owners.introduce(phone);
       case BLOCK -> {
@@ -211,9 +224,7 @@ final class ConversationRun {
       case RESTORE -> {
         for (Phone other : phones) {
           if (other.backup != null && context.drawChance(0.4)) {
-            owners.restore(other, other.backup);
-            other.inbox = Set.of();
-            other.inbox = checker.readInbox(other);
+            restorePhone(other, other.backup);
           } else if (context.drawChance(0.6)) {
             owners.backUp(other);
           }
@@ -242,6 +253,12 @@ final class ConversationRun {
         }
       }
     }
+  }
+
+  void restorePhone(Phone phone, Phone.Backup backup) {
+    owners.restore(phone, backup);
+    phone.inbox = Set.of();
+    phone.inbox = checker.readInbox(phone);
   }
 
   /** Lets the confirmed time of some devices fall behind, since it advances only with uptime. */
@@ -304,7 +321,7 @@ final class ConversationRun {
   }
 
   /** Runs round trips without faults until nothing is pending. */
-  private void converge(int firstProbeIndex) {
+  void converge(int firstProbeIndex) {
     context.count(Statistic.CONVERGENCE_CHECKS);
     if (actions.contains(Action.TRIP) && firstProbeIndex == Integer.MAX_VALUE) {
       // A device that is not yet a contact knows only the home zone.
@@ -349,7 +366,7 @@ final class ConversationRun {
     }
   }
 
-  private void meetCarriers() {
+  void meetCarriers() {
     for (int pass = 0; pass < 2; pass++) {
       for (Phone phone : phones) {
         meet(phone.device, carriers.get(phone.device.site), LinkGroup.PERFECT);

@@ -26,6 +26,9 @@ final class DeliveryChecker implements Device.Observer {
   private final Map<Long, Long> committedDeliveries = new HashMap<>();
   private boolean inboxChanged;
 
+  /** The most messages that the interrupted calls of {@code receive} can have consumed. */
+  private int interruptedReceiveCount;
+
   DeliveryChecker(Device device, Map<String, Message> messagesByText) {
     this.device = device;
     this.messagesByText = messagesByText;
@@ -82,7 +85,7 @@ final class DeliveryChecker implements Device.Observer {
   public void handleDataLoss(Device.DataLoss loss) {
     for (Message message : messagesByText.values()) {
       if (message.recipient == device) {
-        message.recipientLostData = true;
+        message.recordRecipientLoss();
         // A new identity is a new recipient, to which pending messages follow.
         message.handedOut &= loss != Device.DataLoss.NEW_IDENTITY;
       }
@@ -131,10 +134,16 @@ final class DeliveryChecker implements Device.Observer {
     message.handedOut = true;
   }
 
-  void handleInterruptedReceive() {
+  void handleInterruptedReceive(int maxCount) {
+    interruptedReceiveCount += maxCount;
     for (Message message : messagesByText.values()) {
       message.receiveInterrupted |= message.recipient == device && message.delivered;
     }
+  }
+
+  /** Returns whether an interrupted call explains the loss of one more message. */
+  boolean attributeToInterruptedReceive(Message message) {
+    return message.receiveInterrupted && interruptedReceiveCount-- > 0;
   }
 
   private Set<Message> checkInbox(Node node) {

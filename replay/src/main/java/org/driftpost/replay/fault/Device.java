@@ -12,11 +12,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.driftpost.core.Node;
+import org.driftpost.core.NodeStatus;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.keys.EnrollmentStatus;
-import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.model.StorageException;
@@ -218,9 +218,12 @@ final class Device {
     callNode(this::setPosition);
   }
 
+  private int getZone() {
+    return topology.getZone(site);
+  }
+
   private void setPosition(Node current) {
-    Position position = Topology.getPosition(site);
-    if (current.getStatus().currentZone() != topology.network.getZoneMap().findZone(position)) {
+    if (current.getStatus().currentZone() != getZone()) {
       context.count(Statistic.ZONE_CHANGES);
       if (travelsPrivately && !damaged) {
         Set<Long> addresses = new HashSet<>();
@@ -228,7 +231,7 @@ final class Device {
         observers.forEach(observer -> observer.handlePrivateTravel(addresses));
       }
     }
-    current.setPosition(position);
+    current.setPosition(Topology.getPosition(site));
     current.setMoving(moving);
   }
 
@@ -331,13 +334,15 @@ final class Device {
       }
       storage.errorInjected = false;
       boolean started = false;
+      boolean startsStay = false;
       try {
         if (!reloadsItself) {
           openNode();
         }
         // Any call reloads a node whose disk has failed.
-        getNode().getStatus();
+        NodeStatus status = getNode().getStatus();
         started = true;
+        startsStay = status.positionNeeded() || status.currentZone() != getZone();
         setPosition(getNode());
         storage.cancelFault();
         checkNode();
@@ -353,8 +358,13 @@ final class Device {
           mayFindDamage = false;
           continue;
         }
-        // Unlike a fix, a start needs disk space only after damage, a restore or a failed sync.
-        if (!storage.errorInjected || !(damaged || restorePending || errorScheduled || started)) {
+        // A start needs disk space only after damage, a restore or a failed sync, and a fix only if
+        // it starts a stay.
+        if (!storage.errorInjected
+            || !(damaged
+                || restorePending
+                || errorScheduled
+                || context.countIf(startsStay, Statistic.EXEMPT_FIRST_FIX_ON_A_FULL_DISK))) {
           throw new Violation("store", "%s cannot start: %s", name, e.getMessage());
         }
         storage.removeSpaceLimit();

@@ -68,23 +68,32 @@ final class GroupModel {
         : entry.member == member && !entry.witnesses.isEmpty();
   }
 
-  /** An {@code author} that lists an earlier membership drops the worker on learning of its end. */
   boolean mustReach(Phone author, String owner) {
-    Entry entry = entries.get(owner);
-    return isKnownAs(owner, true)
-        && isKnownAs(author.owner, true)
-        && (entry == null || author == creator || !(entry.wasRemoved && entry.additionPending));
+    return isKnownAs(owner, true) && isKnownAs(author.owner, true);
   }
 
-  /** Returns whether {@code phone} has applied the removal of {@code owner}, or none is needed. */
+  /** An {@code author} that lists an earlier membership drops the worker on learning of its end. */
+  boolean mayDrop(Phone author, String owner) {
+    Entry entry = entries.get(owner);
+    return entry != null && author != creator && entry.wasRemoved && entry.additionPending;
+  }
+
+  /** Returns whether {@code owner} is no member, and {@code phone} knows or lists it as none. */
   boolean isRemovedAt(Phone phone, String owner) {
     Entry entry = entries.get(owner);
-    // A member that has neither an addition nor its removal does not list the worker either.
     return isKnownAs(owner, false)
         && (entry == null
             || entry.witnesses.contains(phone)
-            || (!phone.getRoster(this).contains(owner)
-                && (!entry.additionPending || phone == creator)));
+            || !phone.getRoster(this).contains(owner));
+  }
+
+  /** A member that has neither an addition nor its removal may get the addition first. */
+  boolean mayLearnOfAddition(Phone phone, String owner) {
+    Entry entry = entries.get(owner);
+    return entry != null
+        && entry.additionPending
+        && phone != creator
+        && !entry.witnesses.contains(phone);
   }
 
   /**

@@ -18,6 +18,7 @@ final class HandoffChecker {
   /** A change of one node's count. */
   record Step(long handoffId, long address, HandoffStep kind, int givenCount, int change) {}
 
+  private final SimulationContext context;
   private final List<DiskCountChecker> disks = new ArrayList<>();
   private final Map<Long, Map<HandoffStep, Integer>> changesByHandoff = new HashMap<>();
 
@@ -29,6 +30,10 @@ final class HandoffChecker {
 
   /** Set while the other side of the handoffs is not a checked device. */
   boolean peerUnchecked;
+
+  HandoffChecker(SimulationContext context) {
+    this.context = context;
+  }
 
   DiskCountChecker addDevice(Device device) {
     DiskCountChecker disk = new DiskCountChecker(device, this);
@@ -65,14 +70,17 @@ final class HandoffChecker {
   }
 
   void checkCopyRemains(long address) {
-    if (!exemptAddresses.contains(address)
-        && !removedAddresses.contains(address)
-        && disks.stream().allMatch(disk -> disk.getDurableCount(address) == 0)) {
+    if (disks.stream().allMatch(disk -> disk.getDurableCount(address) == 0)
+        && !context.countIf(
+            exemptAddresses.contains(address),
+            Statistic.EXEMPT_LAST_COPY_AFTER_DATA_LOSS_OR_A_LYING_PEER)
+        && !context.countIf(
+            removedAddresses.contains(address), Statistic.EXEMPT_LAST_COPY_AFTER_AN_EVICTION)) {
       throw new Violation("P2", "a handoff removed the last copy of envelope %s", address);
     }
   }
 
-  void countHandoffs(SimulationContext context) {
+  void countHandoffs() {
     for (Map<HandoffStep, Integer> changes : changesByHandoff.values()) {
       context.count(Statistic.HANDOFFS);
       context.countIf(

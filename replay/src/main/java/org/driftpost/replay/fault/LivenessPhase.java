@@ -117,11 +117,16 @@ record LivenessPhase(SimulationContext context, Population population) {
         && !message.handedOut
         && message.getDeadlineSeconds() > latestSeconds
         && !context.countIf(
-            message.receiveInterrupted || message.recipientLostData,
-            Statistic.EXEMPT_NOT_HANDED_OUT_AFTER_A_CRASH_OR_DATA_LOSS)
+            message.lostAfterDelivery, Statistic.EXEMPT_NOT_HANDED_OUT_AFTER_DATA_LOSS)
         && !context.countIf(
             message.recipient.clock.mayHaveConfirmed(message.getExpirySeconds()),
-            Statistic.EXEMPT_NOT_HANDED_OUT_UNDER_A_WRONG_CLOCK)) {
+            Statistic.EXEMPT_NOT_HANDED_OUT_UNDER_A_WRONG_CLOCK)
+        && !context.countIf(
+            message
+                .recipient
+                .getObserver(DeliveryChecker.class)
+                .attributeToInterruptedReceive(message),
+            Statistic.EXEMPT_NOT_HANDED_OUT_AFTER_A_CRASH)) {
       throw new Violation("liveness", "%s was delivered, but never handed out", message);
     }
   }

@@ -44,20 +44,38 @@ final class Message {
   /** Set if the recipient's disk lost data, which may have included this message. */
   boolean recipientLostData;
 
+  /** Set if it was in the recipient's inbox at that loss, or that disk is damaged. */
+  boolean lostAfterDelivery;
+
+  /** The least wall clock of the recipient at such a loss. Unknown for damage, so 0. */
+  long recipientLossSeconds = Long.MAX_VALUE / 2;
+
   Message(Device sender, Device recipient, String text, int ttlSeconds) {
     this.sender = sender;
     this.recipient = recipient;
     this.text = text;
     this.ttlSeconds = ttlSeconds;
     createdSeconds = sender.clock.getWallMillis() / 1000;
-    recipientLostData = recipient.damaged;
+    if (recipient.damaged) {
+      recordRecipientLoss();
+    }
     sentMillis = sender.context.nowMillis;
     predatesRestore = createdSeconds - MAX_LEAD_SECONDS <= recipient.restoreSeconds;
   }
 
-  /** Returns whether P3's limit applies: clocks tell which messages predate a data loss. */
+  void recordRecipientLoss() {
+    recipientLostData = true;
+    // A node finds damage, and finishes a restore under a clock that it does not trust, later.
+    boolean isTimeKnown = !recipient.damaged && recipient.clock.getWallMillis() > 0;
+    lostAfterDelivery |= delivered || held || !isTimeKnown;
+    recipientLossSeconds =
+        Math.min(recipientLossSeconds, isTimeKnown ? recipient.clock.getWallMillis() / 1000 : 0);
+  }
+
+  /** Returns whether P3's limit applies: a clock was set back, and dates it after a data loss. */
   boolean mayBeRepeated() {
     return recipientLostData
+        && createdSeconds > recipientLossSeconds + MAX_LEAD_SECONDS
         && (recipient.clock.wasSetBackSince(sentMillis)
             || sender.clock.wasSetBackSince(sentMillis));
   }

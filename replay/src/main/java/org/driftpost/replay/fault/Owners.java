@@ -3,6 +3,7 @@ package org.driftpost.replay.fault;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -30,6 +31,10 @@ final class Owners {
   private int invitationCount;
 
   private final SimulationContext context;
+
+  /** The pairs whose introduction the office's present disk has sent. */
+  private final Set<Set<Phone>> introducedPairs = new HashSet<>();
+
   private final List<Runnable> erasureChecks = new ArrayList<>();
 
   Owners(SimulationContext context) {
@@ -134,6 +139,7 @@ final class Owners {
           && Stream.of(phone, other)
               .allMatch(each -> office.peers.contains(each) && office.isEstablished(each))) {
         phone.addPeer(other);
+        introducedPairs.add(Set.of(phone, other));
       }
     }
   }
@@ -206,13 +212,17 @@ final class Owners {
 
   void createGroup(Phone creator) {
     boolean announceOnly = context.drawChance(0.4);
-    GroupModel group =
-        new GroupModel((announceOnly ? "list" : "team") + groups.size(), creator, announceOnly);
     List<String> owners =
         creator.peers.stream()
             .filter(peer -> context.drawChance(0.8))
             .map(peer -> peer.owner)
             .toList();
+    createGroup(creator, owners, announceOnly);
+  }
+
+  void createGroup(Phone creator, List<String> owners, boolean announceOnly) {
+    GroupModel group =
+        new GroupModel((announceOnly ? "list" : "team") + groups.size(), creator, announceOnly);
     List<String> names = owners.stream().map(creator::getContactName).toList();
     creator.change(messenger -> messenger.createGroup(group.name, names, announceOnly));
     if (creator.findGroup(group) != null) {
@@ -223,8 +233,7 @@ final class Owners {
   }
 
   /** Adds or removes one member. As in the chat page, the others are those that the node lists. */
-  void editGroup(GroupModel group) {
-    Phone phone = context.drawOther(phones, group.creator);
+  void toggleMember(GroupModel group, Phone phone) {
     Contact contact = group.creator.findGroup(group);
     Set<String> owners = group.creator.getRoster(group);
     boolean member = !owners.remove(phone.owner) && owners.add(phone.owner);
@@ -272,6 +281,9 @@ final class Owners {
               ? author.peers.contains(phone)
               : group.mustReach(author, phone.owner))) {
         post.requiredReaders.add(phone.owner);
+        if (group != null && group.mayDrop(author, phone.owner)) {
+          post.droppableReaders.add(phone.owner);
+        }
       }
     }
     byte[] text = post.text.getBytes(UTF_8);
@@ -291,9 +303,14 @@ final class Owners {
     Set<Phone> forbidden = new HashSet<>(post.author.distrusted);
     GroupModel group = post.group;
     if (group != null) {
-      phones.stream()
-          .filter(phone -> group.isRemovedAt(post.author, phone.owner))
-          .forEach(forbidden::add);
+      for (Phone phone : phones) {
+        if (group.isRemovedAt(post.author, phone.owner)
+            && !context.countIf(
+                group.mayLearnOfAddition(post.author, phone.owner),
+                Statistic.EXEMPT_REMOVAL_UNKNOWN_UNTIL_ROSTERS_CONVERGE)) {
+          forbidden.add(phone);
+        }
+      }
     }
     return forbidden;
   }
@@ -363,43 +380,71 @@ final class Owners {
     context.log("%s is backed up", phone);
     Set<Phone> peers = new LinkedHashSet<>(phone.peers);
     peers.removeIf(peer -> phone.findConnected(peer) == null || !phone.isEstablished(peer));
+    Map<Post, Post.Snapshot> ownPosts = new HashMap<>();
+    for (Post post : listPosts(post -> post.author == phone)) {
+      ownPosts.put(post, post.createSnapshot());
+    }
     phone.backup =
         new Phone.Backup(
             phone.device.storage.copy(),
             peers,
             Set.copyOf(phone.distrusted),
             Set.copyOf(phone.blockedOwners),
-            postCount);
+            Set.copyOf(phone.shownPosts),
+            ownPosts,
+            Set.copyOf(introducedPairs));
   }
 
   void restore(Phone phone, Phone.Backup backup) {
     context.recordEvent(Statistic.RESTORED_DISKS, "%s is restored", phone);
     phone.device.restoreFrom(backup.storage());
     phone.restoreMillis = context.nowMillis;
+    context.countIf(
+        !backup.distrusted().containsAll(phone.distrusted),
+        Statistic.EXEMPT_BLOCK_OR_REPORT_UNDONE_BY_A_RESTORE);
     phone.distrusted.clear();
     phone.distrusted.addAll(backup.distrusted());
     phone.blockedOwners.clear();
     phone.blockedOwners.addAll(backup.blockedOwners());
+    phone.shownPosts.retainAll(backup.shownPosts());
     voidPeers(phone, peer -> !backup.peers().contains(peer));
-    // The office's lost disk may have had the only copy of any introduction.
-    (phone == phones.get(0) ? phones : List.of(phone)).forEach(this::voidPendingPeers);
-    groups.forEach(group -> group.entries.values().forEach(entry -> entry.witnesses.remove(phone)));
-    for (Post post : postsByText.values()) {
-      if (post.readers.contains(phone)) {
-        post.restoredReaders.add(phone);
-      }
-      if (post.author == phone) {
-        // The backup may predate the cancellation, or the knowledge that excluded a reader.
-        post.inOutbox &=
-            !context.countIf(
-                post.index >= backup.postCount() && post.inOutbox,
-                Statistic.EXEMPT_LOST_WITH_THE_SENDERS_DISK);
-        if (post.index < backup.postCount()) {
-          post.cancelled = false;
-          post.forbiddenReaders.removeIf(other -> !backup.distrusted().contains(other));
-        }
-      }
+    voidPendingPeers(phone);
+    if (phone == phones.get(0)) {
+      voidLostIntroductions(backup);
     }
+    groups.forEach(group -> group.entries.values().forEach(entry -> entry.witnesses.remove(phone)));
+    listPosts(post -> post.author == phone).forEach(post -> restorePost(post, backup));
+  }
+
+  /** The office's lost disk may have had the only copy of an introduction after its backup. */
+  private void voidLostIntroductions(Phone.Backup backup) {
+    for (Phone phone : phones) {
+      voidPeers(
+          phone,
+          peer ->
+              introducedPairs.contains(Set.of(phone, peer))
+                  && !backup.introducedPairs().contains(Set.of(phone, peer))
+                  && phone.findConnected(peer) == null);
+    }
+    introducedPairs.retainAll(backup.introducedPairs());
+  }
+
+  /** The backup may predate the message, its cancellation, or the exclusion of a reader. */
+  private void restorePost(Post post, Phone.Backup backup) {
+    Post.Snapshot snapshot = backup.ownPosts().get(post);
+    if (snapshot == null) {
+      context.countIf(post.inOutbox, Statistic.EXEMPT_LOST_WITH_THE_SENDERS_DISK);
+      post.inOutbox = false;
+      return;
+    }
+    post.id = snapshot.id();
+    if (post.cancelled && !snapshot.cancelled()) {
+      context.count(Statistic.EXEMPT_CANCELLATION_UNDONE_BY_A_RESTORE);
+      post.cancelled = false;
+    }
+    context.countIf(
+        post.forbiddenReaders.retainAll(snapshot.forbiddenReaders()),
+        Statistic.EXEMPT_EXCLUSION_UNDONE_BY_A_RESTORE);
   }
 
   List<Post> listPosts(Predicate<Post> filter) {

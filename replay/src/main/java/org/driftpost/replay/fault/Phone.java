@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,7 +22,9 @@ final class Phone implements Device.Observer {
       Set<Phone> peers,
       Set<Phone> distrusted,
       Set<String> blockedOwners,
-      int postCount) {}
+      Set<Post> shownPosts,
+      Map<Post, Post.Snapshot> ownPosts,
+      Set<Set<Phone>> introducedPairs) {}
 
   final Device device;
 
@@ -39,6 +42,9 @@ final class Phone implements Device.Observer {
 
   /** The messages in its inbox at the last check. */
   Set<Post> inbox = new HashSet<>();
+
+  /** The messages that its present disk has shown, deleted ones included. */
+  final Set<Post> shownPosts = new HashSet<>();
 
   @Nullable Backup backup;
 

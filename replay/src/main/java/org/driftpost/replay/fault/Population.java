@@ -17,7 +17,7 @@ final class Population {
   final Topology topology;
   final List<Device> devices = new ArrayList<>();
   final List<Device> phones = new ArrayList<>();
-  final HandoffChecker handoffChecker = new HandoffChecker();
+  final HandoffChecker handoffChecker;
 
   final CacheChecker.History history = new CacheChecker.History();
   final Map<String, Message> messagesByText = history.messagesByText;
@@ -26,6 +26,7 @@ final class Population {
 
   Population(SimulationContext context) {
     this.context = context;
+    handoffChecker = new HandoffChecker(context);
     siteCount = context.drawElement(List.of(1, 1, 2, 2, 3, 6));
     topology = Topology.draw(context, siteCount);
     for (int i = context.random.nextInt(2, 4); i > 0; i--) {
@@ -112,7 +113,7 @@ final class Population {
     DeliveryChecker checker = phone.getObserver(DeliveryChecker.class);
     try {
       if (!phone.callNode(node -> checker.receiveMessages(maxCount))) {
-        checker.handleInterruptedReceive();
+        checker.handleInterruptedReceive(maxCount);
       }
     } catch (RefusedException e) {
       context.log("%s refuses to receive: %s", phone, e.getMessage());

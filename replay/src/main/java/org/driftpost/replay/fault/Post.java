@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A message of a {@link ConversationRun}, with who must and who must not read it. */
 final class Post {
+  /** What a backup of its author's disk knows of it. */
+  record Snapshot(long id, boolean cancelled, Set<Phone> forbiddenReaders) {}
+
   final int index;
   final Phone author;
 
@@ -21,11 +24,11 @@ final class Post {
   /** The owners to whom it must be shown, unless the author is told that it was not. */
   final Set<String> requiredReaders = new TreeSet<>();
 
+  /** The owners that its author may drop, if it lists the message as ended for them. */
+  final Set<String> droppableReaders = new TreeSet<>();
+
   final Set<Phone> forbiddenReaders = new HashSet<>();
   final Set<Phone> readers = new HashSet<>();
-
-  /** The readers that were restored since, and so cannot recognize a re-send. */
-  final Set<Phone> restoredReaders = new HashSet<>();
 
   /** The ID of the latest send. */
   long id;
@@ -42,6 +45,10 @@ final class Post {
     this.target = target;
     this.group = group;
     text = "<text " + index + ">";
+  }
+
+  Snapshot createSnapshot() {
+    return new Snapshot(id, cancelled, Set.copyOf(forbiddenReaders));
   }
 
   boolean wasReadBy(String owner) {

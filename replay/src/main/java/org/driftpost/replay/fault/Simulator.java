@@ -99,6 +99,6 @@ public final class Simulator {
     Population population = new Population(context);
     new FaultPhase(context, population).run();
     new LivenessPhase(context, population).run();
-    population.handoffChecker.countHandoffs(context);
+    population.handoffChecker.countHandoffs();
   }
 }

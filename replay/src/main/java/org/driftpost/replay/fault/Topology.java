@@ -70,6 +70,10 @@ final class Topology {
     return new Position(site * SITE_SPACING_METRES, 0);
   }
 
+  int getZone(int site) {
+    return network.getZoneMap().findZone(getPosition(site));
+  }
+
   static Topology draw(SimulationContext context, int siteCount) {
     Design design = context.drawChance(0.25) ? Design.BASELINE : Design.ZONED;
     int delaySeconds = context.drawElement(List.of(0, 600, 600, 4 * 3600, 4 * 3600));

@@ -20,7 +20,7 @@ record Trips(SimulationContext context, Topology topology) {
     context.recordEvent(Statistic.TRIPS, "%s states a trip of %s ms", phone, durationMillis);
     int site = 1 - phone.site;
     long untilSeconds = (context.nowMillis + durationMillis) / 1000;
-    phone.retryCall(node -> node.setTrip(getZone(site), untilSeconds));
+    phone.retryCall(node -> node.setTrip(topology.getZone(site), untilSeconds));
     phone.moveTo(site);
   }
 
@@ -35,10 +35,6 @@ record Trips(SimulationContext context, Topology topology) {
   /** A long stay that is not stated as a trip moves the home, as docs/routing.md says. */
   private boolean isTravelling(Device phone) {
     phone.retryCall(Node::getStatus);
-    return phone.getNode().getStatus().homeZone() != getZone(phone.site);
-  }
-
-  private int getZone(int site) {
-    return topology.network.getZoneMap().findZone(Topology.getPosition(site));
+    return phone.getNode().getStatus().homeZone() != topology.getZone(phone.site);
   }
 }

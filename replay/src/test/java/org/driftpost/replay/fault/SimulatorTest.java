@@ -14,13 +14,19 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class SimulatorTest {
   /**
-   * The fixed seeds need not reach these. Three are exemptions, whose absence weakens no check, and
-   * {@code KeyUpdateTest} covers the confirmation of a restore.
+   * The fixed seeds need not reach these. The exemptions are rare, and their absence weakens no
+   * check, and {@code KeyUpdateTest} covers the confirmation of a restore.
    */
   private static final EnumSet<Statistic> RARE_STATISTICS =
       EnumSet.of(
           Statistic.RESTORES_CONFIRMED_BY_THE_CONTACT,
           Statistic.EXEMPT_REPEAT_AFTER_DATA_LOSS_AND_A_CLOCK_SET_BACK,
+          Statistic.EXEMPT_REPLACEMENT_UNKNOWN_TO_THE_CREATOR,
+          Statistic.EXEMPT_CANCELLATION_UNDONE_BY_A_RESTORE,
+          Statistic.EXEMPT_EXCLUSION_UNDONE_BY_A_RESTORE,
+          Statistic.EXEMPT_LAST_COPY_AFTER_DATA_LOSS_OR_A_LYING_PEER,
+          Statistic.EXEMPT_LAST_COPY_AFTER_AN_EVICTION,
+          Statistic.EXEMPT_FIRST_FIX_ON_A_FULL_DISK,
           Statistic.EXEMPT_DELAYED_A_DAY_AFTER_A_RESTORE,
           Statistic.EXEMPT_NOT_HANDED_OUT_UNDER_A_WRONG_CLOCK);
 
