@@ -7,12 +7,11 @@
 **Cause.** `cp` deletes no file, so compacted segments returned. Compaction of the oldest segment drops its removal entries, so removed records of any type returned too, here a second network file.
 A copy that is put back also shortens the segment that was its head, which loses entries in the middle of the newer log. [ST19](ST19.md) had fixed only the size of such a directory.
 
-**Fix.** Partial: an older copy that is put back can still mix two states ([ST24](ST24.md), open). The retire entry of the oldest segment now covers all older ones, and compaction carries it forward. Recovery deletes the retired segments if the
-remaining ones are undamaged and as many as the last commit counts. If the copy has shortened a segment that is not retired, and the watermark is the copy's, it deletes the later segments instead.
-That branch never runs on a real directory, where a copy has no watermark.
+**Fix.** The retire entry of the oldest segment now covers all older ones, and compaction carries it forward. Recovery deletes the retired segments if the
+remaining ones are undamaged and as many as the last commit counts. A first attempt to keep an older copy never ran on real files; [ST24](ST24.md) replaced it.
 Reading only the newest NETWORK record was rejected: deleted messages and contacts would still return.
 
-**Cost.** At most 13 bytes for each compaction, and a second scan of a merged directory. A copy that is put back may open with the newer state. Where both states were written by 0.3.0 or earlier,
+**Cost.** At most 13 bytes for each compaction, and a second scan of a merged directory. Where both states were written by 0.3.0 or earlier,
 a segment whose retire entry has been compacted is not recognized.
 
-**Test.** `MergedCopiesTest`, which supplies the copy's watermark through a stub
+**Test.** `OverwrittenStoreTest`

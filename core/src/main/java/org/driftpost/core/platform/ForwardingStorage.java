@@ -63,6 +63,11 @@ public abstract class ForwardingStorage implements Storage {
   }
 
   @Override
+  public Watermark readCopyWatermark() {
+    return delegate.readCopyWatermark();
+  }
+
+  @Override
   public void writeWatermark(Watermark watermark) {
     delegate.writeWatermark(watermark);
   }

@@ -39,6 +39,14 @@ public interface Storage {
     return Watermark.NONE;
   }
 
+  /**
+   * If one copy of the files was written over another, returns the watermark of the one to keep;
+   * otherwise {@link Watermark#NONE}.
+   */
+  default Watermark readCopyWatermark() {
+    return Watermark.NONE;
+  }
+
   /** Follows each commit. Best effort: an earlier watermark is still a valid lower bound. */
   default void writeWatermark(Watermark watermark) {}
 

@@ -145,16 +145,31 @@ final class Compactor {
     if (!isOldest || segment.liveBytes > 0) {
       copyEntries(segment, isOldest);
     }
-    writer.writeRetire(segment.sequence, isOldest);
+    writer.writeRetire(findGap(segment.sequence, segment));
     writer.endCommit(1, rollbackPending);
     segments.delete(segment);
+  }
+
+  /** Returns the unused sequences around {@code sequence} once {@code compacted} is deleted. */
+  private RetiredRange findGap(long sequence, Segment compacted) {
+    long firstSequence = 0;
+    for (Segment segment : segments.getAll()) {
+      if (segment.sequence > sequence) {
+        if (segment != compacted) {
+          return new RetiredRange(firstSequence, segment.sequence - 1);
+        }
+      } else if (segment != compacted) {
+        firstSequence = segment.sequence + 1;
+      }
+    }
+    throw new IllegalStateException("No segment follows sequence " + sequence);
   }
 
   private void copyEntries(Segment segment, boolean isOldest) throws IOException {
     byte[] bytes = segments.readSegment(segment, new byte[segment.sizeBytes]);
     EntryScanner scanner = new EntryScanner(segment, bytes, segment.sizeBytes);
     BitSet updatedIds = new BitSet();
-    long retiredUpToSequence = -1;
+    List<RetiredRange> retiredRanges = new ArrayList<>();
     while (scanner.moveToNext()) {
       int kind = scanner.getKind();
       int id = scanner.getId();
@@ -162,8 +177,8 @@ final class Compactor {
         if (!isOldest) {
           updatedIds.set(id);
         }
-      } else if (kind == EntryFormat.RETIRE && scanner.isFlagged()) {
-        retiredUpToSequence = Math.max(retiredUpToSequence, scanner.getRetiredSequence());
+      } else if (kind == EntryFormat.RETIRE) {
+        retiredRanges.add(scanner.getRetiredRange());
       } else if ((kind == EntryFormat.PUT || kind == EntryFormat.MIRROR)
           && index.isStoredAt(id, segment, scanner.getStart())) {
         int bodyOffset = scanner.getStart() + EntryFormat.BODY_OFFSET;
@@ -174,9 +189,12 @@ final class Compactor {
     if (segment.liveBytes != 0 || (scanner.getDamagedRegionCount() > 0 && !segment.damaged)) {
       throw new IOException("Store file " + segment.name + " was damaged after it was opened");
     }
-    // A file copy can bring back those segments, whose removal entries no longer exist.
-    if (!isOldest && retiredUpToSequence >= 0) {
-      writer.writeRetire(retiredUpToSequence, true);
+    // A file copy can bring back retired segments, so each gap keeps the entry that spans it.
+    for (RetiredRange range : retiredRanges) {
+      RetiredRange gap = findGap(range.lastSequence(), segment);
+      if (!gap.contains(segment) && (range.includesOlder() || range.equals(gap))) {
+        writer.writeRetire(range);
+      }
     }
     // An update still matters if it may override a body in an older segment.
     for (int id = updatedIds.nextSetBit(0); id >= 0; id = updatedIds.nextSetBit(id + 1)) {

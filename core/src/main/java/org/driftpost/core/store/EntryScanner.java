@@ -124,8 +124,8 @@ final class EntryScanner {
     return readField(TAG_BYTES + EntryFormat.ID_BYTES, Long.BYTES);
   }
 
-  long getRetiredSequence() {
-    return readField(TAG_BYTES, Long.BYTES);
+  RetiredRange getRetiredRange() {
+    return RetiredRange.decode(readField(TAG_BYTES, Long.BYTES), isFlagged());
   }
 
   /** Returns how much of the segment was durable when this marker was written, in bytes. */

@@ -96,12 +96,12 @@ final class LogWriter {
     index.remove(id);
   }
 
-  /** Declares segment {@code sequence} redundant, with {@code includesOlder} all before it too. */
-  void writeRetire(long sequence, boolean includesOlder) throws IOException {
+  void writeRetire(RetiredRange range) throws IOException {
     reserveInHead(EntryFormat.RETIRE_BYTES);
     beginEntry(
-        EntryFormat.RETIRE | (includesOlder ? EntryFormat.FLAG : 0), EntryFormat.RETIRE_BYTES);
-    writeField(Long.BYTES, sequence);
+        EntryFormat.RETIRE | (range.includesOlder() ? EntryFormat.FLAG : 0),
+        EntryFormat.RETIRE_BYTES);
+    writeField(Long.BYTES, range.encode());
     endEntry();
     needsSeal = true;
   }

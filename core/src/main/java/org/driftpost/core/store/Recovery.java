@@ -3,10 +3,8 @@ package org.driftpost.core.store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.Storage;
@@ -21,12 +19,6 @@ final class Recovery {
   private final RecordIndex index;
   private final Watermark watermark;
   private final Set<Segment> retiredSegments = new LinkedHashSet<>();
-
-  /**
-   * The segment count in the last commit of each former head: an intact segment that ends with a
-   * commit though another follows it. A file copy that is older than the rest leaves one.
-   */
-  private final Map<Segment, Integer> formerHeadSegmentCounts = new LinkedHashMap<>();
 
   private boolean indexStale;
   private byte[] buffer = new byte[0];
@@ -70,6 +62,10 @@ final class Recovery {
 
   /** Recovers the log. Returns false, and changes no file, if the log has no commit. */
   boolean recoverLog() throws IOException {
+    Watermark copyWatermark = segments.storage.readCopyWatermark();
+    if (!copyWatermark.equals(Watermark.NONE)) {
+      new MergedCopies(segments).keepOneState(copyWatermark);
+    }
     if (!discardUncommittedTail()) {
       return false;
     }
@@ -77,7 +73,8 @@ final class Recovery {
     for (Segment segment : segments.getAll()) {
       replaySegment(segment);
     }
-    indexStale = tryKeepOlderCopy() || (headDurable && tryKeepNewerCopy());
+    indexStale =
+        headDurable && hasRevivedSegments() && new MergedCopies(segments).tryKeepNewestState();
     if (indexStale) {
       return true;
     }
@@ -106,46 +103,10 @@ final class Recovery {
     return indexStale;
   }
 
-  /**
-   * A copy that was put back has overwritten the watermark, and shortened a segment that the newer
-   * log may need. Only that copy is then whole, so this deletes the later segments.
-   */
-  private boolean tryKeepOlderCopy() throws IOException {
-    for (Map.Entry<Segment, Integer> entry : formerHeadSegmentCounts.entrySet()) {
-      Segment segment = entry.getKey();
-      long sealBytes = segment.toPosition(segment.sizeBytes) - watermark.commitEnd();
-      if ((sealBytes == 0 || sealBytes == EntryFormat.MARKER_BYTES)
-          && !retiredSegments.contains(segment)
-          && segments.getAll().indexOf(segment) + 1 >= entry.getValue()) {
-        segments.discardTail(segment, segment.sizeBytes);
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /**
-   * Deletes the retired segments that an older copy has brought back, if the log is whole without
-   * them. Their records would otherwise outlive removal entries that compaction has dropped.
-   */
-  private boolean tryKeepNewerCopy() throws IOException {
-    List<Segment> retired = new ArrayList<>(segments.getAll());
-    retired.retainAll(retiredSegments);
-    List<Segment> remaining = new ArrayList<>(segments.getAll());
-    remaining.removeAll(retiredSegments);
-    // A former head that the last commit does not count has lost only its retire entry.
-    remaining.removeAll(formerHeadSegmentCounts.keySet());
-    if (remaining.size() < expectedSegmentCount
-        || remaining.stream().anyMatch(segment -> segment.damaged)
-        || retired.stream()
-            .noneMatch(each -> each.liveBytes > 0 || formerHeadSegmentCounts.containsKey(each))) {
-      return false;
-    }
-    // Oldest first, since a retire entry is in a later segment than the one that it names.
-    for (Segment segment : retired) {
-      segments.delete(segment);
-    }
-    return true;
+  /** Returns whether a copy without its watermark may have brought back retired segments. */
+  private boolean hasRevivedSegments() {
+    return retiredSegments.stream()
+        .anyMatch(segment -> segment.liveBytes > 0 || protectedEntryLost);
   }
 
   int getDamagedRegionCount() {
@@ -220,17 +181,15 @@ final class Recovery {
     EntryScanner scanner = scanSegment(segment, segment.sizeBytes);
     int finalKind = segment == segments.getHead() ? EntryFormat.COMMIT : EntryFormat.END;
     boolean complete = false;
-    boolean endsWithCommit = false;
     int previousPutId = -1;
     while (scanner.moveToNext()) {
       int kind = scanner.getKind();
       complete = kind == finalKind && scanner.getEnd() == segment.sizeBytes;
-      endsWithCommit = kind == EntryFormat.COMMIT && scanner.getEnd() == segment.sizeBytes;
       if (kind == EntryFormat.COMMIT || kind == EntryFormat.END) {
         replayMarker(segment, scanner);
         previousPutId = -1;
       } else if (kind == EntryFormat.RETIRE) {
-        markRetired(scanner.getRetiredSequence(), scanner.isFlagged(), segment);
+        markRetired(scanner.getRetiredRange(), segment);
       } else if (kind != EntryFormat.PADDING) {
         segment.protectedEntryCount += scanner.isFlagged() ? 1 : 0;
         if (kind != EntryFormat.MIRROR || scanner.getId() != previousPutId) {
@@ -238,9 +197,6 @@ final class Recovery {
         }
         previousPutId = kind == EntryFormat.PUT ? scanner.getId() : -1;
       }
-    }
-    if (endsWithCommit && !complete && scanner.getDamagedRegionCount() == 0) {
-      formerHeadSegmentCounts.put(segment, expectedSegmentCount);
     }
     int regionCount =
         Math.max(scanner.getDamagedRegionCount(), complete ? 0 : 1)
@@ -280,10 +236,9 @@ final class Recovery {
     }
   }
 
-  private void markRetired(long sequence, boolean includesOlder, Segment current) {
+  private void markRetired(RetiredRange range, Segment current) {
     for (Segment segment : segments.getAll()) {
-      if ((includesOlder ? segment.sequence <= sequence : segment.sequence == sequence)
-          && sequence < current.sequence) {
+      if (range.contains(segment) && range.lastSequence() < current.sequence) {
         retiredSegments.add(segment);
       }
     }

@@ -227,6 +227,11 @@ public class FileStorage implements Storage, Closeable {
   }
 
   @Override
+  public Watermark readCopyWatermark() {
+    return watermarkFile == null ? Watermark.NONE : watermarkFile.getCopyWatermark();
+  }
+
+  @Override
   public void writeWatermark(Watermark watermark) {
     if (watermarkFile != null) {
       watermarkFile.setWatermark(watermark);

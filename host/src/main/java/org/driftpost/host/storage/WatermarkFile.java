@@ -12,6 +12,9 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
@@ -33,12 +36,17 @@ final class WatermarkFile implements Closeable {
   private static final Pattern WATERMARK =
       Pattern.compile("([0-7][0-9a-f]{15})-([0-7][0-9a-f]{15})");
 
-  /** The groups are the identity, its part up to the inode number, and the watermark. */
-  private static final Pattern NAME = Pattern.compile("((\\.watermark--?\\d+-)\\d+-\\d+-)(.*)");
+  /** The groups: the identity, its part up to the inode number, the birth time, the watermark. */
+  private static final Pattern NAME =
+      Pattern.compile("((\\.watermark--?\\d+-)(\\d{1,18})-\\d+-)(.*)");
+
+  /** The watermark that a copy has brought, and the birth time of the file that it came from. */
+  private record CopiedWatermark(long birthMicros, Watermark watermark) {}
 
   private final Path directory;
   private final ChangeTimeMarker changeTimeMarker;
   private Watermark watermark = Watermark.NONE;
+  private Watermark copyWatermark = Watermark.NONE;
   private boolean restored;
 
   /** Null until the directory is marked as the original. */
@@ -54,6 +62,7 @@ final class WatermarkFile implements Closeable {
     changeTimeMarker = new ChangeTimeMarker(directory);
     List<Path> candidates = PrivateFiles.listFiles(directory, PREFIX + "*");
     boolean birthTimeRecorded = !candidates.isEmpty();
+    List<CopiedWatermark> copies = new ArrayList<>();
     for (Path candidate : candidates) {
       identity = describeIdentity(candidate);
       Matcher name = NAME.matcher(String.valueOf(candidate.getFileName()));
@@ -65,12 +74,16 @@ final class WatermarkFile implements Closeable {
       birthTimeRecorded &= hasBirthTime(recorded);
       // An update of Java may add or remove birth times, which leaves only the inode number.
       boolean comparable = hasBirthTime(recorded) == hasBirthTime(identity);
-      restored |= !identity.startsWith(comparable ? recorded : name.group(2));
-      mergeWatermark(name.group(3));
+      Watermark named = parseWatermark(name.group(4));
+      if (!identity.startsWith(comparable ? recorded : name.group(2))) {
+        restored = true;
+        copies.add(new CopiedWatermark(Long.parseLong(name.group(3)), named));
+      }
+      mergeWatermark(named);
       String content = new String(PrivateFiles.readIfIntact(candidate), ISO_8859_1);
       String text = content.split(" ", -1)[0];
       if (content.equals(appendChecksum(text))) {
-        mergeWatermark(text);
+        mergeWatermark(parseWatermark(text));
       }
       file = candidates.size() == 1 && comparable ? candidate : null;
     }
@@ -78,6 +91,13 @@ final class WatermarkFile implements Closeable {
     if (restored) {
       watermark = Watermark.NONE;
       file = null;
+    }
+    if (candidates.size() > 1 && !copies.isEmpty()) {
+      // Each restore creates a file, so an earlier birth time belongs to an abandoned history.
+      Comparator<CopiedWatermark> order =
+          Comparator.comparingLong(CopiedWatermark::birthMicros)
+              .thenComparingLong(copy -> copy.watermark().commitEnd());
+      copyWatermark = Collections.max(copies, order).watermark();
     }
   }
 
@@ -88,6 +108,11 @@ final class WatermarkFile implements Closeable {
 
   Watermark getWatermark() {
     return watermark;
+  }
+
+  /** Returns the watermark of the latest copy, if the directory holds more than one state. */
+  Watermark getCopyWatermark() {
+    return copyWatermark;
   }
 
   /** Records a commit. It syncs nothing, unless the log has become shorter. */
@@ -137,6 +162,7 @@ final class WatermarkFile implements Closeable {
     } else {
       changeTimeMarker.renew();
     }
+    copyWatermark = Watermark.NONE;
     restored = false;
   }
 
@@ -166,14 +192,19 @@ final class WatermarkFile implements Closeable {
         .to(TimeUnit.MICROSECONDS);
   }
 
-  /** Raises the watermark to the one in {@code text}, if it holds one. */
-  private void mergeWatermark(String text) {
+  /** Raises each end of the watermark to that of {@code other}. */
+  private void mergeWatermark(Watermark other) {
+    watermark =
+        new Watermark(
+            Math.max(watermark.commitEnd(), other.commitEnd()),
+            Math.max(watermark.protectedEnd(), other.protectedEnd()));
+  }
+
+  private static Watermark parseWatermark(String text) {
     Matcher matcher = WATERMARK.matcher(text);
-    if (matcher.matches()) {
-      long commitEnd = Math.max(watermark.commitEnd(), Long.parseLong(matcher.group(1), 16));
-      long protectedEnd = Math.max(watermark.protectedEnd(), Long.parseLong(matcher.group(2), 16));
-      watermark = new Watermark(commitEnd, protectedEnd);
-    }
+    return matcher.matches()
+        ? new Watermark(Long.parseLong(matcher.group(1), 16), Long.parseLong(matcher.group(2), 16))
+        : Watermark.NONE;
   }
 
   private static String appendChecksum(String text) {

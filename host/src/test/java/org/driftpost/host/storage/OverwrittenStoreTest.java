@@ -1,60 +1,261 @@
 package org.driftpost.host.storage;
 
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
-/** Copies an older state of a store directory over the newer one, and deletes no file. */
+/** Copies one state of a store directory over another with real tools, which delete no file. */
 class OverwrittenStoreTest {
-  private static final int OLDER_RECORD_COUNT = 5;
-  private static final int NEWER_RECORD_COUNT = 45;
-  private static final int BODY_BYTES = 300;
+  private static final int SEED_COUNT = 2;
+  private static final List<RecordType> TYPES =
+      List.of(RecordType.NETWORK, RecordType.ENVELOPE, RecordType.INBOX, RecordType.CHANNEL);
+
+  enum CopyTool {
+    CP_RECURSIVE("cp -r $1/. $2"),
+    CP_ARCHIVE("cp -a $1/. $2"),
+    RSYNC("rsync -a $1/ $2"),
+    TAR("tar -cC $1 . | tar -xC $2");
+
+    final String script;
+
+    CopyTool(String script) {
+      this.script = script;
+    }
+  }
 
   private final KeyWrapper wrapper = new MockKeyWrapper();
   @TempDir Path root;
+  private Path directory;
+  private Random random;
+  private int changeCount;
+
+  @CartesianTest
+  void copyThatIsPutBackReplacesTheState(
+      @CartesianTest.Enum CopyTool tool, @Values(booleans = {false, true}) boolean encrypted)
+      throws Exception {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      createStore(tool.ordinal() * SEED_COUNT + seed, encrypted);
+      List<String> firstRecords = changeStore();
+      copyFiles(tool.script, "node", "first");
+      List<String> secondRecords = changeStore();
+      copyFiles(tool.script, "node", "second");
+      changeStore();
+
+      copyFiles(tool.script, "first", "node");
+      assertRecords("node", firstRecords);
+      changeStore();
+      changeStore();
+      // The two histories have now used the same file names for different entries.
+      copyFiles(tool.script, "second", "node");
+      assertRecords("node", secondRecords);
+    }
+  }
+
+  @CartesianTest
+  void repeatedBackupOpensWithItsLastState(
+      @CartesianTest.Enum CopyTool tool, @Values(booleans = {false, true}) boolean encrypted)
+      throws Exception {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      createStore(tool.ordinal() * SEED_COUNT + seed, encrypted);
+      List<String> records = List.of();
+      for (int backupIndex = 0; backupIndex < 3; backupIndex++) {
+        records = changeStore();
+        copyFiles(tool.script, "node", "backup");
+      }
+      changeStore();
+
+      copyFiles(tool.script, "backup", "node");
+      assertRecords("node", records);
+      assertRecords("backup", records);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupOfAnAbandonedHistoryIsReplaced(boolean encrypted) throws Exception {
+    String script = CopyTool.CP_ARCHIVE.script;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      createStore(seed, encrypted);
+      assumeTrue(!Files.exists(directory.resolve("node/.restore-marker")), "needs birth times");
+      changeStore();
+      copyFiles(script, "node", "first");
+      changeStore();
+      changeStore();
+      copyFiles(script, "node", "backup");
+      copyFiles(script, "first", "node");
+      List<String> records = changeStore();
+
+      copyFiles(script, "node", "backup");
+      assertRecords("backup", records);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void olderCopyOverANewerCopyOpensAsOneWholeState(boolean encrypted) throws Exception {
+    String script = CopyTool.CP_ARCHIVE.script;
+    for (int seed = 0; seed < 5 * SEED_COUNT; seed++) {
+      createStore(seed, encrypted);
+      List<String> olderRecords = changeStore();
+      copyFiles(script, "node", "older");
+      List<String> newerRecords = changeStore();
+      copyFiles(script, "node", "newer");
+
+      copyFiles(script, "older", "newer");
+      assertThat(readRecords("newer")).as("%s", directory).isIn(olderRecords, newerRecords);
+    }
+  }
 
   @Test
-  @ExpectedToFail(
-      value = "ST24: recovery does not get the watermark of a copy",
-      withExceptions = AssertionError.class)
-  void directoryOpensAsOneWholeState() throws IOException {
-    Path original = root.resolve("original");
-    Path copy = Files.createDirectory(root.resolve("copy"));
-    try (StoreFiles files = StoreFiles.create(original, null)) {
-      RecordStore store = RecordStore.create(files.getStorage(), 100_000, 0, NodeListener.NONE);
+  void newerSegmentsWithoutTheirWatermarkReplaceTheState() throws Exception {
+    for (int seed = 0; seed < 5 * SEED_COUNT; seed++) {
+      createStore(seed, false);
+      changeStore();
+      copyFiles("cp $1/* $2", "node", "backup");
+      List<String> records = changeStore();
+
+      copyFiles("cp $1/* $2", "node", "backup");
+      assertRecords("backup", records);
+    }
+  }
+
+  @Test
+  void incompleteCopyIsRefusedUntilItIsRepeated() throws Exception {
+    createStore(0, false);
+    List<String> records = insertRecords(40);
+    copyFiles(CopyTool.CP_ARCHIVE.script, "node", "copy");
+    insertRecords(40);
+    copyFiles(CopyTool.CP_ARCHIVE.script, "copy", "node");
+    Path node = directory.resolve("node");
+    Files.delete(Collections.min(PrivateFiles.listFiles(node, "v1-*")));
+    List<Path> files = PrivateFiles.listFiles(node, "*");
+
+    assertThatThrownBy(() -> readRecords("node")).hasMessageContaining("into an empty directory");
+    assertThat(PrivateFiles.listFiles(node, "*")).hasSameElementsAs(files);
+
+    copyFiles(CopyTool.CP_ARCHIVE.script, "copy", "node");
+    assertRecords("node", records);
+  }
+
+  private void createStore(int seed, boolean encrypted) throws IOException {
+    random = new Random(seed);
+    directory = Files.createDirectory(root.resolve("seed-" + seed));
+    try (StoreFiles files =
+        StoreFiles.create(directory.resolve("node"), encrypted ? wrapper : null)) {
+      RecordStore.create(files.getStorage(), 100_000, seed, NodeListener.NONE).commit();
       files.renewMarker();
-      insertRecords(store, OLDER_RECORD_COUNT);
-      copyFiles(original, copy);
-      insertRecords(store, NEWER_RECORD_COUNT - OLDER_RECORD_COUNT);
     }
-    copyFiles(copy, original);
+  }
 
-    try (StoreFiles files = StoreFiles.open(original, wrapper, false)) {
+  private List<String> insertRecords(int recordCount) throws IOException {
+    try (StoreFiles files = openFiles("node")) {
       RecordStore store = RecordStore.open(files.getStorage(), NodeListener.NONE);
-      assertThat(store.listIds(RecordType.INBOX).length)
-          .isIn(OLDER_RECORD_COUNT, NEWER_RECORD_COUNT);
+      for (int i = 0; i < recordCount; i++) {
+        store.insert(RecordType.INBOX, new byte[300], 0, 300, i);
+        store.commit();
+      }
+      return listRecords(store);
     }
   }
 
-  private static void insertRecords(RecordStore store, int recordCount) {
-    for (int i = 0; i < recordCount; i++) {
-      store.insert(RecordType.INBOX, new byte[BODY_BYTES], 0, BODY_BYTES, 0);
-      store.commit();
+  /** Commits random changes to the store {@code node}, and returns its records. */
+  private List<String> changeStore() throws IOException {
+    List<String> records;
+    try (StoreFiles files = openFiles("node")) {
+      RecordStore store = RecordStore.open(files.getStorage(), NodeListener.NONE);
+      files.renewMarker();
+      // An erasure changes the key, which hides the segments of the other state.
+      boolean erases = random.nextBoolean();
+      for (int remaining = 1 + random.nextInt(30); remaining > 0; remaining--) {
+        for (int i = 0; i < 10; i++) {
+          stageRandomChange(store);
+        }
+        store.commit();
+        if (erases && random.nextInt(8) == 0) {
+          store.eraseDeadRecords();
+        }
+      }
+      records = listRecords(store);
+    }
+    // rsync skips a file of the same size that was modified in the same second.
+    changeCount++;
+    for (Path file : PrivateFiles.listFiles(directory.resolve("node"), "{v1-*,.encryption-*}")) {
+      Files.setLastModifiedTime(file, FileTime.fromMillis(changeCount * 10_000L));
+    }
+    return records;
+  }
+
+  private void stageRandomChange(RecordStore store) {
+    RecordType type = TYPES.get(random.nextInt(TYPES.size()));
+    int[] ids = store.listIds(type);
+    if (ids.length > random.nextInt(20)) {
+      // Mostly recent records, so that old segments stay and compaction leaves gaps.
+      store.remove(ids[random.nextInt(8) == 0 ? random.nextInt(ids.length) : ids.length - 1]);
+    } else if (ids.length > 0 && random.nextInt(4) == 0) {
+      store.setState(ids[random.nextInt(ids.length)], random.nextInt(100));
+    } else {
+      byte[] body = new byte[1 + random.nextInt(600)];
+      random.nextBytes(body);
+      store.insert(type, body, 0, body.length, 0);
     }
   }
 
-  private static void copyFiles(Path source, Path destination) throws IOException {
-    for (Path file : PrivateFiles.listFiles(source, "*")) {
-      Files.copy(file, destination.resolve(file.getFileName()), REPLACE_EXISTING);
+  private void assertRecords(String name, List<String> expected) throws IOException {
+    assertThat(readRecords(name)).as("%s in %s", name, directory).isEqualTo(expected);
+    // The first opening has deleted files, and has committed.
+    assertThat(readRecords(name)).as("%s in %s, reopened", name, directory).isEqualTo(expected);
+  }
+
+  private List<String> readRecords(String name) throws IOException {
+    try (StoreFiles files = openFiles(name)) {
+      RecordStore store = RecordStore.open(files.getStorage(), NodeListener.NONE);
+      store.commitEvenIfEmpty();
+      return listRecords(store);
     }
+  }
+
+  private StoreFiles openFiles(String name) throws IOException {
+    return StoreFiles.open(directory.resolve(name), wrapper, false);
+  }
+
+  private void copyFiles(String script, String source, String destination) throws Exception {
+    Files.createDirectories(directory.resolve(destination));
+    ProcessBuilder builder = new ProcessBuilder("sh", "-ec", script, "sh", source, destination);
+    int exitStatus = builder.directory(directory.toFile()).start().waitFor();
+    assumeTrue(exitStatus != 127 || "true".equals(System.getenv("CI")), "a tool is not installed");
+    assertThat(exitStatus).as(script).isZero();
+  }
+
+  private static List<String> listRecords(RecordStore store) {
+    List<String> records = new ArrayList<>();
+    for (RecordType type : TYPES) {
+      store.forEach(
+          type,
+          (id, buffer, offset, length) -> {
+            int hash = Arrays.hashCode(Arrays.copyOfRange(buffer, offset, offset + length));
+            records.add(type + " " + id + " " + store.getState(id) + " " + hash);
+          });
+    }
+    records.sort(null);
+    return records;
   }
 }
