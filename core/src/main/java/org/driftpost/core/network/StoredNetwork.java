@@ -1,6 +1,7 @@
 package org.driftpost.core.network;
 
 import com.carrotsearch.hppc.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.driftpost.core.store.RecordType;
 /**
  * A node's network file in its store. The NETWORK record holds the first 128 KiB, and each
  * NETWORK_PART record a one-byte index and the next 128 KiB, since a record's size is limited.
+ * Their state counts the installations, because damage to a removal entry revives an earlier file.
  */
 public final class StoredNetwork {
   private static final int PART_BYTES = 128 * 1024;
@@ -21,8 +23,8 @@ public final class StoredNetwork {
 
   public static NetworkFile read(RecordStore records) {
     FieldWriter file = new FieldWriter();
-    records.readAll(RecordType.NETWORK, body -> body).forEach(file::writeBytes);
-    List<byte[]> parts = records.readAll(RecordType.NETWORK_PART, body -> body);
+    readLatestBodies(records, RecordType.NETWORK).forEach(file::writeBytes);
+    List<byte[]> parts = readLatestBodies(records, RecordType.NETWORK_PART);
     parts.sort(Comparator.comparingInt(part -> part[0]));
     parts.forEach(part -> file.writeBytes(Arrays.copyOfRange(part, 1, part.length)));
     try {
@@ -33,6 +35,26 @@ public final class StoredNetwork {
               + " written it",
           e);
     }
+  }
+
+  private static List<byte[]> readLatestBodies(RecordStore records, RecordType type) {
+    long installationCount = getInstallationCount(records);
+    List<byte[]> bodies = new ArrayList<>();
+    records.forEach(
+        type,
+        (id, buffer, offset, length) -> {
+          if (records.getState(id) == installationCount) {
+            bodies.add(Arrays.copyOfRange(buffer, offset, offset + length));
+          }
+        });
+    return bodies;
+  }
+
+  private static long getInstallationCount(RecordStore records) {
+    return Arrays.stream(records.listIds(RecordType.NETWORK))
+        .mapToLong(records::getState)
+        .max()
+        .orElse(0);
   }
 
   /** Returns the free space that {@link #stage} needs. */
@@ -48,14 +70,16 @@ public final class StoredNetwork {
     IntArrayList oldIds = IntArrayList.from(records.listIds(RecordType.NETWORK));
     oldIds.add(records.listIds(RecordType.NETWORK_PART));
     byte[] file = network.encode();
+    long state = getInstallationCount(records) + 1;
     IntArrayList newIds = new IntArrayList();
     try {
-      newIds.add(records.insert(RecordType.NETWORK, file, 0, Math.min(file.length, PART_BYTES), 0));
+      newIds.add(
+          records.insert(RecordType.NETWORK, file, 0, Math.min(file.length, PART_BYTES), state));
       for (int start = PART_BYTES; start < file.length; start += PART_BYTES) {
         byte[] part =
             Arrays.copyOfRange(file, start - 1, Math.min(file.length, start + PART_BYTES));
         part[0] = (byte) (start / PART_BYTES);
-        newIds.add(records.insert(RecordType.NETWORK_PART, part, 0, part.length, 0));
+        newIds.add(records.insert(RecordType.NETWORK_PART, part, 0, part.length, state));
       }
     } catch (RefusedException e) {
       Arrays.stream(newIds.toArray()).forEach(records::remove);

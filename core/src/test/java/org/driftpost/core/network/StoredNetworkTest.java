@@ -6,6 +6,7 @@ import static org.driftpost.core.network.NetworkFixtures.SIGNING_KEY;
 import static org.driftpost.core.network.NetworkFixtures.createBuilder;
 import static org.driftpost.core.network.NetworkFixtures.createSite;
 
+import java.io.IOException;
 import java.util.List;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
@@ -13,6 +14,7 @@ import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
+import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.SettableClock;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestNetwork;
@@ -59,6 +61,27 @@ class StoredNetworkTest {
     phone.node.updateNetwork(update);
 
     assertThat(phone.node.getNetwork()).isSameAs(update);
+  }
+
+  @Test
+  void damagedRemovalOfTheEarlierFileLeavesTheLatestOne() throws IOException {
+    MemoryStorage storage = new MemoryStorage();
+    RecordStore records = RecordStore.create(storage, 8_000_000, 0, NodeListener.NONE);
+    NetworkFile update = createUpdate(small, 10);
+    for (NetworkFile file : List.of(small, update)) {
+      StoredNetwork.stage(records, file);
+      records.commit();
+    }
+    String name = storage.listFiles().get(0);
+    int size = (int) storage.getSize(name);
+
+    for (int position = 0; position < size; position += 4) {
+      MemoryStorage damaged = storage.copy();
+      damaged.corruptByte(name, position);
+      assertThat(StoredNetwork.read(RecordStore.open(damaged, NodeListener.NONE)).encode())
+          .as("byte %s", position)
+          .isEqualTo(update.encode());
+    }
   }
 
   private TestDevice createRelay(long storageBytes) {
