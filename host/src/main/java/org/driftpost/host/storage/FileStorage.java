@@ -46,8 +46,8 @@ public class FileStorage implements Storage, Closeable {
   private final Path directory;
   private final boolean writable;
 
-  /** False on a read-only disk, from which a backup salvages whatever can be read. */
-  private final boolean badSectorsLimited;
+  /** The most sectors that may read as zeros. */
+  private final int maxBadSectorCount;
 
   private final @Nullable WatermarkFile watermarkFile;
 
@@ -76,18 +76,22 @@ public class FileStorage implements Storage, Closeable {
     this.directory = directory;
     this.watermarkFile = watermarkFile;
     this.writable = writable;
-    badSectorsLimited = writable;
+    // From a read-only disk, a backup salvages whatever can be read.
+    maxBadSectorCount = writable ? MAX_BAD_SECTOR_COUNT : Integer.MAX_VALUE;
     if (writable) {
       Files.deleteIfExists(directory.resolve(REPLACEMENT_NAME));
     }
   }
 
-  /** Opens a read-only view of the files of {@code source}, with the same limit on bad sectors. */
+  /**
+   * Opens a read-only view, in which only the known bad sectors of {@code source} read as zeros.
+   */
   FileStorage(FileStorage source) {
     directory = source.directory;
     watermarkFile = null;
     writable = false;
-    badSectorsLimited = source.badSectorsLimited;
+    maxBadSectorCount = 0;
+    source.badSectors.forEach((name, indexes) -> badSectors.put(name, new HashSet<>(indexes)));
   }
 
   /** Returns whether the file holds only disposable cache copies. */
@@ -157,12 +161,13 @@ public class FileStorage implements Storage, Closeable {
   /** The log discards what reads as zeros, so an outage of the whole disk must stay an error. */
   private void readSector(String name, long position, byte[] target, int offset, int length)
       throws IOException {
-    for (int attempt = 0; attempt < SECTOR_READ_ATTEMPTS; attempt++) {
+    for (int attempt = 1; attempt <= SECTOR_READ_ATTEMPTS; attempt++) {
       try {
         readFully(name, position, target, offset, length);
         return;
       } catch (IOException e) {
-        if (!canReadOtherBlock(name) || (badSectorsLimited && !canDiscardSector(name, position))) {
+        if (!canReadOtherBlock(name)
+            || (attempt == SECTOR_READ_ATTEMPTS && !canDiscardSector(name, position))) {
           throw e;
         }
       }
@@ -173,7 +178,7 @@ public class FileStorage implements Storage, Closeable {
 
   private boolean canDiscardSector(String name, long position) {
     return badSectors.getOrDefault(name, Set.of()).contains(position / SECTOR_BYTES)
-        || badSectors.values().stream().mapToInt(Set::size).sum() < MAX_BAD_SECTOR_COUNT;
+        || badSectors.values().stream().mapToInt(Set::size).sum() < maxBadSectorCount;
   }
 
   /** Probes both ends of the file, or of each log file if it has only one block. */

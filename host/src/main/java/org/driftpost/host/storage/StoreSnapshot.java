@@ -65,12 +65,36 @@ public final class StoreSnapshot implements Closeable {
     for (var file : sizesByName.entrySet()) {
       zip.putNextEntry(new ZipEntry(file.getKey()));
       for (long position = 0; position < file.getValue(); position += COPY_BYTES) {
-        int length = (int) Math.min(COPY_BYTES, file.getValue() - position);
-        storage.read(file.getKey(), position, buffer, 0, length);
-        zip.write(buffer, 0, length);
+        zip.write(buffer, 0, readChunk(file.getKey(), position, buffer));
       }
     }
     zip.close();
+  }
+
+  /** Reads every file, so that an error can be reported before a transfer starts. */
+  public void checkReadable() throws IOException {
+    byte[] buffer = new byte[COPY_BYTES];
+    for (var file : sizesByName.entrySet()) {
+      for (long position = 0; position < file.getValue(); position += COPY_BYTES) {
+        readChunk(file.getKey(), position, buffer);
+      }
+    }
+  }
+
+  /** Fills {@code buffer}, or reads to the end of the file, and returns the length. */
+  private int readChunk(String name, long position, byte[] buffer) throws IOException {
+    int length = (int) Math.min(buffer.length, sizesByName.getOrDefault(name, 0L) - position);
+    try {
+      storage.read(name, position, buffer, 0, length);
+    } catch (IOException e) {
+      throw new IOException(
+          String.format(
+              "cannot read %s for the backup: %s; if that lasts, restart the node, which discards"
+                  + " unreadable records",
+              name, e.getMessage()),
+          e);
+    }
+    return length;
   }
 
   @Override

@@ -37,7 +37,12 @@ class BadSectorTest {
 
     FailingFileStorage(Path directory, String namePattern, long start, long end)
         throws IOException {
-      super(directory);
+      this(directory, true, namePattern, start, end);
+    }
+
+    FailingFileStorage(Path directory, boolean writable, String namePattern, long start, long end)
+        throws IOException {
+      super(directory, null, writable);
       this.namePattern = namePattern;
       this.start = start;
       this.end = end;
@@ -213,20 +218,25 @@ class BadSectorTest {
     }
   }
 
-  @Test
-  void widespreadReadErrorsFailASnapshotUnlessTheDiskIsReadOnly() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void badSectorFailsASnapshotUnlessTheStoreHasFoundIt(boolean writable) throws IOException {
     Path directory = Files.createDirectory(root.resolve("large"));
-    Files.write(directory.resolve("v1-0.log"), new byte[256 * SECTOR_BYTES]);
+    String name = "v1-0.log";
+    byte[] content = new byte[256 * SECTOR_BYTES];
+    Files.write(directory.resolve(name), content);
+    long end = writable ? 2 * SECTOR_BYTES : Long.MAX_VALUE;
 
-    assertThatThrownBy(() -> writeArchiveWithReadErrors(directory, true))
-        .hasMessageContaining("Input/output error");
-    writeArchiveWithReadErrors(directory, false);
+    try (FileStorage files = new FailingFileStorage(directory, writable, name, SECTOR_BYTES, end)) {
+      assertThatThrownBy(() -> writeArchiveWithReadErrors(files, end))
+          .hasMessageContaining("Input/output error");
+      files.read(name, 0, content, 0, content.length);
+      writeArchiveWithReadErrors(files, end);
+    }
   }
 
-  private static void writeArchiveWithReadErrors(Path directory, boolean writable)
-      throws IOException {
-    try (FileStorage files = new FileStorage(directory, null, writable);
-        FileStorage view = new FailingFileStorage(files, ".*", SECTOR_BYTES, Long.MAX_VALUE);
+  private static void writeArchiveWithReadErrors(FileStorage files, long end) throws IOException {
+    try (FileStorage view = new FailingFileStorage(files, ".*", SECTOR_BYTES, end);
         StoreSnapshot snapshot = new StoreSnapshot(view, view)) {
       snapshot.writeArchive(OutputStream.nullOutputStream());
     }
