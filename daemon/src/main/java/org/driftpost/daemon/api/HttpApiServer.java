@@ -271,6 +271,11 @@ public final class HttpApiServer implements Closeable {
   /** The node goes on during the transfer, and the archive is never in memory. */
   private void sendBackup(ApiExchange exchange) throws IOException {
     try (StoreSnapshot snapshot = callNode(() -> host.getStore().openSnapshot())) {
+      try {
+        snapshot.checkReadable();
+      } catch (IOException e) {
+        throw ApiError.convertException(e);
+      }
       snapshot.writeArchive(exchange.startChunked("application/zip"));
     }
   }
