@@ -9,7 +9,8 @@
 **Fix:** While catching up ([OP5](OP5.md)), `StateMerger` finds the revocations, rotations and couriers that the later file lacks, and signs them again; the other differences are printed. Any operator command does this, also `network health`.
 
 A copy whose node knows of no later file cannot tell that it is old, and its update can tie with or outnumber one that it never saw. Refusing would also block a current backup in an emergency, so the commands warn, and the guide's procedure first fetches the latest file.
+Nodes could refuse a file that lacks one of their revocations, but that file already gives the revoked holder its keys, and the refusal would stop the copy's own revocations from spreading. That case stays open.
 
 **Cost:** Possibly a needless rotation.
 
-**Test:** `DirectoryRestoreTest.revocationOfAnOldCopyIsRepeatedOnTopOfALaterFile`.
+**Test:** `DirectoryRestoreTest.revocationOfAnOldCopyIsRepeatedOnTopOfALaterFile`; `copyThatOutnumbersAMissedFileKeepsItsRevocation` is expected to fail.

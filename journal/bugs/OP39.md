@@ -6,9 +6,9 @@
 
 **Cause.** Every repeated rotation started at the copy's newest start, so the generation that had already started was dropped.
 
-**Fix.** If the later file lacks the copy's completed switch, the merge adds a generation that starts at once, and then the pending one.
+**Fix.** If the later file lacks the copy's completed switch, the merge adds a generation that starts at once, and then the pending one. Comparing start times missed a switch
+that preceded the later file's own, so the history of updates ([OP40](OP40.md)) now records which update added each generation.
 
-**Cost.** That generation has new keys, so phones need the merged file at once, and the holder of the pending revocation loses its overlap. The case remains open
-if the later file's oldest generation started after the copy's switch: the merge cannot tell that switch from one before the backup.
+**Cost.** That generation has new keys, so phones need the merged file at once, and the holder of the pending revocation loses its overlap.
 
-**Test.** `DirectoryRestoreTest.catchUpKeepsACompletedKeySwitchBeforeAPendingOne`
+**Test.** `DirectoryRestoreTest.catchUpKeepsACompletedKeySwitchBeforeAPendingOne`, `catchUpKeepsACompletedKeySwitchThatPrecedesOneOfTheLaterFile`

@@ -40,6 +40,9 @@ public final class DirectoryOptions extends SecretOptions {
     OperatorNode.Opener opener =
         (state, secret) -> {
           if (!NodeConnection.existsIn(path)) {
+            if (dryRun) {
+              return new MissingNode(state.network());
+            }
             NodeConnection.createNode(path, state, secret);
             noticeListener.accept(
                 "created the missing node in %s; it has neither later updates nor the keys of earlier relays' reports: see Restore in the operator guide"

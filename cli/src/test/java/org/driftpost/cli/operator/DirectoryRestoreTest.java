@@ -9,11 +9,13 @@ import static org.driftpost.cli.operator.TestOperator.readEnrollment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.driftpost.cli.node.TestNode;
 import org.driftpost.core.network.KeySchedule;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Setting;
 import org.driftpost.core.network.Village;
 import org.driftpost.daemon.api.NodeClient;
 import org.driftpost.host.api.Route;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An old or partial copy of the operator's directory catches up, or is refused. */
 class DirectoryRestoreTest {
@@ -94,6 +97,13 @@ class DirectoryRestoreTest {
     Files.write(getStateFile(), backup);
     assertThat(operator.run("network", "revoke", "bus", "--dry-run")).contains("Network file 3");
     assertThat(getStateFile()).hasBinaryContent(backup);
+  }
+
+  @Test
+  void dryRunCreatesNoMissingNode() throws IOException {
+    restoreStateAlone(Files.readAllBytes(getStateFile()));
+    assertThat(operator.run("network", "revoke", "Ford", "--dry-run")).contains("Network file 2");
+    assertThat(operator.getDirectory().resolve("node")).doesNotExist();
   }
 
   @Test
@@ -260,6 +270,77 @@ class DirectoryRestoreTest {
     supplyFile(missedFile);
     assertThat(operator.readNetwork().getSerialNumber()).isEqualTo(serialNumber);
     operator.run("network", "revoke", "bus");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void mergeKeepsTheSettingsThatEitherCopyHasChanged(int extraUpdateCount) throws IOException {
+    operator.run("network", "update", "--set=night_hour_utc=3");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("network", "update", "--set=night_hour_utc=4");
+    operator.run("network", "update", "--set=night_hour_utc=5");
+    byte[] missedFile = restoreOldCopy(backup);
+    for (int index = 0; index <= extraUpdateCount; index++) {
+      operator.run("network", "update", "--set=min_zone_population=" + (90 + index));
+    }
+
+    supplyFile(missedFile);
+
+    NetworkFile merged = operator.readNetwork();
+    assertThat(merged.get(Setting.NIGHT_HOUR_UTC)).isEqualTo(5);
+    assertThat(merged.get(Setting.MIN_ZONE_POPULATION)).isEqualTo(90 + extraUpdateCount);
+    operator.run("network", "update", "--set=night_hour_utc=6");
+    assertThat(supplyFile(missedFile)).doesNotContain("repeats");
+    assertThat(operator.readNetwork().get(Setting.NIGHT_HOUR_UTC)).isEqualTo(6);
+  }
+
+  @Test
+  void missedFileWithOnlyANewVillageIsReported() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS + "Mill,-3.345,36.8,150\n"));
+    byte[] missedFile = restoreOldCopy(backup);
+    operator.enrollCourier("bus", "Ford");
+    operator.enrollCourier("truck", "Ford");
+
+    assertThat(supplyFile(missedFile))
+        .contains("another copy had signed network file 2", "Removed Mill.");
+  }
+
+  @Test
+  void catchUpKeepsACompletedKeySwitchThatPrecedesOneOfTheLaterFile() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.getNode().run("clock", "set", Instant.now().plusSeconds(600).toString());
+    operator.run("network", "update", "--rotate-key", "--overlap=0s");
+    operator.enrollCourier("bus", "Ford");
+    operator.enrollCourier("truck", "Ford");
+    KeySchedule missed = operator.readNetwork().getKeySchedule();
+    byte[] laterFile = restoreOldCopy(backup);
+    operator.run("network", "revoke", "Ford", "--overlap=0s");
+    operator.run("network", "revoke", "Market");
+    Instant mergeTime = Instant.now().plusSeconds(1200);
+    operator.getNode().run("clock", "set", mergeTime.toString());
+
+    supplyFile(laterFile);
+
+    KeySchedule merged = operator.readNetwork().getKeySchedule();
+    assertThat(merged.getCurrentGeneration(mergeTime.getEpochSecond() + 600).number())
+        .isGreaterThan(missed.getNewestNumber());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "OP12: the copy has no evidence of the missed file",
+      withExceptions = AssertionError.class)
+  void copyThatOutnumbersAMissedFileKeepsItsRevocation() throws IOException {
+    TestNode seized = operator.createPhone("seized", "Ford");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("network", "revoke", "Ford");
+    operator.installUpdate(seized);
+    restoreStateAlone(backup);
+    operator.enrollCourier("bus", "Market");
+    operator.run("network", "update", "--rotate-key");
+
+    assertThat(operator.installUpdate(seized)).isEqualTo("revoked Ford");
   }
 
   @Test

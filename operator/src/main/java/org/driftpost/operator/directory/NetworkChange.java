@@ -33,14 +33,11 @@ public record NetworkChange(
 
   /** Returns one line for each changed setting and relay. */
   public List<String> listChanges() {
-    List<String> lines = new ArrayList<>();
-    for (Setting setting : Setting.values()) {
-      String before = Setting.formatValue(previous.network().get(setting));
-      String after = Setting.formatValue(next.network().get(setting));
-      if (!before.equals(after)) {
-        lines.add("Set " + setting.getName() + " from " + before + " to " + after + ".");
-      }
-    }
+    return listChanges(List.of());
+  }
+
+  List<String> listChanges(List<Setting> omittedSettings) {
+    List<String> lines = listSettingChanges(omittedSettings);
     for (RelayEntry relay : next.relays()) {
       RelayEntry old = previousEntries.get(relay.name());
       if (old == null) {
@@ -57,6 +54,18 @@ public record NetworkChange(
     previous.couriers().forEach(old -> describeCourier(old, lines));
     if (movesOffice()) {
       lines.add("Your node moves to " + next.office() + "; --office names another village.");
+    }
+    return lines;
+  }
+
+  List<String> listSettingChanges(List<Setting> omittedSettings) {
+    List<String> lines = new ArrayList<>();
+    for (Setting setting : Setting.values()) {
+      String before = Setting.formatValue(previous.network().get(setting));
+      String after = Setting.formatValue(next.network().get(setting));
+      if (!before.equals(after) && !omittedSettings.contains(setting)) {
+        lines.add("Set " + setting.getName() + " from " + before + " to " + after + ".");
+      }
     }
     return lines;
   }

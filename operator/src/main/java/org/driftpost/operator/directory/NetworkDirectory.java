@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
@@ -125,13 +126,18 @@ public final class NetworkDirectory implements Closeable {
           path.resolve(NODE_NAME) + " belongs to another network than " + StateFile.NAME);
     }
     NetworkFile written = readWrittenFile();
+    StateMerger missedFileMerger = written == null ? null : createMissedFileMerger(written);
     NetworkFile latest = written != null && installed.isSupersededBy(written) ? written : installed;
     if (!latest.isSupersededBy(state.network()) && !state.hasNetwork(latest)) {
       catchUp(latest, installed, dryRun);
     } else if (written != null && isForkedFile(written)) {
       catchUp(written, installed, dryRun);
-    } else if (written != null && tryMergeEarlierFile(written, dryRun)) {
-      noticeListener.accept("repeat any other change of network file " + written.getSerialNumber());
+    } else if (written != null && missedFileMerger != null) {
+      noticeListener.accept(
+          "another copy had signed network file %s. Repeat any change that this undoes"
+              .formatted(written.getSerialNumber()));
+      missedFileMerger.listDifferences().forEach(line -> noticeListener.accept("  " + line));
+      commitMerge(repeatChanges(missedFileMerger, "another copy"), false, dryRun);
     } else if (!dryRun
         && !state.needsUpgrade()
         && !(state.hasNetwork(installed) && state.hasNetwork(written))) {
@@ -191,24 +197,17 @@ public final class NetworkDirectory implements Closeable {
         && !state.hasNetwork(file);
   }
 
-  /**
-   * Repeats the changes of {@code file}, if it has a revocation, rotation or courier that the state
-   * lacks.
-   */
-  private boolean tryMergeEarlierFile(NetworkFile file, boolean dryRun) throws IOException {
+  /** Returns null unless {@code file} is an earlier one on which the state does not build. */
+  private @Nullable StateMerger createMissedFileMerger(NetworkFile file) throws IOException {
     OperatorState earlier =
         file.isSupersededBy(state.network())
             ? StateSnapshot.readState(state.signingKey(), file)
             : null;
     if (earlier == null) {
-      return false;
+      return null;
     }
     StateMerger merger = StateMerger.createForMissedFile(earlier, state);
-    if (!merger.hasLostChanges()) {
-      return false;
-    }
-    commitMerge(repeatChanges(merger, "another copy"), false, dryRun);
-    return true;
+    return merger.hasUnknownUpdates() || merger.hasLostChanges() ? merger : null;
   }
 
   private OperatorState repeatChanges(StateMerger merger, String signerDescription)
@@ -218,11 +217,14 @@ public final class NetworkDirectory implements Closeable {
     NetworkUpdate update =
         new NetworkUpdate(merged, merged.readEditionNeededSeconds(), now, false, false);
     merger.repeatChanges(update, now);
-    merged = update.buildChange().next();
+    NetworkChange change = update.buildChange();
+    merged = change.next();
     noticeListener.accept(
-        "network file %s repeats the revocations, rotations and couriers that %s had signed"
+        "network file %s repeats the revocations, rotations, couriers and settings that %s had signed"
             .formatted(merged.network().getSerialNumber(), signerDescription));
     merger.listRepeatedRevocations().forEach(line -> noticeListener.accept("  " + line));
+    Stream.concat(change.listSettingChanges(List.of()).stream(), change.listRisks().stream())
+        .forEach(line -> noticeListener.accept("  " + line));
     return merged;
   }
 

@@ -40,6 +40,7 @@ public final class NetworkUpdate {
   private final List<Revocation> revocations;
   private final Map<Integer, Long> editionNeededSeconds;
 
+  private UpdateHistory history;
   private boolean rowsReplaced;
 
   /** Whether the map must be encoded again, though each relay keeps its zone. */
@@ -57,6 +58,7 @@ public final class NetworkUpdate {
       throws IOException {
     this.editionNeededSeconds = editionNeededSeconds;
     revocations = new ArrayList<>(previous.readRevocations());
+    history = previous.readHistory();
     this.now = now;
     this.previous = previous;
     this.fromOldBackup = fromOldBackup;
@@ -140,6 +142,10 @@ public final class NetworkUpdate {
     }
     state = state.withRelay(relay.withProvision(Provision.NONE));
     addRevocation(Revocation.create(KeyHolder.Kind.RELAY, relay.name()));
+  }
+
+  void addMergedUpdates(UpdateHistory other) {
+    history = history.addMergedUpdates(other);
   }
 
   void addRevocation(Revocation revocation) {
@@ -239,7 +245,11 @@ public final class NetworkUpdate {
     state = state.withNetwork(builder.removeExpiredKeyGenerations(now.getEpochSecond()).build());
     state =
         StateSnapshot.attachSnapshot(
-            state.mapRelays(this::recordRetiredZone), editionNeededSeconds, revocations, now);
+            state.mapRelays(this::recordRetiredZone),
+            editionNeededSeconds,
+            revocations,
+            history.addUpdate(previous.network(), state.network()),
+            now);
     return new NetworkChange(
         previous, state, previousEntries, misplacedNames, officeChosen, fromOldBackup);
   }

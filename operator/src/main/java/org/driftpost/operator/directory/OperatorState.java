@@ -96,6 +96,11 @@ public record OperatorState(
     return snapshot == null ? List.of() : snapshot.revocations();
   }
 
+  UpdateHistory readHistory() throws IOException {
+    StateSnapshot snapshot = StateSnapshot.readSnapshot(signingKey, network);
+    return snapshot == null ? UpdateHistory.EMPTY : snapshot.history();
+  }
+
   public List<RelayRow> listRows() {
     return relays.stream().map(RelayEntry::row).toList();
   }

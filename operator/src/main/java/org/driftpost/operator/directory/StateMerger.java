@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,16 +13,19 @@ import java.util.stream.Collectors;
 import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.KeyHolder.Kind;
 import org.driftpost.core.network.KeySchedule;
+import org.driftpost.core.network.Setting;
 import org.driftpost.operator.plan.RelayRow;
 
 /**
  * Merges the state of an old backup with that of a later network file. The later state wins, but
- * the backup's provisions stay, and so do the revocations, rotations and couriers that it has
- * signed without knowing of that file.
+ * the backup's provisions stay, and so do the revocations, rotations, couriers and settings that it
+ * has signed without knowing of that file.
  */
 final class StateMerger {
   private final OperatorState own;
   private final OperatorState later;
+  private final UpdateHistory ownHistory;
+  private final UpdateHistory laterHistory;
   private final Set<Integer> laterNumbers;
 
   /** The entry in {@code own} of each village of {@code later}, by its later name. */
@@ -44,6 +48,8 @@ final class StateMerger {
       throws IOException {
     this.own = own;
     this.later = later;
+    ownHistory = own.readHistory();
+    laterHistory = later.readHistory();
     laterNumbers = later.collectHolderNumbers();
     ownEntries = RowMatcher.matchRows(own, later.listRows());
     ownEntries.forEach((name, old) -> laterNames.put(old.name(), name));
@@ -92,7 +98,7 @@ final class StateMerger {
     if (own.needsUpgrade()) {
       return List.of();
     }
-    List<String> lines = new ArrayList<>(compareStates().listChanges());
+    List<String> lines = new ArrayList<>(compareStates().listChanges(listLostSettings()));
     later.couriers().stream()
         .filter(courier -> own.findCourier(courier.name()).isEmpty() && !isRevokedByBackup(courier))
         .forEach(courier -> lines.add("Added the courier " + courier.name() + "."));
@@ -126,11 +132,35 @@ final class StateMerger {
     return new NetworkChange(own, later, ownEntries, List.of(), false, false);
   }
 
-  /**
-   * Returns whether the backup has signed a revocation, rotation or courier that must be repeated.
-   */
+  /** Returns whether the backup has signed an update on which the later state does not build. */
+  boolean hasUnknownUpdates() {
+    return !laterHistory.containsAll(ownHistory);
+  }
+
+  /** Returns whether the backup has signed a change that must be repeated. */
   boolean hasLostChanges() {
-    return hasLostRevocations() || hasLostRotation() || !mergeCouriers().equals(later.couriers());
+    return hasLostRevocations()
+        || hasLostRotation()
+        || !mergeCouriers().equals(later.couriers())
+        || !listLostSettings().isEmpty()
+        || hasLostDesign();
+  }
+
+  private List<Setting> listLostSettings() {
+    return Arrays.stream(Setting.values())
+        .filter(setting -> own.network().get(setting) != later.network().get(setting))
+        .filter(setting -> isChangedOnlyByBackup(setting.getName()))
+        .toList();
+  }
+
+  private boolean hasLostDesign() {
+    return own.network().getDesign() != later.network().getDesign()
+        && isChangedOnlyByBackup(UpdateHistory.DESIGN_ITEM);
+  }
+
+  private boolean isChangedOnlyByBackup(String item) {
+    return !laterHistory.containsChange(ownHistory, item)
+        && ownHistory.containsChange(laterHistory, item);
   }
 
   private boolean hasLostRevocations() {
@@ -140,6 +170,11 @@ final class StateMerger {
 
   /** Adds the lost changes to {@code update}, which starts from {@link #getMergedState}. */
   void repeatChanges(NetworkUpdate update, Instant now) {
+    update.addMergedUpdates(ownHistory);
+    listLostSettings().forEach(each -> update.getBuilder().set(each, own.network().get(each)));
+    if (hasLostDesign()) {
+      update.getBuilder().setDesign(own.network().getDesign());
+    }
     own.network().getRevokedNumbers().forEach(update.getBuilder()::revokeCertificate);
     listOverriddenHolders().forEach(update.getBuilder()::revokeCertificate);
     lostRevocations.forEach(update::addRevocation);
@@ -167,11 +202,14 @@ final class StateMerger {
   /** Returns whether the backup has already switched keys at a time that {@code later} lacks. */
   private boolean hasLostKeySwitch(Instant now) {
     KeySchedule ownSchedule = own.network().getKeySchedule().addFirstGeneration();
-    long startSeconds = ownSchedule.getCurrentGeneration(now.getEpochSecond()).startSeconds();
+    KeyGeneration current = ownSchedule.getCurrentGeneration(now.getEpochSecond());
+    long startSeconds = current.startSeconds();
     List<KeyGeneration> generations =
         later.network().getKeySchedule().addFirstGeneration().generations();
-    return startSeconds > generations.get(0).startSeconds()
-        && generations.stream().noneMatch(generation -> generation.startSeconds() == startSeconds);
+    // A file of release 0.3.0 has no history, which leaves only the times to compare.
+    return !laterHistory.containsChange(ownHistory, UpdateHistory.getItemName(current))
+        || (startSeconds > generations.get(0).startSeconds()
+            && generations.stream().noneMatch(each -> each.startSeconds() == startSeconds));
   }
 
   /**

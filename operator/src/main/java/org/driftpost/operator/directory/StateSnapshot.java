@@ -23,6 +23,7 @@ record StateSnapshot(
     int version,
     Map<Integer, Long> editionNeededSeconds,
     List<Revocation> revocations,
+    UpdateHistory history,
     String office,
     List<RelayEntry> relays,
     List<Courier> couriers) {
@@ -33,6 +34,7 @@ record StateSnapshot(
       OperatorState state,
       Map<Integer, Long> previousNeededSeconds,
       List<Revocation> revocations,
+      UpdateHistory history,
       Instant now)
       throws IOException {
     Map<Integer, Long> neededSeconds = addEditions(previousNeededSeconds, state.network(), now);
@@ -42,6 +44,7 @@ record StateSnapshot(
                 VERSION,
                 neededSeconds,
                 revocations,
+                history,
                 state.office(),
                 state.relays(),
                 state.couriers()));
