@@ -1,6 +1,7 @@
 package org.driftpost.host.storage;
 
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.LinkedHashMap;
@@ -86,6 +87,8 @@ public final class StoreSnapshot implements Closeable {
     int length = (int) Math.min(buffer.length, sizesByName.getOrDefault(name, 0L) - position);
     try {
       storage.read(name, position, buffer, 0, length);
+    } catch (EOFException truncated) {
+      throw truncated;
     } catch (IOException e) {
       throw new IOException(
           String.format(
