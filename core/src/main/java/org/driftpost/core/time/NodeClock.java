@@ -218,8 +218,11 @@ public final class NodeClock {
     stagedConfirmedMillis = confirmedMillis;
     if (version == 1) {
       // The confirmation of its one lead starts again.
+      long leadMillis = record.getLong();
       record.getLong();
-      record.getLong();
+      if (leadMillis > 0) {
+        leads.addUnclassifiedLead(leadMillis);
+      }
     }
     revocableMillis = record.getLong();
     long wallElapsedMillis = wallMillis - record.getLong();

@@ -54,6 +54,15 @@ final class PendingLeads {
     addPart(new Part(dueHour, isDowntime, mergedMillis));
   }
 
+  /**
+   * Adds a lead that may be downtime or a jump. It has the period of downtime, but does not count
+   * as such, since that could erase messages at once.
+   */
+  void addUnclassifiedLead(long leadMillis) {
+    int dueHour = computeDueHour(leadMillis <= MAX_DOWNTIME_MILLIS ? 0 : leadMillis);
+    addPart(new Part(dueHour, false, leadMillis));
+  }
+
   /** Follows a correction of the wall clock. The least confirmed parts go first. */
   void limitTo(long maxMillis) {
     while (totalMillis > maxMillis) {

@@ -127,7 +127,7 @@ class NodeClockTest {
   }
 
   @Test
-  void lagOfAVersion1RecordEndsAfterThreeDays() {
+  void lagOfAVersion1RecordIsNoDowntimeAndEndsAfterThreeDays() {
     long lagMillis = 100 * DAY_SECONDS * 1000;
     ByteBuffer record = ByteBuffer.allocate(50).put((byte) 1).put((byte) 1);
     record.putLong(SettableClock.START_MILLIS - lagMillis).putLong(lagMillis).putLong(0).putLong(0);
@@ -137,6 +137,7 @@ class NodeClockTest {
     reopen();
     runForHours(71);
     assertThat(clock.getNowSeconds() - clock.getConfirmedSeconds()).isEqualTo(lagMillis / 1000);
+    assertThat(clock.getEstimatedSeconds()).isEqualTo(clock.getConfirmedSeconds());
     runForHours(1);
     assertThat(clock.getConfirmedSeconds()).isEqualTo(clock.getNowSeconds());
   }
