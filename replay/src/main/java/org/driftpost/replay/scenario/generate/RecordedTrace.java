@@ -30,9 +30,11 @@ final class RecordedTrace {
   private static final int MAX_DAYS = 1_000;
   private static final Pattern INTEGER = Pattern.compile("0*(\\d+)(?:[.,]0{1,2})?");
 
-  /** A missing value or a rounded number would merge several devices into one. */
+  /**
+   * A missing value or a rounded number would merge several devices into one. Na and Nan are names.
+   */
   private static final Pattern NOT_AN_ID =
-      Pattern.compile("(?i)nan?|n/a|null|none|-1|#.*|\\d(?:[.,]\\d+)?e\\+\\d+");
+      Pattern.compile("(?!Nan?$)(?i)nan?|n/a|null|none|-1|#.*|\\d(?:[.,]\\d+)?e\\+\\d+");
 
   /** Orders integers by value. */
   private static final Comparator<String> ID_ORDER =

@@ -32,13 +32,18 @@ public enum TraceFormat {
     return this == ONE ? "time event a b state" : layout;
   }
 
+  /** Returns whether {@code key} names a device, without saying which of the two. */
+  static boolean isDeviceKey(String key) {
+    return !key.isEmpty() && key.matches(Names.DEVICE + "(id)?|from|to");
+  }
+
   @Override
   public String toString() {
     return name().toLowerCase(Locale.ROOT);
   }
 
   private static final class Names {
-    static final String UNIT = "(s|sec|secs|seconds)?";
+    static final String UNIT = "(s|sec|secs|seconds|ms|msec|millis|milliseconds)?";
     static final String DEVICE = "(node|id|host|device|user|person|p|peer|phone|mac|badge|tag)?";
     static final String TIME = "(t|time|timestamp|datetime)" + UNIT;
     static final String FIRST = DEVICE + "(a|i|1)(id)?|src|source|u";

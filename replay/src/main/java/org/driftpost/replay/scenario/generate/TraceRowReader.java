@@ -18,6 +18,7 @@ import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -56,6 +57,19 @@ final class TraceRowReader {
   private static final Pattern ROW_NUMBER_KEY =
       Pattern.compile("|unnamed0|index|no|row(id|name|number)?s?");
 
+  /** The comment sign before a header, and a label such as "columns:". */
+  private static final Pattern HEADER_PREFIX =
+      Pattern.compile("^\\s*([#%/][#%/\\s]*([\\p{L} ]+:\\s*)?)?");
+
+  private static final Pattern MILLISECOND_NAME =
+      Pattern.compile("(?i).*(\\P{L}|time|stamp)(ms|msec|millis|milliseconds)\\W*");
+
+  /** ISO 8601 allows this for the next day's midnight. */
+  private static final Pattern END_OF_DAY = Pattern.compile("T24:00(:00(\\.0+)?)?(?![:.\\d])");
+
+  private static final Pattern QUOTED_ROW_NAME = Pattern.compile("\"\\d+\".*[^\"]");
+  private static final Pattern QUOTED_NUMBER = Pattern.compile("\"[\\d.]+\"");
+
   private static final DateTimeFormatter ISO_TIME =
       new DateTimeFormatterBuilder()
           .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
@@ -71,6 +85,7 @@ final class TraceRowReader {
   private final TraceFormat format;
   private final double unitSeconds;
   private final int[] fieldIndexes;
+  private final BitSet millisecondColumns = new BitSet();
   private List<String> fields = List.of();
   private int lineNumber;
   private boolean semicolonSeparated;
@@ -124,11 +139,15 @@ final class TraceRowReader {
     }
     if (NUMBER.matcher(text).matches()) {
       double value = Double.parseDouble(text.replace(',', '.'));
-      return value >= MIN_EPOCH_MILLIS ? value / 1000 : value * unitSeconds;
+      return value >= MIN_EPOCH_MILLIS || millisecondColumns.get(column)
+          ? value / 1000
+          : value * unitSeconds;
     }
     try {
       String iso = text.replaceFirst("(?<=^\\S{10}) ", "T").replace(" ", "");
-      return OffsetDateTime.parse(iso, ISO_TIME).toInstant().toEpochMilli() / 1000.0;
+      String normalized = END_OF_DAY.matcher(iso).replaceFirst("T00:00");
+      OffsetDateTime time = OffsetDateTime.parse(normalized, ISO_TIME);
+      return time.plusDays(normalized.equals(iso) ? 0 : 1).toInstant().toEpochMilli() / 1000.0;
     } catch (DateTimeParseException | ArithmeticException e) {
       throw createError(quote(text) + " is not a time such as 120.5 or 2024-05-31T08:00:00");
     }
@@ -184,7 +203,7 @@ final class TraceRowReader {
     int fieldCount = count < head.size() ? splitLine(head.get(count)).size() : 0;
     for (int line = count - 1; line >= 0; line--) {
       String text = head.get(line);
-      List<String> names = splitLine(text.replaceFirst("^[#%\\s]+", ""));
+      List<String> names = splitLine(HEADER_PREFIX.matcher(text).replaceFirst(""));
       // A longer comment is a sentence, unless it has a word for each field of the rows.
       boolean fits = names.size() == fieldIndexes.length || names.size() == fieldCount;
       if ((fits || !isComment(text)) && applyHeader(names, isComment(text))) {
@@ -244,12 +263,18 @@ final class TraceRowReader {
         || rows.stream().map(row -> row.get(0)).distinct().count() < rows.size()) {
       return false;
     }
-    if (lines.stream().allMatch(line -> line.startsWith("\"") && !line.endsWith("\""))) {
+    if (lines.stream().allMatch(TraceRowReader::hasQuotedRowName)) {
       return true;
     }
     throw new MalformedDataException(
         "%s: the rows have %s fields and the header %s, so the first may be a row name; name every column"
             .formatted(file, nameIndex + 1, nameIndex));
+  }
+
+  /** R quotes no number but the row's name. */
+  private static boolean hasQuotedRowName(String line) {
+    return QUOTED_ROW_NAME.matcher(line).matches()
+        && QUOTED_NUMBER.matcher(line).results().count() == 1;
   }
 
   private boolean isTitle(List<String> line) {
@@ -267,7 +292,7 @@ final class TraceRowReader {
 
   /**
    * Unnamed columns take the header's other fields in order, unless some would be left over. A
-   * comment must name them all.
+   * comment may leave only the devices unnamed.
    */
   private boolean applyHeader(List<String> names, boolean comment) {
     if (names.size() < fieldIndexes.length || names.stream().anyMatch(TraceRowReader::isTime)) {
@@ -286,14 +311,20 @@ final class TraceRowReader {
         column ->
             unclaimed.stream()
                 .filter(index -> keys.get(index).matches(format.columnPatterns.get(column)))
-                // Beside a start and an end, first_seen and last_seen describe a device.
-                .min(Comparator.comparing(index -> keys.get(index).contains("seen")))
+                .min(Comparator.comparing(index -> rankKey(keys.get(index), column)))
                 .orElse(-1));
     unclaimed.removeAll(Arrays.stream(indexes).boxed().toList());
     List<Integer> unnamed =
         IntStream.range(0, indexes.length).filter(column -> indexes[column] < 0).boxed().toList();
-    if (comment ? !unnamed.isEmpty() : unclaimed.size() == names.size()) {
+    if (unclaimed.size() == names.size()) {
       return false;
+    }
+    if (comment && !unnamed.isEmpty()) {
+      unclaimed.removeIf(index -> !TraceFormat.isDeviceKey(keys.get(index)));
+      if (unclaimed.size() != unnamed.size()) {
+        checkNoOtherOrder(names, indexes);
+        return false;
+      }
     }
     // These name two devices or two times, whichever pair is left.
     if (unnamed.size() == 2 && keys.contains("from") && keys.contains("to")) {
@@ -304,6 +335,10 @@ final class TraceRowReader {
     Arrays.setAll(
         fieldIndexes, column -> indexes[column] >= 0 ? indexes[column] : unclaimed.remove(0));
     header = names;
+    for (int column = 0; column < fieldIndexes.length; column++) {
+      String name = names.get(fieldIndexes[column]);
+      millisecondColumns.set(column, MILLISECOND_NAME.matcher(name).matches());
+    }
     if (format == TraceFormat.INTERVALS
         && keys.get(fieldIndexes[3]).matches("duration.*|length.*")) {
       throw new MalformedDataException(
@@ -316,6 +351,26 @@ final class TraceRowReader {
               .formatted(file, quote(String.join(",", names)), format.getExampleHeader()));
     }
     return true;
+  }
+
+  /** Returns a lower number for the better of several names that match {@code column}. */
+  private int rankKey(String key, int column) {
+    // Beside a start and an end, first_seen and last_seen describe a device.
+    return key.equals(format.getExampleHeader().split(" ", -1)[column])
+        ? 0
+        : key.contains("seen") ? 2 : 1;
+  }
+
+  /** Refuses a comment that may be a sentence, but as a header would move several columns. */
+  private void checkNoOtherOrder(List<String> names, int[] indexes) {
+    if (IntStream.range(0, indexes.length)
+            .filter(column -> indexes[column] >= 0 && indexes[column] != column)
+            .count()
+        > 1) {
+      throw new MalformedDataException(
+          "%s: the comment %s may be a header; remove it, or name the columns: %s"
+              .formatted(file, quote(String.join(" ", names)), format.getExampleHeader()));
+    }
   }
 
   private List<String> splitLine(String line) {

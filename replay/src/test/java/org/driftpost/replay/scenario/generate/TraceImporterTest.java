@@ -64,6 +64,14 @@ class TraceImporterTest {
         "SOCIOPATTERNS!# i j t weight~7 30 40 1~7 30 60 1~30 200 140 1",
         "INTERVALS!a,b,start,end~7,30,0,40~a,b,start,end~30,200,100,120",
         "INTERVALS!7,30,2024-05-31T08:00Z,2024-05-31 09:00:40+01~30,200,2024-05-31T09:01:40+0100,2024-05-31 02:32:00 -0530",
+        "INTERVALS!# start end node peer~0 40 7 30~100 120 30 200",
+        "INTERVALS!# columns: start end a b~0 40 7 30~100 120 30 200",
+        "INTERVALS!# from start to finish~7 30 0 40~30 200 100 120",
+        "INTERVALS!Ada Na 0 40~Na Nan 100 120",
+        "INTERVALS!a,b,start_ms,End (ms)~7,30,0,40000~30,200,100000,120000",
+        "INTERVALS!7,30,2024-05-31T24:00:00Z,2024-06-01T00:00:40Z~30,200,2024-06-01T00:01:40Z,2024-06-01T00:02Z",
+        "SOCIOPATTERNS!# contacts over time~40 7 30~60 7 30~140 30 200",
+        "SOCIOPATTERNS!time,tag1,tag2,i,j~40,1,2,7,30~60,1,2,7,30~140,1,2,30,200",
         "ONE!120.0 CONN 200 30 down~# comment~0.1 CONN 7 30 up~1 CONN 30 7 UP~9 C M1 7 30 100~20 CONN 7 30 down~20 CONN 7 30 up~40 CONN 7 30 down~40 CONN 30 7 down~100 CONN 30 200 up"
       })
   void recordedVariantsGiveTheSameEncounters(TraceFormat format, String text) throws IOException {
@@ -92,6 +100,9 @@ class TraceImporterTest {
         "SOCIOPATTERNS!20 1 2~40 1 NA!\"NA\" is not a device's ID",
         "INTERVALS!7,30,0,40~a,b,start,end~30,200,100,120!line 2: the header follows rows",
         "INTERVALS!1,2,2024-02-30T08:00,2024-03-02T08:00!is not a time",
+        "INTERVALS!# start end who whom~0 40 7 30!may be a header",
+        "INTERVALS!1,2,2024-05-31T08:00,2024-05-31T24:00:01!is not a time",
+        "SOCIOPATTERNS!t,i,j~\"40\",\"7\",\"30\",1~\"60\",\"7\",\"30\",1!may be a row name",
         "ONE!20 1 2!unknown event",
         "ONE!20 CONN 1 2 down!no contact"
       })
