@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** By hand with Node.js; the map's script has no test.
+**Test:** `ZoneMapTest.searchPrefersTheNameWithTheSameAccents`.

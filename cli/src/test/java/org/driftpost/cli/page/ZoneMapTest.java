@@ -17,7 +17,7 @@ import org.openqa.selenium.Rectangle;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 
-/** The operator's zones.html, with 300 villages. */
+/** The operator's zones.html. */
 class ZoneMapTest {
   private final ChromeDriver browser = TestBrowser.getBrowser();
 
@@ -59,6 +59,19 @@ class ZoneMapTest {
 
     assertThat(browser.findElements(By.cssSelector(".label.selected"))).isEmpty();
     assertThat(browser.findElement(By.tagName("summary")).getText()).matches("The other \\d+");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"São João", "Sao Joao"})
+  void searchPrefersTheNameWithTheSameAccents(String name, @TempDir Path root) throws IOException {
+    String rows = "name,latitude,longitude,workers\nSao Joao,0,0,200\nSão João,0,0.1,100\n";
+    Path spreadsheet = Files.writeString(root.resolve("relays.csv"), rows);
+    TestNode.execute("network", "create", spreadsheet.toString(), "--out=" + root.resolve("net"));
+    browser.get(root.resolve("net/zones.html").toUri().toString());
+
+    browser.findElement(By.id("search")).sendKeys(name);
+
+    assertThat(browser.findElement(By.cssSelector(".label.selected")).getText()).startsWith(name);
   }
 
   /** Returns the number of visible labels. */
