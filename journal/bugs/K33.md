@@ -6,8 +6,8 @@
 
 **Cause.** The checksum of an entry also locates a flipped bit. A cache file has one checksum for each write, not for each envelope.
 
-**Fix.** None. Without the correction, each flipped bit would lose a record, which is far likelier. A bad sector spans several entries, which a correction cannot take for one. A damaged envelope fails its recipient's authentication, like one from a lying peer, and its author keeps the message.
+**Fix.** Each cache copy has a 16-bit checksum in memory, which every read checks. After a start, the first read from a cache file verifies that file, since opening may have read only its headers. The correction stays: without it, each flipped bit would lose a record, which is far likelier, and a bad sector spans several entries, which a correction cannot take for one.
 
-**Cost.** None.
+**Cost.** 2 bytes of memory for each copy, and one more read of each cache file after a start.
 
-**Test.** `StoreWatermarkTest.anyFlippedBitIsCorrectedAndReported`; `CopyLoaderTest.payloadThatIsDamagedWhileTheNodeRunsIsNotPassedOn` is expected to fail
+**Test.** `StoreWatermarkTest.anyFlippedBitIsCorrectedAndReported`; `CopyLoaderTest.payloadThatIsDamagedWhileTheNodeRunsIsNotPassedOn`, `payloadThatIsDamagedBehindItsHeaderFileIsNotPassedOn`

@@ -174,8 +174,50 @@ final class CacheLog {
     return appendToHead(source, offset, length);
   }
 
-  /** Copies an item to {@code target}, and returns whether it could be read. */
-  boolean read(int location, byte[] target, int offset, int length) {
+  /** Records the checksum of the cache copy at {@code slot}, whose bytes are in {@code item}. */
+  static void recordChecksum(CopyIndex index, int slot, byte[] item, int offset) {
+    index.setChecksum(slot, computeItemChecksum(item, offset, index.getLength(slot)));
+  }
+
+  /**
+   * Copies an item to {@code target}, and returns whether it is intact. If not, the next flush
+   * drops its segment: a peer would keep a damaged copy, and then refuse the intact one.
+   */
+  boolean read(CopyIndex index, int slot, byte[] target, int offset) {
+    int location = index.getLocation(slot);
+    int length = index.getLength(slot);
+    Segment segment = getSegment(location);
+    if (index.getChecksum(slot) == 0 && !segment.failed) {
+      recordChecksums(segment);
+    }
+    boolean intact =
+        readItem(location, target, offset, length)
+            && computeItemChecksum(target, offset, length) == index.getChecksum(slot);
+    segment.failed |= !intact;
+    return intact;
+  }
+
+  /** Verifies a segment of an earlier run, of which opening may have read only the headers. */
+  private void recordChecksums(Segment segment) {
+    byte[] content = readVerified(segment);
+    for (CopyIndex index : indexes) {
+      for (int slot = 0; slot < index.getSize(); slot++) {
+        int location = index.getLocation(slot);
+        if (getSegmentSlot(location) == segment.slot
+            && !index.hasFlag(slot, CopyIndex.COUNTED)
+            && getOffset(location) < content.length) {
+          recordChecksum(index, slot, content, getOffset(location));
+        }
+      }
+    }
+  }
+
+  /** Returns 16 bits that are never 0. */
+  private static int computeItemChecksum(byte[] bytes, int offset, int length) {
+    return Math.max(1, (char) computeChecksum(bytes, offset, offset + length));
+  }
+
+  private boolean readItem(int location, byte[] target, int offset, int length) {
     Segment segment = getSegment(location);
     int bufferOffset = getOffset(location) - (segment.size - bufferedBytes);
     if (segment == head && bufferOffset >= 0) {
@@ -183,11 +225,6 @@ final class CacheLog {
       return true;
     }
     return readFile(segment, getOffset(location), target, offset, length);
-  }
-
-  /** Makes the next flush drop the segment of {@code location}. */
-  void markDamaged(int location) {
-    getSegment(location).failed = true;
   }
 
   /** Makes the item at {@code location} garbage. */
@@ -299,6 +336,7 @@ final class CacheLog {
           if (getOffset(location) + length > content.length) {
             index.remove(slot);
           } else {
+            recordChecksum(index, slot, content, getOffset(location));
             index.setLocation(slot, appendToHead(content, getOffset(location), length));
           }
         }

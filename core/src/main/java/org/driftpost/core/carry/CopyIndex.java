@@ -76,6 +76,9 @@ public final class CopyIndex {
 
   private char[] flagsAndLengths = new char[0];
 
+  /** Of a cache copy's bytes; 0 until a loaded copy's segment has been verified. */
+  private char[] checksums = new char[0];
+
   /** Linear probing. An entry is a tag of hash bits above slot + 1, so a miss reads no address. */
   private int[] table = new int[1];
 
@@ -335,6 +338,14 @@ public final class CopyIndex {
     locations[slot] = location;
   }
 
+  int getChecksum(int slot) {
+    return checksums[slot];
+  }
+
+  void setChecksum(int slot, int checksum) {
+    checksums[slot] = (char) checksum;
+  }
+
   /** Adds a copy of an absent address, with the least weight and no hint, and returns its slot. */
   int add(long address, int location, int length, int zone, int expiryHour, int flags) {
     assert !contains(address) : "the address is already in the index";
@@ -349,6 +360,7 @@ public final class CopyIndex {
     zones[slot] = (char) zone;
     expiriesAndHints[slot] = Math.min(EXPIRY_MASK, expiryHour) << HINT_BITS | NO_HINT;
     flagsAndLengths[slot] = (char) (flags << LENGTH_BITS | length);
+    checksums[slot] = 0;
     insertIntoTable(slot);
     recentBits[slot / Long.SIZE] |= 1L << slot;
     chargeBytes(slot, 1);
@@ -366,6 +378,7 @@ public final class CopyIndex {
             source.getExpiryHour(slot),
             source.getFlags(slot));
     weights[added] = source.weights[slot];
+    checksums[added] = source.checksums[slot];
     setHint(added, source.getHint(slot));
     return added;
   }
@@ -383,6 +396,7 @@ public final class CopyIndex {
       zones[slot] = zones[last];
       expiriesAndHints[slot] = expiriesAndHints[last];
       flagsAndLengths[slot] = flagsAndLengths[last];
+      checksums[slot] = checksums[last];
       recentBits[slot / Long.SIZE] &= ~(1L << slot);
       recentBits[slot / Long.SIZE] |= (recentBits[last / Long.SIZE] >>> last & 1) << slot;
     }
@@ -438,6 +452,7 @@ public final class CopyIndex {
     zones = Arrays.copyOf(zones, capacity);
     expiriesAndHints = Arrays.copyOf(expiriesAndHints, capacity);
     flagsAndLengths = Arrays.copyOf(flagsAndLengths, capacity);
+    checksums = Arrays.copyOf(checksums, capacity);
     recentBits = Arrays.copyOf(recentBits, (capacity + Long.SIZE - 1) / Long.SIZE);
     table = new int[capacity + capacity / 3 + 1];
     for (int slot = 0; slot < size; slot++) {

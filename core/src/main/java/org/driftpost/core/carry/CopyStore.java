@@ -127,16 +127,7 @@ public final class CopyStore {
     if (index.hasFlag(slot, CopyIndex.COUNTED)) {
       return records.read(index.getLocation(slot), target, offset);
     }
-    int length = index.getLength(slot);
-    if (!log.read(index.getLocation(slot), target, offset, length)) {
-      return 0;
-    }
-    // An item whose first byte is damaged would make the peer end every link that carries it.
-    if (CacheItem.getLength(target[offset]) != length) {
-      log.markDamaged(index.getLocation(slot));
-      return 0;
-    }
-    return length;
+    return log.read(index, slot, target, offset) ? index.getLength(slot) : 0;
   }
 
   /** Returns the count, which is 0 for a cache copy. */
@@ -195,7 +186,9 @@ public final class CopyStore {
       return CopyIndex.ABSENT;
     }
     reportStored(buffer, offset, true);
-    return indexEnvelope(getCopies(label), buffer, offset, location, 0);
+    int slot = indexEnvelope(getCopies(label), buffer, offset, location, 0);
+    CacheLog.recordChecksum(getCopies(label), slot, buffer, offset);
+    return slot;
   }
 
   /** Stages an envelope of this node, and returns its slot among the private copies, or absent. */
@@ -253,7 +246,9 @@ public final class CopyStore {
       byte[] item = CacheItem.createVaccine(vaccine, offset, expiryHour);
       int location = log.append(item, 0, item.length);
       if (location != CacheLog.NO_LOCATION) {
-        index.setWeight(indexVaccine(index, address, item, 0, location, flags), 1);
+        int slot = indexVaccine(index, address, item, 0, location, flags);
+        CacheLog.recordChecksum(index, slot, item, 0);
+        index.setWeight(slot, 1);
       }
     }
   }
@@ -284,6 +279,7 @@ public final class CopyStore {
     int location = log.append(envelope, 0, envelope.length);
     if (location != CacheLog.NO_LOCATION) {
       slot = indexEnvelope(index, envelope, 0, location, 0);
+      CacheLog.recordChecksum(index, slot, envelope, 0);
       index.setWeight(slot, weight);
       index.setHint(slot, hint);
       index.setFlag(slot, CopyIndex.URGENT, urgent);

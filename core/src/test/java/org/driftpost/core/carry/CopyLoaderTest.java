@@ -16,7 +16,6 @@ import org.driftpost.core.testing.TestNetwork;
 import org.driftpost.core.time.NodeClock;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store that is large enough to have header files. */
 class CopyLoaderTest {
@@ -55,9 +54,6 @@ class CopyLoaderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a cached envelope has no checksum",
-      withExceptions = AssertionError.class)
   void payloadThatIsDamagedWhileTheNodeRunsIsNotPassedOn() throws IOException {
     addCopy(network.createEnvelope(Envelope.SIZE_CLASS_COUNT - 1, 0));
     store.flush();
@@ -65,6 +61,21 @@ class CopyLoaderTest {
 
     assertThat(store.read(store.getCopies(Label.LOCAL), 0, new byte[Envelope.MAX_BYTES], 0))
         .isNotPositive();
+  }
+
+  @Test
+  void payloadThatIsDamagedBehindItsHeaderFileIsNotPassedOn() throws IOException {
+    List<byte[]> envelopes = network.createEnvelopes(5_000, Envelope.SIZE_CLASS_COUNT - 1, 0);
+    envelopes.forEach(this::addCopy);
+    store.saveState(0, new byte[0]);
+    assertThat(listHeaderFiles()).contains("cache-0000000000.log.headers");
+    disk.corruptByte("cache-0000000000.log", 100);
+
+    loadStore();
+
+    CopyIndex index = store.getCopies(Label.LOCAL);
+    int slot = index.find(Envelope.getAddress(envelopes.get(0), 0));
+    assertThat(store.read(index, slot, new byte[Envelope.MAX_BYTES], 0)).isZero();
   }
 
   @Test
