@@ -4,10 +4,10 @@
 
 **Symptom.** 548 sends got 507 although the reserve file had been deleted.
 
-**Cause.** Not established. By the code, received messages and cache files also use the freed space, and a send's attempt to compact then fails with 507.
+**Cause.** Received messages, cache files and other programs also use the freed space. Each send then tried to compact, and that write failed the store.
 
-**Fix.** None. Both answers refuse the send and store nothing, and the API documents both.
+**Fix.** The store first probes for the space that the compaction needs, and otherwise refuses the send. The send that first meets the full disk still gets 507, since its own write fails.
 
-**Cost.** None.
+**Cost.** On a full disk, each compaction writes its size twice.
 
-**Test.** None; it was not reproduced.
+**Test.** `RecordStoreTest.diskWithoutSpaceForACompactionRefusesEnvelopes`

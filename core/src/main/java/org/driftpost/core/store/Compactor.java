@@ -66,8 +66,15 @@ final class Compactor {
     if (!mayCompact) {
       return false;
     }
-    compactToward(
-        index.getChargedBytes() * 11 / 10 + budget.minSegmentBytes / 2, segments.getAll().size());
+    long compactedBytes = index.getChargedBytes() * 11 / 10 + budget.minSegmentBytes / 2;
+    for (int i = segments.getAll().size(); i > 0 && segments.getDiskBytes() > compactedBytes; i--) {
+      Segment segment = selectSegment();
+      // Others may have taken the reserve's space, and a failed write would fail the store.
+      if (!reserve.hasFreeBytes(getCompactionBytes(segment))) {
+        break;
+      }
+      compactSegment(segment);
+    }
     return reserve.growTo(targetBytes);
   }
 
@@ -78,11 +85,8 @@ final class Compactor {
         compactSegment(segments.getAll().get(i--));
       }
     }
-    compactToward(budget.getCompactedDiskBytes(index.getChargedBytes()), MAX_SEGMENTS_PER_COMMIT);
-  }
-
-  private void compactToward(long targetBytes, int maxSegmentCount) throws IOException {
-    for (int i = 0; i < maxSegmentCount && segments.getDiskBytes() > targetBytes; i++) {
+    long targetBytes = budget.getCompactedDiskBytes(index.getChargedBytes());
+    for (int i = 0; i < MAX_SEGMENTS_PER_COMMIT && segments.getDiskBytes() > targetBytes; i++) {
       compactSegment(selectSegment());
     }
   }
@@ -136,9 +140,15 @@ final class Compactor {
     return bestShare * segments.getDiskBytes() >= garbageBytes / 2.0 ? best : oldest;
   }
 
+  /** Returns about how much the compaction of {@code segment} writes. */
+  private int getCompactionBytes(Segment segment) {
+    int updateBytes = segment == segments.getAll().get(0) ? 0 : segment.updateBytes;
+    return segment.liveBytes + updateBytes + EntryFormat.RETIRE_BYTES + LogWriter.TRAILER_BYTES;
+  }
+
   private void compactSegment(Segment segment) throws IOException {
     boolean isOldest = segment == segments.getAll().get(0);
-    writer.beginCommit(segment.liveBytes + (isOldest ? 0L : segment.updateBytes));
+    writer.beginCommit(getCompactionBytes(segment));
     if (segment == segments.getHead()) {
       writer.startSegment();
     }

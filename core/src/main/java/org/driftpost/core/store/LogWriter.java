@@ -20,7 +20,7 @@ final class LogWriter {
   private static final byte[] NO_BYTES = new byte[0];
 
   /** Space for a commit marker, its seal and an end marker, in bytes. */
-  private static final int TRAILER_BYTES = 3 * MARKER_BYTES;
+  static final int TRAILER_BYTES = 3 * MARKER_BYTES;
 
   private final CRC32 crc = new CRC32();
   private final Storage storage;

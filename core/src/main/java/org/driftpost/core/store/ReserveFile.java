@@ -39,6 +39,18 @@ final class ReserveFile {
     }
   }
 
+  /** Returns whether the disk has {@code freeBytes}. The file must be absent, and stays so. */
+  boolean hasFreeBytes(int freeBytes) throws IOException {
+    try {
+      storage.append(NAME, new byte[freeBytes], 0, freeBytes);
+      return true;
+    } catch (IOException diskIsFull) {
+      return false;
+    } finally {
+      delete();
+    }
+  }
+
   void delete() throws IOException {
     if (storage.listFiles().contains(NAME)) {
       storage.delete(NAME);

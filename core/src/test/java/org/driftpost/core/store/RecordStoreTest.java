@@ -147,6 +147,21 @@ class RecordStoreTest {
   }
 
   @Test
+  void diskWithoutSpaceForACompactionRefusesEnvelopes() {
+    storage.setLimitBytes(1_000_000);
+    int envelopeCount = fillDiskWithEnvelopes();
+    for (int id = 0; id < envelopeCount; id += 6) {
+      store.remove(id);
+    }
+    store.commit();
+    storage.setLimitBytes(storage.getTotalBytes());
+
+    assertThatThrownBy(() -> insert(RecordType.ENVELOPE, ENVELOPE))
+        .isInstanceOf(RefusedException.class);
+    assertThat(store.isFailed()).isFalse();
+  }
+
+  @Test
   void failedSyncLeavesNoTraceAndPoisonsTheStore() {
     insert(RecordType.ENVELOPE, ENVELOPE);
     store.commit();
