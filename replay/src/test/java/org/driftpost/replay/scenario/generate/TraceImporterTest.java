@@ -67,7 +67,7 @@ class TraceImporterTest {
         "INTERVALS!# start end node peer~0 40 7 30~100 120 30 200",
         "INTERVALS!# columns: start end a b~0 40 7 30~100 120 30 200",
         "INTERVALS!# from start to finish~7 30 0 40~30 200 100 120",
-        "INTERVALS!Ada Na 0 40~Na Nan 100 120",
+        "INTERVALS!Al Na 0 40~Na Nan 100 120",
         "INTERVALS!a,b,start_ms,End (ms)~7,30,0,40000~30,200,100000,120000",
         "INTERVALS!7,30,2024-05-31T24:00:00Z,2024-06-01T00:00:40Z~30,200,2024-06-01T00:01:40Z,2024-06-01T00:02Z",
         "SOCIOPATTERNS!# contacts over time~40 7 30~60 7 30~140 30 200",
