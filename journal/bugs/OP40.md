@@ -7,9 +7,9 @@
 **Cause.** The fix of [OP38](OP38.md) merged such a file only for a revocation.
 
 **Fix.** A lost rotation or courier also started the merge, but a file with only a setting or a village was still overwritten: nothing told it from the state's own predecessor.
-Each snapshot now lists the updates that it builds on, and which of them last changed each setting. A file outside that list is merged. A setting or design that only one copy
-has changed is kept, and the other differences are printed.
+Each snapshot now lists the updates that it builds on, and which of them last changed each row, courier and setting, the office and the design. A file outside that list is merged.
+An item that only one copy has changed takes that copy's value, and the remaining differences are printed.
 
-**Cost.** About 10 bytes for each update. Rows are not merged, since the spreadsheet is their source: the operator repeats `network update`.
+**Cost.** About 10 bytes for each update and each changed item. Where both copies have changed one item, the operator must repeat the losing change.
 
-**Test.** `DirectoryRestoreTest.missedFileWithoutARevocationIsMerged`, `mergeKeepsTheSettingsThatEitherCopyHasChanged`, `missedFileWithOnlyANewVillageIsReported`
+**Test.** `DirectoryRestoreTest.missedFileWithoutARevocationIsMerged`, `mergeKeepsTheSettingsThatEitherCopyHasChanged`, `mergeKeepsARenamingAndARemoval`

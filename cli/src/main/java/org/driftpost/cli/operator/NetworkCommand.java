@@ -108,7 +108,11 @@ public final class NetworkCommand extends OperatorSupport {
           boolean rotateKeys)
       throws IOException {
     checkUsage(
-        spreadsheet != null || !settings.isEmpty() || rotateKeys || officeName != null,
+        spreadsheet != null
+            || !settings.isEmpty()
+            || rotateKeys
+            || officeName != null
+            || signer.needsSnapshot(),
         "nothing to change: give RELAYS.csv, --set, --design, --office or --rotate-key");
     signer.signUpdate(
         rotateKeys,

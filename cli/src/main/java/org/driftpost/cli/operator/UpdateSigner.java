@@ -30,6 +30,13 @@ final class UpdateSigner extends OperatorSupport {
       description = "The longest time until nodes switch to the new keys. Default: 14d.")
   private @Nullable Duration overlap;
 
+  /** Returns whether an update without changes has a purpose. It changes no file. */
+  boolean needsSnapshot() throws IOException {
+    try (NetworkDirectory directory = directoryOptions.openDirectory(true, notice -> {})) {
+      return directory.needsSnapshot();
+    }
+  }
+
   /** Publishes an update with {@code changes}. Returns false after a dry run. */
   boolean signUpdate(boolean rotateKeys, Consumer<NetworkUpdate> changes) throws IOException {
     checkUsage(overlap == null || rotateKeys, "--overlap needs --rotate-key");
@@ -43,6 +50,11 @@ final class UpdateSigner extends OperatorSupport {
       NetworkChange change = update.buildChange();
       change.listChanges().forEach(this::printLine);
       printSummary(change.next());
+      if (change.next().readEditionNeededSeconds().isEmpty()) {
+        printWarning(
+            "this file is too large to hold a copy of your records, so no older backup can catch"
+                + " up from it; back up the directory now");
+      }
       if (rotateKeys) {
         printLine("Nodes switch keys at " + change.getKeySwitchTime());
         if (change.next().network().areKeysDerived()) {

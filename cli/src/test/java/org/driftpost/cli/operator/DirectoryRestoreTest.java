@@ -294,16 +294,75 @@ class DirectoryRestoreTest {
     assertThat(operator.readNetwork().get(Setting.NIGHT_HOUR_UTC)).isEqualTo(6);
   }
 
-  @Test
-  void missedFileWithOnlyANewVillageIsReported() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void mergeKeepsTheRowsRoutesAndOfficeThatEitherCopyHasChanged(int variant) throws IOException {
+    operator.enrollCourier("bus", "Ford");
     byte[] backup = Files.readAllBytes(getStateFile());
+    String rows = ROWS + "Mill,-3.345,36.8,150\n";
+    operator.run("network", "update", operator.writeSpreadsheet(rows), "--office=Mill");
+    TestNode phone = operator.createPhone("phone", "Mill");
+    TestNode relay = operator.installRelay("mill");
+    operator.enrollCourier("bus", "Mill");
+    byte[] missedFile = restoreOldCopy(backup);
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS + "Pass,-3.2,36.6,150\n"));
+    // The missed file then has a higher, the same or a lower serial number.
+    for (int index = 0; index < variant; index++) {
+      operator.enrollCourier("truck" + index, "Pass");
+    }
+
+    supplyFile(missedFile);
+    operator.run("network", "update", "--rotate-key");
+
+    OperatorState merged = OperatorState.read(operator.getDirectory(), SecretSource.NONE);
+    assertThat(merged.listRows()).extracting("name").contains("Mill", "Pass");
+    assertThat(merged.office()).isEqualTo("Mill");
+    assertThat(merged.findCourier("bus").orElseThrow().stops()).containsExactly("Mill");
+    assertThat(readEnrollment(operator.getNode())).isEqualTo("enrolled Mill");
+    assertThat(operator.installUpdate(phone)).isEqualTo("enrolled Mill");
+    assertThat(operator.installUpdate(relay)).isEqualTo("enrolled Mill");
+    assertThat(supplyFile(missedFile)).doesNotContain("repeats");
+  }
+
+  @Test
+  void mergeKeepsARenamingAndARemoval() throws IOException {
     operator.run("network", "update", operator.writeSpreadsheet(ROWS + "Mill,-3.345,36.8,150\n"));
+    TestNode phone = operator.createPhone("phone", "Ford");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    String spreadsheet = operator.writeSpreadsheet(ROWS.replace("Ford", "Bridge"));
+    operator.run("network", "update", spreadsheet, "--remove-missing");
     byte[] missedFile = restoreOldCopy(backup);
     operator.enrollCourier("bus", "Ford");
-    operator.enrollCourier("truck", "Ford");
+    operator.enrollCourier("truck", "Market");
 
-    assertThat(supplyFile(missedFile))
-        .contains("another copy had signed network file 2", "Removed Mill.");
+    supplyFile(missedFile);
+    operator.run("network", "update", "--rotate-key");
+
+    OperatorState merged = OperatorState.read(operator.getDirectory(), SecretSource.NONE);
+    assertThat(merged.listRows()).extracting("name").doesNotContain("Mill", "Ford");
+    assertThat(merged.findCourier("bus").orElseThrow().stops()).containsExactly("Bridge");
+    assertThat(operator.installUpdate(phone)).isEqualTo("enrolled Bridge");
+  }
+
+  @Test
+  void courierThatBothCopiesHaveEnrolledIsToldToGetANewCode() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.enrollCourier("bus", "Ford");
+    operator.enrollCourier("truck", "Ford");
+    byte[] laterFile = restoreOldCopy(backup);
+    operator.enrollCourier("bus", "Ford");
+
+    assertThat(supplyFile(laterFile)).contains("bus: a phone with a code from the old copy needs");
+  }
+
+  @Test
+  void updateWithoutChangesAddsOnlyAMissingSnapshot() throws IOException {
+    assertThat(operator.tryRun("network", "update").err()).contains("nothing to change");
+    String state = Files.readString(getStateFile());
+    Files.writeString(getStateFile(), state.replaceFirst("(\"version\" ?: ?)3", "$12"));
+
+    assertThat(operator.run("network", "update")).contains("Network file 2");
+    assertThat(operator.tryRun("network", "update").err()).contains("nothing to change");
   }
 
   @Test

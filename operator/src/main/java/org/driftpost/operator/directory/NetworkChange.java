@@ -7,7 +7,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.driftpost.core.model.Position;
 import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
@@ -33,11 +32,14 @@ public record NetworkChange(
 
   /** Returns one line for each changed setting and relay. */
   public List<String> listChanges() {
-    return listChanges(List.of());
-  }
-
-  List<String> listChanges(List<Setting> omittedSettings) {
-    List<String> lines = listSettingChanges(omittedSettings);
+    List<String> lines = new ArrayList<>();
+    for (Setting setting : Setting.values()) {
+      String before = Setting.formatValue(previous.network().get(setting));
+      String after = Setting.formatValue(next.network().get(setting));
+      if (!before.equals(after)) {
+        lines.add("Set " + setting.getName() + " from " + before + " to " + after + ".");
+      }
+    }
     for (RelayEntry relay : next.relays()) {
       RelayEntry old = previousEntries.get(relay.name());
       if (old == null) {
@@ -58,18 +60,6 @@ public record NetworkChange(
     return lines;
   }
 
-  List<String> listSettingChanges(List<Setting> omittedSettings) {
-    List<String> lines = new ArrayList<>();
-    for (Setting setting : Setting.values()) {
-      String before = Setting.formatValue(previous.network().get(setting));
-      String after = Setting.formatValue(next.network().get(setting));
-      if (!before.equals(after) && !omittedSettings.contains(setting)) {
-        lines.add("Set " + setting.getName() + " from " + before + " to " + after + ".");
-      }
-    }
-    return lines;
-  }
-
   private void describeCourier(Courier old, List<String> lines) {
     Courier courier = next.findCourier(old.name()).orElse(null);
     if (courier == null) {
@@ -82,8 +72,7 @@ public record NetworkChange(
 
   /** Returns whether the operator's node must move to the office's position. */
   boolean movesOffice() {
-    Position position = previous.getPosition(previous.getRelay(previous.office()));
-    return officeChosen || !position.equals(next.getPosition(next.getRelay(next.office())));
+    return officeChosen || !previous.getOfficePosition().equals(next.getOfficePosition());
   }
 
   private void describeRelay(RelayEntry old, RelayEntry relay, List<String> lines) {

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
@@ -134,10 +133,9 @@ public final class NetworkDirectory implements Closeable {
       catchUp(written, installed, dryRun);
     } else if (written != null && missedFileMerger != null) {
       noticeListener.accept(
-          "another copy had signed network file %s. Repeat any change that this undoes"
+          "another copy had signed network file %s, which is now merged. Repeat any change that this undoes"
               .formatted(written.getSerialNumber()));
-      missedFileMerger.listDifferences().forEach(line -> noticeListener.accept("  " + line));
-      commitMerge(repeatChanges(missedFileMerger, "another copy"), false, dryRun);
+      commitMerge(repeatChanges(missedFileMerger, "another copy"), dryRun);
     } else if (!dryRun
         && !state.needsUpgrade()
         && !(state.hasNetwork(installed) && state.hasNetwork(written))) {
@@ -174,15 +172,16 @@ public final class NetworkDirectory implements Closeable {
     noticeListener.accept(
         "%s was an old copy, and has caught up with network file %s. Repeat any change that this undoes"
             .formatted(StateFile.NAME, latest.getSerialNumber()));
-    merger.listDifferences().forEach(line -> noticeListener.accept("  " + line));
     OperatorState merged = merger.getMergedState();
     // The node refuses a file with the serial number of its own.
     if (merger.hasLostChanges()
         || !(later.hasNetwork(installed)
             || latest.getSerialNumber() > installed.getSerialNumber())) {
       merged = repeatChanges(merger, "the old copy");
+    } else {
+      merger.listDifferences(merged).forEach(line -> noticeListener.accept("  " + line));
     }
-    commitMerge(merged, merger.movesOffice(), dryRun);
+    commitMerge(merged, dryRun);
   }
 
   /**
@@ -219,21 +218,22 @@ public final class NetworkDirectory implements Closeable {
     merger.repeatChanges(update, now);
     NetworkChange change = update.buildChange();
     merged = change.next();
+    merger.listDifferences(merged).forEach(line -> noticeListener.accept("  " + line));
     noticeListener.accept(
-        "network file %s repeats the revocations, rotations, couriers and settings that %s had signed"
+        "network file %s repeats the revocations and other changes that %s had signed"
             .formatted(merged.network().getSerialNumber(), signerDescription));
     merger.listRepeatedRevocations().forEach(line -> noticeListener.accept("  " + line));
-    Stream.concat(change.listSettingChanges(List.of()).stream(), change.listRisks().stream())
-        .forEach(line -> noticeListener.accept("  " + line));
+    change.listRisks().forEach(line -> noticeListener.accept("  " + line));
     return merged;
   }
 
-  private void commitMerge(OperatorState merged, boolean setPosition, boolean dryRun)
-      throws IOException {
+  private void commitMerge(OperatorState merged, boolean dryRun) throws IOException {
     if (dryRun) {
       state = merged;
     } else {
-      publishState(merged, setPosition);
+      publishState(
+          merged,
+          state.needsUpgrade() || !state.getOfficePosition().equals(merged.getOfficePosition()));
     }
   }
 
@@ -282,6 +282,12 @@ public final class NetworkDirectory implements Closeable {
         node.readTime(),
         unmergedFile != null,
         state.needsUpgrade());
+  }
+
+  /** Returns whether an earlier release has left a file from which no old copy can catch up. */
+  public boolean needsSnapshot() throws IOException {
+    return state.readEditionNeededSeconds().isEmpty()
+        && (state.network().getSerialNumber() > 1 || stateFile.wasMigrated());
   }
 
   /** Release 0.1.0 kept the office only as the home zone of the operator's node. */

@@ -86,7 +86,7 @@ public final class NetworkUpdate {
     state =
         old.withRelays(rows.stream().map(this::createEntry).toList())
             .withCouriers(renameStops(old.couriers(), newNames));
-    Position officePosition = old.getPosition(old.getRelay(old.office()));
+    Position officePosition = old.getOfficePosition();
     state =
         state.withOffice(
             newNames.getOrDefault(old.office(), state.findNearestRelay(officePosition).name()));
@@ -200,6 +200,14 @@ public final class NetworkUpdate {
     return couriers.stream().filter(Courier::gateway).toList();
   }
 
+  List<RelayEntry> getRelays() {
+    return state.relays();
+  }
+
+  List<Courier> getCouriers() {
+    return state.couriers();
+  }
+
   /** Replaces holder numbers and provisions. {@code relays} must have the current rows. */
   void replaceHolders(List<RelayEntry> relays) {
     state = state.withRelays(relays).assignMissingNumbers();
@@ -248,7 +256,7 @@ public final class NetworkUpdate {
             state.mapRelays(this::recordRetiredZone),
             editionNeededSeconds,
             revocations,
-            history.addUpdate(previous.network(), state.network()),
+            history.addUpdate(previous, state),
             now);
     return new NetworkChange(
         previous, state, previousEntries, misplacedNames, officeChosen, fromOldBackup);

@@ -147,6 +147,10 @@ public record OperatorState(
     return relay.row().project(network.getProjection());
   }
 
+  Position getOfficePosition() {
+    return getPosition(getRelay(office));
+  }
+
   public int findZone(RelayEntry relay) {
     return network.getZoneMap().findZone(getPosition(relay));
   }
@@ -232,7 +236,7 @@ public record OperatorState(
         relay.provision().certificateNumber(), KeyHolder.Kind.RELAY, List.of(getPosition(relay)));
   }
 
-  private KeyHolder toCourierHolder(Courier courier) {
+  KeyHolder toCourierHolder(Courier courier) {
     List<Position> stops = courier.stops().stream().map(s -> getPosition(getRelay(s))).toList();
     return new KeyHolder(courier.holderNumber(), KeyHolder.Kind.COURIER, stops);
   }

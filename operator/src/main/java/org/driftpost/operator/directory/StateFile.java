@@ -65,6 +65,7 @@ final class StateFile {
 
   private final Path file;
   private byte @Nullable [] secret;
+  private boolean migrated;
 
   StateFile(Path directory, byte @Nullable [] secret) {
     this.secret = secret;
@@ -83,6 +84,7 @@ final class StateFile {
       byte[] plaintext = PassphraseCipher.open(secret, sealed, source);
       tree = JsonFiles.readTree(new ByteArrayInputStream(plaintext), VERSION, source);
     }
+    migrated = tree.path("version").asInt() < VERSION;
     Content content =
         switch (tree.path("version").asInt()) {
           case 1 -> migrateContent(JsonFiles.toRecord(tree, Version1Content.class, source));
@@ -111,6 +113,11 @@ final class StateFile {
     List<RelayEntry> relays = old.relays().stream().map(Version2Entry::migrateEntry).toList();
     return new Content(
         VERSION, old.signingKey(), old.networkFile(), old.office(), relays, old.couriers());
+  }
+
+  /** Returns whether the file that was read had the format of an earlier release. */
+  boolean wasMigrated() {
+    return migrated;
   }
 
   /** Returns the passphrase or key of the file, or null if it is not encrypted. */

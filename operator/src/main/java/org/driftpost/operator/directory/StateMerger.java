@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,19 +12,21 @@ import java.util.stream.Collectors;
 import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.KeyHolder.Kind;
 import org.driftpost.core.network.KeySchedule;
-import org.driftpost.core.network.Setting;
 import org.driftpost.operator.plan.RelayRow;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the state of an old backup with that of a later network file. The later state wins, but
- * the backup's provisions stay, and so do the revocations, rotations, couriers and settings that it
- * has signed without knowing of that file.
+ * the backup's provisions stay, and so do the changes that it has signed without knowing of that
+ * file.
  */
 final class StateMerger {
+  private static final String NEW_CODE_NOTICE =
+      ": a phone with a code from the old copy needs a new code.";
+
   private final OperatorState own;
   private final OperatorState later;
-  private final UpdateHistory ownHistory;
-  private final UpdateHistory laterHistory;
+  private final PlanMerger planMerger;
   private final Set<Integer> laterNumbers;
 
   /** The entry in {@code own} of each village of {@code later}, by its later name. */
@@ -48,8 +49,7 @@ final class StateMerger {
       throws IOException {
     this.own = own;
     this.later = later;
-    ownHistory = own.readHistory();
-    laterHistory = later.readHistory();
+    planMerger = new PlanMerger(own, later);
     laterNumbers = later.collectHolderNumbers();
     ownEntries = RowMatcher.matchRows(own, later.listRows());
     ownEntries.forEach((name, old) -> laterNames.put(old.name(), name));
@@ -93,19 +93,30 @@ final class StateMerger {
     return later.mapRelays(relay -> relay.hasProvision() ? relay : restoreProvision(relay));
   }
 
-  /** Returns one line for each difference between the backup and the later state. */
-  List<String> listDifferences() {
+  /** Returns one line for each difference between the backup and {@code merged}. */
+  List<String> listDifferences(OperatorState merged) {
     if (own.needsUpgrade()) {
       return List.of();
     }
-    List<String> lines = new ArrayList<>(compareStates().listChanges(listLostSettings()));
-    later.couriers().stream()
-        .filter(courier -> own.findCourier(courier.name()).isEmpty() && !isRevokedByBackup(courier))
-        .forEach(courier -> lines.add("Added the courier " + courier.name() + "."));
-    for (RelayEntry village : later.relays()) {
-      RelayEntry old = ownEntries.get(village.name());
-      if (old != null && isUnknownLater(old.villageHolder()) && !hasLostRevocation(village)) {
-        lines.add(village.name() + ": a phone with a code from the old copy needs a new code.");
+    Map<String, RelayEntry> entries = RowMatcher.matchRows(own, merged.listRows());
+    List<String> lines =
+        new ArrayList<>(
+            new NetworkChange(own, merged, entries, List.of(), false, false).listChanges());
+    for (Courier courier : merged.couriers()) {
+      Courier old = own.findCourier(courier.name()).orElse(null);
+      if (old == null) {
+        lines.add("Added the courier " + courier.name() + ".");
+      } else if (old.holderNumber() != courier.holderNumber()
+          && isUnknownLater(old.holderNumber())) {
+        lines.add(courier.name() + NEW_CODE_NOTICE);
+      }
+    }
+    for (RelayEntry village : merged.relays()) {
+      RelayEntry old = entries.get(village.name());
+      if (old != null
+          && old.villageHolder() != village.villageHolder()
+          && isUnknownLater(old.villageHolder())) {
+        lines.add(village.name() + NEW_CODE_NOTICE);
       }
     }
     return lines;
@@ -124,43 +135,17 @@ final class StateMerger {
         .toList();
   }
 
-  boolean movesOffice() {
-    return own.needsUpgrade() || compareStates().movesOffice();
-  }
-
-  private NetworkChange compareStates() {
-    return new NetworkChange(own, later, ownEntries, List.of(), false, false);
-  }
-
   /** Returns whether the backup has signed an update on which the later state does not build. */
   boolean hasUnknownUpdates() {
-    return !laterHistory.containsAll(ownHistory);
+    return planMerger.hasUnknownUpdates();
   }
 
   /** Returns whether the backup has signed a change that must be repeated. */
   boolean hasLostChanges() {
     return hasLostRevocations()
         || hasLostRotation()
-        || !mergeCouriers().equals(later.couriers())
-        || !listLostSettings().isEmpty()
-        || hasLostDesign();
-  }
-
-  private List<Setting> listLostSettings() {
-    return Arrays.stream(Setting.values())
-        .filter(setting -> own.network().get(setting) != later.network().get(setting))
-        .filter(setting -> isChangedOnlyByBackup(setting.getName()))
-        .toList();
-  }
-
-  private boolean hasLostDesign() {
-    return own.network().getDesign() != later.network().getDesign()
-        && isChangedOnlyByBackup(UpdateHistory.DESIGN_ITEM);
-  }
-
-  private boolean isChangedOnlyByBackup(String item) {
-    return !laterHistory.containsChange(ownHistory, item)
-        && ownHistory.containsChange(laterHistory, item);
+        || !mergeCouriers(later.couriers(), laterNames).equals(later.couriers())
+        || planMerger.hasLostChanges();
   }
 
   private boolean hasLostRevocations() {
@@ -170,16 +155,19 @@ final class StateMerger {
 
   /** Adds the lost changes to {@code update}, which starts from {@link #getMergedState}. */
   void repeatChanges(NetworkUpdate update, Instant now) {
-    update.addMergedUpdates(ownHistory);
-    listLostSettings().forEach(each -> update.getBuilder().set(each, own.network().get(each)));
-    if (hasLostDesign()) {
-      update.getBuilder().setDesign(own.network().getDesign());
-    }
     own.network().getRevokedNumbers().forEach(update.getBuilder()::revokeCertificate);
     listOverriddenHolders().forEach(update.getBuilder()::revokeCertificate);
     lostRevocations.forEach(update::addRevocation);
     update.replaceHolders(getMergedState().relays().stream().map(this::repeatRevocations).toList());
-    update.replaceCouriers(mergeCouriers());
+    Map<String, RelayEntry> entries = RowMatcher.matchRows(own, planMerger.getRows());
+    Map<String, String> mergedNames = new HashMap<>();
+    entries.forEach((name, old) -> mergedNames.put(old.name(), name));
+    planMerger.repeatChanges(update, mergedNames);
+    update.replaceHolders(
+        update.getRelays().stream()
+            .map(relay -> restoreAddedVillage(relay, entries.get(relay.name())))
+            .toList());
+    update.replaceCouriers(mergeCouriers(update.getCouriers(), mergedNames));
     if (hasLostRotation()) {
       long remainingSeconds = getNewestStart(own) - now.getEpochSecond();
       // A generation with the number and start of one of the backup's would have its keys.
@@ -207,7 +195,7 @@ final class StateMerger {
     List<KeyGeneration> generations =
         later.network().getKeySchedule().addFirstGeneration().generations();
     // A file of release 0.3.0 has no history, which leaves only the times to compare.
-    return !laterHistory.containsChange(ownHistory, UpdateHistory.getItemName(current))
+    return planMerger.isUnknownLater(UpdateHistory.getItemName(current))
         || (startSeconds > generations.get(0).startSeconds()
             && generations.stream().noneMatch(each -> each.startSeconds() == startSeconds));
   }
@@ -240,6 +228,13 @@ final class StateMerger {
       result = result.withVillageHolder(isUnknownLater(ownHolder) ? ownHolder : -1);
     }
     return result;
+  }
+
+  /** A village that only the backup has keeps its code and its relay. */
+  private RelayEntry restoreAddedVillage(RelayEntry relay, @Nullable RelayEntry old) {
+    return old == null || laterNames.containsKey(old.name()) || !isUnknownLater(old.villageHolder())
+        ? relay
+        : relay.withVillageHolder(old.villageHolder()).withProvision(old.provision());
   }
 
   private RelayEntry restoreProvision(RelayEntry relay) {
@@ -285,15 +280,19 @@ final class StateMerger {
         || later.couriers().stream().anyMatch(this::isRevokedByBackup);
   }
 
-  private List<Courier> mergeCouriers() {
-    List<Courier> couriers = new ArrayList<>(later.couriers());
+  /** {@code villageNames} maps the backup's names to those that {@code laterCouriers} use. */
+  private List<Courier> mergeCouriers(
+      List<Courier> laterCouriers, Map<String, String> villageNames) {
+    List<Courier> couriers = new ArrayList<>(laterCouriers);
     couriers.removeIf(this::isRevokedByBackup);
-    for (Courier courier : NetworkUpdate.renameStops(own.couriers(), laterNames)) {
+    for (Courier courier : NetworkUpdate.renameStops(own.couriers(), villageNames)) {
       if (isUnknownLater(courier.holderNumber())
           && !containsRevocation(overridingRevocations, Kind.COURIER, courier.name())
           && later.withCouriers(couriers).findCourier(courier.name()).isEmpty()
           && later.findRelay(courier.name()).isEmpty()) {
         couriers.add(courier);
+      } else if (planMerger.isChangedOnlyByOwn(UpdateHistory.getItemName(courier))) {
+        couriers.replaceAll(old -> old.holderNumber() == courier.holderNumber() ? courier : old);
       }
     }
     return couriers;
