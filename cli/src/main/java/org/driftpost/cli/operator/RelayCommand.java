@@ -71,9 +71,11 @@ public final class RelayCommand extends OperatorSupport {
       @Option(
               names = "--storage-bytes",
               paramLabel = "N",
-              defaultValue = "" + InitCommand.RELAY_STORAGE_BYTES,
-              description = "The store's hard cap. Default: ${DEFAULT-VALUE}.")
-          long storageBytes)
+              description =
+                  "The store's hard cap. Default: "
+                      + InitCommand.RELAY_STORAGE_BYTES
+                      + ", or four times the network file if that is more.")
+          @Nullable Long storageBytes)
       throws IOException {
     checkNotDirectory(file);
     boolean fromStandardInput = file.toString().equals("-");
@@ -85,8 +87,11 @@ public final class RelayCommand extends OperatorSupport {
     NetworkFile network = bundle.network();
     Path path = options.getPath();
     byte[] secret = options.isSecretGiven() ? options.loadSecret(true) : null;
+    // The store holds the file twice, and during an update also its successor.
+    long defaultBytes = Math.max(InitCommand.RELAY_STORAGE_BYTES, 4L * network.getEncodedLength());
+    long capacityBytes = storageBytes == null ? defaultBytes : storageBytes;
     HostedNode.create(
-        path, secret, Role.RELAY, storageBytes, network, node -> setUpNode(node, bundle));
+        path, secret, Role.RELAY, capacityBytes, network, node -> setUpNode(node, bundle));
     printFormatted(
         "Installed the relay %s, in zone %s, in %s. Delete the bundle: it holds the relay's key.",
         bundle.name(), network.getZoneMap().findZone(bundle.credential().position()), path);

@@ -8,7 +8,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.driftpost.cli.node.TestNode;
+import org.driftpost.core.model.Position;
+import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.RelaySite;
 import org.driftpost.daemon.Daemon;
+import org.driftpost.host.storage.SecretSource;
+import org.driftpost.operator.directory.NetworkDirectory;
+import org.driftpost.operator.directory.OperatorState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,6 +41,22 @@ class EnrollmentCommandsTest {
     phone.checkFailure(1, "passphrase", "status");
     assertThat(readEnrollment(operator.createPhone("plain", "Ford"))).isEqualTo("enrolled Ford");
     assertThat(readEnrollment(operator.getNode())).isEqualTo("enrolled Market");
+  }
+
+  @Test
+  void relayIsInstalledWithANetworkFileNearTheSizeLimit() throws IOException {
+    OperatorState state = OperatorState.read(operator.getDirectory(), SecretSource.NONE);
+    NetworkFile large =
+        NetworkBuilder.startUpdate(state.signingKey(), state.network())
+            .addRelay(new RelaySite("x".repeat(4_000_000), new Position(0, 0), 100), 0)
+            .build();
+    NetworkDirectory.writeState(
+        operator.getDirectory(),
+        new OperatorState(
+            state.signingKey(), large, state.office(), state.relays(), state.couriers()),
+        null);
+
+    assertThat(readEnrollment(operator.installRelay("ford"))).startsWith("enrolled");
   }
 
   @Test
