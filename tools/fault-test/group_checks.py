@@ -119,32 +119,30 @@ class GroupChecker:
         for name in self._permanent_names - {message.sender, *delivery_times}:
             if states.get(name) == "refused" and self._histories[name].restores:
                 figures["group_copies_reported_as_refused"] += 1
-            elif self._is_cut_off(sender):
+            elif self._is_cut_off(message, states.get(name)):
                 figures["group_copies_from_former_members"] += 1
-            elif name not in states and not self._had_listed_member(message, name):
-                figures["group_copies_to_unknown_members"] += 1
             else:
                 self._add_violation("undelivered", f"{message} is {states.get(name)} for {name}")
 
-    def _is_cut_off(self, history):
-        """A removed member can send nothing more, nor can a restored one that has left."""
-        expected = {self._group["removed"]: "removed"}
-        if history.restores:
-            expected[self._group["leaver"]] = "left"
-        return any(
-            contact["group"]["membership"] == expected.get(history.name)
-            for contact in history.list_successful_calls("/v1/contacts")[-1].response
-            if contact["name"] == self._group["name"]
+    def _is_cut_off(self, message, state):
+        """Returns whether the end of its author's membership stopped message, as state reports."""
+        sender = self._histories[message.sender]
+        membership = next(
+            (
+                contact["group"]["membership"]
+                for contact in sender.list_successful_calls("/v1/contacts")[-1].response
+                if contact["name"] == self._group["name"]
+            ),
+            None,
         )
-
-    def _had_listed_member(self, message, name):
-        """A member writes to those whose entries have reached it, and sees who they are."""
-        sender, start = self._histories[message.sender], message.attempts[0].start
-        return message.sender == self._group["creator"] or any(
-            member["name"] == name
-            for call in sender.list_successful_calls(self._roster_path)
-            if call.end < start and not sender.is_rolled_back(call, start)
-            for member in call.response
+        if sender.name == self._group["removed"]:
+            return (membership, state) == ("removed", "refused")
+        # Only a restore holds a leaver's messages back, since it may have erased a removal.
+        return (
+            sender.name == self._group["leaver"]
+            and bool(sender.restores)
+            and membership == "left"
+            and state in ("cancelled", "unconfirmed")
         )
 
     def _check_rosters(self):

@@ -410,6 +410,33 @@ class GroupTest(CheckerTestCase):
         self.recipient["state"] = "refused"
         self.assert_violations("undelivered")
 
+    def lose_message_of_former_member(self, role, membership, state):
+        """Bob is the creator, and never gets the message of Alice, whose membership ends."""
+        self.group.update({"creator": "bob", "members": ["alice"], role: "alice"})
+        team = {"name": "team-0", "safety_number": None, "restored": None}
+        team.update(state="established", group={"membership": membership})
+        self.alice.final_listings["contacts"].append(team)
+        self.bob.final_listings["inbox"] = []
+        self.recipient["state"] = state
+
+    def test_refused_message_of_removed_member_passes(self):
+        self.lose_message_of_former_member("removed", "removed", "refused")
+        self.assert_violations()
+
+    def test_pending_message_of_removed_member_fails(self):
+        self.lose_message_of_former_member("removed", "removed", "sent")
+        self.assert_violations("undelivered")
+
+    def test_cancelled_message_of_leaver_without_restore_fails(self):
+        self.lose_message_of_former_member("leaver", "left", "cancelled")
+        self.assert_violations("undelivered")
+
+    def test_message_that_omits_a_member_fails(self):
+        self.group.update(creator="bob", members=["alice"])
+        self.bob.final_listings["inbox"] = []
+        self.alice.final_listings["messages/recipients?id=1"] = []
+        self.assert_violations("undelivered")
+
     def test_missing_outbox_entry_fails(self):
         self.alice.final_listings["outbox"] = []
         self.assert_violations("outbox_loss")
