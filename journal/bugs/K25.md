@@ -8,6 +8,9 @@
 
 **Fix.** Open. Only the rule that [K24](K24.md) describes and withdraws prevents it. Each device shows the message once.
 
+A narrower rule would have the copy refuse only while its original runs. The first sign of that is a packet of the original that reaches a contact after the reset, and from the reset on
+that contact seals only for the copy. So the sign always follows the last envelope that both can open, and may follow its arrival. Letting the original listen for the copy's reset has the same flaw.
+
 **Cost.** None.
 
 **Test.** `RestoreRepeatTest.originalAndItsCopyShowAMessageOnlyOnceInAll`, expected to fail.

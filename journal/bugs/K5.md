@@ -6,7 +6,7 @@
 
 **Cause.** Nothing ended them, and members held their copies.
 
-**Fix.** They end as `refused` when the author learns of its removal. A member refuses a held copy that is older than its author's new entry. A resend delivers them. A late receipt still counts.
+**Fix.** They end as `refused` when the author learns of its removal. A member refuses a held copy that is older than its author's new entry. A resend delivers them. A late receipt still counts. The first version waited for the end of a restored author's catch-up, which nobody answers after a removal, as the fault test with real daemons showed.
 
 **Cost.** A queued message no longer leaves by itself when its author is added again.
 

@@ -2,12 +2,16 @@
 
 **Found by.** the documents of 0.3.0, and the fault simulator.
 
-**Symptom.** The thief adds a phone, a member without the report passes the entry on, and even a member with the report connects to that phone and writes to it.
+**Symptom.** The thief adds a phone, a member without the report passes the entry on, and even a member with the report writes to that phone.
 
 **Cause.** The stolen phone has the creator's keys, so its entries are authentic.
 
-**Fix.** Partly. A member that knows the creator's phone as reported or replaced no longer connects to a device that the roster names: it stays `introduced`. Rejecting the entries was not chosen, because the rosters would then exchange inventories for ever. The thief can still remove members, add a phone that is already a member's contact, and deceive a member without the report, which sees nothing that the true creator could not have sent. A creator that is told of a member's replacement now excludes that phone ([K46](K46.md)).
+**Fix.** A member that knows the creator's phone as reported or replaced no longer connects to a device that the roster names: it stays `introduced`. A device that already is its
+contact, such as a former member, is marked when its entry arrives, and is `cancelled` in each message until the report is declined. Rejecting the entries was not chosen, because the rosters would
+then exchange inventories for ever. A creator that is told of a member's replacement excludes that phone ([K46](K46.md)).
 
-**Cost.** After a creator's loss, a member whose true entry arrives late needs `contact accept`.
+No more is possible. A member without the report sees nothing that the true creator could not have sent. A removal may be a true one from before the theft, and ignoring it would write to a removed member.
 
-**Test.** `ReplacementReportTest.deviceThatAReportedCreatorAddsIsNotConnected`; `OpenContactBugTest` shows the added contact.
+**Cost.** After a creator's loss, a member whose true entry arrives late needs `contact accept`, or if it is a contact already, a new team.
+
+**Test.** `ReplacementReportTest`.

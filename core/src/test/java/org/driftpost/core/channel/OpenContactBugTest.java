@@ -29,30 +29,6 @@ class OpenContactBugTest extends GroupFixture {
 
   @Test
   @ExpectedToFail(
-      value = "the thief's entries are authentic",
-      withExceptions = AssertionError.class)
-  void reportedCreatorCannotAddAMembersContact() {
-    TestEndpoint dawa = addContact("dawa");
-    connect(dawa, "dawa", cai, "cai");
-    connect(ben, "ben", cai, "cai");
-    createGroup(false, "ben", "cai");
-    reportReplacement(dawa, "alice", "cai");
-    TestEndpoint eli = addContact("eli");
-    connect(eli, "eli", cai, "cai");
-    exchangeAll(1);
-    setMembers("ben", "cai", "eli");
-    exchangeAll(1);
-    acceptGroup(eli);
-    ben.send("group", "from ben");
-    exchangeAll(2 * RECEIPT_HOURS);
-    cai.send("group", "from cai");
-    exchangeAll(2);
-
-    assertThat(eli.receiveTexts()).doesNotContain("from cai");
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "an entry holds 72 bytes of a name",
       withExceptions = AssertionError.class)
   void membersSeeEachOthersWholeName() {

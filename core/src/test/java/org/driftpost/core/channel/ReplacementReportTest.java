@@ -266,6 +266,40 @@ class ReplacementReportTest extends GroupFixture {
   }
 
   @Test
+  void formerMemberThatAReportedCreatorAddsGetsNothingUntilTheReportIsDeclined() {
+    connect(ben, "ben", cai, "cai");
+    ben.getMessenger().createGroup("group", List.of("alice", "cai", "dawa"), false);
+    exchangeAll(1);
+    endpoints.forEach(GroupFixture::acceptGroup);
+    long groupId = ben.getContact("group").id();
+    ben.getMessenger().setGroupMembers(groupId, List.of("alice", "cai"));
+    exchangeAll(RECEIPT_HOURS);
+    TestEndpoint reporter = createEndpoint();
+    connect(reporter, "reporter", ben, "ben");
+    connect(reporter, "reporter", cai, "cai");
+    reportBen(reporter);
+    exchangeAll(RECEIPT_HOURS);
+    ben.getMessenger().setGroupMembers(groupId, List.of("alice", "cai", "dawa"));
+    exchangeAll(2);
+    acceptGroup(dawa);
+    // Alice has no report, and passes the new entry on.
+    alice.send("group", "from alice");
+    exchangeAll(2 * RECEIPT_HOURS);
+    cai.restart();
+
+    long id = cai.send("group", "from cai");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(dawa.receiveTexts()).containsExactly("from alice");
+    assertThat(listStates(cai, id)).contains("alice DELIVERED", "dawa CANCELLED");
+
+    cai.getMessenger().declineContact(cai.getContact("ben").id());
+    cai.getMessenger().resendMessage(id);
+    exchangeAll(2);
+    assertThat(dawa.receiveTexts()).containsExactly("from cai");
+  }
+
+  @Test
   void deviceThatAReportedCreatorAddsIsNotConnected() {
     connect(ben, "ben", cai, "cai");
     TestEndpoint accomplice = createEndpoint();

@@ -50,6 +50,8 @@ public record GroupSender(
     for (int index = 0; index < group.members.size(); index++) {
       if (isRecipient(group.members.get(index))) {
         entry.getProgress().addRecipient(index);
+      } else if (group.members.get(index).untrusted && group.members.get(index).isActive()) {
+        entry.getProgress().dropRecipient(index);
       }
     }
     String reason = findBlockReason(channel, entry.getProgress());

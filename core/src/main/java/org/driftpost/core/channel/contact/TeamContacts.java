@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupMember;
@@ -28,11 +29,13 @@ public record TeamContacts(
   /** Stages the changes, and refuses if there is no space or home zone. */
   void updateContacts(Channel channel, DeviceIndex index) {
     Group team = channel.getGroup();
-    boolean mayConnect = isAccepted(channel) && isCreatorTrusted(team, index);
+    boolean isTrusted = isCreatorTrusted(channels(), team, index);
+    boolean mayConnect = isAccepted(channel) && isTrusted;
     if (!tryBlockRemovedContacts(channel, index)) {
       return;
     }
     for (GroupMember member : team.members) {
+      member.untrusted &= !isTrusted;
       RosterEntry entry = member.getEntry();
       if (entry != null && !member.isSelf()) {
         store().commitIfStagingIsFull();
@@ -60,10 +63,10 @@ public record TeamContacts(
   }
 
   /** Returns false if the creator's device is reported or replaced, so that a thief may sign. */
-  private boolean isCreatorTrusted(Group team, DeviceIndex index) {
+  static boolean isCreatorTrusted(Channels channels, Group team, DeviceIndex index) {
     Channel creator = index.find(team.creatorKey);
     return team.isOwned()
-        || (channels().reports.findReporterId(team.creatorKey) == 0
+        || (channels.reports.findReporterId(team.creatorKey) == 0
             && (creator == null
                 || creator.hasDevice(team.creatorKey)
                 || !ContactDevices.wasReplaced(creator, team.creatorKey)));
@@ -140,7 +143,7 @@ public record TeamContacts(
     } else if (entry.isActive()
         && !member.matches(contact)
         && isAccepted(channel)
-        && isCreatorTrusted(team, index)) {
+        && isCreatorTrusted(channels(), team, index)) {
       switchDevice(channel, member, contact, isNewDevice);
       index.addCurrent(contact);
     }

@@ -278,6 +278,7 @@ public record TeamRosters(ChannelContext context, ContactDevices devices)
     if (isOwn || member.isSelf()) {
       member.contactId = isOwn ? GroupMember.SELF_ID : 0;
     }
+    member.untrusted |= isUntrustedAddition(team, previous, entry);
     setEntry(team, member, entry);
     // The owner's decision is later than an entry that the restore had lost, but could not name it.
     boolean reverses = previous != null && previous.isEnded() != entry.isEnded();
@@ -305,6 +306,24 @@ public record TeamRosters(ChannelContext context, ContactDevices devices)
     dropUnsignedMembers(team);
     channels().markChanged(channel);
     return member;
+  }
+
+  /** An addition of any other device waits for the owner to accept that contact. */
+  private boolean isUntrustedAddition(
+      Group team, @Nullable RosterEntry previous, RosterEntry entry) {
+    if (!entry.isActive()
+        || team.countEntries() == 0
+        || !team.isRosterComplete()
+        || (previous != null
+            && previous.isActive()
+            && Arrays.equals(previous.staticKey(), entry.staticKey()))) {
+      return false;
+    }
+    DeviceIndex index = new DeviceIndex(channels());
+    Channel contact = index.find(entry.staticKey());
+    return contact != null
+        && !contact.isIntroduced()
+        && !TeamContacts.isCreatorTrusted(channels(), team, index);
   }
 
   /** Signs a pending leave if this node's entry is known, and returns the resulting membership. */

@@ -21,6 +21,7 @@ public final class GroupMember {
   private static final int ANSWERED = 2;
   private static final int HAS_ENTRY = 4;
   private static final int DECIDED = 8;
+  private static final int UNTRUSTED = 16;
 
   /** 0 while no contact has the member's device. */
   public long contactId;
@@ -47,6 +48,9 @@ public final class GroupMember {
 
   /** In a team, whether the owner has added it, or left as it, since this node's latest restore. */
   public boolean decided;
+
+  /** In a team, whether its device was added while a thief may have had the creator's keys. */
+  public boolean untrusted;
 
   private @Nullable RosterEntry entry;
   private long entryHash;
@@ -97,7 +101,7 @@ public final class GroupMember {
 
   /** Returns whether a new message to the group is for this member. */
   public boolean isRecipient(Channels channels) {
-    return isCurrent() && !isSelf() && !isBlocked(channels);
+    return isCurrent() && !isSelf() && !untrusted && !isBlocked(channels);
   }
 
   public boolean isBlocked(Channels channels) {
@@ -157,7 +161,7 @@ public final class GroupMember {
     output.putLong(contactId).putLong(term).putInt(deviceHash).putInt(sessionMark).putInt(zones);
     output.putShort((short) firstEpoch);
     int flags = (ended ? ENDED : 0) | (answered ? ANSWERED : 0) | (decided ? DECIDED : 0);
-    output.put((byte) (flags | (entry != null ? HAS_ENTRY : 0)));
+    output.put((byte) (flags | (untrusted ? UNTRUSTED : 0) | (entry != null ? HAS_ENTRY : 0)));
     if (entry != null) {
       entry.encode(output);
     }
@@ -177,6 +181,7 @@ public final class GroupMember {
     member.ended = (flags & ENDED) != 0;
     member.answered = (flags & ANSWERED) != 0;
     member.decided = (flags & DECIDED) != 0;
+    member.untrusted = (flags & UNTRUSTED) != 0;
     member.dueItems = Fields.getInts(input, Fields.getVarint(input));
     return member;
   }
