@@ -20,7 +20,8 @@ At first, 18 of 400 seeds failed. `CrossedHandshakeTest` has the shortest cases.
 | A contact stayed `connecting`, although the device had this node as a contact | Its invitation was withdrawn, so nobody listened for message 1 | A probe after a day. It costs a second handshake if it overtakes message 1 at a device with an earlier channel |
 | The inviter was on a session that the holder had dropped | A second invitation cancelled the first reconnection | Reconnections run side by side. An inviter that has known the device also probes |
 | Both sides `established` on different sessions | Two replies of the same second, in the wrong order | A reconnection that another handshake has crossed verifies such a reply by a reset |
-| Two replies with different keys to one message 1 | Only one abandoned handshake was remembered | Eight are |
+| Two replies with different keys to one message 1 | Only one abandoned handshake was remembered, and no confirmed one | Eight of either kind are |
+| A pair handshake waited for its first repeat (fault simulator) | A probe started it in the second in which the device had last heard the ended session | Its envelope is sealed a second later |
 | An introduction never connected after an earlier block or replacement | The device ignores its half; the responder did not store the zone | One test, `mayHaveHadSession`, selects the pair handshake |
 | A name moved to another contact | A reconnection took a name that had become another's former name | It takes only a free one |
 | A delayed message was shown after a later one | A merge renumbered messages that had left; a new session ranked a continued stream anew | The contact that has written to the device keeps its numbers; such a stream is ended by its sender, or resumed by its recipient |

@@ -3,6 +3,7 @@ package org.driftpost.core.channel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,5 +48,22 @@ class MixedReleaseReconnectionTest extends GroupFixture {
         .containsExactlyInAnyOrder("bob: from the first", "bob 2: from the second");
     assertThat(List.of(first.receiveTexts(), second.receiveTexts()))
         .containsExactly(List.of("to the first"), List.of("to the second"));
+  }
+
+  @Test
+  void deviceThatIsUpgradedDuringTheHandshakeKeepsTheFirstSession() {
+    TestEndpoint device = addContact("bob");
+    device
+        .getMessenger()
+        .acceptInvitation("alice 2", alice.getMessenger().createInvitation("bob 2"));
+    alice.fetch(
+        device.takeEnvelopes().stream().map(envelope -> removeMergeTag(alice, envelope)).toList());
+    exchangeAll(4);
+
+    alice.send("bob", "to the first");
+    alice.send("bob 2", "to the second");
+    exchangeAll(2);
+
+    assertThat(device.receiveTexts()).containsExactlyInAnyOrder("to the first", "to the second");
   }
 }

@@ -232,6 +232,25 @@ class ReconnectionTest extends GroupFixture {
     assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_REPORTED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void renewedNoticeDoesNotOverrideADecline(boolean introduces) {
+    connect(ben, "ben", cai, "cai");
+    if (introduces) {
+      replaceDevice("ben");
+      alice.getMessenger().introduceContacts("cai", "ben");
+    } else {
+      reportReplacement(alice, "ben", "cai");
+    }
+    exchangeAll(1);
+    declineContact(cai, "ben");
+    exchangeAll(5 * 24, alice);
+
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(cai.getContact("ben").problem()).isNull();
+  }
+
   @Test
   void backupFromBeforeAReconnectionReportsItsRestoreAndItsLoss() {
     MemoryStorage backup = ben.storage.copy();

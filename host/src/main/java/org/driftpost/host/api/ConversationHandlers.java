@@ -93,7 +93,7 @@ record ConversationHandlers(Messenger messenger, Parameters parameters) {
     String text = parameters.getText("text");
     String key = parameters.has("idempotency_key") ? parameters.getText("idempotency_key") : "";
     // The requests that wait for a paused daemon run in any order, so the send can come first.
-    if (messenger.findSentMessage(MessageHandlers.scopeKey(contact, key, text)) == null) {
+    if (MessageHandlers.findKeyedMessage(messenger, contact, key, text) == null) {
       messenger.setDraft(contact.id(), new Draft(text, key).encode());
     }
     return Json.createObject();

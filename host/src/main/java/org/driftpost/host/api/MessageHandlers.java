@@ -26,6 +26,7 @@ import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
+import org.jspecify.annotations.Nullable;
 
 /** The operations on single messages, the inbox and the outbox, for one request. */
 record MessageHandlers(Messenger messenger, Parameters parameters) {
@@ -36,9 +37,23 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
       Arrays.asList("unknown_contact", "contact_blocked", "resend_too_late");
 
   /** A key that is reused for another contact or text must not make that message vanish. */
-  static String scopeKey(Contact contact, String key, String text) {
+  private static String scopeKey(long contactId, String key, String text) {
     // No name is empty, so this differs from every key that is scoped by name.
-    return String.join("\0", "", formatId(contact.id()), key, text);
+    return String.join("\0", "", formatId(contactId), key, text);
+  }
+
+  /** Finds an earlier send with {@code key}, also one to a contact that has since been merged. */
+  static @Nullable SentMessage findKeyedMessage(
+      Messenger messenger, Contact contact, String key, String text) {
+    for (long contactId : messenger.listContactIds(contact.id())) {
+      SentMessage stored = messenger.findSentMessage(scopeKey(contactId, key, text));
+      if (stored != null) {
+        return stored;
+      }
+    }
+    // Stores of release 0.1.0 scope keys by the contact's name.
+    SentMessage stored = messenger.findSentMessage(String.join("\0", contact.name(), key, text));
+    return stored != null && stored.contactId() == contact.id() ? stored : null;
   }
 
   JsonNode sendMessage() {
@@ -57,13 +72,12 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
       return describeSend(
           messenger.send(contact.name(), bytes, ttlSeconds, null, urgent), contact.name());
     }
-    // Stores of release 0.1.0 scope keys by the contact's name.
-    SentMessage stored = messenger.findSentMessage(String.join("\0", contact.name(), key, text));
+    SentMessage stored = findKeyedMessage(messenger, contact, key, text);
     long id =
-        stored != null && stored.contactId() == contact.id()
+        stored != null
             ? stored.id()
             : messenger.send(
-                contact.name(), bytes, ttlSeconds, scopeKey(contact, key, text), urgent);
+                contact.name(), bytes, ttlSeconds, scopeKey(contact.id(), key, text), urgent);
     if (Draft.decode(messenger.getDraft(contact.id())).idempotencyKey().equals(key)) {
       messenger.setDraft(contact.id(), new byte[0]);
     }

@@ -73,6 +73,9 @@ public interface Messenger {
   /** Also finds a removed contact whose messages remain. */
   @Nullable Contact findContact(long contactId);
 
+  /** Returns the contact's ID, and those of the contacts that were merged into it. */
+  List<Long> listContactIds(long contactId);
+
   void renameContact(long contactId, String newName);
 
   /**

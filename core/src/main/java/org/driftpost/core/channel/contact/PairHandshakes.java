@@ -211,6 +211,8 @@ public record PairHandshakes(
         return answer(channel, key, packet);
       }
       connect(channel, key, zone);
+      // The device takes a message 1 for stale if it has heard the ended session in that second.
+      channel.session.scheduleHandshakes(clock().getNowSeconds() + 1);
     } else if (channel.restriction == null
         || (channel.hasRestriction(DeviceRestriction.Kind.RECONNECT_DECLINED)
             && channel.restriction.sourceId() != sessionId)) {

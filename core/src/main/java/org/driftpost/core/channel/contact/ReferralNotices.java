@@ -87,7 +87,9 @@ public final class ReferralNotices implements ChannelService {
       renewed.setMessageId(entry.messageId);
       renewed.setLifetime(scanSeconds, scanSeconds + Envelope.MAX_TTL_SECONDS);
       outbox().remove(entry);
-      transmitter.enqueue(renewed, body);
+      // The recipient forgets that ID at the first expiry, and may have declined the notice.
+      Notice notice = Notice.decode(body);
+      transmitter.enqueue(renewed, notice == null ? body : notice.copyAsRepeat().encode());
     }
   }
 

@@ -40,7 +40,10 @@ public record Referrals(ChannelContext context, ContactDevices devices, PairHand
         .filter(hash -> invitation == null || hash != Fields.hash64(invitation.staticKey()))
         .filter(hash -> !notice.isRepeat() || !channels().reports.isDeclined(hash))
         .forEach(hash -> applyReport(sender, hash));
-    if (invitation != null) {
+    boolean isDeclined =
+        notice.isRepeat()
+            && Arrays.stream(notice.replacedKeyHashes()).anyMatch(channels().reports::isDeclined);
+    if (invitation != null && !isDeclined) {
       applyIntroduction(sender, notice, invitation);
     }
     return true;

@@ -115,6 +115,18 @@ public record StoredMessenger(
   }
 
   @Override
+  public List<Long> listContactIds(long contactId) {
+    Channel contact = channels().getIncludingRemoved(contactId);
+    List<Long> ids = new ArrayList<>(Collections.singletonList(contact.id));
+    for (Channel other : channels().getRemoved()) {
+      if (other.primaryId != 0 && contact.equals(channels().findContact(other.id))) {
+        ids.add(other.id);
+      }
+    }
+    return ids;
+  }
+
+  @Override
   public void renameContact(long contactId, String newName) {
     contacts.rename(channels().get(contactId), newName);
     store().commit();

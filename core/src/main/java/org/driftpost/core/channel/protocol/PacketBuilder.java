@@ -1,10 +1,14 @@
 package org.driftpost.core.channel.protocol;
 
+import java.util.Arrays;
+import java.util.stream.Stream;
 import org.driftpost.core.channel.mailbox.Receipts;
 import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.HandshakeKeys;
 import org.driftpost.core.channel.state.OutboxEntry;
+import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.TeamOrder;
 import org.driftpost.core.channel.wire.Epochs;
@@ -32,8 +36,26 @@ public record PacketBuilder(ChannelContext context, KeyUpdater keyUpdater)
   public Packet createHandshake(Channel channel, byte[] message) {
     Packet packet = createPacket(channel, Packet.Kind.HANDSHAKE);
     packet.body = message;
-    packet.mergesContacts = true;
+    packet.mergesContacts = !keepsOtherContact(channel, message);
     return packet;
+  }
+
+  /**
+   * Returns whether {@code message} is of a first handshake beside another contact of the device,
+   * as release 0.3.0 keeps it. An upgraded device must not end that contact's session.
+   */
+  private boolean keepsOtherContact(Channel channel, byte[] message) {
+    return channel.isContact()
+        && Stream.of(ReceiveChain.Kind.INVITATION, ReceiveChain.Kind.REPLY)
+            .map(channel.session::findHandshake)
+            .anyMatch(handshake -> handshake != null && Arrays.equals(handshake.message, message))
+        && channels().listDuplicates(channel).stream()
+            .anyMatch(
+                other ->
+                    other.isContact()
+                        && !other.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)
+                        && !other.session.isFirstHandshakePending()
+                        && !other.session.isStopped());
   }
 
   /** Returns a packet of at most {@link Packet#MAX_BYTES} for a pending entry. */

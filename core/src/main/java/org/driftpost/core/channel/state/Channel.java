@@ -39,7 +39,7 @@ public final class Channel {
   /** In a reconnection, whether another handshake with its device has overlapped it. */
   public boolean crossed;
 
-  /** The latest handshakes that this node answered, and gave up before they were confirmed. */
+  /** The latest handshakes that this node answered, and whose sessions it has ended. */
   long[] abandonedSessionIds = Fields.NO_LONGS;
 
   /** The contact who introduced this one, or 0, and its name at that time. */
@@ -214,13 +214,18 @@ public final class Channel {
   public void forgetDevice() {
     receiveOrder.startSession(getDeviceHash());
     PendingHandshake reply = session.findHandshake(ReceiveChain.Kind.REPLY);
-    if (reply != null) {
-      abandonedSessionIds =
-          LongStream.concat(LongStream.of(reply.sessionId), Arrays.stream(abandonedSessionIds))
-              .distinct()
-              .limit(MAX_ABANDONED_COUNT)
-              .toArray();
-    }
+    // A confirmed handshake keeps its early chain while a copy of its message 1 can arrive.
+    abandonedSessionIds =
+        LongStream.concat(
+                LongStream.concat(
+                    reply == null ? LongStream.empty() : LongStream.of(reply.sessionId),
+                    session.receiveChains.stream()
+                        .filter(chain -> chain.kind == ReceiveChain.Kind.EARLY)
+                        .mapToLong(chain -> chain.sessionId)),
+                Arrays.stream(abandonedSessionIds))
+            .distinct()
+            .limit(MAX_ABANDONED_COUNT)
+            .toArray();
     session = new Session(this);
     referral = null;
     restriction = null;

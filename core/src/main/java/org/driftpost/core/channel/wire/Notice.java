@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param invitation the keys of an introduced device; null unless the type is an introduction
  * @param name the introducer's name for that contact
  * @param replacedKeyHashes identify the contact's devices that have been replaced
- * @param isRepeat whether the node repeats a report without its owner's action
+ * @param isRepeat whether the node repeats the notice without its owner's action
  */
 public record Notice(
     Type type,
@@ -38,11 +38,15 @@ public record Notice(
     this(type, invitation, name, replacedKeyHashes, false);
   }
 
+  public Notice copyAsRepeat() {
+    return new Notice(type, invitation, name, replacedKeyHashes, true);
+  }
+
   public byte[] encode() {
     ByteBuffer output = ByteBuffer.allocate(Messenger.MAX_MESSAGE_BYTES).put((byte) type.ordinal());
     if (invitation != null) {
       invitation.encode(output);
-      Fields.putString(output, ContactNames.truncate(name, MAX_NAME_BYTES));
+      Fields.putString(output, ContactNames.truncate(name, MAX_NAME_BYTES - (isRepeat ? 1 : 0)));
     }
     Fields.putLongList(output, replacedKeyHashes);
     if (isRepeat) {
