@@ -66,10 +66,15 @@ record ChangeTimeMarker(Path directory) {
   }
 
   void delete() throws IOException {
+    // First, since a marker without its anchors is the sign of a copy.
+    Files.deleteIfExists(directory.resolve(MARKER_NAME));
     for (Path anchor : listAnchors()) {
       Files.delete(anchor);
     }
-    Files.deleteIfExists(directory.resolve(MARKER_NAME));
+  }
+
+  boolean isPresent() {
+    return Files.exists(directory.resolve(MARKER_NAME));
   }
 
   private List<Path> listAnchors() throws IOException {

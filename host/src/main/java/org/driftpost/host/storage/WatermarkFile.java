@@ -40,6 +40,9 @@ final class WatermarkFile implements Closeable {
   private static final Pattern NAME =
       Pattern.compile("((\\.watermark--?\\d+-)(\\d{1,18})-\\d+-)(.*)");
 
+  /** Selects the oldest state in the directory. */
+  private static final Watermark LOG_START = new Watermark(1, 0);
+
   /** The watermark that a copy has brought, and the birth time of the file that it came from. */
   private record CopiedWatermark(long birthMicros, Watermark watermark) {}
 
@@ -87,7 +90,13 @@ final class WatermarkFile implements Closeable {
       }
       file = candidates.size() == 1 && comparable ? candidate : null;
     }
-    restored |= !birthTimeRecorded && !changeTimeMarker.isIntact();
+    // Release 0.1.0 had no watermark, so a copy from it brings only a marker.
+    boolean hasCopiedMarker =
+        birthTimeRecorded
+            && !restored
+            && changeTimeMarker.isPresent()
+            && !changeTimeMarker.isIntact();
+    restored |= hasCopiedMarker || (!birthTimeRecorded && !changeTimeMarker.isIntact());
     if (restored) {
       watermark = Watermark.NONE;
       file = null;
@@ -98,6 +107,8 @@ final class WatermarkFile implements Closeable {
           Comparator.comparingLong(CopiedWatermark::birthMicros)
               .thenComparingLong(copy -> copy.watermark().commitEnd());
       copyWatermark = Collections.max(copies, order).watermark();
+    } else if (hasCopiedMarker) {
+      copyWatermark = LOG_START;
     }
   }
 

@@ -139,6 +139,20 @@ class OverwrittenStoreTest {
   }
 
   @Test
+  void copyFromBeforeWatermarksReplacesTheState() throws Exception {
+    createStore(0, false);
+    assumeTrue(!Files.exists(directory.resolve("node/.restore-marker")), "needs birth times");
+    List<String> records = insertRecords(5);
+    copyFiles("cp $1/* $2", "node", "copy");
+    new ChangeTimeMarker(directory.resolve("copy")).renew();
+    insertRecords(40);
+
+    copyFiles(CopyTool.CP_ARCHIVE.script, "copy", "node");
+
+    assertRecords("node", records);
+  }
+
+  @Test
   void incompleteCopyIsRefusedUntilItIsRepeated() throws Exception {
     createStore(0, false);
     List<String> records = insertRecords(40);
