@@ -142,6 +142,7 @@ public record Assumptions(
         new ArrayList<>(
             List.of(
                 "Movement and traffic are synthetic estimates, not measurements of your region.",
+                "This is a normal week. Cut roads, teams that move their home, and lost or broken devices are not simulated; a rainy season or a harvest can cost more than 10 points.",
                 "People travel between villages only on the routes, as often as the spreadsheet says, counting both directions. They return by the same way, on foot up to %s km and otherwise by vehicle. A courier drives its route and back every day."
                     .formatted(MapGenerator.MAX_WALK_METRES / 1_000),
                 "The low figure has half of those trips and twice the messages. The high one has twice the trips. Each is one run, so chance can put the three figures out of order.",
