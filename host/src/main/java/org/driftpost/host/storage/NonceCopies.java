@@ -41,6 +41,12 @@ final class NonceCopies {
     }
   }
 
+  static void deleteAll(Path directory) throws IOException {
+    for (Path copy : PrivateFiles.listFiles(directory, PREFIX + "*")) {
+      Files.delete(copy);
+    }
+  }
+
   byte @Nullable [] findNonce(String name) {
     String hexNonce = hexNoncesByName.get(name);
     return hexNonce == null ? null : Hex.decode(hexNonce);

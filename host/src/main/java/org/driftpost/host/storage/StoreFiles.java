@@ -19,6 +19,10 @@ public final class StoreFiles implements Closeable {
     this.directory = directory;
     StoreKeys keys = keyFile == null ? null : keyFile.read();
     watermarkFile = inMemory ? null : new WatermarkFile(directory);
+    if (watermarkFile != null && watermarkFile.hasCopiedMarker()) {
+      // That copy's nonces have no check value, so the replaced files' would override them.
+      NonceCopies.deleteAll(directory);
+    }
     files = new FileStorage(directory, watermarkFile, !inMemory);
     encrypted = keyFile == null || keys == null ? null : new EncryptedStorage(files, keyFile, keys);
     Storage onDisk = encrypted == null ? files : encrypted;

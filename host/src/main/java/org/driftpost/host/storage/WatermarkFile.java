@@ -126,6 +126,11 @@ final class WatermarkFile implements Closeable {
     return copyWatermark;
   }
 
+  /** Returns whether a copy without a watermark, as from release 0.1.0, was put back. */
+  boolean hasCopiedMarker() {
+    return copyWatermark.equals(LOG_START);
+  }
+
   /** Records a commit. It syncs nothing, unless the log has become shorter. */
   void setWatermark(Watermark update) {
     boolean lowered = update.commitEnd() < watermark.commitEnd();

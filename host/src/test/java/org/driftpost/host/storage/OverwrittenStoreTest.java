@@ -2,6 +2,7 @@ package org.driftpost.host.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.driftpost.host.storage.FileCipher.NONCE_BYTES;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
@@ -138,13 +139,17 @@ class OverwrittenStoreTest {
     }
   }
 
-  @Test
-  void copyFromBeforeWatermarksReplacesTheState() throws Exception {
-    createStore(0, false);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyFromBeforeWatermarksReplacesTheState(boolean encrypted) throws Exception {
+    createStore(0, encrypted);
     assumeTrue(!Files.exists(directory.resolve("node/.restore-marker")), "needs birth times");
     List<String> records = insertRecords(5);
     copyFiles("cp $1/* $2", "node", "copy");
     new ChangeTimeMarker(directory.resolve("copy")).renew();
+    if (encrypted) {
+      removeCheckValuesOfCopy();
+    }
     insertRecords(40);
 
     copyFiles(CopyTool.CP_ARCHIVE.script, "copy", "node");
@@ -168,6 +173,22 @@ class OverwrittenStoreTest {
 
     copyFiles(CopyTool.CP_ARCHIVE.script, "copy", "node");
     assertRecords("node", records);
+  }
+
+  /** Encrypts the segments of the copy as release 0.1.0 did, under a wholly random nonce. */
+  private void removeCheckValuesOfCopy() throws IOException {
+    FileCipher cipher =
+        new FileCipher(new KeyFile(directory.resolve("node"), wrapper).read().logKey());
+    for (Path segment : PrivateFiles.listFiles(directory.resolve("copy"), "v1-*")) {
+      byte[] content = Files.readAllBytes(segment);
+      int length = content.length - NONCE_BYTES;
+      byte[] nonce = Arrays.copyOf(content, NONCE_BYTES);
+      cipher.applyKeystream(nonce, 0, content, NONCE_BYTES, length);
+      random.nextBytes(nonce);
+      cipher.applyKeystream(nonce, 0, content, NONCE_BYTES, length);
+      System.arraycopy(nonce, 0, content, 0, NONCE_BYTES);
+      Files.write(segment, content);
+    }
   }
 
   private void createStore(int seed, boolean encrypted) throws IOException {
