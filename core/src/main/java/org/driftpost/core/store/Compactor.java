@@ -187,7 +187,8 @@ final class Compactor {
         if (!isOldest) {
           updatedIds.set(id);
         }
-      } else if (kind == EntryFormat.RETIRE) {
+      } else if (kind == EntryFormat.RETIRE
+          && scanner.getRetiredRange().lastSequence() < segment.sequence) {
         retiredRanges.add(scanner.getRetiredRange());
       } else if ((kind == EntryFormat.PUT || kind == EntryFormat.MIRROR)
           && index.isStoredAt(id, segment, scanner.getStart())) {
