@@ -246,10 +246,9 @@ class DisclosureTest {
 
   @Test
   void drainedLimitDelaysNoRoundOfAPhoneWithoutAFix() {
-    phone.node.setUsageLimits(new UsageLimits(60, 1, 1_000_000));
     phone.setFix(HOME_SITE);
     network.clock.advanceSeconds(HOUR_SECONDS);
-    createPeer(LinkClass.WORKER).sendCopies(network.createEnvelopes(2000, 7, 0), 1).visit(phone);
+    useAirtime(400_000);
     TestLink link = new TestLink(phone, network.addPhone(3), TestLink.WIFI).runFor(1, false);
     long controlBytes = phone.node.getCounters().get(Counter.CONTROL_BYTES);
 
@@ -263,12 +262,7 @@ class DisclosureTest {
   @CsvSource({"2000, true", "400000, false"})
   void workerLinkPausesAtTheDefaultLimitAndNotAtTheOwners(int recordCount, boolean continues) {
     phone.node.setUsageLimits(new UsageLimits(60, 1, 1_000_000));
-    ScriptedPeer observer = createPeer(LinkClass.WORKER);
-    byte[] unknownRecord = RecordKind.createRecord(50, new byte[250]);
-    for (int i = 0; i < recordCount; i++) {
-      observer.addRecord(unknownRecord);
-    }
-    observer.visit(phone);
+    useAirtime(recordCount);
     TestDevice visitor = network.addPhone(FAR_SITE);
     visitor.moveTo(HOME_SITE);
     TestLink link = new TestLink(phone, visitor, TestLink.WIFI).runFor(1, false);
@@ -278,6 +272,15 @@ class DisclosureTest {
 
     assertThat(phone.node.getCounters().get(Counter.CONTROL_BYTES) > controlBytes)
         .isEqualTo(continues);
+  }
+
+  private void useAirtime(int recordCount) {
+    ScriptedPeer observer = createPeer(LinkClass.WORKER);
+    byte[] unknownRecord = RecordKind.createRecord(50, new byte[250]);
+    for (int i = 0; i < recordCount; i++) {
+      observer.addRecord(unknownRecord);
+    }
+    observer.visit(phone);
   }
 
   private List<byte[]> sealMessageToPhone() {

@@ -3,6 +3,8 @@ package org.driftpost.core.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import org.driftpost.core.testing.ScriptedPeer;
+import org.driftpost.core.testing.TestLink;
 import java.util.List;
 import org.assertj.core.util.introspection.PropertyOrFieldSupport;
 import org.driftpost.core.carry.CopyIndex;
@@ -103,6 +105,16 @@ class LabelTest {
   }
 
   @Test
+  void airtimeOfTheStayDoesNotChangeTheOfferOfAWorkerLink() {
+    int expectedLength = getOfferLengthOfAWorkerLink();
+    int airtimeSeconds = UsageLimits.DEFAULT.radioSeconds() * 4 / 5;
+    getLoadedNode(phone)
+        .handleFrame(TestLink.RADIO, (int) (airtimeSeconds * TestLink.RADIO.bytesPerSecond()));
+
+    assertThat(getOfferLengthOfAWorkerLink()).isEqualTo(expectedLength);
+  }
+
+  @Test
   void copyWhoseWeightAKillHasLostIsStillOffered() {
     network.createPeer(0, 0).offer(envelopes, 4).visit(phone);
     phone.restartAfterProcessKill();
@@ -114,6 +126,11 @@ class LabelTest {
 
   private TestDevice addPhone() {
     return network.addDevice(Role.PHONE, 0, CAPACITY_BYTES, NodeListener.NONE);
+  }
+
+  private int getOfferLengthOfAWorkerLink() {
+    ScriptedPeer stranger = new ScriptedPeer(network, Role.PHONE, TestLink.RADIO).setSites(5, 0);
+    return stranger.visit(phone).offers.get(0).values().length;
   }
 
   private Long[] listAddresses() {
@@ -129,7 +146,10 @@ class LabelTest {
 
   /** No link shows the labels. */
   private static CopyIndex getLocalCopies(TestDevice device) {
-    var node = (LoadedNode) PropertyOrFieldSupport.EXTRACTION.getValueOf("loaded", device.node);
-    return node.copies.getCopies(Label.LOCAL);
+    return getLoadedNode(device).copies.getCopies(Label.LOCAL);
+  }
+
+  private static LoadedNode getLoadedNode(TestDevice device) {
+    return (LoadedNode) PropertyOrFieldSupport.EXTRACTION.getValueOf("loaded", device.node);
   }
 }
