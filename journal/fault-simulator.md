@@ -159,3 +159,17 @@ The last five ran only that kind. Most needed a restore, a block or a leave, and
 
 Seeds 152665 and 257298 were first taken for such errors too. The product could be fixed, so both changes were taken back.
 The earlier exemption for seed 367 is sound, and is now narrower: a witness of a removal knows it, whatever its node lists.
+
+## Second invitations, trips and power-offs
+
+The kind `extended` has its own seeds, so the others kept their histories. Its first 1,600 runs had 38 violations.
+
+| Cause | Outcome |
+|---|---|
+| Receipts went to only one of a traveller's zones | [GR39](bugs/GR39.md) |
+| The model returned a phone to its first site after a long stay had moved its home | It now returns to the node's home zone |
+| An unblock's handshake crossed a second invitation, and both ends kept different sessions | Fixed with the reconnections |
+| A pair handshake is sealed in the same second as the last packet of the old session, and is taken for a stale one | Its repeat is accepted. After nightly power-offs, that timer exceeds the deadline |
+| An introduction, a roster or a block names a home that the contact has since left | The search finds it after 3 days, or after at most 6 h if a message is pending |
+
+The last two only delay a channel, but the deadline of 8 round trips was not extended for them. With a deadline of 150, the seven such runs that were tried converged after 9 to 73.

@@ -245,7 +245,7 @@ final class ConvergenceChecker {
         requiredCount = expiredCount;
       } else if (post.resent || !post.cancelled || !post.inOutbox) {
         absentCount++;
-        expiredCount += !post.resent && isUnconfirmed(post) ? 1 : 0;
+        expiredCount += post.hadEstablishedChannel && !post.resent && isUnconfirmed(post) ? 1 : 0;
       }
     }
     if (contact != null && contact.missingCount() > absentCount) {
@@ -256,11 +256,13 @@ final class ConvergenceChecker {
     }
   }
 
-  /** A restore and a new device each start a new numbering. */
+  /** A restore, a new device and a new session each start a new numbering. */
   private boolean hasOneNumbering(Phone phone, Phone peer) {
-    return phones.stream()
-        .filter(each -> each.owner.equals(phone.owner) || each.owner.equals(peer.owner))
-        .noneMatch(each -> each.replaced || each.restoreMillis > 0);
+    return !phone.reconnectedPeers.contains(peer)
+        && !peer.reconnectedPeers.contains(phone)
+        && phones.stream()
+            .filter(each -> each.owner.equals(phone.owner) || each.owner.equals(peer.owner))
+            .noneMatch(each -> each.replaced || each.restoreMillis > 0);
   }
 
   private static boolean isUnconfirmed(Post post) {

@@ -60,6 +60,7 @@ final class Owners {
     if (known == null || !inviter.peers.contains(invitee) || !inviter.mayConnect(invitee)) {
       return;
     }
+    inviter.reconnectedPeers.add(invitee);
     String suffix = INVITATION_SUFFIX + invitationCount++;
     String name = context.random.nextBoolean() ? known.name() : inviter.owner + suffix;
     context.recordEvent(
@@ -111,6 +112,7 @@ final class Owners {
   /** Records that {@code other} must get nothing from {@code phone} that has not left yet. */
   private void cutOff(Phone phone, Phone other) {
     phone.distrusted.add(other);
+    phone.reconnectedPeers.add(other);
     phone.removePeer(other);
     // An open invitation would admit that device again.
     for (Contact contact : phone.listContacts(other.owner)) {
@@ -281,6 +283,7 @@ final class Owners {
               ? author.peers.contains(phone)
               : group.mustReach(author, phone.owner))) {
         post.requiredReaders.add(phone.owner);
+        post.hadEstablishedChannel = group == null && author.isEstablished(phone);
         if (group != null && group.mayDrop(author, phone.owner)) {
           post.droppableReaders.add(phone.owner);
         }

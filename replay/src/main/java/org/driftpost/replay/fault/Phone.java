@@ -40,6 +40,9 @@ final class Phone implements Device.Observer {
   /** The workers whom it has blocked. No group connects it to their next device either. */
   final Set<String> blockedOwners = new HashSet<>();
 
+  /** The devices to which a block or a second invitation has given it another session. */
+  final Set<Phone> reconnectedPeers = new HashSet<>();
+
   /** The messages in its inbox at the last check. */
   Set<Post> inbox = new HashSet<>();
 

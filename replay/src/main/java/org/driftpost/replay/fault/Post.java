@@ -36,6 +36,9 @@ final class Post {
   /** Cleared when the author deletes it, or is restored to an earlier backup. */
   boolean inOutbox = true;
 
+  /** Whether it is a private message, and both ends had finished their handshake at its send. */
+  boolean hadEstablishedChannel;
+
   boolean cancelled;
   boolean resent;
 
