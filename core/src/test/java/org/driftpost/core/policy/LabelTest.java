@@ -3,8 +3,6 @@ package org.driftpost.core.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import org.driftpost.core.testing.ScriptedPeer;
-import org.driftpost.core.testing.TestLink;
 import java.util.List;
 import org.assertj.core.util.introspection.PropertyOrFieldSupport;
 import org.driftpost.core.carry.CopyIndex;
@@ -14,7 +12,9 @@ import org.driftpost.core.model.StorageException;
 import org.driftpost.core.model.UsageLimits;
 import org.driftpost.core.node.LoadedNode;
 import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.testing.ScriptedPeer;
 import org.driftpost.core.testing.TestDevice;
+import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 
