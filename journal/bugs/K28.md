@@ -8,8 +8,10 @@
 
 **Fix.** A deletion keeps a record with only the number, until the retention ends.
 
-The second part is open: no later packet says that the number is in use again. The sender sees that resend as `unconfirmed`.
+A resend withdraws the cancellation, and ends its repeats, so its loss is a gap unless the cancellation had left. Cancelling that resend sends a new one.
+
+The rest is open: no later packet says that the number is in use again. A new number would move the message, and a second number for one message would be a false gap on 0.3.0. The sender sees that resend as `unconfirmed`.
 
 **Cost.** About 80 bytes for each deleted, cancelled message.
 
-**Test.** `MessageIdentityTest.lostCancellationOfADeletedMessageIsRepeated`; `lostResendOfACancelledMessageIsAGap` is expected to fail.
+**Test.** `MessageIdentityTest.lostCancellationOfADeletedMessageIsRepeated`, `resendWithdrawsTheCancellationUntilItIsCancelledToo`; `lostResendOfACancelledMessageIsAGap` is expected to fail.

@@ -2,6 +2,7 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -14,6 +15,28 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What a member gets with, and before it accepts, a group's invitation. */
 class GroupInvitationTest extends GroupFixture {
   private final TestEndpoint ben = addContact("ben");
+
+  @ParameterizedTest
+  @CsvSource({"0", "1", "2"})
+  void laterEntriesThatOvertakeAMembersOwnAreNoRemoval(int delayedIndex) {
+    addContact("cai");
+    alice.takeEnvelopes();
+    alice.getMessenger().createGroup("group", List.of("ben"), false);
+    List<byte[]> envelopes = new ArrayList<>(alice.takeEnvelopes());
+    byte[] delayed = envelopes.remove(delayedIndex);
+    clock.advanceSeconds(60);
+    setMembers("ben", "cai");
+    envelopes.addAll(alice.takeEnvelopes());
+    envelopes.add(delayed);
+
+    for (byte[] envelope : envelopes) {
+      ben.fetch(List.of(envelope));
+      if (ben.getMessenger().findContact("group") != null) {
+        assertThat(getMembership(ben)).isEqualTo(Contact.Membership.ACTIVE);
+      }
+    }
+    assertThat(getMembership(ben)).isEqualTo(Contact.Membership.ACTIVE);
+  }
 
   @Test
   void teamRefusesTwoMembersWhoseNamesItsEntriesCutToTheSame() {

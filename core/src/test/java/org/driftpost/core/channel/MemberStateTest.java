@@ -4,11 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.driftpost.core.channel.api.Conversation;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member that will not get a team's message has a final state, and can be sent it again. */
 class MemberStateTest extends GroupFixture {
@@ -93,7 +97,7 @@ class MemberStateTest extends GroupFixture {
   }
 
   @Test
-  void memberThatLostAMessageIsMarked() {
+  void memberThatLostAMessageIsMarkedAndNeedsAResendUntilItsRemoval() {
     MemoryStorage backup = bob.storage.copy();
     long id = alice.send("group", "hello");
     exchangeAll(RECEIPT_HOURS);
@@ -105,6 +109,12 @@ class MemberStateTest extends GroupFixture {
         .filteredOn(SentMessage.Recipient::lost)
         .map(SentMessage.Recipient::name)
         .containsExactly("bob");
+    assertThat(countRefused()).isEqualTo(1);
+
+    setMembers("carol");
+
+    assertThat(alice.getMessenger().findSentMessage(id).refusedCount()).isZero();
+    assertThat(countRefused()).as("messages that ask for a resend").isZero();
   }
 
   @Test
@@ -209,5 +219,34 @@ class MemberStateTest extends GroupFixture {
     assertThat(bob.receiveTexts()).containsExactly("hello");
     assertThat(carol.receiveTexts()).isEmpty();
     assertThat(listStates(dana, id)).containsExactlyInAnyOrder("alice DELIVERED", "bob DELIVERED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void vaccinesOnAFullDiskFinishAMessageOnlyWithItsCounts(boolean restarts) {
+    long id = alice.send("group", "hello");
+    List<byte[]> envelopes = alice.takeEnvelopes();
+    bob.fetch(envelopes);
+    carol.fetch(envelopes);
+    alice.diskFull = true;
+    envelopes.forEach(envelope -> alice.endpoint.handleVaccine(Envelope.getAddress(envelope, 0)));
+    alice.store.commit();
+    alice.diskFull = false;
+    if (restarts) {
+      alice.restart();
+      assertThat(getState(alice, id)).isEqualTo(State.SENT);
+    }
+
+    exchangeAll(RECEIPT_HOURS);
+    alice.restart();
+
+    assertThat(getState(alice, id)).isEqualTo(State.DELIVERED);
+    assertThat(alice.getMessenger().findSentMessage(id).deliveredCount()).isEqualTo(2);
+  }
+
+  private int countRefused() {
+    return alice.getMessenger().listConversations(0).conversations().stream()
+        .mapToInt(Conversation::refusedCount)
+        .sum();
   }
 }

@@ -3,15 +3,19 @@ package org.driftpost.core.channel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.store.RecordType;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -343,6 +347,59 @@ class MessageIdentityTest extends GroupFixture {
     bob.fetch(alice.takeEnvelopes());
 
     assertThat(describeConversation(bob, "alice")).containsExactly("gap of 1", "next");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"bob, false", "bob, true", "group, false", "group, true"})
+  void resendWithdrawsTheCancellationUntilItIsCancelledToo(String name, boolean cancelsResend) {
+    createGroup(true, "bob");
+    long id = sendShortLived(name, "first");
+    alice.getMessenger().cancelMessage(id);
+    long resendId = alice.getMessenger().resendMessage(id);
+    if (cancelsResend) {
+      alice.getMessenger().cancelMessage(resendId);
+    }
+    // The resend expires in transit.
+    inFlight.addAll(alice.takeEnvelopes());
+    clock.advanceSeconds(2 * HOUR_SECONDS);
+    inFlight.removeIf(
+        envelope ->
+            Envelope.getExpirySeconds(envelope, 0) < clock.getWallMillis() / 1000 + DAY_SECONDS);
+    alice.restart();
+
+    alice.send(name, "next");
+    exchangeAll(3);
+
+    assertThat(describeConversation(bob, name.equals("bob") ? "alice" : name))
+        .isEqualTo(cancelsResend ? List.of("next") : List.of("gap of 1", "next"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 33, true", "3, 3, true", "3, 33, false"})
+  void teamResendIsRefusedIfAnEarlierReleaseMayHaveDroppedItsRecord(
+      int identityVersion, int retentionDays, boolean mayBeDropped) {
+    createGroup(false, "bob");
+    bob.getMessenger().setRetentionDays(retentionDays);
+    long id = sendShortLived("group", "once");
+    alice.takeEnvelopes();
+    long expirySeconds = alice.getMessenger().findSentMessage(id).expirySeconds();
+    clock.advanceSeconds(4L * DAY_SECONDS);
+    // A record that is dropped leaves only the floor, in the upper half of the state word.
+    bob.store.forEach(
+        RecordType.IDENTITY,
+        (recordId, buffer, offset, length) -> {
+          byte[] body = Arrays.copyOfRange(buffer, offset, offset + length);
+          body[0] = (byte) identityVersion;
+          bob.store.replace(recordId, body);
+          bob.store.setState(recordId, expirySeconds << Integer.SIZE);
+        });
+    bob.store.commit();
+    bob.restart();
+
+    long resendId = alice.getMessenger().resendMessage(id);
+    meet();
+
+    assertThat(getState(alice, resendId)).isEqualTo(mayBeDropped ? State.REFUSED : State.DELIVERED);
   }
 
   @Test

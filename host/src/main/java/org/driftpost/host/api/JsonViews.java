@@ -29,7 +29,7 @@ public final class JsonViews {
   static final String SEQUENCE_NUMBER_FIELD = "sequence_number";
 
   private static final Set<SentMessage.State> RESENDABLE_STATES =
-      Set.of(SentMessage.State.UNCONFIRMED, SentMessage.State.REFUSED, SentMessage.State.CANCELLED);
+      Set.of(SentMessage.State.UNCONFIRMED, SentMessage.State.CANCELLED);
 
   private JsonViews() {}
 

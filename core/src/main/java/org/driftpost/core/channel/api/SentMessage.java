@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param recipientCount 1, or the members of a group; the state is {@code DELIVERED} once all have
  *     sent a receipt
  * @param deliveredCount how many of them have
- * @param refusedCount how many of them have refused it, or have lost it in a restore
+ * @param refusedCount how many present ones have refused it, or have lost it in a restore
  * @param hasLeft false if no copy of this or of an earlier send has left this node
  * @param missedCount the further present members of a group that it was for, but was not sent to
  */

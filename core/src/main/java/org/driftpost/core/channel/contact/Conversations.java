@@ -11,6 +11,7 @@ import org.driftpost.core.channel.api.Conversation;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.InboxEntry;
 import org.driftpost.core.channel.state.MessageEntry;
 import org.driftpost.core.channel.state.OutboxEntry;
@@ -189,7 +190,9 @@ public final class Conversations implements ChannelService {
     for (OutboxEntry entry : outbox().entries.select(Conversations::isShown)) {
       Summary summary = summaries.get(entry.getConversation());
       if (summary != null) {
-        summary.refusedCount += entry.isRefused() ? 1 : 0;
+        Group group = entry.channel.group;
+        boolean canResend = group == null || group.isActive();
+        summary.refusedCount += canResend && outbox().countRefusals(entry) > 0 ? 1 : 0;
         summary.activity = Math.max(summary.activity, entry.getPosition());
         if (summary.lastSent == null
             || Row.ORDER.compare(Row.create(entry), Row.create(summary.lastSent)) > 0) {

@@ -187,14 +187,17 @@ public record GroupManager(
     byte[] text = original.readText(store());
     runDueTasks();
     long messageId = submit(sender.createResend(original), text, original.getResendKey());
-    outbox().finish(original, OutboxEntry.RESENT);
+    outbox().markResent(original);
     return messageId;
   }
 
   /** Tells a list's members not to miss the number of a message that was withdrawn. */
   public void handleWithdrawal(OutboxEntry entry) {
     Group group = entry.channel.group;
-    if (group != null && group.announceOnly && !entry.repeat && clock().isTrusted()) {
+    if (group != null
+        && group.announceOnly
+        && !entry.mayHaveLeftAtItsPosition()
+        && clock().isTrusted()) {
       try {
         OutboxEntry notice = sender.createMessage(entry.channel, Envelope.MAX_TTL_SECONDS);
         notice.addInitialFlags(OutboxEntry.NOTICE);
@@ -316,7 +319,7 @@ public record GroupManager(
     channels().markRekeyed(channel);
     if (channel.isTeam()) {
       group.leavePending |= wasActive;
-      rosters.updateMembership(group);
+      rosters.updateMembership(group, false);
       if (group.leavePending) {
         // This asks for the entry that the leave must sign.
         group.members.get(0).addDueItem(GroupNotices.INVENTORY);

@@ -168,7 +168,7 @@ public record GroupSender(
       changed |= progress.awaitsRoster && addLearnedRecipients(entry);
       updateCopies(entry);
     }
-    if (changed) {
+    if (changed || progress.unsaved) {
       outbox().saveProgress(entry);
     }
   }

@@ -326,13 +326,19 @@ public record TeamRosters(ChannelContext context, ContactDevices devices)
         && !TeamContacts.isCreatorTrusted(channels(), team, index);
   }
 
-  /** Signs a pending leave if this node's entry is known, and returns the resulting membership. */
-  Membership updateMembership(Group team) {
+  /**
+   * Signs a pending leave if this node's entry is known, and returns the resulting membership.
+   *
+   * @param hadOwnEntry whether this node had an entry before the latest merge
+   */
+  Membership updateMembership(Group team, boolean hadOwnEntry) {
     GroupMember own = team.findMember(GroupMember::isSelf);
     RosterEntry entry = own == null ? null : own.getEntry();
     if (own == null || entry == null) {
       boolean replaced = team.expectedEntryCount > 0 && team.isRosterComplete() && team.isActive();
-      return replaced ? Membership.REMOVED : team.membership;
+      return replaced && (hadOwnEntry || isOwnEntryReplaced(team))
+          ? Membership.REMOVED
+          : team.membership;
     }
     if (team.leavePending && entry.isActive()) {
       setEntry(
@@ -346,6 +352,17 @@ public record TeamRosters(ChannelContext context, ContactDevices devices)
         : entry.isLeave() || team.membership == Membership.LEFT
             ? Membership.LEFT
             : Membership.REMOVED;
+  }
+
+  /** Entries that follow the invitation can complete the count while this node's is in transit. */
+  private boolean isOwnEntryReplaced(Group team) {
+    long invitedCount =
+        team.members.stream()
+            .map(GroupMember::getEntry)
+            .filter(entry -> entry != null && entry.version() <= team.expectedVersion)
+            .count();
+    return invitedCount >= team.expectedEntryCount
+        || team.findById(Fields.hash64(identity().getPublicKey())) != null;
   }
 
   /** An entry that the creator does not know predates its restore, whatever the clocks said. */

@@ -166,8 +166,9 @@ public record TeamSync(
       return;
     }
     int previousDigest = team.computeDigest();
+    boolean hadOwnEntry = team.findMember(GroupMember::isSelf) != null;
     GroupMember subject = rosters.merge(channel, entry);
-    referrals.setMembership(channel, rosters.updateMembership(team), sender, "team");
+    referrals.setMembership(channel, rosters.updateMembership(team, hadOwnEntry), sender, "team");
     if (subject != null
         && subject.getEntryHash() != entry.computeHash()
         && (findPeer(team, sender) != null || subject.matches(sender) || isOwn)) {

@@ -19,6 +19,7 @@ import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.InboxEntry;
 import org.driftpost.core.channel.state.MessageIndex;
 import org.driftpost.core.channel.state.TeamOrder;
+import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Origin;
 import org.driftpost.core.channel.wire.Packet;
@@ -108,6 +109,17 @@ public final class Inbox {
     Stream.concat(entries.select(filter).stream(), held.stream().filter(filter))
         .forEach(entry -> ids.add((int) entry.getFirstId()));
     return ids;
+  }
+
+  /** Returns whether the retention or the quota may have removed a message of this time. */
+  public boolean mayHaveEvicted(long writtenSeconds) {
+    long ageSeconds = clock.getNowSeconds() + Packet.MAX_LEAD_SECONDS - writtenSeconds;
+    return ageSeconds >= (long) identity.retentionDays * Epochs.EPOCH_SECONDS
+        || entries.usedBytes > getQuotaBytes() * CHANNEL_SHARE;
+  }
+
+  private long getQuotaBytes() {
+    return (long) (store.records.getLiveLimitBytes() * STORE_SHARE);
   }
 
   /** Returns whether an entry matches, also a hidden or a held one. */
@@ -274,7 +286,7 @@ public final class Inbox {
   private boolean reserveSpace(Channel channel, int bodyLength) {
     retireExpired();
     int recordBytes = RecordStore.getRecordBytes(bodyLength);
-    long quotaBytes = (long) (store.records.getLiveLimitBytes() * STORE_SHARE);
+    long quotaBytes = getQuotaBytes();
     if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE
         || entries.usedBytes + recordBytes > quotaBytes) {
       receivable.stream().filter(this::isExpired).forEach(this::markHandedOut);

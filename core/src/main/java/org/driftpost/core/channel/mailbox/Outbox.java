@@ -411,12 +411,20 @@ public final class Outbox {
     setFlags(entry, flags);
   }
 
+  /** Stages that a resend takes over, and withdraws a cancellation that would hide its loss. */
+  public void markResent(OutboxEntry original) {
+    finish(original, OutboxEntry.RESENT);
+    if (original.hasAnyFlag(OutboxEntry.CANCELLED)) {
+      entries.select(notice -> notice.cancels(original)).forEach(this::remove);
+    }
+  }
+
   /** Stages the members' states, and ends a message to a group for which none is outstanding. */
   public void saveProgress(OutboxEntry entry) {
     GroupProgress progress = entry.getProgress();
     saveIfPossible(entry);
     channels.markChanged(entry.channel);
-    if (!progress.awaitsRoster && progress.listOutstanding().length == 0) {
+    if (!progress.unsaved && !progress.awaitsRoster && progress.listOutstanding().length == 0) {
       finish(
           entry,
           progress.getRefusedCount() > 0
@@ -427,12 +435,14 @@ public final class Outbox {
     }
   }
 
-  /** Without space, the members' states are saved with the next change. */
+  /** Without space, the members' states are saved with the next change or scan. */
   private void saveIfPossible(OutboxEntry entry) {
     int progressBytes = entry.getProgress().getMaxEncodedBytes();
-    if (store.reserveSpace(store.getRecordBytes(entry.recordId) + progressBytes)) {
+    boolean hasSpace = store.reserveSpace(store.getRecordBytes(entry.recordId) + progressBytes);
+    if (hasSpace) {
       save(entry, entry.readText(store));
     }
+    entry.getProgress().setUnsaved(!hasSpace);
   }
 
   public void setFlags(OutboxEntry entry, int flags) {
@@ -582,11 +592,25 @@ public final class Outbox {
         progress != null
             ? progress.getDeliveredCount()
             : state == SentMessage.State.DELIVERED ? 1 : 0,
-        progress != null
-            ? progress.getRefusedCount()
-            : entry.hasAnyFlag(OutboxEntry.REFUSED) ? 1 : 0,
+        countRefusals(entry),
         entry.hasEverLeft(),
         listMissedMembers(entry).length);
+  }
+
+  /** Returns how many recipients have refused or lost the message, apart from former members. */
+  public int countRefusals(OutboxEntry entry) {
+    if (entry.progress == null) {
+      return entry.hasAnyFlag(OutboxEntry.REFUSED) ? 1 : 0;
+    }
+    Group group = entry.channel.group;
+    return (int)
+        Arrays.stream(entry.progress.listRefused())
+            .filter(
+                index ->
+                    group != null
+                        && index < group.members.size()
+                        && group.members.get(index).isRecipient(channels))
+            .count();
   }
 
   /**

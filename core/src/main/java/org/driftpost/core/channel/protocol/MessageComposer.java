@@ -105,7 +105,7 @@ public record MessageComposer(ChannelContext context, Transmitter transmitter)
     }
     long messageId =
         transmitter.submit(entry, text, (int) (original.expirySeconds - original.createdSeconds));
-    outbox().finish(original, OutboxEntry.RESENT);
+    outbox().markResent(original);
     return messageId;
   }
 
@@ -157,7 +157,7 @@ public record MessageComposer(ChannelContext context, Transmitter transmitter)
   /** Sends the notice that takes the number of a cancelled message, unless that is a group's. */
   public void sendCancellation(OutboxEntry entry) {
     if (entry.sequence > 0
-        && !entry.repeat
+        && !entry.mayHaveLeftAtItsPosition()
         && entry.channel.group == null
         && !entry.channel.removed
         && clock().isTrusted()

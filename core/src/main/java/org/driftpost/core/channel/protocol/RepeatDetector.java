@@ -42,14 +42,19 @@ record RepeatDetector(
 
   /** Returns whether the packet is a resend whose first send may have been shown and forgotten. */
   boolean mayBeForgotten() {
+    long writtenSeconds = packet.getWrittenSeconds();
+    boolean mayPredateUpgrade =
+        writtenSeconds <= identity().legacyResendFloorSeconds
+            && conversation.isTeam()
+            && inbox().mayHaveEvicted(writtenSeconds);
     return packet.origin != null
-        && packet.getWrittenSeconds() <= identity().resendFloorSeconds
+        && (writtenSeconds <= identity().resendFloorSeconds || mayPredateUpgrade)
         && !(packet.isRepeat && !conversation.receiveOrder.hasArrived(stream, packet.sequence));
   }
 
   /** A restored author can give the position of a lost message to a later one. */
   private boolean isOtherSend(InboxEntry entry) {
-    if (!entry.getConversation().equals(conversation) || !entry.channel.equals(author)) {
+    if (!isInConversation(entry) || !entry.channel.equals(author)) {
       return false;
     }
     long laterSeconds = entry.getWrittenSeconds() - packet.getWrittenSeconds();
@@ -69,6 +74,16 @@ record RepeatDetector(
               || (packet.origin != null && entry.origin == null && laterSeconds > 0));
     }
     return (isLegacyResend() || laterSeconds >= 0) && hasSameText(entry);
+  }
+
+  /** Release 0.2.0 stored a deleted team message without its team. Its key has no stream's rank. */
+  private boolean isInConversation(InboxEntry entry) {
+    return entry.getConversation().equals(conversation)
+        || (conversation.isTeam()
+            && entry.group == null
+            && entry.hasAnyFlag(InboxEntry.HIDDEN)
+            && entry.orderKey >>> Integer.SIZE == 0
+            && entry.orderKey != entry.createdSeconds);
   }
 
   private boolean isLegacyResend() {

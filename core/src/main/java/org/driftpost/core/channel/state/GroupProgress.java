@@ -23,6 +23,9 @@ public final class GroupProgress {
   /** Whether the roster was incomplete, so that further recipients may become known. */
   public boolean awaitsRoster;
 
+  /** Whether the store had no space for the latest change. */
+  public boolean unsaved;
+
   /**
    * The contacts that were blocked at the writing, and were unblocked before the roster arrived.
    */
@@ -52,6 +55,10 @@ public final class GroupProgress {
     return dropped.stream().toArray();
   }
 
+  public int[] listRefused() {
+    return refused.stream().toArray();
+  }
+
   public boolean isDropped(int index) {
     return dropped.get(index);
   }
@@ -59,6 +66,10 @@ public final class GroupProgress {
   /** Returns the recipients that have neither acknowledged nor refused the message. */
   public int[] listOutstanding() {
     return recipients.stream().filter(this::isOutstanding).toArray();
+  }
+
+  public void setUnsaved(boolean unsaved) {
+    this.unsaved = unsaved;
   }
 
   public boolean isRecipient(int index) {

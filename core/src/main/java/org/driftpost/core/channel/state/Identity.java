@@ -28,6 +28,7 @@ public final class Identity {
 
   private final ChannelStore store;
   private int recordId = -1;
+  private boolean hasEarlierVersion;
   public byte[] privateKey = new byte[0];
   private byte @Nullable [] publicKey;
 
@@ -37,7 +38,7 @@ public final class Identity {
   /** A message that was written at or before this time may have been shown and forgotten. */
   public long resendFloorSeconds;
 
-  /** The same for releases up to 0.3.0, which forgot only messages that have a sequence number. */
+  /** The same for release 0.3.0, which forgot a team's messages only in an old or a full inbox. */
   public long legacyResendFloorSeconds;
 
   /** When the latest restore took effect, or 0. */
@@ -125,6 +126,11 @@ public final class Identity {
 
   public void raiseDeduplicationFloor(long expirySeconds) {
     if (expirySeconds > deduplicationFloorSeconds) {
+      if (hasEarlierVersion) {
+        // Such a record takes its other floors from this one.
+        hasEarlierVersion = false;
+        saveBodyIfPossible();
+      }
       deduplicationFloorSeconds = expirySeconds;
       saveState();
     }
@@ -303,7 +309,10 @@ public final class Identity {
     }
     long state = store.records.getState(id);
     deduplicationFloorSeconds = state >>> 32;
-    resendFloorSeconds = version > 3 ? Fields.getSeconds(input) : 0;
+    hasEarlierVersion = version < VERSION;
+    // Releases up to 0.2.0 dropped the record of any deleted message at its expiry.
+    resendFloorSeconds =
+        version > 3 ? Fields.getSeconds(input) : version < 3 ? deduplicationFloorSeconds : 0;
     legacyResendFloorSeconds = version > 3 ? Fields.getSeconds(input) : deduplicationFloorSeconds;
     restoreListNumber = version > 3 ? input.getLong() : restoreSeconds << LIST_NUMBER_RATE_BITS;
     firstAheadSeconds = version > 3 ? Fields.getSeconds(input) : 0;

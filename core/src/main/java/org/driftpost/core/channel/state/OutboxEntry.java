@@ -205,11 +205,16 @@ public final class OutboxEntry extends MessageEntry {
   /** Returns whether it is cancelled, and a later message would show its number as a gap. */
   public boolean needsCancellation() {
     return hasAnyFlag(CANCELLED)
-        && (isListed() || isTombstone())
-        && !repeat
+        && (isTombstone() || (isListed() && !hasAnyFlag(RESENT)))
+        && !mayHaveLeftAtItsPosition()
         && !channel.removed
         && stream >= channel.sendOrder.baseStream
         && channel.sendOrder.getWireSequence(stream, sequence) > 0;
+  }
+
+  /** Returns whether an earlier send with this number may have left, which keeps its gap true. */
+  public boolean mayHaveLeftAtItsPosition() {
+    return repeat && (leftEarlier || origin == null);
   }
 
   public boolean cancels(OutboxEntry other) {
