@@ -3,6 +3,8 @@
 - **Found by:** an independent test of the store and the clients, by a model.
 - **Symptom:** Between an interrupted `invite export` and its repeat, another export invited a person of the same name. Both files got one URI.
 - **Cause:** The fix of [CL4](CL4.md) took every contact that was newer than the checkpoint for the export's own.
-- **Fix:** Batches take effect whole and in order, so a repeat takes only the leading batches whose contacts all exist, and then rewrites the checkpoint. Other rows with a taken name are refused.
-- **Cost:** After the user deletes or renames an invitation of the interrupted run, the rows from its batch on are refused, and `invite show` gives their URIs. Still undetected: another command that creates every missing name of the next batch, or a name during a run that is then interrupted.
-- **Test:** `SpreadsheetInputTest.repeatOfAFailedExportOmitsLaterInvitationsOfTheSameNames`
+- **Fix:** Before each batch, the checkpoint records the IDs of the contacts that the export has created, and that batch's rows. A repeat takes those contacts, and the batch's only if all exist,
+  since a batch takes effect whole. Other rows with a taken name are refused. The first fix applied the second rule to every batch, so a last batch of one row could still take another person's invitation.
+- **Cost:** One fsync for each 50 rows. Only the batch that was in progress stays ambiguous: its rows are refused if the user deletes or renames one of its invitations (`invite show` gives their URIs),
+  and they are taken if it never reached the node and another command then creates all of its names.
+- **Test:** `SpreadsheetInputTest.repeatOfAFailedExportOmitsLaterInvitationsOfTheSameNames`, `repeatOfAFailedExportOmitsALaterInvitationThatFillsTheNextBatch` and `repeatOfAFailedExportIdentifiesTheInvitationsOfFinishedBatches`

@@ -1,20 +1,17 @@
 package org.driftpost.cli.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static org.driftpost.host.api.Json.createObject;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.crypto.Sha256;
 import org.driftpost.host.api.Route;
@@ -23,20 +20,24 @@ import picocli.CommandLine.ExitCode;
 
 /**
  * Invites the people of a spreadsheet. Until the output is written, a checkpoint file lists the
- * rows whose names other contacts had. A repeat can thus tell the invitations of an interrupted
- * run, which it exports, from those of other people with the same names, which it must not give
- * out.
+ * contacts that the export has created, and the rows of the batch in progress. A repeat can thus
+ * tell the invitations of an interrupted run, which it exports, from those of other people with the
+ * same names, which it must not give out.
  */
 final class InvitationExport {
   private final NodeSession node;
   private final ContactTables.Table invitees;
-  private final List<List<String>> batches;
+  private final List<String> allNames;
   private final Map<String, String> urisByName = new HashMap<>();
+  private final Map<String, String> contactIdsByName = new HashMap<>();
+
+  /** The names that were free, and whose batch has been sent without a known result. */
+  private List<String> pendingNames = new ArrayList<>();
 
   InvitationExport(NodeSession node, ContactTables.Table invitees) {
     this.node = node;
     this.invitees = invitees;
-    batches = NodeSession.splitIntoBatches(invitees.rows().keySet());
+    allNames = List.copyOf(invitees.rows().keySet());
   }
 
   /** Returns the exit status. {@code outputFile} appears only if it holds an invitation. */
@@ -46,37 +47,33 @@ final class InvitationExport {
     PrivateFiles.createFile(outputFile, new byte[0]);
     Files.delete(outputFile);
     Path checkpointFile = getCheckpointFile();
-    // The checkpoint holds row indexes, since it is not encrypted.
-    List<String> allNames = List.copyOf(invitees.rows().keySet());
     if (Files.exists(checkpointFile)) {
-      collectInvitations(
-          contacts,
-          Files.readAllLines(checkpointFile).stream()
-              .map(line -> allNames.get(Integer.parseInt(line)))
-              .collect(Collectors.toSet()));
+      readCheckpoint(checkpointFile);
+      collectInvitations(contacts);
     }
-    Set<String> takenNames = new HashSet<>();
-    StringBuilder checkpoint = new StringBuilder();
-    for (int index = 0; index < allNames.size(); index++) {
-      String name = allNames.get(index);
-      if (contacts.containsKey(ContactNames.getKey(name)) && !urisByName.containsKey(name)) {
-        takenNames.add(name);
-        checkpoint.append(index).append('\n');
-      }
-    }
-    PrivateFiles.replaceFile(checkpointFile, checkpoint.toString().getBytes(UTF_8));
     int exitStatus = ExitCode.OK;
-    for (List<String> batch : batches) {
+    for (List<String> batch : NodeSession.splitIntoBatches(allNames)) {
+      List<String> names = batch.stream().filter(name -> !urisByName.containsKey(name)).toList();
+      pendingNames =
+          names.stream()
+              .filter(
+                  name ->
+                      ContactNames.isValid(name)
+                          && !contacts.containsKey(ContactNames.getKey(name)))
+              .toList();
+      writeCheckpoint(checkpointFile);
       int batchStatus =
           node.executeItems(
               Route.CREATE_INVITATION,
-              batch.stream().filter(name -> !urisByName.containsKey(name)).toList(),
+              names,
               name -> createObject().put("name", name),
-              (name, invitation) -> urisByName.put(name, invitation.path("uri").asText()));
+              this::addInvitation);
       exitStatus = Math.max(exitStatus, batchStatus);
+      if (!pendingNames.isEmpty() && pendingNames.stream().noneMatch(urisByName::containsKey)) {
+        // A request that met a disk error may have taken effect.
+        collectInvitations(listContactsByKey());
+      }
     }
-    // A request that met a disk error may have taken effect.
-    collectInvitations(listContactsByKey(), takenNames);
     String line = "Wrote no file.";
     if (!urisByName.isEmpty()) {
       PrivateFiles.createFile(outputFile, ContactTables.formatInvitations(invitees, urisByName));
@@ -93,32 +90,56 @@ final class InvitationExport {
     return node.getClient().getDirectory().getPath().resolve(name);
   }
 
-  /**
-   * Reads the invitations of the batches whose results were lost. Batches take effect whole and in
-   * order, so after one with a missing contact, every new contact is another command's.
-   */
-  private void collectInvitations(Map<String, JsonNode> contactsByKey, Set<String> takenNames) {
-    for (List<String> batch : batches) {
-      if (batch.stream().anyMatch(urisByName::containsKey)) {
-        continue;
-      }
-      List<String> names =
-          batch.stream()
-              .filter(name -> ContactNames.isValid(name) && !takenNames.contains(name))
-              .toList();
-      if (!names.stream().map(ContactNames::getKey).allMatch(contactsByKey::containsKey)) {
-        return;
-      }
-      for (String name : names) {
-        JsonNode contact = requireNonNull(contactsByKey.get(ContactNames.getKey(name)));
-        if (contact.path("name").asText().equals(name)
-            && contact.path("state").asText().equals("invited")) {
-          JsonNode invitation =
-              node.execute(Route.GET_INVITATION, createObject().put("name", name));
-          urisByName.put(name, invitation.path("uri").asText());
-        }
+  /** Writes row indexes and contact IDs, and no names, since the file is not encrypted. */
+  private void writeCheckpoint(Path file) throws IOException {
+    StringBuilder text = new StringBuilder();
+    for (int index = 0; index < allNames.size(); index++) {
+      String name = allNames.get(index);
+      if (contactIdsByName.containsKey(name)) {
+        text.append(index).append(' ').append(contactIdsByName.get(name)).append('\n');
+      } else if (pendingNames.contains(name)) {
+        text.append(index).append('\n');
       }
     }
+    PrivateFiles.replaceFile(file, text.toString().getBytes(UTF_8));
+  }
+
+  private void readCheckpoint(Path file) throws IOException {
+    for (String line : Files.readAllLines(file)) {
+      String[] fields = line.split(" ", 2);
+      String name = allNames.get(Integer.parseInt(fields[0]));
+      if (fields.length == 2) {
+        contactIdsByName.put(name, fields[1]);
+      } else {
+        pendingNames.add(name);
+      }
+    }
+  }
+
+  /** Reads the invitations whose results were lost, and that are still unanswered. */
+  private void collectInvitations(Map<String, JsonNode> contactsByKey) {
+    // A batch takes effect whole, so if one contact is missing, the others are another command's.
+    boolean batchApplied =
+        pendingNames.stream().map(ContactNames::getKey).allMatch(contactsByKey::containsKey);
+    for (String name : allNames) {
+      JsonNode contact = contactsByKey.get(ContactNames.getKey(name));
+      if (contact == null || urisByName.containsKey(name)) {
+        continue;
+      }
+      boolean created =
+          contact.path("contact_id").asText().equals(contactIdsByName.get(name))
+              || (batchApplied && pendingNames.contains(name));
+      if (created
+          && contact.path("name").asText().equals(name)
+          && contact.path("state").asText().equals("invited")) {
+        addInvitation(name, node.execute(Route.GET_INVITATION, createObject().put("name", name)));
+      }
+    }
+  }
+
+  private void addInvitation(String name, JsonNode invitation) {
+    urisByName.put(name, invitation.path("uri").asText());
+    contactIdsByName.put(name, invitation.path("contact_id").asText());
   }
 
   private Map<String, JsonNode> listContactsByKey() {

@@ -127,6 +127,39 @@ class SpreadsheetInputTest {
     assertThat(Files.readAllLines(outputFile)).hasSize(1 + names.size());
   }
 
+  @Test
+  void repeatOfAFailedExportOmitsALaterInvitationThatFillsTheNextBatch() throws Exception {
+    String[] arguments = interruptExportAfterOneBatch(51);
+    String otherUri = node.run("invite", "create", "worker 50");
+
+    assertThat(node.tryRun(arguments).err().lines()).hasSize(2);
+    assertThat(Files.readString(outputFile)).doesNotContain(otherUri).hasLineCount(1 + 49);
+  }
+
+  @Test
+  void repeatOfAFailedExportIdentifiesTheInvitationsOfFinishedBatches() throws Exception {
+    String[] arguments = interruptExportAfterOneBatch(120);
+    node.run("contact", "rename", "worker 7", "driver");
+    node.run("invite", "create", "worker 107");
+    runUntilRefusal("worker 107", arguments);
+    node.run("contact", "rename", "worker 51", "cook");
+    node.run("contact", "rename", "worker 52", "guard");
+    String otherUri = node.run("invite", "create", "worker 52");
+
+    assertThat(node.tryRun(arguments).err().lines()).hasSize(2);
+    assertThat(Files.readString(outputFile)).doesNotContain(otherUri).hasLineCount(1 + 118);
+  }
+
+  /** Returns the arguments of an export of {@code rowCount} rows, in which "worker 7" is taken. */
+  private String[] interruptExportAfterOneBatch(int rowCount) throws Exception {
+    List<String> names = IntStream.range(0, rowCount).mapToObj(index -> "worker " + index).toList();
+    Files.writeString(namesFile, "name\n" + String.join("\n", names));
+    node.run("invite", "create", "worker 7");
+    String[] arguments = {"invite", "export", "" + namesFile, "--out=" + outputFile};
+    runUntilRefusal("worker 7", arguments);
+    return arguments;
+  }
+
   /** The report of the refused row ends the command, after that row's batch. */
   private void runUntilRefusal(String refusedName, String[] arguments) {
     PrintWriter failingWriter =
