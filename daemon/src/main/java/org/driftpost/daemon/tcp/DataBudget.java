@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class DataBudget {
   private static final Pattern FORMAT =
       Pattern.compile("(1 -?\\d{1,12} \\d{1,18}( \\d{1,18})?\n){1,9}");
-  private static final long HOUR_MILLIS = TimeUnit.HOURS.toMillis(1);
+  static final long HOUR_MILLIS = TimeUnit.HOURS.toMillis(1);
   private static final int HOURS_PER_DAY = 24;
   private static final int WRITES_PER_CAP = 100;
 

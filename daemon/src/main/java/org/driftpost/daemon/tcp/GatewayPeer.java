@@ -3,6 +3,7 @@ package org.driftpost.daemon.tcp;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ThreadLocalRandom;
+import org.driftpost.core.platform.Clock;
 import org.driftpost.host.udp.HostLookup;
 import org.jspecify.annotations.Nullable;
 
@@ -12,13 +13,16 @@ final class GatewayPeer {
   private static final long MAX_RETRY_MILLIS = 60_000;
 
   private final InetSocketAddress address;
+  private final Clock clock;
   private final HostLookup lookup;
   private @Nullable GatewayConnection connection;
   private long retryMillis = Long.MIN_VALUE;
   private long retryIntervalMillis = FIRST_RETRY_MILLIS;
   private int attemptCount;
+  private long failureHour;
 
-  GatewayPeer(InetSocketAddress address, Runnable wakeUp) {
+  GatewayPeer(InetSocketAddress address, Clock clock, Runnable wakeUp) {
+    this.clock = clock;
     this.address = address;
     lookup = new HostLookup(address.getHostString(), wakeUp);
   }
@@ -51,11 +55,26 @@ final class GatewayPeer {
   void handleAttempt(@Nullable GatewayConnection opened, long nowMillis) {
     connection = opened;
     if (opened == null) {
-      retryMillis =
-          nowMillis
-              + ThreadLocalRandom.current().nextLong(retryIntervalMillis / 2, retryIntervalMillis);
-      retryIntervalMillis = Math.min(2 * retryIntervalMillis, MAX_RETRY_MILLIS);
+      scheduleRetry(nowMillis);
     }
+  }
+
+  /**
+   * The backoff restarts with each hour. A capped hub then releases its share, and a gateway whose
+   * own pause ends dials at once, so it would always take that share before the others connect.
+   */
+  private void scheduleRetry(long nowMillis) {
+    long wallMillis = clock.getWallMillis();
+    long hour = Math.floorDiv(wallMillis, DataBudget.HOUR_MILLIS);
+    if (hour != failureHour) {
+      failureHour = hour;
+      retryIntervalMillis = FIRST_RETRY_MILLIS;
+    }
+    long delayMillis =
+        ThreadLocalRandom.current().nextLong(retryIntervalMillis / 2, retryIntervalMillis);
+    retryMillis =
+        nowMillis + Math.min(delayMillis, (hour + 1) * DataBudget.HOUR_MILLIS - wallMillis);
+    retryIntervalMillis = Math.min(2 * retryIntervalMillis, MAX_RETRY_MILLIS);
   }
 
   long getDeadlineMillis() {

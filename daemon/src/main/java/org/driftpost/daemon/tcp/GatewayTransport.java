@@ -42,7 +42,10 @@ public final class GatewayTransport implements Transport {
     this.settings = settings;
     Path usageFile = dataDirectory.resolve(USAGE_NAME);
     budget = new DataBudget(usageFile, settings.dailyCapBytes(), loop.getClock(), loop.getLog());
-    peers = settings.peers().stream().map(peer -> new GatewayPeer(peer, loop::wakeUp)).toList();
+    peers =
+        settings.peers().stream()
+            .map(peer -> new GatewayPeer(peer, loop.getClock(), loop::wakeUp))
+            .toList();
     InetSocketAddress listenAddress = settings.listenAddress();
     listener = listenAddress == null ? null : openListener(loop, listenAddress);
   }
