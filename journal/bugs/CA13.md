@@ -9,6 +9,8 @@
 **Fix:** Every half hour is checked. One in the future expires with any that arrived after it, or after 76 h of uptime. Clamping its date was
 rejected: under a clock that is behind, it would age valid blocks.
 
-**Cost:** None. If no upload follows the wrong one, and the relay restarts at least every 76 h, that one upload stays.
+If the newest half hour is in the future, the relay appends a blank index under the present date, so the rule also holds without a later upload and across restarts.
 
-**Test:** `BlockLogTest.uploadUnderADateThatIsTooLateDelaysNoDeletion`.
+**Cost:** 101 bytes for each correction.
+
+**Test:** `BlockLogTest.uploadUnderADateThatIsTooLateDelaysNoDeletion`, `lastUploadUnderADateThatIsTooLateIsDeletedDespiteDailyRestarts` and `clockThatIsBehindForAWhileDeletesNoBlockEarly`.

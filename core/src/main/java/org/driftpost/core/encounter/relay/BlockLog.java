@@ -51,12 +51,16 @@ final class BlockLog {
 
   private static final Segment UNSTORED_SEGMENT = new Segment(new Period(0, 0), 0);
 
-  /** One block. {@code linkNumber} and {@code streamCount} are 0 after a restart. */
+  /** One block. Its link number and stream statistics are 0 after a restart. */
   static final class Entry {
     final long sequence;
     final byte[] index;
     final long linkNumber;
     int streamCount;
+
+    /** Grows with the time at which the block was last sent. */
+    long lastStreamNumber;
+
     private final long rank;
     private final Segment segment;
     private final int slot;
@@ -240,6 +244,24 @@ final class BlockLog {
         new ArrayList<>(period.segments).forEach(this::removeSegment);
       }
     }
+    if (!periods.isEmpty() && periods.get(periods.size() - 1).number > getPeriodNumber()) {
+      appendMarker();
+    }
+  }
+
+  /** Stores the present as a period with one blank index, so that restarts do not reset an age. */
+  private void appendMarker() {
+    int periodNumber = getPeriodNumber();
+    Segment segment = addSegment(periodNumber);
+    byte[] record = ByteBuffer.allocate(INDEX_RECORD_BYTES).putInt(periodNumber).array();
+    try {
+      storage.append(segment.indexFile, record, 0, record.length);
+    } catch (IOException ignored) {
+      // The marker then lasts until the next start, which tries again.
+    }
+    addEntry(segment, 0, new byte[INDEX_BYTES], 0);
+    dropBlocks(segment);
+    head = null;
   }
 
   /**

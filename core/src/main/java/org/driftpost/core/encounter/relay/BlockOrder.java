@@ -1,5 +1,7 @@
 package org.driftpost.core.encounter.relay;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -20,6 +22,7 @@ final class BlockOrder {
       new PriorityQueue<>(
           Comparator.<Cursor>comparingLong(cursor -> cursor.cost)
               .thenComparingInt(cursor -> cursor.age));
+  private final ArrayDeque<Entry> sortedEntries = new ArrayDeque<>();
   private final long knownSequence;
   private final long linkNumber;
 
@@ -51,6 +54,16 @@ final class BlockOrder {
     }
   }
 
+  /** Reorders the remaining entries, so that the least recently streamed ones lead. */
+  void sortByLastStream() {
+    List<Entry> entries = new ArrayList<>();
+    for (Entry entry; (entry = poll()) != null; ) {
+      entries.add(entry);
+    }
+    entries.sort(Comparator.comparingLong(entry -> entry.lastStreamNumber));
+    sortedEntries.addAll(entries);
+  }
+
   /** Returns the next entry, whose block may be dropped, or null at the end. */
   @Nullable Entry poll() {
     for (Cursor cursor = cursors.poll(); cursor != null; cursor = cursors.poll()) {
@@ -63,6 +76,6 @@ final class BlockOrder {
         return entry;
       }
     }
-    return null;
+    return sortedEntries.poll();
   }
 }

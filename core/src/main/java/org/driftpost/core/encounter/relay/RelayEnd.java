@@ -51,6 +51,13 @@ final class RelayEnd implements RelaySession {
   private final boolean fast;
   private final int maxIndexCount;
   private final int maxStreamCount;
+
+  /**
+   * The last blocks of a stream that are the least recently streamed, not the newest, so that
+   * visits of one round reach the whole log: half of those that the pages do not list.
+   */
+  private final int rotatedCount;
+
   private final ArrayDeque<byte[]> urgentRecords = new ArrayDeque<>();
   private final ArrayDeque<Entry> requestedEntries = new ArrayDeque<>();
   private final Backlog backlog = new Backlog();
@@ -106,6 +113,8 @@ final class RelayEnd implements RelaySession {
         Math.min(
             node.network().getInt(Setting.RELAY_STREAM_BYTES) / BLOCK_BYTES,
             allowance.countItems(fast ? FAST_STREAM_SECONDS : SLOW_STREAM_SECONDS, BLOCK_BYTES));
+    rotatedCount =
+        fast && maxStreamCount > maxIndexCount ? (maxStreamCount - maxIndexCount) / 2 : 0;
   }
 
   @Override
@@ -231,6 +240,9 @@ final class RelayEnd implements RelaySession {
     for (Entry entry; record == null && (entry = pollStreamedEntry()) != null; ) {
       if (!entry.isDropped() && !sentEntries.contains(entry)) {
         remainingStreamCount--;
+        if (streamOrder != null && rotatedCount > 0 && remainingStreamCount == rotatedCount) {
+          streamOrder.sortByLastStream();
+        }
         allowance.chargeBacklog(firstStream ? 1 : 0);
         record = createBlockRecord(entry);
       }

@@ -28,6 +28,7 @@ public final class RelayLinks {
   private long reportEndMillis = Long.MIN_VALUE;
   private int reportCount;
   private long linkCount;
+  private long streamNumber;
   private boolean logFrozen;
 
   public RelayLinks(NodeParts node, SharedStorage storage) {
@@ -76,7 +77,11 @@ public final class RelayLinks {
     log.removeExpired();
     pendingChanges.sort(Comparator.comparingLong(RelayEnd.Changes::getNonce));
     for (RelayEnd.Changes changes : pendingChanges) {
-      changes.sentEntries().forEach(entry -> entry.streamCount++);
+      streamNumber++;
+      for (BlockLog.Entry entry : changes.sentEntries()) {
+        entry.streamCount++;
+        entry.lastStreamNumber = streamNumber;
+      }
       if (!changes.uploads().isEmpty()) {
         RelayEnd source = changes.source();
         source.handleAppended(log.append(changes.uploads(), source.linkNumber));

@@ -20,7 +20,6 @@ import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A relay's log under floods, disk faults and age. */
 class BlockLogTest {
@@ -191,7 +190,6 @@ class BlockLogTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void lastUploadUnderADateThatIsTooLateIsDeletedDespiteDailyRestarts() {
     long wallMillis = network.clock.getWallMillis();
     network.clock.setWallMillis(wallMillis + 365 * 86_400_000L);
@@ -205,6 +203,24 @@ class BlockLogTest {
     }
 
     assertThat(listFiles("cache-blocks-")).isEmpty();
+  }
+
+  @Test
+  void clockThatIsBehindForAWhileDeletesNoBlockEarly() {
+    network.clock.setWallMillis(network.clock.getWallMillis() + 60 * 3_600_000L);
+    uploadOthers(20);
+    long wallMillis = network.clock.getWallMillis();
+    network.clock.setWallMillis(wallMillis - 60 * 3_600_000L);
+    relay.node.runDueTasks();
+    relay.restart();
+    network.clock.setWallMillis(wallMillis);
+
+    for (int hour = 0; hour < 72; hour++) {
+      network.clock.advanceSeconds(3600);
+      relay.node.runDueTasks();
+    }
+
+    assertThat(listFiles("cache-blocks-")).isNotEmpty();
   }
 
   private void uploadMessages() {

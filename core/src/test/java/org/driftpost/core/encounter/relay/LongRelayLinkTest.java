@@ -68,9 +68,8 @@ class LongRelayLinkTest {
     assertThat(phone.receiveTexts()).hasSize(1);
   }
 
-  /** A BLE host closes a link after its first round, and each visit starts at the newest block. */
+  /** A BLE host closes a link after its first round. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void repeatedBleVisitsReachOlderBlocks() {
     ScriptedUploader.upload(network, 0, relay, network.sealMessages(phone, 1, 1));
     uploadOtherBlocks(480);
