@@ -8,6 +8,6 @@
 
 **Fix:** The gateway now reads and stores all that is in flight at a pause ([CL8](CL8.md)). All 1,200 cross in 14 connections.
 
-**Cost:** A connection that breaks still costs the copies of one window half of their weight.
+**Cost:** None. A connection that breaks is [another bug](broken-links.md).
 
 **Test:** `GatewayTransportTest.bytesInFlightAtAPauseAreCounted`.

@@ -288,7 +288,12 @@ final class Exchange implements Link.Handler {
   }
 
   /** Ends the open handoffs, and commits what the encounter staged. */
-  void close() {
+  void close(List<byte[]> unacknowledgedRecords) {
+    if (round != null) {
+      for (byte[] record : unacknowledgedRecords) {
+        round.handleLostRecord(record[0], ByteBuffer.wrap(record, 1, record.length - 1));
+      }
+    }
     if (session != null) {
       session.giver().close();
       session.receiver().close();

@@ -162,7 +162,7 @@ public final class LinkEncounter implements Encounter {
     boolean wasOpen = !isClosed();
     closed = true;
     if (wasOpen) {
-      exchange.close();
+      exchange.close(link.listUnacknowledgedRecords());
     }
   }
 

@@ -12,7 +12,6 @@ import org.driftpost.core.routing.MovementTracker;
 /**
  * What the rounds of one established link share. A handoff may outlast the round that began it.
  *
- * @param declinedAddresses the copies that the peer has lately received and not stored
  * @param sentAddresses the copies that were sent to a peer that wants every entry of an offer
  */
 record LinkSession(
@@ -23,7 +22,7 @@ record LinkSession(
     HandoffGiver giver,
     HandoffReceiver receiver,
     DeliveryQueue deliveries,
-    LongHashSet declinedAddresses,
+    DeclinedCopies declinedAddresses,
     LongHashSet sentAddresses) {
   /** {@code answers} gets the records that answer the peer's steps of a handoff. */
   static LinkSession create(
@@ -45,7 +44,7 @@ record LinkSession(
         giver,
         receiver,
         new DeliveryQueue(node, link),
-        new LongHashSet(),
+        new DeclinedCopies(),
         new LongHashSet());
   }
 

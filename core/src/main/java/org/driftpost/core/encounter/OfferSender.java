@@ -2,7 +2,6 @@ package org.driftpost.core.encounter;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongFloatHashMap;
-import com.carrotsearch.hppc.LongHashSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.driftpost.core.carry.CopyIndex;
@@ -15,6 +14,7 @@ import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.OfferMode;
 import org.driftpost.core.encounter.wire.RecordBuilder;
 import org.driftpost.core.encounter.wire.RecordKind;
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.policy.Forwarding;
@@ -28,9 +28,6 @@ final class OfferSender {
   private static final float PIPELINE_SECONDS = 1;
 
   private static final int MEAN_COPY_BYTES = 150;
-
-  /** A declined copy is sent again after this many rounds, as the peer may have recovered. */
-  private static final int RETRY_ROUND_COUNT = 32;
 
   /** A peer that cannot read salted offers gets many duplicates, so it gets less of a round. */
   private static final int UNSALTED_BUDGET_DIVISOR = 12;
@@ -51,7 +48,7 @@ final class OfferSender {
   private final RecordBuilder cached;
   private final RecordBuilder counted;
   private final int pipelineCount;
-  private final LongHashSet declinedAddresses;
+  private final DeclinedCopies declinedAddresses;
 
   /** The weights that have left in this round, by label and address. */
   private final LongFloatHashMap[] sentWeights = {new LongFloatHashMap(), new LongFloatHashMap()};
@@ -76,9 +73,7 @@ final class OfferSender {
     node = session.node();
     giver = session.giver();
     declinedAddresses = session.declinedAddresses();
-    if (roundNumber % RETRY_ROUND_COUNT == 0) {
-      declinedAddresses.release();
-    }
+    declinedAddresses.startRound(roundNumber, node.platform().clock().getMonotonicMillis());
     if (session.sentAddresses().size() > MAX_SENT_ADDRESS_COUNT) {
       session.sentAddresses().release();
     }
@@ -181,16 +176,32 @@ final class OfferSender {
   void handleDeclined(ByteBuffer body) {
     while (body.hasRemaining()) {
       long address = body.getLong();
-      for (Label label : Label.VALUES) {
-        float weight = sentWeights[label.ordinal()].remove(address);
-        CopyIndex index = node.copies().getCopies(label);
-        int slot = index.find(address);
-        if (weight > 0 && slot != CopyIndex.ABSENT) {
-          forwarding.handleDeclined(index, slot, weight);
-          declinedAddresses.add(address);
-        }
+      if (restoreWeight(address)) {
+        declinedAddresses.add(address);
       }
     }
+  }
+
+  /** Takes back the weight of each copy of a record that may not have reached the peer. */
+  void handleLostCopies(Batch batch) {
+    for (int offset : batch.offsets()) {
+      restoreWeight(Envelope.getAddress(batch.buffer(), offset));
+    }
+  }
+
+  /** Returns whether this round has sent weight of {@code address}, which the copy now regains. */
+  private boolean restoreWeight(long address) {
+    boolean restored = false;
+    for (Label label : Label.VALUES) {
+      float weight = sentWeights[label.ordinal()].remove(address);
+      CopyIndex index = node.copies().getCopies(label);
+      int slot = index.find(address);
+      if (weight > 0 && slot != CopyIndex.ABSENT) {
+        forwarding.handleDeclined(index, slot, weight);
+        restored = true;
+      }
+    }
+    return restored;
   }
 
   /** Returns the next record of handoffs or of cache copies. */

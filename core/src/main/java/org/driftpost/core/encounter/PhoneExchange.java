@@ -63,6 +63,19 @@ final class PhoneExchange implements Round {
     }
   }
 
+  @Override
+  public void handleLostRecord(byte kind, ByteBuffer body) {
+    try {
+      if (kind == RecordKind.COPIES) {
+        offers.handleLostCopies(Batch.decodeCopies(body));
+      } else if (kind == RecordKind.BATCH) {
+        offers.handleLostCopies(Batch.decodeHandoffs(body));
+      }
+    } catch (MalformedDataException ignored) {
+      // The peer would have rejected a damaged record too, and the link must still close.
+    }
+  }
+
   private void handleOffer(Offer offer) {
     if (answer != null) {
       throw new MalformedDataException("offer before the answer to the previous one");

@@ -71,6 +71,13 @@ final class PhoneRound implements Round {
     }
   }
 
+  @Override
+  public void handleLostRecord(byte kind, ByteBuffer body) {
+    if (exchange != null) {
+      exchange.handleLostRecord(kind, body);
+    }
+  }
+
   private void handleSignature(byte[] signature) {
     if (ownClaim != null) {
       throw new MalformedDataException("second signature in one round");
@@ -98,7 +105,10 @@ final class PhoneRound implements Round {
       throw new MalformedDataException("a claim must follow the signature, once in a round");
     }
     if (session.link().isGateway()
-        && session.node().policy().applyGatewayRoutes(peerClaim, ByteBuffer.wrap(peerRoutes))) {
+        && session
+            .node()
+            .policy()
+            .applyGatewayRoutes(session.link(), peerClaim, ByteBuffer.wrap(peerRoutes))) {
       // The other gateways may hold copies for the new zone.
       session.node().receiver().handleChange();
     }

@@ -11,6 +11,9 @@ public interface Round {
   /** Handles a record of the round, and ignores a kind that has no place in it. */
   default void handleRecord(byte kind, ByteBuffer body) {}
 
+  /** Handles an own record that the peer had not acknowledged when the link ended. */
+  default void handleLostRecord(byte kind, ByteBuffer body) {}
+
   /** Notes that the peer has nothing more to start in this round. */
   default void handlePeerEnd() {}
 

@@ -1,5 +1,6 @@
 package org.driftpost.core.link;
 
+import java.util.List;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.RandomSource;
 import org.jspecify.annotations.Nullable;
@@ -162,6 +163,11 @@ public final class Link {
   /** Returns whether the link is established, and all that it took to send is acknowledged. */
   public boolean isIdle() {
     return transport != null && transport.isIdle();
+  }
+
+  /** Returns the records that the handler has given, and that may not have reached the peer. */
+  public List<byte[]> listUnacknowledgedRecords() {
+    return transport == null ? List.of() : transport.listUnacknowledgedRecords();
   }
 
   /** Returns whether the peer has been silent for the link timeout, or has broken the format. */

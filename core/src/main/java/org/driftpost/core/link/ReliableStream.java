@@ -3,6 +3,8 @@ package org.driftpost.core.link;
 import static org.driftpost.core.link.FrameFormat.ACK_REQUEST;
 import static org.driftpost.core.link.FrameFormat.SEQUENCE_MASK;
 
+import java.util.List;
+
 /** An established link's frames: an acknowledgment, then at most one segment of the stream. */
 final class ReliableStream {
   /** A fast link's window must refill while it drains, or each window costs an idle round trip. */
@@ -36,6 +38,7 @@ final class ReliableStream {
         || (newest && !sendWindow.handleAck(plaintext, cipher.getNextSendNumber()))) {
       return false;
     }
+    writer.releaseRecords(sendWindow.getAcknowledgedBytes());
     return ackBytes == plaintext.length || receiveWindow.handleSegment(plaintext, ackBytes);
   }
 
@@ -94,6 +97,10 @@ final class ReliableStream {
   /** Returns whether a segment, or the initiator's first transport frame, is unanswered. */
   boolean isAwaitingAck() {
     return !sendWindow.isEmpty() || cipher.getLargestReceivedNumber() < 0;
+  }
+
+  List<byte[]> listUnacknowledgedRecords() {
+    return writer.listUnacknowledgedRecords();
   }
 
   boolean isIdle() {

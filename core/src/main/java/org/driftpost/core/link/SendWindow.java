@@ -16,6 +16,7 @@ final class SendWindow {
   private final long[] packetNumbers = new long[WINDOW_SEGMENTS];
   private long firstSequence;
   private long nextSequence;
+  private long acknowledgedBytes;
 
   /** Bit i of both bitmaps describes segment {@code firstSequence + i}. */
   private long ackedBitmap;
@@ -28,7 +29,9 @@ final class SendWindow {
     if (advance > nextSequence - firstSequence) {
       return false;
     }
-    firstSequence += advance;
+    for (int i = 0; i < advance; i++) {
+      acknowledgedBytes += getSegment(firstSequence++).length;
+    }
     ackedBitmap >>>= advance;
     lostBitmap >>>= advance;
     int extensionCode = (plaintext[0] & 0xff) >> ACK_BITS;
@@ -66,6 +69,11 @@ final class SendWindow {
 
   byte[] getSegment(long sequence) {
     return segments[getSlot(sequence)];
+  }
+
+  /** Returns the length of the stream's prefix that the peer has acknowledged. */
+  long getAcknowledgedBytes() {
+    return acknowledgedBytes;
   }
 
   boolean hasLostSegment() {

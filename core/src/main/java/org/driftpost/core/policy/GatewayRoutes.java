@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.link.Link;
+import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.platform.Clock;
 
 /**
@@ -16,7 +17,10 @@ final class GatewayRoutes {
   private static final long MINUTE_MILLIS = 60_000;
 
   /** Exceeds the hour for which a link at its daily cap pauses. */
-  private static final long HOP_MILLIS = 120 * MINUTE_MILLIS;
+  private static final long CAPPED_HOP_MILLIS = 120 * MINUTE_MILLIS;
+
+  /** Exceeds the interval of an uncapped link's rounds, plus its timeout and a redial. */
+  private static final long UNCAPPED_HOP_MILLIS = 5 * MINUTE_MILLIS;
 
   /** A hub holds copies for a gateway that is off, for as long as they can live. */
   private static final long MAX_AGE_MILLIS = Envelope.MAX_TTL_SECONDS * 1000L;
@@ -52,10 +56,15 @@ final class GatewayRoutes {
   }
 
   /** Applies a round with the gateway of {@code peerZone}; returns whether a zone is new. */
-  boolean applyRoutes(int peerZone, ByteBuffer encodedRoutes) {
-    boolean added = updateRoute(peerZone, peerZone, 0);
+  boolean applyRoutes(LinkProperties link, int peerZone, ByteBuffer encodedRoutes) {
+    long hopMillis = link.dutyCycle() < 1 ? CAPPED_HOP_MILLIS : UNCAPPED_HOP_MILLIS;
+    boolean added = updateRoute(peerZone, peerZone, hopMillis);
     while (encodedRoutes.hasRemaining()) {
-      added |= updateRoute(encodedRoutes.getChar(), peerZone, encodedRoutes.getChar());
+      added |=
+          updateRoute(
+              encodedRoutes.getChar(),
+              peerZone,
+              encodedRoutes.getChar() * MINUTE_MILLIS + hopMillis);
     }
     return added;
   }
@@ -67,8 +76,7 @@ final class GatewayRoutes {
         .toArray();
   }
 
-  private boolean updateRoute(int zone, int peerZone, int ageMinutes) {
-    long ageMillis = ageMinutes * MINUTE_MILLIS + HOP_MILLIS;
+  private boolean updateRoute(int zone, int peerZone, long ageMillis) {
     long updatedMillis = clock.getMonotonicMillis() - ageMillis;
     Route previous = routesByZone.get(zone);
     if (zone >= zoneCount

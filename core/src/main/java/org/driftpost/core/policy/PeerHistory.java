@@ -10,7 +10,7 @@ import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
 import org.driftpost.core.time.NodeClock;
 
-/** When a phone last had a link of each class. It never leaves the device. */
+/** When a phone last had links with residents. It never leaves the device. */
 final class PeerHistory {
   /** A phone is isolated after this many privacy delays: 12 hours by default. */
   private static final int ISOLATION_DELAY_COUNT = 3;
@@ -32,7 +32,10 @@ final class PeerHistory {
   private final long isolationSeconds;
   private final int morningSeconds;
   private int recordId = -1;
-  private long workerSeconds;
+
+  /** The last link with a resident that had lately been near a relay. */
+  private long relayVisitorSeconds;
+
   private long residentSeconds;
   private long savedSeconds;
 
@@ -43,22 +46,27 @@ final class PeerHistory {
     morningSeconds = (network.getInt(Setting.NIGHT_HOUR_UTC) + MORNING_OFFSET_HOURS) * 3600;
     records.forEach(RecordType.PEER_HISTORY, this::load);
     if (savedSeconds == 0) {
-      recordLink(LinkClass.RESIDENT);
+      recordLink(LinkClass.RESIDENT, true);
     }
   }
 
   /** Records a link whose peer proved at least the worker key. */
-  void recordLink(LinkClass peerClass) {
-    boolean wasWithoutResidents = isWithoutResidents();
-    workerSeconds = clock.getNowSeconds();
-    if (peerClass == LinkClass.RESIDENT) {
-      residentSeconds = workerSeconds;
+  void recordLink(LinkClass peerClass, boolean relayVisitor) {
+    if (peerClass != LinkClass.RESIDENT) {
+      return;
     }
-    if (Math.abs(workerSeconds - savedSeconds) > isolationSeconds / SAVE_DIVISOR
-        || wasWithoutResidents != isWithoutResidents()) {
-      savedSeconds = workerSeconds;
+    boolean wasWithoutResidents = isWithoutResidents();
+    residentSeconds = clock.getNowSeconds();
+    boolean firstVisitor = relayVisitor && isWithoutRelayVisitors();
+    if (relayVisitor) {
+      relayVisitorSeconds = residentSeconds;
+    }
+    if (Math.abs(residentSeconds - savedSeconds) > isolationSeconds / SAVE_DIVISOR
+        || wasWithoutResidents
+        || firstVisitor) {
+      savedSeconds = residentSeconds;
       ByteBuffer body = ByteBuffer.allocate(1 + 2 * Long.BYTES);
-      body.put(VERSION).putLong(workerSeconds).putLong(residentSeconds);
+      body.put(VERSION).putLong(relayVisitorSeconds).putLong(residentSeconds);
       recordId = records.tryPut(recordId, RecordType.PEER_HISTORY, body.array());
     }
   }
@@ -66,6 +74,11 @@ final class PeerHistory {
   /** Returns whether no phone could lately have taken an envelope to this zone's relays. */
   boolean isWithoutPhones() {
     return Math.abs(clock.getNowSeconds() - residentSeconds) >= isolationSeconds;
+  }
+
+  /** Returns whether the residents of the isolation period had all stayed away from the relays. */
+  boolean isWithoutRelayVisitors() {
+    return Math.abs(clock.getNowSeconds() - relayVisitorSeconds) >= isolationSeconds;
   }
 
   boolean isWithoutResidents() {
@@ -85,9 +98,10 @@ final class PeerHistory {
   private void load(int id, byte[] buffer, int offset, int length) {
     if (length != VERSION_1_BYTES || buffer[offset] != 1) {
       ByteBuffer body = RecordBody.open(buffer, offset, length, VERSION);
-      workerSeconds = body.getLong();
+      // Release 0.3.0 stored the last link with any worker here, which errs toward privacy.
+      relayVisitorSeconds = body.getLong();
       residentSeconds = body.getLong();
-      savedSeconds = workerSeconds;
+      savedSeconds = residentSeconds;
     }
     recordId = id;
   }

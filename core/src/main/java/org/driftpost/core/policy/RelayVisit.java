@@ -54,6 +54,9 @@ public final class RelayVisit {
   /** Whether the phone has no other way to send within its zone. */
   public final boolean isolated;
 
+  /** Whether no other phone could take the owner's envelopes for this zone to the relay. */
+  private final boolean uploadsAuthored;
+
   private final CopyStore copies;
   private final Valuation valuation;
   private final float[] utilities;
@@ -67,12 +70,14 @@ public final class RelayVisit {
       Claim own,
       CacheBudget cacheBudget,
       boolean isolated,
+      boolean uploadsAuthored,
       RandomSource random) {
     this.random = random;
     this.copies = copies;
     this.valuation = valuation;
     this.cacheBudget = cacheBudget;
     this.isolated = isolated;
+    this.uploadsAuthored = uploadsAuthored;
     utilities = valuation.computeUtilities(own);
   }
 
@@ -114,7 +119,7 @@ public final class RelayVisit {
     boolean local = valuation.isLocal(index.getZone(slot));
     boolean authored = index.hasFlag(slot, CopyIndex.AUTHORED);
     // On a slow link the recipient may request the block, and the relay would know both ends.
-    if (listing == Listing.HELD || remainingHours <= 0 || (authored && local && !isolated)) {
+    if (listing == Listing.HELD || remainingHours <= 0 || (authored && local && !uploadsAuthored)) {
       return;
     }
     float value =

@@ -20,7 +20,7 @@ public interface RoutingPolicy {
   }
 
   /** Applies a gateway's routes before its round starts, and returns whether a zone is new. */
-  default boolean applyGatewayRoutes(Claim peer, ByteBuffer routes) {
+  default boolean applyGatewayRoutes(LinkProperties link, Claim peer, ByteBuffer routes) {
     return false;
   }
 

@@ -130,7 +130,7 @@ final class ZonedPolicy implements RoutingPolicy {
       disclosure =
           Disclosure.select(
               peerClass, link.isGateway(), history.isWithoutResidents(), privateTravel);
-      history.recordLink(peerClass);
+      history.recordLink(peerClass, peer.relayAffinity() > 0);
     }
     int peerZone = peer.heading().zone();
     float[] remoteCosts =
@@ -179,9 +179,9 @@ final class ZonedPolicy implements RoutingPolicy {
   }
 
   @Override
-  public boolean applyGatewayRoutes(Claim peer, ByteBuffer routes) {
+  public boolean applyGatewayRoutes(LinkProperties link, Claim peer, ByteBuffer routes) {
     int peerZone = peer.heading().zone();
-    return peerZone != NO_ZONE && gatewayRoutes.applyRoutes(peerZone, routes);
+    return peerZone != NO_ZONE && gatewayRoutes.applyRoutes(link, peerZone, routes);
   }
 
   @Override
@@ -193,8 +193,17 @@ final class ZonedPolicy implements RoutingPolicy {
   @Override
   public RelayVisit createRelayVisit(LinkProperties link) {
     boolean isolated = history.isWithoutPhones();
+    // Affinities say nothing where phones need no fix, or where the relay is far from its site.
+    boolean soleVisitor =
+        !movement.hasOneZone() && movement.isNearSite() && history.isWithoutRelayVisitors();
     return new RelayVisit(
-        copies, createValuation(), createClaim(link), cacheBudget, isolated, platform.random());
+        copies,
+        createValuation(),
+        createClaim(link),
+        cacheBudget,
+        isolated,
+        isolated || soleVisitor,
+        platform.random());
   }
 
   @Override

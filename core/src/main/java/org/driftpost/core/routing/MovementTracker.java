@@ -86,6 +86,11 @@ public final class MovementTracker {
     return (float) StrictMath.exp((nearSiteMillis - hostClock.getMonotonicMillis()) / DAY_MILLIS);
   }
 
+  /** Returns whether the last fix was near the site of a relay. */
+  public boolean isNearSite() {
+    return nearSite;
+  }
+
   /** Takes the zone of {@code home} as the home zone if there is none, and as the first zone. */
   public void initializeHome(Position home) {
     int zone = network.getZoneMap().findZone(home);

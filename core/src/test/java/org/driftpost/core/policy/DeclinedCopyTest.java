@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.keys.TestEnrollment;
+import org.driftpost.core.link.LinkKind;
+import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
@@ -12,7 +15,7 @@ import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A loaded carrier meets a phone that wants its rare copy, and cannot store it. */
+/** A loaded carrier meets a phone that wants its rare copy, and cannot store or receive it. */
 class DeclinedCopyTest {
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
   private final TestDevice carrier = network.addPhone(0);
@@ -65,15 +68,67 @@ class DeclinedCopyTest {
     assertThat(bystander.getCounts()).containsKey(Envelope.getAddress(envelope, 0));
   }
 
+  @Test
+  void cappedGatewayLinkRepeatsADeclinedCopyWithinHours() {
+    TestNetwork gatewayNetwork =
+        new TestNetwork(TestNetwork.createBuilder(2).addGateway(0).addGateway(1).build(), 1);
+    TestDevice[] gateways = new TestDevice[2];
+    for (int site = 0; site < gateways.length; site++) {
+      gateways[site] =
+          TestEnrollment.enrollCourier(gatewayNetwork.addPhone(site), gatewayNetwork.getZone(site));
+      gateways[site].moveTo(site);
+    }
+    gatewayNetwork.createPeer(0, 0).sendCopies(List.of(envelope), 1).visit(gateways[0]);
+    gatewayNetwork
+        .createPeer(1, 1)
+        .sendCopies(createCollidingEnvelopes(1), 0.00001f)
+        .visit(gateways[1]);
+    LinkProperties capped = new LinkProperties(LinkKind.GATEWAY, 4096, 125_000, 0.0001);
+    TestLink link = new TestLink(gateways[0], gateways[1], capped).runFor(60, false);
+    assertThat(gateways[1].getCounts()).doesNotContainKey(Envelope.getAddress(envelope, 0));
+
+    link.runFor(5 * 3600, false);
+
+    assertThat(gateways[1].getCounts()).containsKey(Envelope.getAddress(envelope, 0));
+  }
+
+  @Test
+  void carrierKeepsTheWeightOfACopyThatWasInFlightWhenTheLinkBroke() {
+    for (int attempt = 0; attempt < 16; attempt++) {
+      TestDevice passerby = network.addPhone(0);
+      TestLink link = new TestLink(carrier, passerby, TestLink.RADIO);
+      while (passerby.getCounts().isEmpty() && link.step()) {}
+      // The last frame is not acknowledged, as if it were lost.
+      link.close();
+    }
+
+    network.meet(carrier, bystander);
+
+    assertThat(bystander.getCounts()).containsKey(Envelope.getAddress(envelope, 0));
+  }
+
+  @Test
+  void acknowledgedCopiesTakeTheirWeight() {
+    for (int attempt = 0; attempt < 16; attempt++) {
+      network.meet(carrier, network.addPhone(0));
+    }
+
+    network.meet(carrier, bystander);
+
+    assertThat(bystander.getCounts()).isEmpty();
+  }
+
   /** For an hour, the bystander declines the envelope because four others share its prefix. */
   private void addCollidingCopies() {
+    network.createPeer(0, 0).sendCopies(createCollidingEnvelopes(0), 0.00001f).visit(bystander);
+  }
+
+  private List<byte[]> createCollidingEnvelopes(int zone) {
     long expirySeconds = network.clock.getWallMillis() / 1000 / 3600 * 3600 + 3600;
-    List<byte[]> envelopes =
-        LongStream.rangeClosed(1, 4)
-            .mapToObj(
-                bits ->
-                    Envelope.create(2, Envelope.getAddress(envelope, 0) ^ bits, expirySeconds, 0))
-            .toList();
-    network.createPeer(0, 0).sendCopies(envelopes, 0.00001f).visit(bystander);
+    return LongStream.rangeClosed(1, 4)
+        .mapToObj(
+            bits ->
+                Envelope.create(2, Envelope.getAddress(envelope, 0) ^ bits, expirySeconds, zone))
+        .toList();
   }
 }

@@ -13,17 +13,19 @@ import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Four gateways, of which only some pairs have a link. The first has copies for the last. */
 class GatewayHubTest {
   private static final int GATEWAY_COUNT = 4;
   private static final int LAST = GATEWAY_COUNT - 1;
-  private static final LinkProperties REMOTE =
-      new LinkProperties(LinkKind.GATEWAY, 1200, 250_000, 1);
 
   private final TestNetwork network = new TestNetwork(createFile(), 1);
   private final List<TestDevice> gateways =
       IntStream.range(0, GATEWAY_COUNT).mapToObj(this::addGateway).toList();
+
+  private LinkProperties properties = new LinkProperties(LinkKind.GATEWAY, 1200, 250_000, 1);
 
   @Test
   void hubForwardsBetweenTheGatewaysThatDialIt() {
@@ -52,16 +54,20 @@ class GatewayHubTest {
     assertThat(gateways.get(LAST).getCounts()).containsOnlyKeys(addresses);
   }
 
-  @Test
-  void hubIsUsedOnlyOnceTheDirectLinkHasBeenDownForHours() {
+  /** A capped link pauses for up to an hour, and an uncapped one has a round each minute. */
+  @ParameterizedTest
+  @CsvSource({"0.001, 60, 120", "1, 3, 4"})
+  void hubIsUsedOnlyOnceTheDirectLinkHasTimedOut(
+      double dutyCycle, int pauseMinutes, int furtherMinutes) {
+    properties = new LinkProperties(LinkKind.GATEWAY, 1200, 250_000, dutyCycle);
     linkGateways(0, LAST);
-    network.clock.advanceSeconds(3600);
+    network.clock.advanceSeconds(pauseMinutes * 60L);
     List<Long> addresses = depositCopies();
     linkGateways(1, LAST);
     linkGateways(0, 1);
     assertThat(gateways.get(1).getCounts()).isEmpty();
 
-    network.clock.advanceSeconds(2 * 3600);
+    network.clock.advanceSeconds(furtherMinutes * 60L);
     linkGateways(1, LAST);
     linkGateways(0, 1);
 
@@ -88,6 +94,7 @@ class GatewayHubTest {
   }
 
   private void linkGateways(int first, int second) {
-    new TestLink(gateways.get(first), gateways.get(second), REMOTE).runAndClose(Integer.MAX_VALUE);
+    new TestLink(gateways.get(first), gateways.get(second), properties)
+        .runAndClose(Integer.MAX_VALUE);
   }
 }

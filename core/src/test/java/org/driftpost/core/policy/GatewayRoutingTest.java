@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two gateways at the ends of a row of eight zones, between which nobody travels. */
 class GatewayRoutingTest {
@@ -159,9 +158,7 @@ class GatewayRoutingTest {
     assertThat(farGateway.getCounts()).hasSameSizeAs(envelopes);
   }
 
-  /** A copy loses half of its weight when it leaves, whether or not it arrives. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void copyOutlastsLinksThatBreakWhileItIsInFlight() {
     List<byte[]> envelopes = network.createEnvelopes(1, 2, network.getZone(FAR_SITE));
     network
@@ -171,10 +168,13 @@ class GatewayRoutingTest {
         .visit(nearGateway);
     for (int attempt = 0; attempt < 16; attempt++) {
       network.clock.advanceSeconds(60);
-      TestLink link = new TestLink(nearGateway, farGateway, REMOTE);
+      Encounter encounter = nearGateway.node.startEncounter(REMOTE);
+      TestLink link =
+          new TestLink(network.clock, REMOTE, encounter, farGateway.node.startEncounter(REMOTE));
       while (farGateway.getCounts().isEmpty() && link.step()) {}
       // The kill discards the unwritten copy, as the loss of its frame would.
       farGateway.restartAfterProcessKill();
+      encounter.close();
     }
 
     linkGateways(REMOTE);

@@ -23,6 +23,7 @@ import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -239,9 +240,31 @@ class RelayLinkTest {
     assertThat(visitRelay(phone, 0, TestLink.WIFI)).isNotEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"3000, 0, true", "500, 0, false", "3000, 3000, false"})
+  void authorAtTheRelayUploadsIfItsOnlyNeighborStaysAwayFromIt(
+      int neighborMetres, int authorMetres, boolean uploaded) {
+    network.connect(phone, "phone", network.addPhone(0), "recipient");
+    phone.send("recipient", "hello");
+    TestDevice neighbor = network.addPhone(0);
+    setStatedPosition(neighbor, neighborMetres);
+    setStatedPosition(phone, authorMetres);
+
+    for (int hour = 0; hour < 60; hour++) {
+      network.clock.advanceSeconds(HOUR_SECONDS);
+      neighbor.node.runDueTasks();
+      network.meet(phone, neighbor);
+    }
+    phone.restart();
+    setStatedPosition(phone, authorMetres);
+
+    assertThat(!visitRelay(phone, 0, TestLink.WIFI).isEmpty()).isEqualTo(uploaded);
+  }
+
+  /** Links cannot be the evidence: a relay that refused the neighbors would force the upload. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void authorUploadsIfItsOnlyNeighborNeverVisitsTheRelay() {
+  void authorUploadsIfItsOnlyNeighborIsNearTheRelayAndNeverLinksWithIt() {
     network.connect(phone, "phone", network.addPhone(0), "recipient");
     phone.send("recipient", "hello");
     TestDevice neighbor = network.addPhone(0);
@@ -277,6 +300,11 @@ class RelayLinkTest {
   }
 
   /** Returns what {@code device} uploads to a new relay at {@code site}. */
+  private static void setStatedPosition(TestDevice device, int siteDistanceMetres) {
+    device.node.setPosition(new Position(siteDistanceMetres, 0));
+    device.node.setStationary(true);
+  }
+
   private List<byte[]> visitRelay(TestDevice device, int site, LinkProperties link) {
     log.clear();
     new TestLink(device, network.addDevice(Role.RELAY, site, 1_000_000, log), link)
