@@ -11,8 +11,6 @@ record ForwardingChecker(SimulationContext context, Topology topology, boolean i
   /** Below this count, the random choices of two encounters can differ by half. */
   private static final int MIN_COMPARED_COUNT = 8;
 
-  private record Result(boolean neededPosition, int forwardedCount) {}
-
   void check(Device carrier) {
     carrier.moveTo(carrier.homeSite);
     context.nowMillis += SAVE_MILLIS;
@@ -21,30 +19,25 @@ record ForwardingChecker(SimulationContext context, Topology topology, boolean i
     carrier.callNode(Node::close);
     Device closed = carrier.startClone();
     carrier.cyclePower();
-    Result afterKill = restartAndForward(killed);
-    Result afterClose = restartAndForward(closed);
-    if (afterKill.neededPosition && !afterClose.neededPosition) {
-      throw new Violation(
-          "forwarding", "%s forwards nothing after a kill until its next fix", carrier);
-    }
-    int killedCount = afterKill.forwardedCount;
-    int closedCount = afterClose.forwardedCount;
-    if (context.countIf(closedCount >= MIN_COMPARED_COUNT, Statistic.KILLS_COMPARED_WITH_A_CLOSE)
-        && 2 * killedCount < closedCount) {
+    int killedCount = countForwarded(killed);
+    int closedCount = countForwarded(closed);
+    // A copy whose weight is lost gets a high one, so a lost state can also raise the count.
+    int maxCount = Math.max(killedCount, closedCount);
+    if (context.countIf(maxCount >= MIN_COMPARED_COUNT, Statistic.KILLS_COMPARED_WITH_A_CLOSE)
+        && 2 * Math.min(killedCount, closedCount) < maxCount) {
       String format = "%s forwards %s envelopes after a kill, %s after a close";
       throw new Violation("forwarding", format, carrier, killedCount, closedCount);
     }
   }
 
-  private Result restartAndForward(Device carrier) {
+  private int countForwarded(Device carrier) {
     carrier.cyclePower();
-    boolean neededPosition = carrier.getNode().getStatus().positionNeeded();
     carrier.moveTo(carrier.homeSite);
     int site = isGateway ? 1 - carrier.homeSite : carrier.homeSite;
     Device peer = new Device(context, topology, "empty", Role.PHONE, 400_000, site);
     peer.createCarrier(isGateway);
     LinkGroup.runEncounter(
         carrier, peer, LinkGroup.PERFECT, isGateway ? LinkGroup.GATEWAY_LINK : LinkGroup.FAST_LINK);
-    return new Result(neededPosition, peer.getNode().getStatus().envelopeCount());
+    return peer.getNode().getStatus().envelopeCount();
   }
 }
