@@ -121,8 +121,7 @@ final class AppRoutes {
                 node.writeBackup(content, passphrase);
                 document.replaceContent(content.toByteArray());
               } catch (IOException e) {
-                // The page takes any other IOException for an outage of the node.
-                throw new ApiError(507, "storage_failed", "cannot save the backup: " + e);
+                throw ApiError.convertBackupFailure(e);
               } catch (OutOfMemoryError e) {
                 throw new RefusedException("backup_too_large", "the backup exceeds the heap");
               }

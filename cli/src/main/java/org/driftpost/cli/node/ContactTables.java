@@ -19,7 +19,7 @@ import org.driftpost.operator.table.TableReader;
 
 /** Spreadsheets of contact names, and of invitations. */
 final class ContactTables {
-  private static final String NAME_COLUMN = "name|contact|worker|full name";
+  private static final String NAME_COLUMN = "name|worker|full name|contact";
   private static final String URI_COLUMN = "uri|invitation|url";
   private static final int MAX_ROW_COUNT = 100_000;
   // A spreadsheet would evaluate a cell that starts like this. A leading apostrophe prevents it.

@@ -45,7 +45,10 @@ public final class InviteCommand {
               description = "The driftpost: URI. Words around it are ignored.")
           String uri) {
     ObjectNode parameters = createObject().put("name", name).put("uri", uri);
-    JsonNode contact = node.execute(Route.ACCEPT_INVITATION, parameters);
+    printAccepted(node, name, node.execute(Route.ACCEPT_INVITATION, parameters));
+  }
+
+  private static void printAccepted(NodeSession node, String name, JsonNode contact) {
     String contactName = contact.path("name").asText();
     node.printRecord(
         contact,
@@ -87,6 +90,6 @@ public final class InviteCommand {
         Route.ACCEPT_INVITATION,
         urisByName.keySet(),
         name -> createObject().put("name", name).put("uri", urisByName.get(name)),
-        (name, contact) -> node.printRecord(contact, "Added " + name + "."));
+        (name, contact) -> printAccepted(node, name, contact));
   }
 }

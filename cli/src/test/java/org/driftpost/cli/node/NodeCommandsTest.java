@@ -120,6 +120,47 @@ class NodeCommandsTest {
     assertThat(other.runJson("contact", "list")).hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Workers,\nContact:,Roisin\n,\nSupervisor,Name\nRam,Asha\n",
+        "Name:,Roisin\nSupervisor,Worker\nRam,Asha\n",
+        "Name:,Role:\nAsha,Worker\n",
+        "Name:,Phone\nAsha,9841000001\n",
+        "Contact,Role\nAsha,Worker\n",
+        "Worker,Contact\nAsha,9841000001\n",
+        "Contact,Full name\n9841000001,Asha\n"
+      })
+  void titleOrPhoneColumnIsNotTakenForTheNames(String table) throws IOException {
+    TestNode node = TestNode.create(root, "a");
+    Path names = Files.writeString(root.resolve("names.csv"), table);
+
+    node.run("invite", "export", names.toString(), "--out=" + root.resolve("invitations.csv"));
+
+    assertThat(node.listField("name", "contact", "list")).containsExactly("Asha");
+  }
+
+  @Test
+  void tableWithTwoPossibleHeadersIsRefused() throws IOException {
+    Path names =
+        Files.writeString(root.resolve("names.csv"), "Contact,Roisin\nSupervisor,Name\nRam,Asha\n");
+
+    TestNode.create(root, "a").checkFailure(1, "lines 1 and 2", "send", "--to-file=" + names, "x");
+  }
+
+  @Test
+  void importNamesTheContactThatAnInvitationReconnects() throws Exception {
+    TestNode a = TestNode.create(root, "a");
+    TestNode b = TestNode.create(root, "b");
+    a.connectTo(b);
+    a.meetUntil(b, () -> a.listField("state", "contact", "list").contains("established"));
+    String uri = b.run("invite", "create", "again").strip();
+    Path file = Files.writeString(root.resolve("collected.csv"), "name,uri\nBimal," + uri + "\n");
+
+    assertThat(a.run("invite", "import", file.toString()))
+        .contains("is your contact b, which becomes Bimal");
+  }
+
   @Test
   void exportNumbersWorkersWithOneNameAndKeepsTheirOtherColumnsAsText() throws IOException {
     TestNode node = TestNode.create(root, "a");

@@ -69,6 +69,10 @@ class AppBridgeTest extends PageFixture {
       page.tapButtons("menu.title", "travel.title", "position.title");
       page.tap("#screen .name", "Sikles");
       page.waitForText("[data-key='position.title']", "Sikles");
+      page.tap("label", "stays in one place");
+      page.waitUntil(
+          "the end of the stationary state",
+          () -> !nurse.execute(Route.GET_STATUS).at("/settings/stationary").asBoolean());
     }
   }
 }

@@ -160,6 +160,31 @@ class ContactTest extends PageFixture {
   }
 
   @Test
+  void removalNamesContactsThatWereIntroducedThroughOthers() throws Exception {
+    TestPhone sita = startPhone("Sita");
+    TestPhone introducer = startContact(sita, "Office");
+    for (String name : List.of("Ram", "Gita")) {
+      TestPhone introduced = startContact(introducer, name);
+      introducer.getCommands().run("contact", "introduce", "Sita", name);
+      for (TestPhone phone : List.of(sita, introduced)) {
+        introducer.meet(phone);
+      }
+      sita.getCommands().run("contact", "accept", name);
+      introduced.getCommands().run("contact", "accept", "Sita");
+      sita.meet(introduced);
+      sita.meet(introduced);
+      introducer = introduced;
+    }
+
+    page.openChat(sita, "Office");
+    page.tap(".chat-title", "");
+    page.tapButtons("contact.remove");
+
+    page.waitForText(".choice", "2 contacts");
+    assertThat(page.listTexts(".choice").get(0)).contains("Ram", "Gita");
+  }
+
+  @Test
   void replacementStopsSendingUntilTheNewPhoneIsConfirmed() throws Exception {
     TestPhone office = startPhone("Office");
     TestPhone sita = startContact(office, "Sita");
@@ -268,9 +293,19 @@ class ContactTest extends PageFixture {
   }
 
   @Test
-  void reconnectionFromAnOldBackupNeedsConfirmation() throws Exception {
+  void confirmationOfARestorePromisesNoCutOff() throws Exception {
     TestPhone nurse = startPhone("Nurse");
     TestPhone clinic = startContact(nurse, "Clinic");
+    restoreOldBackup(nurse, clinic).meet(clinic);
+
+    page.openChat(clinic, "Nurse");
+    page.tapButtons("restore.submit");
+
+    page.waitForText("dialog", "can still take this conversation back");
+    assertThat(page.listTexts("dialog").get(0)).doesNotContain("cannot read");
+  }
+
+  private TestPhone restoreOldBackup(TestPhone nurse, TestPhone clinic) throws Exception {
     String backup =
         nurse.execute(Route.SAVE_BACKUP, "passphrase", "cool box").path("file").asText();
     for (int day = 1; day <= 25; day++) {
@@ -283,6 +318,14 @@ class ContactTest extends PageFixture {
     TestPhone restored = restorePhone("Nurse", Path.of(backup), "cool box");
     restored.execute(
         Route.SET_CLOCK, "time", Instant.now().plus(Duration.ofDays(25).plusMinutes(1)).toString());
+    return restored;
+  }
+
+  @Test
+  void reconnectionFromAnOldBackupNeedsConfirmation() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    TestPhone clinic = startContact(nurse, "Clinic");
+    TestPhone restored = restoreOldBackup(nurse, clinic);
     restored.execute(Route.REMOVE_CONTACT, "name", "Clinic");
     restored.execute(Route.UNBLOCK_CONTACT, "name", "Clinic");
     restored.deliver(clinic, "Hello again");

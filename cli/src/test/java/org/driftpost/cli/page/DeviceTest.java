@@ -3,6 +3,7 @@ package org.driftpost.cli.page;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.driftpost.cli.node.TestNode;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
@@ -149,16 +150,32 @@ class DeviceTest extends PageFixture {
   }
 
   @Test
-  void wipeErasesTheNodeAndThePage() throws Exception {
+  void wipeErasesTheNodeAndEachTab() throws Exception {
     TestPhone nurse = startPhone("Nurse");
     nurse.invite("Clinic");
     page.open(nurse);
+    String firstTab = page.getBrowser().getWindowHandle();
+    page.openTab();
+    page.open(nurse);
     page.tapButtons("menu.title", "menu.wipe", "wipe.submit");
+    page.waitForTexts("body", "Everything was erased.");
+    page.selectTab(firstTab);
     page.waitForTexts("body", "Everything was erased.");
     nurse.close();
     assertThat(nurse.getCommands().tryRun("contact", "list").exitStatus()).isEqualTo(1);
     assertThat((String) page.runScript("return document.body.textContent"))
         .doesNotContain("Clinic");
+  }
+
+  @Test
+  void backupThatCannotBeWrittenIsNoOutage() throws Exception {
+    // The backup's name adds a date to this one, and then exceeds 255 bytes.
+    page.open(startPhone("Nurse", TestNode.create(root, "n".repeat(240))));
+    page.tapButtons("menu.title", "backup.title");
+    page.type("passphrase", "cool box");
+    page.type("repetition", "cool box");
+    page.tapButtons("backup.submit");
+    page.waitForText(".error", "could not save it");
   }
 
   private void submitCoordinates(String text) throws Exception {

@@ -6,6 +6,8 @@ import java.util.Map;
 import org.driftpost.host.api.Route;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The draft during a send whose outcome is unknown, and in several tabs. */
 class DraftTest extends PageFixture {
@@ -164,6 +166,38 @@ class DraftTest extends PageFixture {
     nurse.send("Clinic", "first");
 
     page.waitForText(".outgoing .text", "first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "No"})
+  void laterEqualTextIsNoRepeatOfAnAbandonedSend(String editedText) throws Exception {
+    startHeldSend("Yes", true);
+    editDraft(editedText);
+    page.runScript("restoreFetch(); dropResponse()");
+    page.waitForTexts(".outgoing .text", "Yes");
+    page.waitForAbsence("#connection");
+    String contactId = nurse.listField(Route.LIST_CONTACTS, "contact_id").get(0);
+    String script =
+        "return import('./js/chat/draft.js').then((module) => module.getDraft(arguments[0]).isSending())";
+    page.waitUntil("the end of the send", () -> page.runScript(script, contactId).equals(false));
+    page.pressBack();
+    page.waitForAbsence(".composer");
+    page.openChat("Clinic");
+
+    editDraft("Yes");
+    page.tap("#send", "");
+
+    page.waitForTexts(".outgoing .text", "Yes", "Yes");
+  }
+
+  @Test
+  void draftThatIsSavedAfterItsSendIsDroppedAlthoughTheSendWasTrimmed() throws Exception {
+    nurse.execute(Route.SEND_MESSAGE, "to", "Clinic", "text", "Yes", "idempotency_key", "k");
+
+    nurse.execute(
+        Route.SET_DRAFT, "contact", "Clinic", "text", "\u00a0Yes \n", "idempotency_key", "k");
+
+    assertThat(nurse.listField(Route.LIST_CONVERSATIONS, "draft")).containsExactly("");
   }
 
   private void startHeldSend(String text, boolean isExecuted) throws Exception {

@@ -129,6 +129,7 @@ class MessageTest extends PageFixture {
 
     page.waitForText("dialog .error", "already left");
     page.waitForText("dialog", "from this phone only");
+    page.waitForText("dialog", "may never get it");
     page.tapButtons("delete_message.submit");
     page.waitForText(".history .empty", "No messages");
   }

@@ -262,6 +262,11 @@ class BlockTest extends GroupFixture {
   void deletingARemovedContactsHistoryErasesItsName() {
     TestEndpoint informant = createEndpoint();
     connect(cai, "cai", informant, "an informant");
+    TestEndpoint friend = createEndpoint();
+    connect(informant, "informant", friend, "friend");
+    informant.getMessenger().introduceContacts("cai", "friend");
+    cai.fetch(informant.takeEnvelopes());
+    cai.confirmContact("friend");
     long id = cai.getContact("an informant").id();
     cai.getMessenger().removeContact("an informant");
     cai.getMessenger().deleteConversation(id);

@@ -264,7 +264,7 @@ public final class HttpApiServer implements Closeable {
     try (StoreSnapshot snapshot = callNode(() -> host.getStore().openSnapshot())) {
       return executor.runWithoutTimeout(() -> host.saveBackup(snapshot, wallMillis, passphrase));
     } catch (IOException e) {
-      throw ApiError.convertException(e);
+      throw ApiError.convertBackupFailure(e);
     }
   }
 

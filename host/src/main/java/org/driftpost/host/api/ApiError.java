@@ -1,6 +1,7 @@
 package org.driftpost.host.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
@@ -41,6 +42,11 @@ public final class ApiError extends RuntimeException {
           INTERNAL_STATUS_CODE, "internal", "internal error; the log has the details");
     }
     return new ApiError(503, "unavailable", message);
+  }
+
+  /** As any other IOException, this would be 503, which the page takes for an outage. */
+  public static ApiError convertBackupFailure(IOException exception) {
+    return new ApiError(507, "storage_failed", "cannot save the backup: " + exception);
   }
 
   public int getStatusCode() {

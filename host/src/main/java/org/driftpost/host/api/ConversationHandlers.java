@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Conversation;
 import org.driftpost.core.channel.api.MessageQuery;
@@ -21,6 +23,10 @@ record ConversationHandlers(Messenger messenger, Parameters parameters) {
   private static final int DEFAULT_ITEM_COUNT = 100;
   private static final int MAX_ITEM_COUNT = 1000;
   private static final int ITEMS_BEFORE_UNREAD = 5;
+
+  /** What the page's String.trim removes from a draft before it sends it. */
+  private static final Pattern OUTER_SPACE =
+      Pattern.compile("^S++|(?<!S)S++\\z".replace("S", "[\\t-\\r\\p{Z}\\uFEFF]"));
 
   JsonNode listConversations() {
     Conversation.Listing listing =
@@ -93,7 +99,9 @@ record ConversationHandlers(Messenger messenger, Parameters parameters) {
     String text = parameters.getText("text");
     String key = parameters.has("idempotency_key") ? parameters.getText("idempotency_key") : "";
     // The requests that wait for a paused daemon run in any order, so the send can come first.
-    if (MessageHandlers.findKeyedMessage(messenger, contact, key, text) == null) {
+    if (Stream.of(text, OUTER_SPACE.matcher(text).replaceAll(""))
+        .allMatch(
+            sent -> MessageHandlers.findKeyedMessage(messenger, contact, key, sent) == null)) {
       messenger.setDraft(contact.id(), new Draft(text, key).encode());
     }
     return Json.createObject();

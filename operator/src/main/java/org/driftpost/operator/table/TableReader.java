@@ -65,6 +65,16 @@ public final class TableReader implements AutoCloseable {
           .filter(label -> WRONG_SPLIT.matcher(label).find())
           .count();
     }
+
+    /** Returns whether the line is a label with its value, as in a title's "Contact:,Roisin". */
+    boolean isFormField(List<String> names) {
+      int field = names.size() == 1 ? findField(keys, names.get(0)) : -1;
+      return field >= 0
+          && field + 1 < labels.size()
+          && labels.get(field).strip().endsWith(":")
+          && !labels.get(field + 1).isBlank()
+          && !labels.get(field + 1).strip().endsWith(":");
+    }
   }
 
   /**
@@ -103,24 +113,53 @@ public final class TableReader implements AutoCloseable {
   }
 
   private static Header findHeader(Path file, List<String> required) throws IOException {
+    Header formField = null;
     for (int line = 1; line <= MAX_TITLE_LINES; line++) {
-      List<Header> candidates = new ArrayList<>();
-      for (char separator : new char[] {',', ';', '\t', '|'}) {
-        List<String> labels = readLabels(file, line, separator);
-        List<String> keys = labels.stream().map(label -> toKey(removeUnit(label))).toList();
-        if (required.stream().allMatch(name -> findField(keys, name) >= 0)) {
-          candidates.add(new Header(line, separator, labels, keys));
-        }
+      Header header = parseHeader(file, line, required);
+      if (header != null && !header.isFormField(required)) {
+        checkNoLaterHeader(file, header, required);
+        return header;
       }
-      if (!candidates.isEmpty()) {
-        candidates.sort(Comparator.comparingLong(header -> header.countWrongSplits(required)));
-        return candidates.get(0);
-      }
+      formField = formField == null ? header : formField;
+    }
+    if (formField != null) {
+      return formField;
     }
     String columns = String.join(",", required.stream().map(TableReader::getMainName).toList());
     throw new MalformedDataException(
         "%s: the first %s lines have no header with the columns %s"
             .formatted(file, MAX_TITLE_LINES, columns));
+  }
+
+  private static @Nullable Header parseHeader(Path file, int line, List<String> required)
+      throws IOException {
+    List<Header> candidates = new ArrayList<>();
+    for (char separator : new char[] {',', ';', '\t', '|'}) {
+      List<String> labels = readLabels(file, line, separator);
+      List<String> keys = labels.stream().map(label -> toKey(removeUnit(label))).toList();
+      if (required.stream().allMatch(name -> findField(keys, name) >= 0)) {
+        candidates.add(new Header(line, separator, labels, keys));
+      }
+    }
+    return candidates.stream()
+        .min(Comparator.comparingLong(header -> header.countWrongSplits(required)))
+        .orElse(null);
+  }
+
+  /** A single synonym, such as "Contact", can also be a cell of a title. */
+  private static void checkNoLaterHeader(Path file, Header header, List<String> required)
+      throws IOException {
+    if (required.size() != 1 || findField(header.keys, getMainName(required.get(0))) >= 0) {
+      return;
+    }
+    List<String> mainNames = List.of(getMainName(required.get(0)));
+    for (int line = header.line + 1; line <= MAX_TITLE_LINES; line++) {
+      if (parseHeader(file, line, mainNames) != null) {
+        throw new MalformedDataException(
+            "%s: lines %s and %s both look like the header; delete the one that is not"
+                .formatted(file, header.line, line));
+      }
+    }
   }
 
   private static List<String> readLabels(Path file, int line, char separator) throws IOException {

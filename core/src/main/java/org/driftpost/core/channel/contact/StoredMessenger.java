@@ -288,7 +288,26 @@ public record StoredMessenger(
     if (store().reserveSpace(0)) {
       channels().save(channel);
     }
+    if (channel.removed) {
+      eraseIntroducerName(channel);
+    }
     eraseDeleted();
+  }
+
+  /**
+   * Each contact keeps a copy of its introducer's name. An empty one would mean that it has none.
+   */
+  private void eraseIntroducerName(Channel introducer) {
+    List<Channel> others = new ArrayList<>(channels().getAll());
+    others.addAll(channels().getRemoved());
+    for (Channel other : others) {
+      if (other.introducerId == introducer.id && store().reserveSpace(0)) {
+        store().commitIfStagingIsFull();
+        other.setIntroducer(introducer.id, "?");
+        channels().save(other);
+        channels().markChanged(other);
+      }
+    }
   }
 
   @Override

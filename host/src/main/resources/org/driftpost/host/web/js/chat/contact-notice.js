@@ -18,7 +18,6 @@ import { openReplacementDialog } from './exposed-messages.js';
 import { getCondition, hasEndedMembership, isReadOnlyList } from './states.js';
 
 const PRIMARY = { style: 'primary' };
-const REPLACING_KEYS = ['replacement', 'restore'];
 
 const acceptContact = ({ contact_id }, parameters) =>
   changeNode('POST', '/v1/contacts/accept', { contact_id, ...parameters });
@@ -46,7 +45,7 @@ function createIntroductionButtons(contact) {
 function createDecisionButton(key, decide, contact, options) {
   const dialogOptions = { values: contact, isDanger: true, action: () => decide(contact) };
   const openDialog = () =>
-    REPLACING_KEYS.includes(key)
+    key === 'replacement'
       ? openReplacementDialog(key, contact.contact_id, dialogOptions)
       : openFormDialog(key, { ...dialogOptions, children: createParagraph(`${key}.text`, contact) });
   return createButton(`${key}.submit`, openDialog, options);

@@ -39,6 +39,7 @@ class Draft {
     this.contactId = contactId;
     // The store's entry at the last synchronization. The store replaces it after each change.
     this.conversation = getConversation(contactId);
+    // `savedText` is null while the stored draft has the right text under an outdated key.
     this.text = this.savedText = this.conversation.draft;
     // Null until the key of a stored draft has loaded. Until then the draft must not change.
     this.idempotencyKey = this.text ? null : createRandomHex();
@@ -74,6 +75,11 @@ class Draft {
   /** Saves the text, and forgets the last send's outcome if the history could show it. */
   close() {
     if (!this.isSending() && !getConnectionError()) {
+      if (this.isUnconfirmed() && this.text.trim() !== this.dispatched.text.trim()) {
+        // Under the key of that send, the node would take a later, equal text for its repeat.
+        this.idempotencyKey = createRandomHex();
+        this.savedText = this.text ? null : this.savedText;
+      }
       this.dispatched = null;
     }
     this.synchronize();

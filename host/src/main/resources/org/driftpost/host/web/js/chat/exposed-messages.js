@@ -4,7 +4,7 @@ import { callApi } from '../api/client.js';
 import { createElement, createRenderer, createUserText } from '../dom.js';
 import { getConversation, watchMessages } from '../store.js';
 import { createParagraph } from '../widgets/controls.js';
-import { openFormDialog } from '../widgets/dialog.js';
+import { mayOpenDialog, openFormDialog } from '../widgets/dialog.js';
 
 /** Resolves to the direct and group messages that have left for the contact and are unconfirmed. */
 async function listExposedMessages(contactId) {
@@ -42,8 +42,7 @@ export async function openReplacementDialog(key, contactId, { footer, ...options
   ]);
   const loadMessages = async () => renderMessages(await listExposedMessages(contactId));
   await loadMessages();
-  // The user may have gone elsewhere during the load.
-  if (location.hash === hash && !document.querySelector('dialog')) {
+  if (mayOpenDialog(hash)) {
     const children = [createParagraph(`${key}.text`, options.values), element, footer];
     openFormDialog(key, { ...options, children });
     watchMessages(element, loadMessages);

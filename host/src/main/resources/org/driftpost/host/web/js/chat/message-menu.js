@@ -18,16 +18,17 @@ export async function resendMessage({ id }) {
   showToast(translate('message.resent'));
 }
 
-function confirmDeletion({ id, can_cancel: canCancel }) {
+function confirmDeletion({ id, state, can_cancel: canCancel }) {
   let isUnsent = canCancel;
-  const paragraph = createParagraph(isUnsent ? 'delete_message.unsent' : 'delete_message.text');
+  const sentKey = ['queued', 'sent'].includes(state) ? 'delete_message.pending' : 'delete_message.text';
+  const paragraph = createParagraph(isUnsent ? 'delete_message.unsent' : sentKey);
   const deleteMessage = async () => {
     // The message can leave while the dialog is open, and only the node can tell.
     if (isUnsent) {
       await changeNode('POST', '/v1/messages/cancel', { id }).catch((error) => {
         if (error.code === 'already_sent') {
           isUnsent = false;
-          paragraph.replaceWith(createParagraph('delete_message.text'));
+          paragraph.replaceWith(createParagraph(sentKey));
         }
         throw error;
       });

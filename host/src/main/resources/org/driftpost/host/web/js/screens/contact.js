@@ -1,12 +1,13 @@
 // A contact's details, and the actions on the contact.
 
+import { callApi } from '../api/client.js';
 import { forgetDraft } from '../chat/draft.js';
 import { openReplacementDialog } from '../chat/exposed-messages.js';
 import { getCondition, hasEndedMembership } from '../chat/states.js';
 import { createElement, createUserText } from '../dom.js';
 import { formatDayAndTime, translate } from '../i18n.js';
 import { goBack, openScreen } from '../router.js';
-import { changeNode, getConversation, listConversations } from '../store.js';
+import { changeNode, getConversation } from '../store.js';
 import {
   createChoice,
   createField,
@@ -15,7 +16,7 @@ import {
   createParagraph,
   getName,
 } from '../widgets/controls.js';
-import { openFormDialog } from '../widgets/dialog.js';
+import { mayOpenDialog, openFormDialog } from '../widgets/dialog.js';
 import { createLiveScreen } from '../widgets/layout.js';
 
 const MAX_LISTED_NAME_COUNT = 5;
@@ -80,11 +81,13 @@ function getRemovalTextKey(contact) {
   return group.announce_only ? 'group.remove.own_list' : 'group.remove.own_team';
 }
 
-export function confirmRemoval({ contact_id, name }) {
-  const names = listConversations()
-    .filter((other) => other.introduced_by_id === contact_id)
-    .map((other) => other.name);
-
+export async function confirmRemoval({ contact_id, name }) {
+  const { hash } = location;
+  const introduced = await callApi('GET', '/v1/introductions', { contact_id });
+  if (!mayOpenDialog(hash) || !getConversation(contact_id)) {
+    return;
+  }
+  const names = introduced.map((other) => other.name);
   const values = { name, count: names.length, names: joinNames(names, MAX_LISTED_NAME_COUNT) };
   const checkbox = createElement('input', { type: 'checkbox' });
   openFormDialog('remove', {

@@ -59,7 +59,8 @@ function createBody({ trip, place, settings }) {
   return [
     createElement('div.menu', {}, menu),
     createSettingSwitch('private_travel', settings),
-    !IS_APP && createSettingSwitch('stationary', settings),
+    // The app has its own fixes, but a chosen village holds until the next one.
+    (!IS_APP || settings.stationary) && createSettingSwitch('stationary', settings),
   ];
 }
 

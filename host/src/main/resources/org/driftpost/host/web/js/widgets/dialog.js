@@ -72,3 +72,8 @@ export function openChoiceDialog(key, { choices, initialChoice, children, action
     action: () => action(choice),
   });
 }
+
+/** Returns false if the user has left the screen `hash`, or opened a dialog, during a load. */
+export function mayOpenDialog(hash) {
+  return location.hash === hash && !document.querySelector('dialog');
+}

@@ -1,0 +1,8 @@
+# PG28: Deleting a pending message did not say that its sending stops
+
+- **Found by:** an independent test of the page and the commands, by a model.
+- **Symptom:** "It is erased from this phone only", but a member whose copy had not left never got it.
+- **Cause:** The dialog warned only while the whole message could be cancelled.
+- **Fix:** Each pending message gets a text that says so.
+- **Cost:** None.
+- **Test:** `MessageTest`, the deletion of a message that leaves during the dialog
