@@ -45,6 +45,7 @@ public record ListOwner(ChannelContext context, GroupNotices notices) implements
       boolean selected = contacts.contains(channels().find(member.contactId));
       if (selected && !member.isActive()) {
         admit(list, member);
+        member.startSequence = channel.sendOrder.lastSequence;
       } else if (!selected && member.isActive()) {
         remove(list, member);
       }
@@ -73,6 +74,8 @@ public record ListOwner(ChannelContext context, GroupNotices notices) implements
       }
       if (contact != null && member.detectDataLoss(contact.session)) {
         uncover(channel, member);
+        // It may have a new device, which misses none of the messages to the earlier one.
+        member.startSequence = channel.sendOrder.lastSequence;
         repeatNotices(list, member);
         outbox().forgetCancellations(channel);
       }
@@ -115,7 +118,8 @@ public record ListOwner(ChannelContext context, GroupNotices notices) implements
     ByteBuffer output = GroupNotices.startNotice(LIST_KEY, list.id).putLong(member.term);
     GroupNotices.putName(output, channel.name);
     output.put(Ed25519.generatePublicKey(list.signatureKey));
-    output.putLong(channel.sendOrder.stream).putInt(channel.sendOrder.lastSequence);
+    output.putLong(channel.sendOrder.stream);
+    output.putInt(Math.min(member.startSequence, channel.sendOrder.lastSequence));
     SendChain chain = item < 0 ? list.sendChain : null;
     output.putLong(chain == null ? 0 : list.keyVersion);
     if (chain != null) {
@@ -245,18 +249,25 @@ public record ListOwner(ChannelContext context, GroupNotices notices) implements
         // A pending notice with the old key may be the member's only invitation, and may not
         // arrive.
         member.addDueItem(INVITATION);
-        if (notices.findPending(contact, list.id, list.getKeyItem()) == null) {
-          uncover(channel, member);
-        }
+        // That notice is not repeated, so it covers only the messages that expire no later.
+        OutboxEntry notice = notices.findPending(contact, list.id, list.getKeyItem());
+        uncover(channel, member, notice == null ? 0 : notice.expirySeconds);
       }
       member.deviceHash = 0;
     }
   }
 
   private void uncover(Channel channel, GroupMember member) {
+    uncover(channel, member, 0);
+  }
+
+  /** Makes the member need a copy of each message that expires after {@code limitSeconds}. */
+  private void uncover(Channel channel, GroupMember member, long limitSeconds) {
     int index = channel.getGroup().members.indexOf(member);
     for (OutboxEntry entry : channel.pendingMessages) {
-      if (outbox().isPending(entry) && entry.getProgress().isCovered(index)) {
+      if (outbox().isPending(entry)
+          && entry.expirySeconds > limitSeconds
+          && entry.getProgress().isCovered(index)) {
         entry.getProgress().uncover(index, entry.hasAnyFlag(OutboxEntry.LEFT));
         outbox().saveProgress(entry);
       }

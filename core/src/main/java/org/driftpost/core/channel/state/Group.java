@@ -207,6 +207,8 @@ public final class Group {
       member.answered = false;
       member.decided = false;
       member.askedSeconds = 0;
+      // A restore starts a new stream, all of which is for the present members.
+      member.startSequence = announceOnly && isOwned() ? 0 : member.startSequence;
     }
   }
 

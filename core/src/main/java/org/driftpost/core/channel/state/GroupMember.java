@@ -22,6 +22,7 @@ public final class GroupMember {
   private static final int HAS_ENTRY = 4;
   private static final int DECIDED = 8;
   private static final int UNTRUSTED = 16;
+  private static final int HAS_START_SEQUENCE = 32;
 
   /** 0 while no contact has the member's device. */
   public long contactId;
@@ -36,6 +37,12 @@ public final class GroupMember {
 
   /** The first epoch of the list's current key that the member may have. */
   public int firstEpoch;
+
+  /**
+   * At a list's owner, the last number of the current stream that was not for this member. The
+   * maximum if that is unknown.
+   */
+  public int startSequence = Packet.MAX_SEQUENCE;
 
   /** The contact's packed zones when a list's message last went to them. */
   public int zones = Zones.UNKNOWN;
@@ -154,19 +161,32 @@ public final class GroupMember {
   }
 
   int getMaxEncodedBytes() {
-    return FIXED_BYTES + 1 + dueItems.length * 4 + (entry == null ? 0 : RosterEntry.MAX_BYTES);
+    return FIXED_BYTES
+        + 1
+        + dueItems.length * 4
+        + (entry == null ? 0 : RosterEntry.MAX_BYTES)
+        + (hasStartSequence() ? Integer.BYTES : 0);
+  }
+
+  /** The record of the largest list has no space for that of each former member. */
+  private boolean hasStartSequence() {
+    return !ended && startSequence != Packet.MAX_SEQUENCE;
   }
 
   void encode(ByteBuffer output) {
     output.putLong(contactId).putLong(term).putInt(deviceHash).putInt(sessionMark).putInt(zones);
     output.putShort((short) firstEpoch);
     int flags = (ended ? ENDED : 0) | (answered ? ANSWERED : 0) | (decided ? DECIDED : 0);
+    flags |= hasStartSequence() ? HAS_START_SEQUENCE : 0;
     output.put((byte) (flags | (untrusted ? UNTRUSTED : 0) | (entry != null ? HAS_ENTRY : 0)));
     if (entry != null) {
       entry.encode(output);
     }
     Fields.putVarint(output, dueItems.length);
     output.put(Pack.intToBigEndian(dueItems));
+    if (hasStartSequence()) {
+      output.putInt(startSequence);
+    }
   }
 
   static GroupMember decode(ByteBuffer input) {
@@ -183,6 +203,9 @@ public final class GroupMember {
     member.decided = (flags & DECIDED) != 0;
     member.untrusted = (flags & UNTRUSTED) != 0;
     member.dueItems = Fields.getInts(input, Fields.getVarint(input));
+    if ((flags & HAS_START_SEQUENCE) != 0) {
+      member.startSequence = input.getInt();
+    }
     return member;
   }
 }
