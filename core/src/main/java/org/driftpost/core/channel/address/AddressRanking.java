@@ -3,6 +3,8 @@ package org.driftpost.core.channel.address;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.ReceiveWindow;
 import org.driftpost.core.channel.state.Recovery;
@@ -148,17 +150,22 @@ final class AddressRanking {
    * Returns the windows in which {@code chains} can have an envelope until {@code untilSeconds}.
    */
   static List<ReceiveWindow> listWindows(
-      ZoneResolver zones, List<ReceiveChain> chains, long nowSeconds, long untilSeconds) {
+      ZoneResolver zones,
+      Channels channels,
+      List<ReceiveChain> chains,
+      long nowSeconds,
+      long untilSeconds) {
     List<ReceiveWindow> windows = new ArrayList<>();
     int firstEpoch = Epochs.getOldestLiveEpoch(nowSeconds);
     int lastEpoch = Epochs.getEpoch(untilSeconds + Epochs.CLOCK_SKEW_SECONDS);
     for (ReceiveChain chain : chains) {
+      Channel sender = getSender(channels, chain.channel);
       // A sender that has used today's recovery addresses goes on to tomorrow's.
       int endEpoch = chain.kind.isPermanent() ? Epochs.getEpoch(untilSeconds) + 1 : lastEpoch;
       for (int epoch = chain.getSendingEpoch(firstEpoch);
           epoch <= chain.getSendingEpoch(endEpoch);
           epoch++) {
-        IntArrayList receivingZones = zones.getReceivingZones(chain.channel, epoch);
+        IntArrayList receivingZones = zones.getReceivingZones(sender, epoch);
         for (int index = 0; index < receivingZones.size(); index++) {
           ReceiveWindow window = chain.getWindow(epoch, receivingZones.get(index));
           if (window != null) {
@@ -168,6 +175,12 @@ final class AddressRanking {
       }
     }
     return windows;
+  }
+
+  /** A list's owner addresses the zones that it knows from its contact channel. */
+  private static Channel getSender(Channels channels, Channel channel) {
+    Channel owner = channel.group == null ? null : channels.find(channel.group.ownerId);
+    return owner == null ? channel : owner;
   }
 
   private void addCursors(ReceiveWindow window) {

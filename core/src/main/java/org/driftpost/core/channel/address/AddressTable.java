@@ -195,7 +195,7 @@ public final class AddressTable {
     long untilSeconds = (rankingPeriod + 1) * RANKING_PERIOD_SECONDS - 1;
     long nowSeconds = clock.getNowSeconds();
     List<ReceiveWindow> windows =
-        AddressRanking.listWindows(zones, chains, nowSeconds, untilSeconds);
+        AddressRanking.listWindows(zones, channels, chains, nowSeconds, untilSeconds);
     windows.forEach(local::addWindow);
     for (ReceiveChain chain : chains) {
       if (chain.kind == ReceiveChain.Kind.RECOVERY) {

@@ -367,11 +367,23 @@ public record ContactManager(
       pairs.connect(channel, invitation.staticKey(), invitation.zone());
     } else if (notice.type() == Notice.Type.INTRODUCTION_TO_INITIATOR) {
       handshaker.acceptInvitation(channel.session, invitation);
+    } else if (introducer != null && mayHaveNamedFormerZone(introducer, invitation)) {
+      // Message 1 would go to a zone that this node has left.
+      pairs.connect(channel, invitation.staticKey(), invitation.zone());
     } else {
       channel.session.setPeerStaticKey(invitation.staticKey());
       channel.zones.setPeerZones(Zones.pack(invitation.zone(), -1));
       handshaker.awaitInitiation(channel.session, invitation);
     }
+  }
+
+  /**
+   * Returns whether the other half of {@code invitation} may name a zone that this node has left.
+   */
+  private boolean mayHaveNamedFormerZone(Channel introducer, Invitation invitation) {
+    // The first epoch precedes that of the introduction.
+    return Zones.getHome(introducer.zones.announced) != Zones.getHome(zones().getOwnZones())
+        || introducer.zones.hasFormerZoneAfter(invitation.firstEpoch());
   }
 
   /**

@@ -97,7 +97,7 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
   /** Only a pending message of the owner keeps the interval from growing to months. */
   private long getIntervalSeconds(Channel channel) {
     int doublingCount = Math.min(channel.zones.searchCount, MAX_DOUBLING_COUNT);
-    if (channel.pendingMessages.stream().noneMatch(this::isPendingMessage)) {
+    if (!hasPendingMessage(channel)) {
       return (long) Timeouts.MAX_TIMER_SECONDS << doublingCount;
     }
     long firstSeconds =
@@ -105,6 +105,21 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
     return mayHaveMissedAMove(channel)
         ? Math.min(firstSeconds << doublingCount, Timeouts.MAX_TIMER_SECONDS)
         : Timeouts.MAX_TIMER_SECONDS;
+  }
+
+  /** A message to a group is pending in the group's channel, with or without a member's copy. */
+  private boolean hasPendingMessage(Channel contact) {
+    return contact.pendingMessages.stream().anyMatch(this::isPendingMessage)
+        || groups().getAll().stream().anyMatch(group -> hasPendingGroupMessage(group, contact));
+  }
+
+  private boolean hasPendingGroupMessage(Channel group, Channel contact) {
+    int index = group.pendingMessages.isEmpty() ? -1 : group.getGroup().findIndex(contact.id);
+    return index >= 0
+        && group.pendingMessages.stream()
+            .filter(this::isPendingMessage)
+            .map(OutboxEntry::getProgress)
+            .anyMatch(progress -> progress.isRecipient(index) && progress.isOutstanding(index));
   }
 
   private boolean isPendingMessage(OutboxEntry entry) {
