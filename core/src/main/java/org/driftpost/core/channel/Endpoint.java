@@ -86,6 +86,7 @@ public final class Endpoint {
   private final DirectDelivery direct;
   private final UnsentResets unsentResets;
   private final Scheduler scheduler;
+  private final Transmitter transmitter;
   private final Maintenance maintenance;
   private final MessageComposer composer;
 
@@ -143,7 +144,7 @@ public final class Endpoint {
     KeyUpdater keyUpdater = new KeyUpdater(context, handshaker);
     packets = new PacketBuilder(context, keyUpdater);
     unsentResets = new UnsentResets(context);
-    Transmitter transmitter = new Transmitter(context, packets, unsentResets);
+    transmitter = new Transmitter(context, packets, unsentResets);
     transmitter.reloadEnvelopes();
     ZoneUpdater zoneUpdater =
         new ZoneUpdater(context, transmitter, new ContactSearch(context, transmitter));
@@ -272,6 +273,7 @@ public final class Endpoint {
   /** Stages that a copy of this node's envelope at {@code address} leaves, or may have left. */
   public void handleEnvelopeSent(long address) {
     outbox.handleEnvelopeSent(address);
+    transmitter.handleEnvelopeSent(address);
     unsentResets.handleEnvelopeSent(address);
   }
 

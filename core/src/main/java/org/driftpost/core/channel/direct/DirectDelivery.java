@@ -51,7 +51,10 @@ public record DirectDelivery(
     if (chain.kind.carriesMessages()) {
       // Repeated acknowledgments must leave the slot's space to packets.
       int usefulBytes = packet.getEncodedBytes() + Receipts.getPendingBytes(chain.channel);
-      packets.receipts().fillPacket(chain.channel, packet, Math.min(usefulBytes, maxBytes));
+      receipts()
+          .markSent(
+              chain.channel,
+              receipts().fillPacket(chain.channel, packet, Math.min(usefulBytes, maxBytes)));
     }
     return packet;
   }
@@ -140,7 +143,10 @@ public record DirectDelivery(
           packets.getPreferredBytes(channel, packet, true)
               + packet.getStatusBytes()
               + (offer.session().keyUpdate == null ? 0 : KeyShare.OPTION_BYTES);
-      packets.fillPacket(channel, packet, Math.min(maxBytes, preferredBytes), true);
+      receipts()
+          .markSent(
+              channel,
+              packets.fillPacket(channel, packet, Math.min(maxBytes, preferredBytes), true));
       channel.sealedListReceipts.clear();
 
       if (packet.keyShare != null) {

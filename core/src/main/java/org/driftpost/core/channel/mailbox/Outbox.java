@@ -108,6 +108,11 @@ public final class Outbox {
     return entry != null && entry.messageId == messageId && entry.isListed() ? entry : null;
   }
 
+  /** Returns the pending entry that has an envelope at {@code address}, or null. */
+  public @Nullable OutboxEntry findByAddress(long address) {
+    return pendingByAddress.get(address);
+  }
+
   public @Nullable OutboxEntry findByKey(@Nullable String idempotencyKey) {
     return idempotencyKey == null
         ? null

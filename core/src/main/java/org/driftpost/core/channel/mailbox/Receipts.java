@@ -1,6 +1,8 @@
 package org.driftpost.core.channel.mailbox;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ChannelStore;
@@ -30,7 +32,7 @@ public record Receipts(ChannelStore store, Channels channels, Timeouts timeouts)
 
   /** Makes the sent acknowledgment of a loaded {@code entry} available for repetition. */
   static void addSent(InboxEntry entry) {
-    addRecent(entry.channel, new int[] {(int) entry.messageId});
+    addRecent(entry.channel, Collections.singletonList(entry));
     addSealedListReceipt(entry);
   }
 
@@ -77,7 +79,7 @@ public record Receipts(ChannelStore store, Channels channels, Timeouts timeouts)
 
   /** A new session numbers its pending messages anew, so each must come again to leave no gap. */
   public void dropPending(Channel channel) {
-    takePendingIds(channel.pendingReceipts, Integer.MAX_VALUE);
+    markSent(channel, selectLatest(channel.pendingReceipts, Integer.MAX_VALUE));
     channel.setRecentReceipts(Packet.NO_IDS);
   }
 
@@ -88,10 +90,11 @@ public record Receipts(ChannelStore store, Channels channels, Timeouts timeouts)
   }
 
   /**
-   * Fills {@code packet} up to {@code maxBytes}, and stages what it holds as sent. Space that
-   * remains repeats recent acknowledgments, in case their packet was lost.
+   * Fills {@code packet} up to {@code maxBytes}. Space that remains repeats recent acknowledgments,
+   * in case their packet was lost. Returns the pending acknowledgments that it holds, which stay
+   * pending until {@link #markSent}.
    */
-  public void fillPacket(Channel channel, Packet packet, int maxBytes) {
+  public List<InboxEntry> fillPacket(Channel channel, Packet packet, int maxBytes) {
     int[] refusals = channel.pendingRefusals;
     if (refusals.length > 0) {
       packet.refusals =
@@ -103,30 +106,43 @@ public record Receipts(ChannelStore store, Channels channels, Timeouts timeouts)
           Arrays.copyOfRange(refusals, packet.refusals.length, refusals.length));
     }
     int capacity = Packet.getIdCapacity(maxBytes - packet.getEncodedBytes());
-    packet.acknowledgments =
-        truncate(addRecent(channel, takePendingIds(channel.pendingReceipts, capacity)), capacity);
+    List<InboxEntry> selected = selectLatest(channel.pendingReceipts, capacity);
+    packet.acknowledgments = truncate(prependIds(selected, channel.recentReceipts), capacity);
+    return selected;
   }
 
-  /** Removes at most {@code maxCount} entries from {@code pending}, and stages them as sent. */
-  private int[] takePendingIds(List<InboxEntry> pending, int maxCount) {
-    int[] ids = new int[Math.min(maxCount, pending.size())];
-    for (int i = 0; i < ids.length; i++) {
-      InboxEntry entry = pending.remove(pending.size() - 1);
+  /** Stages the acknowledgments of {@code entries} as sent, as far as they are still pending. */
+  public void markSent(Channel channel, List<InboxEntry> entries) {
+    List<InboxEntry> sent = new ArrayList<>(entries.size());
+    for (InboxEntry entry : entries) {
+      int index = channel.pendingReceipts.lastIndexOf(entry);
+      if (index < 0) {
+        continue;
+      }
+      sent.add(channel.pendingReceipts.remove(index));
       if (entry.recordId >= 0) {
         entry.changeFlags(store, 0, InboxEntry.RECEIPT_PENDING);
         addSealedListReceipt(entry);
       }
-
-      ids[i] = (int) entry.messageId;
     }
-    return ids;
+    addRecent(channel, sent);
   }
 
-  /** Remembers {@code ids} as sent, and returns them followed by the earlier ones. */
-  private static int[] addRecent(Channel channel, int[] ids) {
-    int[] combined = org.bouncycastle.util.Arrays.concatenate(ids, channel.recentReceipts);
-    channel.setRecentReceipts(truncate(combined, MAX_RECENT_COUNT));
-    return combined;
+  /** Returns the last {@code maxCount} entries, the latest first. */
+  private static List<InboxEntry> selectLatest(List<InboxEntry> pending, int maxCount) {
+    List<InboxEntry> latest =
+        new ArrayList<>(pending.subList(Math.max(0, pending.size() - maxCount), pending.size()));
+    Collections.reverse(latest);
+    return latest;
+  }
+
+  private static void addRecent(Channel channel, List<InboxEntry> sent) {
+    channel.setRecentReceipts(truncate(prependIds(sent, channel.recentReceipts), MAX_RECENT_COUNT));
+  }
+
+  private static int[] prependIds(List<InboxEntry> entries, int[] ids) {
+    return org.bouncycastle.util.Arrays.concatenate(
+        entries.stream().mapToInt(entry -> (int) entry.messageId).toArray(), ids);
   }
 
   /** Starts the delay after which a receipt goes out alone, unless one is running. */

@@ -1,12 +1,15 @@
 package org.driftpost.core.channel.protocol;
 
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.stream.Stream;
 import org.driftpost.core.channel.mailbox.Receipts;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.HandshakeKeys;
+import org.driftpost.core.channel.state.InboxEntry;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.Session;
@@ -118,10 +121,11 @@ public record PacketBuilder(ChannelContext context, KeyUpdater keyUpdater)
   }
 
   /**
-   * Adds options, the most valuable first, up to {@code maxBytes}, and stages them as sent. The
-   * caller saves the channel if the packet gets a key share.
+   * Adds options, the most valuable first, up to {@code maxBytes}. Returns the acknowledgments for
+   * {@link Receipts#markSent}. The caller saves the channel if the packet gets a key share.
    */
-  public void fillPacket(Channel channel, Packet packet, int maxBytes, boolean withReceipts) {
+  public List<InboxEntry> fillPacket(
+      Channel channel, Packet packet, int maxBytes, boolean withReceipts) {
     int receiptBytes = withReceipts ? Receipts.getPendingBytes(channel) : 0;
     if (needsStatus(channel, packet)) {
       addStatus(packet, maxBytes);
@@ -132,10 +136,10 @@ public record PacketBuilder(ChannelContext context, KeyUpdater keyUpdater)
       packet.keyShare = keyUpdater.takeShare(channel.session);
     }
     addStatus(packet, maxBytes - receiptBytes);
-    if (withReceipts) {
-      receipts().fillPacket(channel, packet, maxBytes);
-    }
     channel.setReplyPending(channel.replyPending && !packet.hasStatus);
+    return withReceipts
+        ? receipts().fillPacket(channel, packet, maxBytes)
+        : Collections.emptyList();
   }
 
   private static boolean needsStatus(Channel channel, Packet packet) {

@@ -187,7 +187,12 @@ public record Scheduler(
   }
 
   private boolean needsReceipt(Channel channel) {
-    return context.policy().sendsReceipts() ? channel.hasPendingReceipt() : channel.replyPending;
+    return channel.replyPending
+        || (context.policy().sendsReceipts()
+            && (channel.pendingRefusals.length > 0
+                || !channel
+                    .getCarriedReceipts(clock().getWallSeconds())
+                    .containsAll(channel.pendingReceipts)));
   }
 
   /** Returns whether a direct exchange with the contact would carry anything. */

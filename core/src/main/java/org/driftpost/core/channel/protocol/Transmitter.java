@@ -2,11 +2,13 @@ package org.driftpost.core.channel.protocol;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.driftpost.core.channel.state.Carrier.Priority;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.HandshakeKeys;
+import org.driftpost.core.channel.state.InboxEntry;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.PendingHandshake;
 import org.driftpost.core.channel.state.ReceiveChain;
@@ -33,6 +35,9 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
 
   /** An envelope, with the source and the index of its address. */
   private record Sealed(byte[] envelope, Transmission.Address address, int index) {}
+
+  /** The size class of a filled packet, and the pending acknowledgments that it holds. */
+  private record Options(int sizeClass, List<InboxEntry> receipts) {}
 
   /**
    * Gives a new entry its ID and lifetime, stores it, and seals it if the channel can send. The
@@ -89,13 +94,54 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
         Arrays.stream(destinations).filter(zone -> !Zones.covers(coveredZones, zone)).toArray();
     if (newDestinations.length > 0) {
       Packet packet = packets.createMessage(entry, text);
-      int sizeClass = addOptions(channel, packet, newDestinations.length == destinations.length);
+      int sizeClass =
+          addMessageOptions(entry, packet, newDestinations.length == destinations.length);
       for (int zone : newDestinations) {
         sendMessageToZone(entry, chain, packet, zone, sizeClass);
       }
     }
     outbox().save(entry, text);
     return true;
+  }
+
+  /** Returns the size class. Only one envelope of a burst grows for the same acknowledgments. */
+  private int addMessageOptions(OutboxEntry entry, Packet packet, boolean goesToAllZones) {
+    Channel channel = entry.channel;
+    entry.getTransmission().setCarriedReceipts(Collections.emptyList());
+    List<InboxEntry> pending = channel.pendingReceipts;
+    boolean growsForReceipts =
+        pending.isEmpty()
+            || !channel
+                .getCarriedReceipts(clock().getWallSeconds())
+                .contains(pending.get(pending.size() - 1));
+    Options options = addOptions(channel, packet, goesToAllZones, growsForReceipts);
+    // An envelope with a shorter lifetime may expire on a route that a receipt would complete.
+    if (packet.getEndSeconds() + Durations.HOUR_SECONDS
+        >= packet.sealedSeconds + Envelope.MAX_TTL_SECONDS) {
+      entry.getTransmission().setCarriedReceipts(options.receipts());
+      if (growsForReceipts) {
+        channel.setReceiptCarrier(entry);
+      }
+    }
+    return options.sizeClass();
+  }
+
+  /**
+   * Stages the acknowledgments in a message's envelope as sent; until now it could be withdrawn.
+   */
+  public void handleEnvelopeSent(long address) {
+    OutboxEntry entry = outbox().findByAddress(address);
+    if (entry == null) {
+      return;
+    }
+    Transmission transmission = entry.getTransmission();
+    List<Transmission.Address> addresses = transmission.addresses;
+    if (!transmission.carriedReceipts.isEmpty()
+        && entry.channel.session.sendsOn(transmission.sessionId)
+        && addresses.get(addresses.size() - 1).computeValue() == address) {
+      receipts().markSent(entry.channel, transmission.carriedReceipts);
+      transmission.setCarriedReceipts(Collections.emptyList());
+    }
   }
 
   private void sendMessageToZone(
@@ -321,9 +367,12 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
       return false;
     }
     Packet packet = packets.createPacket(channel, Packet.Kind.RECEIPT);
-    int sizeClass = addOptions(channel, packet, true);
+    Options options = addOptions(channel, packet, true, true);
+    receipts().markSent(channel, options.receipts());
     for (int zone : destinations) {
-      carrier().addOwnEnvelope(seal(channel, chain, packet, zone, sizeClass).envelope(), priority);
+      carrier()
+          .addOwnEnvelope(
+              seal(channel, chain, packet, zone, options.sizeClass()).envelope(), priority);
       context.counters().add(Counter.RECEIPTS_SENT, 1);
     }
     return true;
@@ -375,12 +424,14 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
   }
 
   /**
-   * Fills {@code packet} with options up to the size class that it returns. They then count as
-   * sent, and the contact may be in either of its zones, so each zone gets the same packet.
+   * Fills {@code packet} with options. They are sent once, and the contact may be in either of its
+   * zones, so each zone gets the same packet.
    */
-  private int addOptions(Channel channel, Packet packet, boolean goesToAllZones) {
-    boolean withReceipts = goesToAllZones && context.policy().sendsReceipts();
-    int preferredBytes = packets.getPreferredBytes(channel, packet, withReceipts);
+  private Options addOptions(
+      Channel channel, Packet packet, boolean allowsReceipts, boolean growsForReceipts) {
+    boolean withReceipts = allowsReceipts && context.policy().sendsReceipts();
+    int preferredBytes =
+        packets.getPreferredBytes(channel, packet, withReceipts && growsForReceipts);
     int sizeClass = Envelope.selectSizeClass(ENVELOPE_OVERHEAD_BYTES + preferredBytes);
     if (sizeClass == Envelope.SIZE_CLASS_COUNT - 1
         && packet.kind == Packet.Kind.MESSAGE
@@ -389,8 +440,7 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
       sizeClass = Math.max(sizeClass - 1, selectSizeClass(packet));
     }
     int maxBytes = Envelope.getSizeClassBytes(sizeClass) - ENVELOPE_OVERHEAD_BYTES;
-    packets.fillPacket(channel, packet, maxBytes, withReceipts);
-    return sizeClass;
+    return new Options(sizeClass, packets.fillPacket(channel, packet, maxBytes, withReceipts));
   }
 
   private static int selectSizeClass(Packet packet) {

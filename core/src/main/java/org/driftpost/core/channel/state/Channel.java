@@ -2,6 +2,7 @@ package org.driftpost.core.channel.state;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
@@ -108,6 +109,9 @@ public final class Channel {
   /** Inbox entries whose acknowledgment has not been sent. */
   public final List<InboxEntry> pendingReceipts = new ArrayList<>(0);
 
+  /** The message whose envelope was made large enough for {@link #pendingReceipts}. */
+  private @Nullable OutboxEntry receiptCarrier;
+
   /** The latest list entries whose acknowledgment was sealed in an envelope, oldest first. */
   public final List<InboxEntry> sealedListReceipts = new ArrayList<>(0);
 
@@ -210,6 +214,15 @@ public final class Channel {
     return replyPending || !pendingReceipts.isEmpty() || pendingRefusals.length > 0;
   }
 
+  /** Returns the acknowledgments that wait in a pending message's envelope, the latest first. */
+  public List<InboxEntry> getCarriedReceipts(long wallSeconds) {
+    return receiptCarrier != null
+            && receiptCarrier.isPending(wallSeconds)
+            && session.sendsOn(receiptCarrier.getTransmission().sessionId)
+        ? receiptCarrier.getTransmission().carriedReceipts
+        : Collections.emptyList();
+  }
+
   /** Forgets the contact's device: its keys, its zones and every handshake with it. */
   public void forgetDevice() {
     receiveOrder.startSession(getDeviceHash());
@@ -309,6 +322,10 @@ public final class Channel {
 
   public void setPendingRefusals(int[] pendingRefusals) {
     this.pendingRefusals = pendingRefusals;
+  }
+
+  public void setReceiptCarrier(OutboxEntry entry) {
+    receiptCarrier = entry;
   }
 
   public void setRecentReceipts(int[] recentReceipts) {

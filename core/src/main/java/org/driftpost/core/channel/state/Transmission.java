@@ -2,6 +2,7 @@ package org.driftpost.core.channel.state;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.Fields;
@@ -52,6 +53,12 @@ public final class Transmission {
   /** Whether it comes from the disk, whose flag for a copy that has left may lag. Not stored. */
   public boolean loaded;
 
+  /**
+   * The acknowledgments that count as sent once the last of {@link #addresses} has left. Not
+   * stored.
+   */
+  public List<InboxEntry> carriedReceipts = Collections.emptyList();
+
   /** Returns a transmission without envelopes, which still knows whether it comes from the disk. */
   public Transmission restart() {
     Transmission next = new Transmission();
@@ -96,6 +103,10 @@ public final class Transmission {
   public void setLatestAddress(int sendChainNumber, int addressIndex) {
     chainNumber = sendChainNumber;
     index = addressIndex;
+  }
+
+  public void setCarriedReceipts(List<InboxEntry> receipts) {
+    carriedReceipts = receipts;
   }
 
   public void addTimeouts(int count) {

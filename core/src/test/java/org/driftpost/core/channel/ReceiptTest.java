@@ -1,0 +1,83 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.driftpost.core.channel.api.SentMessage.State;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Acknowledgments reach the sender whatever becomes of the message whose envelope holds them. */
+class ReceiptTest extends GroupFixture {
+  private static final int MESSAGE_COUNT = 10;
+
+  @BeforeEach
+  void deliverListMessages() {
+    bob = addContact("bob");
+    createGroup(true, "bob");
+    for (int index = 0; index < MESSAGE_COUNT; index++) {
+      alice.send("group", "text " + index);
+      bob.fetch(alice.takeEnvelopes());
+    }
+    assertThat(bob.receiveTexts()).hasSize(MESSAGE_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void receiptsOutliveACancelledReply(boolean restarts) {
+    long replyId = bob.send("alice", "ok");
+    if (restarts) {
+      bob.restart();
+    }
+    bob.getMessenger().cancelMessage(replyId);
+
+    exchangeAll(RECEIPT_HOURS);
+
+    assertAllDelivered();
+  }
+
+  @Test
+  void receiptsOutliveADeletedReply() {
+    bob.getMessenger().deleteMessage(bob.send("alice", "ok"));
+
+    exchangeAll(RECEIPT_HOURS);
+
+    assertAllDelivered();
+  }
+
+  @Test
+  void receiptsOutliveAReplyThatExpiresInTransit() {
+    bob.getMessenger().send("alice", new byte[1], HOUR_SECONDS, null);
+    bob.takeEnvelopes();
+
+    exchangeAll(RECEIPT_HOURS);
+
+    assertAllDelivered();
+  }
+
+  @Test
+  void replyThatHasLeftSavesTheReceiptEnvelope() {
+    bob.send("alice", "ok");
+    alice.fetch(bob.takeEnvelopes());
+    clock.advanceSeconds(RECEIPT_HOURS * HOUR_SECONDS);
+
+    assertThat(bob.takeEnvelopes()).isEmpty();
+    assertAllDelivered();
+  }
+
+  @Test
+  void onlyOneEnvelopeOfABurstGrowsForReceipts() {
+    bob.send("alice", "first");
+    bob.send("alice", "later");
+
+    List<byte[]> envelopes = bob.takeEnvelopes();
+
+    assertThat(envelopes.get(1)).hasSizeLessThan(envelopes.get(0).length);
+  }
+
+  private void assertAllDelivered() {
+    assertThat(alice.getOutboxStates()).hasSize(MESSAGE_COUNT).containsOnly(State.DELIVERED);
+  }
+}
