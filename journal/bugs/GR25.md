@@ -10,4 +10,6 @@
 
 **Cost.** One byte in each handshake. If the 0.3.0 phone had removed its first contact, this node keeps a dead one beside the new, as 0.3.0 did. One of the 0.3.0 phone's two contacts still ends if this node accepts under the contact's own name, or if a team or an introduction made the first and the reply is unanswered for 2 h.
 
+**Why the rest stays.** 0.3.0 sends the same handshake whether it keeps, has removed or has replaced its first contact. So this node cannot tell a dead first session from an idle one. Under the contact's own name the owner asks for one contact, and a contact has one session; keeping the old one would leave the usual case, a dead first session, unrepaired.
+
 **Test.** `MixedReleaseReconnectionTest`, `reconnection_with_0_3_0_phone.py`.

@@ -1,5 +1,7 @@
 package org.driftpost.core.channel.contact;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import java.util.List;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
@@ -81,27 +83,28 @@ public record ContactMerger(ChannelContext context, Transmitter transmitter)
     channels().requestResendScan(primary);
   }
 
-  /** The messages of the contact that has written to the device keep their numbers. */
+  /** A message keeps its number if the device may know its stream, and no other has that stream. */
   private void moveSentMessages(Channel duplicate, Channel primary) {
     List<OutboxEntry> moved = listEntries(duplicate);
+    Set<Long> movedStreams =
+        moved.stream().filter(entry -> entry.sequence > 0).map(entry -> entry.stream).collect(Collectors.toSet());
+    boolean isNewDevice = primary.deviceHistory.endsWithOtherDevice(duplicate.getDeviceHash());
+    List<OutboxEntry> conflicting = listEntries(primary);
+    conflicting.removeIf(entry -> entry.sequence == 0 || !(isNewDevice || movedStreams.contains(entry.stream)));
     boolean keepsNumbers =
         moved.stream().anyMatch(entry -> entry.sequence > 0 && entry.hasEverLeft())
-            && (primary.deviceHistory.endsWithOtherDevice(duplicate.getDeviceHash())
-                || (hasPendingMessage(duplicate) && !hasPendingMessage(primary)));
+            && (isNewDevice || (hasPendingMessage(moved) && !hasPendingMessage(conflicting)));
     if (keepsNumbers) {
       primary.sendOrder.continueOrder(duplicate.sendOrder, clock().getNowSeconds(), random());
       channels().save(primary);
-      List<OutboxEntry> numbered = listEntries(primary);
-      numbered.removeIf(entry -> entry.sequence == 0 || entry.parent != null);
-      moveEntries(numbered, primary, false);
+      moveEntries(conflicting, primary, false);
     }
     moveEntries(moved, primary, keepsNumbers);
     duplicate.pendingMessages.clear();
   }
 
-  private boolean hasPendingMessage(Channel contact) {
-    return contact.pendingMessages.stream()
-        .anyMatch(entry -> entry.isListed() && outbox().isPending(entry));
+  private boolean hasPendingMessage(List<OutboxEntry> entries) {
+    return entries.stream().anyMatch(entry -> entry.isListed() && outbox().isPending(entry));
   }
 
   private void moveEntries(List<OutboxEntry> entries, Channel primary, boolean keepsNumbers) {

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.contact;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -202,6 +203,9 @@ public record PairHandshakes(
       // Of two crossed handshakes, that of the lower key goes on.
       channel.zones.setPeerZones(packet.senderZones);
       handshaker.queueHandshake(session, own);
+      if (isProbe) {
+        delayHandshake(session);
+      }
     } else if (session.recoveryKeys.acceptsRoot()) {
       if (awaitsInviter(channel)) {
         detachInvitation(channel);
@@ -211,8 +215,7 @@ public record PairHandshakes(
         return answer(channel, key, packet);
       }
       connect(channel, key, zone);
-      // The device takes a message 1 for stale if it has heard the ended session in that second.
-      channel.session.scheduleHandshakes(clock().getNowSeconds() + 1);
+      delayHandshake(channel.session);
     } else if (channel.restriction == null
         || (channel.hasRestriction(DeviceRestriction.Kind.RECONNECT_DECLINED)
             && channel.restriction.sourceId() != sessionId)) {
@@ -222,6 +225,11 @@ public record PairHandshakes(
       channels().markChanged(channel);
     }
     return Outcome.APPLIED;
+  }
+
+  /** The device takes a message 1 for stale if it has heard the ended session in that second. */
+  private void delayHandshake(Session session) {
+    session.scheduleHandshakes(clock().getNowSeconds() + 1);
   }
 
   /**
@@ -271,7 +279,7 @@ public record PairHandshakes(
             Objects.requireNonNull(session.findReceiveChain(Kind.INVITATION, 0)), packet);
     session.receiveChains.removeIf(chain -> chain.kind == Kind.INVITATION);
     session.forgetInvitation();
-    boolean wasAnswered = hasAbandonedSession(channel, HandshakeKeys.getSessionId(packet.body));
+    boolean wasAnswered = hasAbandonedSession(HandshakeKeys.getSessionId(packet.body));
     if (outcome == Outcome.APPLIED && wasAnswered && packet.mergesContacts) {
       channel.receiveOrder.resumeLatestStream(channel.getDeviceHash());
     }
@@ -293,12 +301,12 @@ public record PairHandshakes(
     return outcome;
   }
 
-  private boolean hasAbandonedSession(Channel channel, long sessionId) {
-    return channel.hasAbandonedSession(sessionId)
-        || channels().getRemoved().stream().anyMatch(other -> other.hasAbandonedSession(sessionId));
+  private boolean hasAbandonedSession(long sessionId) {
+    return Stream.concat(channels().getAll().stream(), channels().getRemoved().stream())
+        .anyMatch(channel -> channel.hasAbandonedSession(sessionId));
   }
 
-  private void listen(Channel channel) {
+private void listen(Channel channel) {
     byte[] key = Objects.requireNonNull(channel.session.peerStaticKey);
     channel.session.addReceiveChain(Kind.PAIR, 0, createInvitation(key, 0, key).createKeyChain());
     channels().markRekeyed(channel);

@@ -63,14 +63,13 @@ public final class SendOrder {
   }
 
   /**
-   * Takes over the streams of {@code other}, which the contact's device knows, for a new session.
+   * Starts a session after the streams of this order and of {@code other}.
    */
   public void continueOrder(SendOrder other, long nowSeconds, RandomSource random) {
-    stream = other.stream;
-    lastSequence = other.lastSequence;
     baseStream = other.baseStream;
     baseSequence = other.baseSequence;
-    startSession(nowSeconds, random);
+    startStream(Generations.drawNext(Math.max(stream, other.stream), nowSeconds, random));
+    sessionStream = stream;
   }
 
   public boolean isFormerStream(long messageStream) {
