@@ -26,6 +26,12 @@ At first, 18 of 400 seeds failed. `CrossedHandshakeTest` has the shortest cases.
 | A name moved to another contact | A reconnection took a name that had become another's former name | It takes only a free one |
 | A delayed message was shown after a later one | A merge renumbered messages that had left; a new session ranked a continued stream anew | The contact that has written to the device keeps its numbers; such a stream is ended by its sender, or resumed by its recipient |
 
+## Still open
+
+Of the seeds 20000-26999, 24612 and 25719 fail (`ContactConvergenceTest.mergesOfRepeatedInvitationsKeepTheOrder`, expected to fail). After several overlapping invitations and replacements between the same two phones,
+a delayed message is shown after a later one. Each is shown once. A stream's ID is unique only within one contact, so two merged contacts can both have numbered stream 0, and one of them must be renumbered; see also [GR32](bugs/GR32.md).
+Three rules for choosing that contact left 4 of 5,000, 4 of 7,000 and 2 of 7,000 seeds failing. A unique first stream would cost 8 bytes in every message.
+
 ## Left as it is
 
 A used invitation of a device that is already a contact shows no `invitation_used`. That problem means that sends are refused, and the contact's channel works.

@@ -20,8 +20,10 @@ import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Random invitations, introductions, teams, replacements, blocks and restores on a lossy network.
@@ -68,6 +70,14 @@ class ContactConvergenceTest extends GroupFixture {
       throw new AssertionError(
           "seed " + seed + ": " + failure.getMessage() + "\n" + String.join("\n", trace), failure);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a merge renumbers a pending message",
+      withExceptions = AssertionError.class)
+  void mergesOfRepeatedInvitationsKeepTheOrder() {
+    contactsKeepTheirIdentityAndConnect(24612);
   }
 
   private void runScenario() {

@@ -66,4 +66,32 @@ class MixedReleaseReconnectionTest extends GroupFixture {
 
     assertThat(device.receiveTexts()).containsExactlyInAnyOrder("to the first", "to the second");
   }
+
+  @Test
+  void crossedFirstInvitationsKeepBothContactsOfTheEarlierRelease() {
+    TestEndpoint first = createEndpoint();
+    TestEndpoint second = createEndpoint();
+    second.storage = first.storage.copy();
+    second.restart();
+    first.getMessenger().acceptInvitation("alice", alice.getMessenger().createInvitation("bob"));
+    alice.getMessenger().acceptInvitation("bob 2", second.getMessenger().createInvitation("alice"));
+    alice.send("bob 2", "once");
+    second.fetch(alice.takeEnvelopes());
+    for (TestEndpoint contact : List.of(first, second)) {
+      alice.fetch(
+          contact.takeEnvelopes().stream()
+              .map(envelope -> removeMergeTag(alice, envelope))
+              .toList());
+    }
+    exchangeAll(4);
+
+    first.send("alice", "from the first");
+    second.send("alice", "from the second");
+    exchangeAll(2);
+
+    assertThat(first.receiveTexts()).isEmpty();
+    assertThat(second.receiveTexts()).containsExactly("once");
+    assertThat(describeInbox(alice))
+        .containsExactlyInAnyOrder("bob: from the first", "bob 2: from the second");
+  }
 }

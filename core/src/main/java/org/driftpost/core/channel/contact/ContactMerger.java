@@ -1,8 +1,8 @@
 package org.driftpost.core.channel.contact;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.Transmitter;
@@ -87,10 +87,14 @@ public record ContactMerger(ChannelContext context, Transmitter transmitter)
   private void moveSentMessages(Channel duplicate, Channel primary) {
     List<OutboxEntry> moved = listEntries(duplicate);
     Set<Long> movedStreams =
-        moved.stream().filter(entry -> entry.sequence > 0).map(entry -> entry.stream).collect(Collectors.toSet());
+        moved.stream()
+            .filter(entry -> entry.sequence > 0)
+            .map(entry -> entry.stream)
+            .collect(Collectors.toSet());
     boolean isNewDevice = primary.deviceHistory.endsWithOtherDevice(duplicate.getDeviceHash());
     List<OutboxEntry> conflicting = listEntries(primary);
-    conflicting.removeIf(entry -> entry.sequence == 0 || !(isNewDevice || movedStreams.contains(entry.stream)));
+    conflicting.removeIf(
+        entry -> entry.sequence == 0 || !(isNewDevice || movedStreams.contains(entry.stream)));
     boolean keepsNumbers =
         moved.stream().anyMatch(entry -> entry.sequence > 0 && entry.hasEverLeft())
             && (isNewDevice || (hasPendingMessage(moved) && !hasPendingMessage(conflicting)));

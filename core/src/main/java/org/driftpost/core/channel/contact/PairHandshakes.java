@@ -1,11 +1,11 @@
 package org.driftpost.core.channel.contact;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.HandshakeHandler;
@@ -306,7 +306,7 @@ public record PairHandshakes(
         .anyMatch(channel -> channel.hasAbandonedSession(sessionId));
   }
 
-private void listen(Channel channel) {
+  private void listen(Channel channel) {
     byte[] key = Objects.requireNonNull(channel.session.peerStaticKey);
     channel.session.addReceiveChain(Kind.PAIR, 0, createInvitation(key, 0, key).createKeyChain());
     channels().markRekeyed(channel);

@@ -124,10 +124,10 @@ public record Reconnections(
     }
   }
 
-  /** A device of release 0.3.0 adds a contact for the new session, and still writes to the old. */
-  private static boolean staysInUse(Channel contact, Packet handshake) {
+  /** A device of release 0.3.0 has a contact for each invitation, and writes to all of them. */
+  private boolean staysInUse(Channel contact, Packet handshake) {
     return !handshake.mergesContacts
-        && !contact.session.isFirstHandshakePending()
+        && (!contact.session.isFirstHandshakePending() || pairs.awaitsInviter(contact))
         && !contact.session.isStopped();
   }
 

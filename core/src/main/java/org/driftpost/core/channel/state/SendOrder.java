@@ -62,9 +62,7 @@ public final class SendOrder {
     sessionStream = stream;
   }
 
-  /**
-   * Starts a session after the streams of this order and of {@code other}.
-   */
+  /** Starts a session after the streams of this order and of {@code other}. */
   public void continueOrder(SendOrder other, long nowSeconds, RandomSource random) {
     baseStream = other.baseStream;
     baseSequence = other.baseSequence;
