@@ -122,7 +122,11 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
             .anyMatch(progress -> progress.isRecipient(index) && progress.isOutstanding(index));
   }
 
+  /** A team's message counts only once, or each writer would keep searching for absent members. */
   private boolean isPendingMessage(OutboxEntry entry) {
-    return entry.isListed() && entry.isPending(clock().getWallSeconds());
+    OutboxEntry parent = entry.parent;
+    boolean isTeamMessage = parent != null && parent.isListed() && parent.channel.isTeam();
+    return (entry.isListed() || (isTeamMessage && entry.channel.zones.searchCount == 0))
+        && entry.isPending(clock().getWallSeconds());
   }
 }

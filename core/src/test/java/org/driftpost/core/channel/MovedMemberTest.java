@@ -1,0 +1,26 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MovedMemberTest extends GroupFixture {
+  @Test
+  void teamMessageReachesAMemberBeforeItsExpiryIfBothHaveLeftTheRostersZones() {
+    TestEndpoint ben = addContact("ben");
+    TestEndpoint cai = addContact("cai");
+    alice.getMessenger().createGroup("group", List.of("ben", "cai"), false);
+    exchangeAll(2);
+    ben.homeZone = 2;
+    cai.homeZone = 3;
+    exchangeAll(5 * 24);
+    acceptGroup(ben);
+    acceptGroup(cai);
+
+    ben.send("group", "hello");
+    exchangeAll(60);
+
+    assertThat(cai.receiveTexts()).containsExactly("hello");
+  }
+}
