@@ -169,7 +169,9 @@ The kind `extended` has its own seeds, so the others kept their histories. Its f
 | Receipts went to only one of a traveller's zones | [GR39](bugs/GR39.md) |
 | The model returned a phone to its first site after a long stay had moved its home | It now returns to the node's home zone |
 | An unblock's handshake crossed a second invitation, and both ends kept different sessions | Fixed with the reconnections |
+| A restored creator blocked and unblocked a member of a lost team | [GR50](bugs/GR50.md) |
+| A team's message did not shorten the search for a member | [GR51](bugs/GR51.md) |
 | A pair handshake is sealed in the same second as the last packet of the old session, and is taken for a stale one | Its repeat is accepted. After nightly power-offs, that timer exceeds the deadline |
 | An introduction, a roster or a block names a home that the contact has since left | The search finds it after 3 days, or after at most 6 h if a message is pending |
 
-The last two only delay a channel, but the deadline of 8 round trips was not extended for them. With a deadline of 150, the seven such runs that were tried converged after 9 to 73.
+The last two only delay a channel, but the deadline of 8 round trips was not extended for them. With a deadline of 150, each of the 12 such runs that were tried converged, within 74.

@@ -127,6 +127,29 @@ class ExclusionTest extends GroupFixture {
   }
 
   @Test
+  void blockThatEndsBeforeALostTeamReturnsStillRemovesTheMember() {
+    MemoryStorage backup = alice.storage.copy();
+    createGroup(false, "ben", "cai");
+    inFlight.clear();
+    restore(alice, backup);
+    long benId = alice.getContact("ben").id();
+    alice.getMessenger().removeContact("ben");
+    alice.getMessenger().unblockContact(benId);
+    alice.restart();
+    exchangeAll(RECEIPT_HOURS);
+    acceptGroup(alice);
+    exchangeAll(2 * RECEIPT_HOURS);
+    assertThat(listMemberNames(alice)).containsExactly("cai");
+    assertThat(getMembership(ben)).isEqualTo(Membership.REMOVED);
+
+    setMembers("ben", "cai");
+    exchangeAll(2);
+    acceptGroup(ben);
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(listMemberNames(cai)).containsExactlyInAnyOrder("alice", "ben");
+  }
+
+  @Test
   void memberWhoseEntryIsLostEverywhereIsToldOfItsRemoval() {
     MemoryStorage backup = alice.storage.copy();
     alice.getMessenger().createGroup("group", List.of("ben"), false);

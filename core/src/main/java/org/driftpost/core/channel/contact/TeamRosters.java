@@ -151,12 +151,10 @@ public record TeamRosters(ChannelContext context, ContactDevices devices)
       if (entry == null && contact != null && !member.isActive() && !team.isCatchingUp()) {
         excludeUnsigned(team, member, contact);
       }
-      if (entry != null
-          && entry.isEnded()
-          && contact != null
-          && isBlockedSinceRestore(contact, entry)) {
-        // The restore may have lost a later addition.
+      if (entry != null && contact != null && isBlockedSinceRestore(contact, entry)) {
+        // Also if the entry is ended, since the restore may have lost a later addition.
         revoke(team, member, Kind.REMOVED);
+        continue;
       }
       if (entry == null || entry.isEnded() || contact == null) {
         continue;
@@ -230,7 +228,9 @@ public record TeamRosters(ChannelContext context, ContactDevices devices)
   /** Returns whether the block of {@code contact} follows a restore that follows {@code entry}. */
   private boolean isBlockedSinceRestore(Channel contact, RosterEntry entry) {
     long restoreSeconds =
-        contact.removed && contact.restriction != null ? contact.restriction.sourceId() : 0;
+        contact.removed && contact.restriction != null
+            ? contact.restriction.sourceId()
+            : contact.formerBlockRestoreSeconds;
     // No new entry would follow a time from a clock that was ahead.
     return restoreSeconds > Group.getVersionSeconds(entry.version())
         && restoreSeconds <= clock().getNowSeconds();

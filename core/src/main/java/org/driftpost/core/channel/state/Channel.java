@@ -53,6 +53,9 @@ public final class Channel {
 
   public @Nullable DeviceRestriction restriction;
 
+  /** The time of the restore before the latest block that the owner has ended, or 0. */
+  public long formerBlockRestoreSeconds;
+
   /** The hashes of the static keys of the contact's replaced devices, the latest first. */
   public long[] replacedKeyHashes = Fields.NO_LONGS;
 

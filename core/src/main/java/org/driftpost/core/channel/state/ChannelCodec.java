@@ -136,6 +136,7 @@ final class ChannelCodec {
     Fields.putVarint(output, channel.formerNames.size());
     channel.formerNames.forEach(name -> Fields.putString(output, name));
     channel.deviceHistory.encode(output);
+    Fields.putVarints(output, channel.formerBlockRestoreSeconds);
   }
 
   private static void decodeExtension(Channel channel, ByteBuffer input, int flags, int version) {
@@ -170,6 +171,7 @@ final class ChannelCodec {
         channel.formerNames.add(Fields.getString(input));
       }
       channel.deviceHistory.decode(input);
+      channel.formerBlockRestoreSeconds = Fields.getLongVarint(input);
     } else {
       channel.zones.migrateFormerZones();
     }
