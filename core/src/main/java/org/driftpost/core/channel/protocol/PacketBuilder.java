@@ -57,7 +57,7 @@ public record PacketBuilder(ChannelContext context, KeyUpdater keyUpdater)
                 other ->
                     other.isContact()
                         && !other.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)
-                        && !other.session.isFirstHandshakePending()
+                        && other.session.rootKey != null
                         && !other.session.isStopped());
   }
 
