@@ -21,12 +21,13 @@ public final class HostClock implements Clock {
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
   private static final String OVERRIDE_NAME = "clock-override";
   private static final String OVERRIDE_VERSION = "1";
-  private static final long SUSPEND_THRESHOLD_MILLIS = 1000;
 
   private final Path overrideFile;
-  // Uptime less System.nanoTime, which stops while the host is suspended.
-  private long suspendedMillis;
-  private long lastSystemOffsetMillis;
+  private final BootClock bootClock =
+      new BootClock(
+          () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+          System::currentTimeMillis,
+          HostClock::readUptimeMillis);
   private @Nullable Long bootWallMillis;
 
   HostClock(Path dataDirectory) throws IOException {
@@ -49,14 +50,7 @@ public final class HostClock implements Clock {
 
   @Override
   public long getMonotonicMillis() {
-    long runningMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
-    long systemOffsetMillis = System.currentTimeMillis() - runningMillis;
-    // A suspend looks like a step of the system clock; only then is the uptime worth reading.
-    if (Math.abs(systemOffsetMillis - lastSystemOffsetMillis) > SUSPEND_THRESHOLD_MILLIS) {
-      lastSystemOffsetMillis = systemOffsetMillis;
-      suspendedMillis = Math.max(suspendedMillis, readUptimeMillis() - runningMillis);
-    }
-    return runningMillis + suspendedMillis;
+    return bootClock.getMillis();
   }
 
   /** Makes the wall clock run from {@code time} until the next boot. Null ends an override. */
