@@ -1,6 +1,8 @@
 package org.driftpost.core.channel.contact;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.LossCheck;
@@ -72,7 +74,7 @@ public final class ReferralNotices implements ChannelService {
   }
 
   private void renewNotice(OutboxEntry entry, DeviceIndex devices) {
-    byte[] body = entry.readText(store());
+    byte[] body = removeDevicesInUse(entry.readText(store()), devices);
     Invitation invitation = findInvitation(body);
     Channel subject = invitation == null ? null : devices.find(invitation.staticKey());
     store().commitIfStagingIsFull();
@@ -91,6 +93,20 @@ public final class ReferralNotices implements ChannelService {
       Notice notice = Notice.decode(body);
       transmitter.enqueue(renewed, notice == null ? body : notice.copyAsRepeat().encode());
     }
+  }
+
+  /** Returns {@code body} without the reported devices that are in use again; empty if all are. */
+  private static byte[] removeDevicesInUse(byte[] body, DeviceIndex devices) {
+    if (!isReport(body)) {
+      return body;
+    }
+    long[] keyHashes =
+        Arrays.stream(Objects.requireNonNull(Notice.decode(body)).replacedKeyHashes())
+            .filter(hash -> !SentReports.isInUse(hash, devices))
+            .toArray();
+    return keyHashes.length == 0
+        ? new byte[0]
+        : new Notice(Notice.Type.REPLACEMENT, null, "", keyHashes).encode();
   }
 
   /** After that long without an answer, no lost message could be sent again. */

@@ -68,14 +68,14 @@ public final class SentReports implements ChannelService {
     saveReports(recipient, sessionMark, merged);
   }
 
-  /** Repeats the reports to each contact that may have lost them, and forgets removed contacts. */
+  /** Repeats the reports to each contact that may have lost them, also after an unblock. */
   void runDueTasks() {
     for (Map.Entry<Long, Reports> entry : new ArrayList<>(byContactId.entrySet())) {
       Channel recipient = channels().find(entry.getKey());
-      if (recipient == null || recipient.removed) {
+      if (recipient == null || (recipient.removed && recipient.restriction == null)) {
         store().records.remove(entry.getValue().recordId());
         byContactId.remove(entry.getKey());
-      } else {
+      } else if (!recipient.removed) {
         channels().runIsolated(recipient, () -> repeatReports(recipient, entry.getValue()));
       }
     }
@@ -99,7 +99,7 @@ public final class SentReports implements ChannelService {
   }
 
   /** Returns whether the owner has connected to that device again. */
-  private static boolean isInUse(long keyHash, DeviceIndex devices) {
+  static boolean isInUse(long keyHash, DeviceIndex devices) {
     Channel contact = devices.find(keyHash);
     byte[] key = contact == null ? null : contact.session.peerStaticKey;
     return contact != null && key != null && Fields.hash64(key) == keyHash && contact.isOpen();
