@@ -107,10 +107,15 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
         : Timeouts.MAX_TIMER_SECONDS;
   }
 
-  /** A message to a group is pending in the group's channel, with or without a member's copy. */
+  /**
+   * A message to a group is pending in the group's channel. It counts only if a move may have been
+   * missed, or each writer would keep searching for every absent member.
+   */
   private boolean hasPendingMessage(Channel contact) {
     return contact.pendingMessages.stream().anyMatch(this::isPendingMessage)
-        || groups().getAll().stream().anyMatch(group -> hasPendingGroupMessage(group, contact));
+        || (mayHaveMissedAMove(contact)
+            && groups().getAll().stream()
+                .anyMatch(group -> hasPendingGroupMessage(group, contact)));
   }
 
   private boolean hasPendingGroupMessage(Channel group, Channel contact) {
@@ -122,11 +127,7 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
             .anyMatch(progress -> progress.isRecipient(index) && progress.isOutstanding(index));
   }
 
-  /** A team's message counts only once, or each writer would keep searching for absent members. */
   private boolean isPendingMessage(OutboxEntry entry) {
-    OutboxEntry parent = entry.parent;
-    boolean isTeamMessage = parent != null && parent.isListed() && parent.channel.isTeam();
-    return (entry.isListed() || (isTeamMessage && entry.channel.zones.searchCount == 0))
-        && entry.isPending(clock().getWallSeconds());
+    return entry.isListed() && entry.isPending(clock().getWallSeconds());
   }
 }
