@@ -3,6 +3,7 @@ package org.driftpost.core.channel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -70,5 +71,22 @@ class GroupZoneTest extends GroupFixture {
 
     assertThat(carol.receiveTexts()).containsExactly("to carol");
     assertThat(bob.receiveTexts()).containsExactly("to bob");
+  }
+
+  @Test
+  void responderThatMovesAfterItsAcceptanceConnectsAtOnce() {
+    bob = addContact("bob");
+    TestEndpoint carol = addContact("carol");
+    alice.getMessenger().introduceContacts("carol", "bob");
+    exchangeAll(1);
+    bob.confirmContact("carol");
+    bob.send("carol", "to carol");
+    bob.homeZone = 2;
+    exchangeAll(2);
+    carol.confirmContact("bob");
+
+    exchangeAll(6);
+
+    assertThat(carol.receiveTexts()).containsExactly("to carol");
   }
 }

@@ -58,6 +58,19 @@ class ReceiptTest extends GroupFixture {
   }
 
   @Test
+  void receiptsFollowASenderThatHasMoved() {
+    clock.advanceSeconds(RECEIPT_HOURS * HOUR_SECONDS);
+    assertThat(bob.takeEnvelopes()).as("the receipt for the former home").hasSize(1);
+    // With this delay, no copy for an overdue receipt could arrive in time.
+    alice.endpoint.channels.get("bob").delaySeconds = DAY_SECONDS;
+    alice.homeZone = 2;
+
+    exchangeAll(RECEIPT_HOURS + 2);
+
+    assertAllDelivered();
+  }
+
+  @Test
   void replyThatHasLeftSavesTheReceiptEnvelope() {
     bob.send("alice", "ok");
     alice.fetch(bob.takeEnvelopes());

@@ -88,7 +88,9 @@ public record PairHandshakes(
       if (channel.session.peerStaticKey == null || !channel.isOpen()) {
         continue;
       }
-      if (needsProbe(channel) || channel.session.findReceiveChain(Kind.PAIR, 0) == null) {
+      if (needsProbe(channel)
+          || awaitsInFormerHome(channel)
+          || channel.session.findReceiveChain(Kind.PAIR, 0) == null) {
         store().commitIfStagingIsFull();
         if (!store().reserveSpace(0)) {
           return;
@@ -98,7 +100,23 @@ public record PairHandshakes(
     }
   }
 
+  /** Returns whether this node has moved while it waits for message 1 of an introduction. */
+  private boolean awaitsInFormerHome(Channel channel) {
+    int home = Zones.getHome(zones().getOwnZones());
+    return channel.session.state == Session.State.INVITED
+        && channel.introducerId != 0
+        && Zones.getHome(channel.zones.peer) != Zones.NONE
+        && home != Zones.NONE
+        && home != Zones.getHome(channel.zones.announced);
+  }
+
   private void updateContact(Channel channel) {
+    if (awaitsInFormerHome(channel)) {
+      connect(
+          channel,
+          Objects.requireNonNull(channel.session.peerStaticKey),
+          Zones.getHome(channel.zones.peer));
+    }
     if (needsProbe(channel)) {
       queueProbe(channel.session);
     }

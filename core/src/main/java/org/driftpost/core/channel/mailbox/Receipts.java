@@ -9,6 +9,7 @@ import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.InboxEntry;
 import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.envelope.Envelope;
 
 /** Schedules and collects what this node owes a contact: acknowledgments, refusals and replies. */
 public record Receipts(ChannelStore store, Channels channels, Timeouts timeouts) {
@@ -28,6 +29,19 @@ public record Receipts(ChannelStore store, Channels channels, Timeouts timeouts)
       entry.changeFlags(store, InboxEntry.RECEIPT_PENDING, 0);
       entry.channel.pendingReceipts.add(entry);
     }
+  }
+
+  /** Stages the acknowledgments of the last 3 days as pending again. */
+  public void repeatAcknowledgments(Channel channel, Inbox inbox) {
+    long limitSeconds = timeouts.clock().getNowSeconds() - Envelope.MAX_TTL_SECONDS;
+    inbox
+        .entries
+        .select(
+            entry ->
+                entry.channel.equals(channel)
+                    && entry.getStoredSeconds() > limitSeconds
+                    && !entry.hasAnyFlag(InboxEntry.HELD))
+        .forEach(this::requestAcknowledgment);
   }
 
   /** Makes the sent acknowledgment of a loaded {@code entry} available for repetition. */

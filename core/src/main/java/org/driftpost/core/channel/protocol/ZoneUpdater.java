@@ -80,6 +80,7 @@ public record ZoneUpdater(ChannelContext context, Transmitter transmitter, Conta
         packet.kind != Packet.Kind.HANDSHAKE
             && packet.sealedSeconds > nowSeconds + Packet.MAX_LEAD_SECONDS;
     long orderSeconds = isAhead ? Math.max(state.peerSeconds, nowSeconds) : packet.sealedSeconds;
+    int previousZones = state.peer;
     if (state.acceptPeerZones(packet.senderZones, orderSeconds)) {
       // The contact has missed whatever went to its old zone, an update of this node's included.
       if (state.isUpdatePending()) {
@@ -87,14 +88,23 @@ public record ZoneUpdater(ChannelContext context, Transmitter transmitter, Conta
       }
       channel.session.scheduleHandshakes(nowSeconds);
       channels().requestResendScan(channel);
+      if (zones().tracksContacts()
+          && previousZones != Zones.UNKNOWN
+          && !Zones.covers(previousZones, Zones.getHome(state.peer))) {
+        receipts().repeatAcknowledgments(channel, inbox());
+      }
     }
     if (state.searchStartSeconds != 0) {
       state.postponeSearch(nowSeconds);
     }
-    if (knowsOwnZones(packet)) {
-      state.announceZones(zones().getOwnZones(), packet.sealedSeconds);
-      state.confirmZones(packet.sealedSeconds);
+    if (knowsOwnZones(packet) && !state.hasFormerHomeWithDigestOf(zones().getOwnZones())) {
+      confirmZones(state, packet);
     }
+  }
+
+  private void confirmZones(ZoneState state, Packet packet) {
+    state.announceZones(zones().getOwnZones(), packet.sealedSeconds);
+    state.confirmZones(packet.sealedSeconds);
   }
 
   /** An envelope's {@code destinationZone} shows which of this node's zones the contact knows. */
@@ -112,6 +122,11 @@ public record ZoneUpdater(ChannelContext context, Transmitter transmitter, Conta
     } else if (packet.sealedSeconds >= state.peerSeconds && !knowsOwnZones(packet)) {
       // The contact also sends to a zone that this node has left, or misses one.
       receipts().requestReply(channel);
+    } else if (packet.sealedSeconds >= state.peerSeconds
+        && !packet.replyRequested
+        && destinationZone == Zones.getHome(zones().getOwnZones())) {
+      // It is no search, so its destination confirms a digest that a former home shares.
+      confirmZones(state, packet);
     }
   }
 

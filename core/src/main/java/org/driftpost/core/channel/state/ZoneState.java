@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.predicates.IntPredicate;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
@@ -115,6 +116,19 @@ public final class ZoneState {
   /** Returns whether the contact may address a zone after {@code epoch} that this node has left. */
   public boolean hasFormerZoneAfter(int epoch) {
     return Arrays.stream(formerSpaces).anyMatch(space -> AddressSpace.getEpoch(space) > epoch);
+  }
+
+  /** Returns whether a contact that has missed a move states the digest of {@code ownZones} too. */
+  public boolean hasFormerHomeWithDigestOf(int ownZones) {
+    return IntStream.concat(
+            IntStream.of(announced),
+            Arrays.stream(formerSpaces)
+                .filter(space -> AddressSpace.getEpoch(space) == UNLIMITED_EPOCH)
+                .map(space -> Zones.pack(AddressSpace.getZone(space), Zones.NONE)))
+        .anyMatch(
+            zones ->
+                Zones.getHome(zones) != Zones.getHome(ownZones)
+                    && Zones.getDigest(zones) == Zones.getDigest(ownZones));
   }
 
   public boolean isUpdatePending() {
