@@ -57,7 +57,10 @@ final class RecordedTrace {
 
   private final TraceRowReader reader;
   private final Map<Pair, List<Interval>> intervals = new HashMap<>();
-  private final Map<Pair, TreeMap<Double, Integer>> events = new HashMap<>();
+
+  /** Each pair's events, by the optional name of the interface and then by time. */
+  private final Map<Pair, Map<String, NavigableMap<Double, Integer>>> events = new HashMap<>();
+
   private final Map<String, String> idsBySpelling = new HashMap<>();
   private double firstSeconds = Double.POSITIVE_INFINITY;
   private double lastSeconds = Double.NEGATIVE_INFINITY;
@@ -72,7 +75,7 @@ final class RecordedTrace {
               () -> addInterval(1, reader.getSeconds(0) - stepSeconds, reader.getSeconds(0));
           case INTERVALS -> () -> addInterval(0, reader.getSeconds(2), reader.getSeconds(3));
         });
-    events.forEach(this::convertEvents);
+    events.forEach(this::convertInterfaces);
     intervals.keySet().removeIf(pair -> pair.first.equals(pair.second));
     if (intervals.isEmpty()) {
       throw new MalformedDataException(
@@ -153,8 +156,27 @@ final class RecordedTrace {
     }
     includeTime(seconds);
     events
-        .computeIfAbsent(readPair(2), unused -> new TreeMap<>())
+        .computeIfAbsent(readPair(2), unused -> new HashMap<>())
+        .computeIfAbsent(reader.getTrailingText(), unused -> new TreeMap<>())
         .merge(seconds, state.equals("up") ? UP : DOWN, (a, b) -> a | b);
+  }
+
+  /** A number, or a value that no connection goes up with, is no interface but an extra column. */
+  private void convertInterfaces(
+      Pair pair, Map<String, NavigableMap<Double, Integer>> eventsByName) {
+    if (eventsByName.entrySet().stream()
+        .allMatch(
+            entry ->
+                entry.getKey().chars().anyMatch(Character::isLetter)
+                    && entry.getValue().values().stream().anyMatch(states -> (states & UP) != 0))) {
+      eventsByName.values().forEach(interfaceEvents -> convertEvents(pair, interfaceEvents));
+      return;
+    }
+    TreeMap<Double, Integer> allEvents = new TreeMap<>();
+    for (Map<Double, Integer> part : eventsByName.values()) {
+      part.forEach((seconds, states) -> allEvents.merge(seconds, states, (a, b) -> a | b));
+    }
+    convertEvents(pair, allEvents);
   }
 
   /** A repeated state is ignored, and a connection that never goes down lasts to the end. */
@@ -179,7 +201,7 @@ final class RecordedTrace {
       }
     }
     if (!list.isEmpty()) {
-      intervals.put(pair, list);
+      intervals.computeIfAbsent(pair, unused -> new ArrayList<>()).addAll(list);
     }
   }
 

@@ -32,6 +32,14 @@ public enum TraceFormat {
     return this == ONE ? "time event a b state" : layout;
   }
 
+  boolean isDeviceColumn(int column) {
+    return List.of(Names.FIRST, Names.SECOND).contains(columnPatterns.get(column));
+  }
+
+  boolean isTimeColumn(int column) {
+    return List.of(Names.TIME, Names.START, Names.END).contains(columnPatterns.get(column));
+  }
+
   /** Returns whether {@code key} names a device, without saying which of the two. */
   static boolean isDeviceKey(String key) {
     return !key.isEmpty() && key.matches(Names.DEVICE + "(id)?|from|to");
@@ -43,7 +51,8 @@ public enum TraceFormat {
   }
 
   private static final class Names {
-    static final String UNIT = "(s|sec|secs|seconds|ms|msec|millis|milliseconds)?";
+    static final String UNIT =
+        "(ts|timestamp|epoch|unix|utc|at)?(s|sec|secs|seconds|ms|msec|millis|milliseconds)?";
     static final String DEVICE = "(node|id|host|device|user|person|p|peer|phone|mac|badge|tag)?";
     static final String TIME = "(t|time|timestamp|datetime)" + UNIT;
     static final String FIRST = DEVICE + "(a|i|1)(id)?|src|source|u";

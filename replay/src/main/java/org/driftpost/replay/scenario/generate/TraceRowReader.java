@@ -128,6 +128,12 @@ final class TraceRowReader {
     return fields.get(index);
   }
 
+  /** Returns the field after the format's last column, or "" without one. */
+  String getTrailingText() {
+    int index = fieldIndexes[fieldIndexes.length - 1] + 1;
+    return index < fields.size() ? fields.get(index) : "";
+  }
+
   /** Parses a number of time units, Unix milliseconds, or an ISO 8601 time (UTC by default). */
   double getSeconds(int column) {
     String text = getText(column);
@@ -218,6 +224,13 @@ final class TraceRowReader {
           throw createError("the header follows rows of data; move it to the top");
         }
         return line + 1;
+      }
+    }
+    // The line above the rows may be a header without any known name.
+    if (count > 0 && fieldCount >= fieldIndexes.length && !isComment(head.get(count - 1))) {
+      List<String> names = splitLine(head.get(count - 1));
+      if (names.size() == fieldCount) {
+        createHeaderCheck(names).checkColumns(unitSeconds);
       }
     }
     return count;
@@ -339,18 +352,19 @@ final class TraceRowReader {
       String name = names.get(fieldIndexes[column]);
       millisecondColumns.set(column, MILLISECOND_NAME.matcher(name).matches());
     }
-    if (format == TraceFormat.INTERVALS
-        && keys.get(fieldIndexes[3]).matches("duration.*|length.*")) {
-      throw new MalformedDataException(
-          "%s: the header has %s, but the format needs an end time"
-              .formatted(file, quote(names.get(fieldIndexes[3]))));
-    }
     if (isAmbiguous) {
       throw new MalformedDataException(
           "%s: the header %s has extra columns, so it must name the needed ones: %s"
               .formatted(file, quote(String.join(",", names)), format.getExampleHeader()));
     }
+    createHeaderCheck(names).checkColumns(unitSeconds);
+    createHeaderCheck(names).checkOrder(indexes);
     return true;
+  }
+
+  private TraceHeaderCheck createHeaderCheck(List<String> names) {
+    return new TraceHeaderCheck(
+        file, format, Arrays.stream(fieldIndexes).mapToObj(names::get).toList());
   }
 
   /** Returns a lower number for the better of several names that match {@code column}. */
