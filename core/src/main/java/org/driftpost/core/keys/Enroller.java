@@ -156,7 +156,7 @@ public final class Enroller {
   }
 
   public EnrollmentStatus getStatus() {
-    return keyring.getStatus(nowSeconds.getAsLong(), issuer.getNewestState());
+    return keyring.getStatus(nowSeconds.getAsLong(), issuer.getStates());
   }
 
   /**

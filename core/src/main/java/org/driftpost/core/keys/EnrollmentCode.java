@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Objects;
 import org.driftpost.core.crypto.Sha256;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Role;
@@ -103,6 +104,11 @@ public final class EnrollmentCode {
   /** Returns whether the keys and the network file follow in an encounter with the issuer. */
   public boolean isOneTime() {
     return ticket != null;
+  }
+
+  /** Returns a one-time code's key in {@link EnrollmentStatus#issuedCodes}. */
+  public long deriveOneTimeId() {
+    return Objects.requireNonNull(ticket, "the code is not a one-time code").deriveId();
   }
 
   /** Returns the file with which to create a node: for a one-time code, the placeholder. */

@@ -1,5 +1,6 @@
 package org.driftpost.core.keys;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param keyGeneration the generation that the network uses now
  * @param village the name of the home position's village, if the network file has it
  * @param acceptedCode the state of the last one-time code that this phone has accepted
- * @param issuedCode the state of the last one-time code that this phone has created
+ * @param issuedCodes the states of this phone's recent one-time codes by ID, oldest first
  * @param softwareOutdated whether the network file names a later protocol version than this one
  */
 public record EnrollmentStatus(
@@ -19,11 +20,16 @@ public record EnrollmentStatus(
     int keyGeneration,
     @Nullable String village,
     @Nullable CodeState acceptedCode,
-    @Nullable CodeState issuedCode,
+    Map<Long, CodeState> issuedCodes,
     boolean softwareOutdated) {
   /** Returns whether the node can create one-time codes. */
   public boolean canEnrollOthers() {
     return state == State.ENROLLED && !courier && zone >= 0;
+  }
+
+  /** Returns the state of the last one-time code that this phone has created. */
+  public @Nullable CodeState issuedCode() {
+    return issuedCodes.values().stream().reduce((older, newer) -> newer).orElse(null);
   }
 
   /** The progress of a one-time code, on either phone. The ordinal is stored. */

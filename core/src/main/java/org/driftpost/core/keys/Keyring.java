@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -200,7 +201,7 @@ public final class Keyring {
     return home;
   }
 
-  EnrollmentStatus getStatus(long nowSeconds, @Nullable CodeState issuedCode) {
+  EnrollmentStatus getStatus(long nowSeconds, Map<Long, CodeState> issuedCodes) {
     KeySchedule schedule = network.getKeySchedule();
     int generation = schedule.isEmpty() ? 0 : schedule.getCurrentGeneration(nowSeconds).number();
     Village village = home == null ? null : network.getZoneMap().findVillage(home);
@@ -211,7 +212,7 @@ public final class Keyring {
         generation,
         village == null ? null : village.name(),
         heldTicket == null ? null : heldTicket.getState(nowSeconds),
-        issuedCode,
+        issuedCodes,
         network.getInt(Setting.PROTOCOL_VERSION) > Link.PROTOCOL_VERSION);
   }
 

@@ -1,6 +1,7 @@
 package org.driftpost.core.keys;
 
 import java.util.Locale;
+import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.Siv;
@@ -23,6 +24,11 @@ record Ticket(byte[] signerKey, byte[] networkKey, byte[] secret, long expirySec
     CLAIM,
     CONFIRMATION,
     REFUSAL
+  }
+
+  /** Returns an ID that discloses nothing about the secret. */
+  long deriveId() {
+    return Pack.bigEndianToLong(Kdf.derive(secret, "enrollment id"), 0);
   }
 
   boolean hasExpired(long nowSeconds) {

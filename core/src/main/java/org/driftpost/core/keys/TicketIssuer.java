@@ -2,7 +2,9 @@ package org.driftpost.core.keys;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.driftpost.core.crypto.Siv;
@@ -60,7 +62,7 @@ public final class TicketIssuer {
   /** Stages a ticket for this phone's own enrollment, and returns its code. */
   public EnrollmentCode issueCode() {
     long now = nowSeconds.getAsLong();
-    if (!keyring.getStatus(now, null).canEnrollOthers()) {
+    if (!keyring.getStatus(now, Map.of()).canEnrollOthers()) {
       throw new RefusedException(
           "not_enrolled",
           "only a phone with a village's valid enrollment code can enroll another phone");
@@ -93,19 +95,21 @@ public final class TicketIssuer {
             + " open one-time codes; wait until one is used or has expired");
   }
 
-  /** Returns the state of the newest code, or null without one. */
-  @Nullable CodeState getNewestState() {
-    if (issuedTickets.isEmpty()) {
-      return null;
-    }
-    IssuedTicket newest = issuedTickets.get(issuedTickets.size() - 1);
-    if (Arrays.equals(newest.claimantKey, CONFIRMED)) {
+  /** Returns the state of each stored code by its ID, oldest first. */
+  Map<Long, CodeState> getStates() {
+    Map<Long, CodeState> states = new LinkedHashMap<>();
+    issuedTickets.forEach(issued -> states.put(issued.ticket.deriveId(), getState(issued)));
+    return states;
+  }
+
+  private CodeState getState(IssuedTicket issued) {
+    if (Arrays.equals(issued.claimantKey, CONFIRMED)) {
       return CodeState.FINISHED;
     }
-    if (newest.ticket.hasExpired(nowSeconds.getAsLong())) {
+    if (issued.ticket.hasExpired(nowSeconds.getAsLong())) {
       return CodeState.EXPIRED;
     }
-    return newest.claimantKey.length == 0 ? CodeState.WAITING : CodeState.CLAIMED;
+    return issued.claimantKey.length == 0 ? CodeState.WAITING : CodeState.CLAIMED;
   }
 
   /**

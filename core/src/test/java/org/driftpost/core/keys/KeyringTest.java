@@ -8,6 +8,7 @@ import static org.driftpost.core.keys.TestEnrollment.loadKeyring;
 import static org.driftpost.core.testing.TestNetwork.getPosition;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.driftpost.core.keys.EnrollmentStatus.State;
 import org.driftpost.core.model.Role;
@@ -53,8 +54,9 @@ class KeyringTest {
   void courierHoldsItsRouteOnly() {
     Keyring keyring = loadKeyring(network, authority.issueCourierCode(7, 4, 0), Role.PHONE);
     assertThat(listZones(keyring, NOW)).containsExactly(0, 4);
-    assertThat(keyring.getStatus(NOW, null))
-        .isEqualTo(new EnrollmentStatus(State.ENROLLED, true, 4, 0, "site4", null, null, false));
+    assertThat(keyring.getStatus(NOW, Map.of()))
+        .isEqualTo(
+            new EnrollmentStatus(State.ENROLLED, true, 4, 0, "site4", null, Map.of(), false));
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.driftpost.core.keys.TestEnrollment.enrollCourier;
 import static org.driftpost.core.keys.TestEnrollment.enrollPhone;
 
 import java.util.List;
+import java.util.Map;
 import org.driftpost.core.keys.EnrollmentStatus.CodeState;
 import org.driftpost.core.keys.EnrollmentStatus.State;
 import org.driftpost.core.link.LinkKind;
@@ -43,7 +44,7 @@ class OneTimeCodeTest {
     assertThat(phone.node.getStatus().enrollment())
         .isEqualTo(
             new EnrollmentStatus(
-                State.ENROLLED, false, 2, 0, "site2", CodeState.FINISHED, null, false));
+                State.ENROLLED, false, 2, 0, "site2", CodeState.FINISHED, Map.of(), false));
   }
 
   @Test
@@ -126,7 +127,7 @@ class OneTimeCodeTest {
     assertThat(phone.node.getStatus().enrollment())
         .isEqualTo(
             new EnrollmentStatus(
-                State.ENROLLED, false, 2, 1, "site2", CodeState.FINISHED, null, false));
+                State.ENROLLED, false, 2, 1, "site2", CodeState.FINISHED, Map.of(), false));
   }
 
   @Test

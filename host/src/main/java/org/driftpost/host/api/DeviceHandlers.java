@@ -116,6 +116,9 @@ record DeviceHandlers(ApiHost host, Node node, Parameters parameters) {
   }
 
   JsonNode createEnrollmentCode() {
-    return Json.createObject().put("uri", node.createOneTimeCode().toText());
+    EnrollmentCode code = node.createOneTimeCode();
+    return Json.createObject()
+        .put("uri", code.toText())
+        .put("id", JsonViews.formatId(code.deriveOneTimeId()));
   }
 }

@@ -98,6 +98,10 @@ public final class JsonViews {
   }
 
   static ObjectNode toJson(EnrollmentStatus enrollment) {
+    ObjectNode issuedCodes = Json.createObject();
+    enrollment
+        .issuedCodes()
+        .forEach((id, state) -> issuedCodes.put(formatId(id), formatName(state)));
     return Json.createObject()
         .put("state", formatName(enrollment.state()))
         .put("village", enrollment.village())
@@ -105,7 +109,8 @@ public final class JsonViews {
         .put("courier", enrollment.courier())
         .put("can_enroll_others", enrollment.canEnrollOthers())
         .put("accepted_code", formatOptionalName(enrollment.acceptedCode()))
-        .put("issued_code", formatOptionalName(enrollment.issuedCode()));
+        .put("issued_code", formatOptionalName(enrollment.issuedCode()))
+        .set("issued_codes", issuedCodes);
   }
 
   static ObjectNode toJson(Contact contact) {

@@ -58,14 +58,21 @@ export function createEnrollmentScreen() {
 }
 
 export function createColleagueScreen() {
-  let isIssued = false;
+  let codeId = null;
+  // Null until a status has listed the code.
+  let lastState = null;
   const code = changeNode('POST', '/v1/enrollment-codes');
   const instruction = [createParagraph('colleague.text'), createCodeView(code, { canShare: false })];
-  code.then(() => (isIssued = true), ignoreApiError);
-  return createLiveScreen(
-    translate('colleague.title'),
-    // Until the new code exists, the status describes an earlier one.
-    () => (isIssued ? getStatus().enrollment.issued_code : 'waiting'),
-    (state) => (state === 'waiting' ? instruction : createParagraph(`colleague.${state}`)),
+  code.then(({ id }) => (codeId = id), ignoreApiError);
+  const selectState = () => {
+    if (codeId !== null) {
+      // The node forgets a code only after it has finished or expired.
+      const finalState = lastState === null || lastState === 'finished' ? lastState : 'expired';
+      lastState = getStatus().enrollment.issued_codes[codeId] || finalState;
+    }
+    return lastState || 'waiting';
+  };
+  return createLiveScreen(translate('colleague.title'), selectState, (state) =>
+    state === 'waiting' ? instruction : createParagraph(`colleague.${state}`),
   );
 }
