@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 public interface Messenger {
   int MAX_MESSAGE_BYTES = 230;
   int MAX_DRAFT_BYTES = 4608;
+
+  /** Separates the drafts of merged contacts in {@link #getDraft}. UTF-8 never has this byte. */
+  byte DRAFT_SEPARATOR = (byte) 0xff;
+
   int MAX_URGENT_PER_DAY = 3;
 
   /** How long after it was written a message can be sent again. */

@@ -46,13 +46,22 @@ public final class Drafts {
     return Arrays.copyOfRange(body, FIXED_BYTES, body.length);
   }
 
-  /** Keeps the draft of {@code target}, if it has one. */
+  /** Appends to the draft of {@code target}. The result may exceed the limit of a single draft. */
   public void moveDraft(Channel source, Channel target) {
     byte[] draft = readDraft(source);
     saveDraft(source, new byte[0]);
-    if (draft.length > 0 && !recordIds.containsKey(target)) {
+    if (draft.length > 0) {
+      byte[] prefix = readDraft(target);
       try {
-        saveDraft(target, draft);
+        putDraft(
+            target,
+            prefix.length == 0
+                ? draft
+                : ByteBuffer.allocate(prefix.length + 1 + draft.length)
+                    .put(prefix)
+                    .put(Messenger.DRAFT_SEPARATOR)
+                    .put(draft)
+                    .array());
       } catch (RefusedException storeIsFull) {
         // A draft must not prevent the change of the contact.
       }
@@ -65,6 +74,10 @@ public final class Drafts {
           "text_too_long",
           "the draft has " + draft.length + " bytes; the limit is " + Messenger.MAX_DRAFT_BYTES);
     }
+    putDraft(channel, draft);
+  }
+
+  private void putDraft(Channel channel, byte[] draft) {
     int recordId = recordIds.getOrDefault(channel, -1);
     if (draft.length > 0) {
       store.requireSpace(draft.length);
