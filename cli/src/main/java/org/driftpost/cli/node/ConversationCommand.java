@@ -36,6 +36,7 @@ public final class ConversationCommand {
       @Option(names = "--limit", paramLabel = "N", description = "At most 1000. Default: 100.")
           @Nullable Integer limit)
       throws IOException {
+    node.checkUsage(limit == null || limit > 0, "--limit must be at least 1");
     ObjectNode parameters = createObject().put("contact", name).put("limit", limit);
     node.printList(
         node.execute(Route.GET_CONVERSATION, parameters).path("items"),

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.daemon.api.NodeClient;
@@ -174,9 +175,11 @@ public final class MailboxCommands {
       @Option(names = "--id", paramLabel = "ID", description = "Only this message.")
           @Nullable String id,
       @Option(names = "--state", paramLabel = "STATE", description = "Only messages in this state.")
-          @Nullable String state)
+          SentMessage.@Nullable State state)
       throws IOException {
-    node.listMessages(Route.LIST_OUTBOX, createObject().put("id", id).put("state", state));
+    node.listMessages(
+        Route.LIST_OUTBOX,
+        createObject().put("id", id).put("state", state == null ? null : state.name()));
   }
 
   static final class ListingSession extends NodeSession {
@@ -196,6 +199,8 @@ public final class MailboxCommands {
     private @Nullable Long cursor;
 
     void listMessages(Route route, ObjectNode parameters) throws IOException {
+      checkUsage(limit == null || limit > 0, "--limit must be at least 1");
+      checkUsage(cursor == null || cursor >= 0, "--after must not be negative");
       parameters.put("contact", contactName).put("limit", limit).put("after", cursor);
       MessageListing listing =
           MessageListing.open(new ApiRequest(route, parameters), page -> execute(route, page));
