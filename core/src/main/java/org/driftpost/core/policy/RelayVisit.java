@@ -94,7 +94,7 @@ public final class RelayVisit {
       CopyIndex index = copies.getCopies(label);
       IntArrayList slots = index.findHeavier(minWeightCodes, EXAMINED_COUNT, random.nextLong());
       IntConsumer adder =
-          slot -> addUpload(builder, index, slot, listings.apply(index.getAddress(slot)));
+          slot -> addUpload(builder, index, slot, findListing(listings, index, slot));
       index.forEachAuthored(adder);
       index.forEachUrgent(
           slot -> {
@@ -109,6 +109,11 @@ public final class RelayVisit {
       }
     }
     return builder.build(maxCount);
+  }
+
+  /** An index has only address prefixes, so its match with an unsent envelope is a false one. */
+  public Listing findListing(LongFunction<Listing> listings, CopyIndex index, int slot) {
+    return copies.isUnsent(index, slot) ? Listing.ABSENT : listings.apply(index.getAddress(slot));
   }
 
   private void addUpload(Selection.Builder builder, CopyIndex index, int slot, Listing listing) {

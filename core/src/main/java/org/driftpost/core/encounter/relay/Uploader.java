@@ -51,7 +51,7 @@ final class Uploader {
   }
 
   private void addEnvelope(BlockContent block, CopyIndex index, int slot) {
-    Listing listing = indexes.getListing(index.getAddress(slot));
+    Listing listing = visit.findListing(indexes::getListing, index, slot);
     if (listing != Listing.HELD && node.copies().read(index, slot, item, 0) > 0) {
       if (listing == Listing.ABSENT) {
         node.counters().add(Counter.PAYLOAD_BYTES_RECEIVED, index.getLength(slot));

@@ -3,6 +3,7 @@ package org.driftpost.core.encounter.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counter;
@@ -54,6 +55,29 @@ class LongRelayLinkTest {
     new TestLink(phone, relay, UDP).runAndClose(Integer.MAX_VALUE);
 
     assertThat(log.listUploadedEnvelopes(network.createCipher(0))).contains(envelopes.get(0));
+  }
+
+  @Test
+  void unsentEnvelopeIsUploadedAlthoughTheRelayListsItsAddressPrefix() {
+    network.connect(phone, "phone", network.addPhone(1), "friend");
+    phone.send("friend", "hello");
+    network.meet(new TestDevice(phone, 1), network.addDevice(Role.RELAY, 0, 1_000_000, log));
+    List<Long> addresses =
+        TestNetwork.getAddresses(log.listUploadedEnvelopes(network.createCipher(0)));
+    long expirySeconds = network.clock.getWallMillis() / 1000 / 3600 * 3600 + 7200;
+    ScriptedUploader.upload(
+        network,
+        0,
+        relay,
+        addresses.stream()
+            .map(address -> Envelope.create(2, address ^ 1, expirySeconds, 0))
+            .toList());
+    log.clear();
+
+    network.meet(phone, relay);
+
+    assertThat(TestNetwork.getAddresses(log.listUploadedEnvelopes(network.createCipher(0))))
+        .containsAnyElementsOf(addresses);
   }
 
   @Test
