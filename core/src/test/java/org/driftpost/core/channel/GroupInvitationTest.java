@@ -17,6 +17,29 @@ class GroupInvitationTest extends GroupFixture {
   private final TestEndpoint ben = addContact("ben");
 
   @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void decliningASecondInvitationKeepsTheHistory(boolean announceOnly) {
+    addContact("cai");
+    createGroup(announceOnly, "ben", "cai");
+    alice.send("group", "before");
+    exchangeAll(1);
+    long groupId = ben.getContact("group").id();
+    ben.getMessenger().leaveGroup(groupId);
+    exchangeAll(2);
+    setMembers("ben", "cai");
+    exchangeAll(2);
+
+    ben.getMessenger().declineContact(groupId);
+    alice.send("group", "after");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(ben.getMessenger().findContact("group")).isNotNull();
+    assertThat(getMembership(ben)).isEqualTo(Contact.Membership.LEFT);
+    assertThat(describeConversation(ben, "group")).containsExactly("before");
+    assertThat(listMemberNames(alice)).containsExactly("cai");
+  }
+
+  @ParameterizedTest
   @CsvSource({"0", "1", "2"})
   void laterEntriesThatOvertakeAMembersOwnAreNoRemoval(int delayedIndex) {
     addContact("cai");

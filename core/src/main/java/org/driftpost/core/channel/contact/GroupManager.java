@@ -132,7 +132,11 @@ public record GroupManager(
   /** Declines what awaits the owner's decision, and lifts the suspensions that a report caused. */
   void decline(Channel channel) {
     if (channel.group != null && channel.referral != null) {
-      remove(channel);
+      if (channel.group.rejoinPending && hasHistory(channel)) {
+        leave(channel);
+      } else {
+        remove(channel);
+      }
       return;
     }
     boolean wasReported = channel.isReplacementPending();
@@ -144,6 +148,11 @@ public record GroupManager(
         group.save(store(), team);
       }
     }
+  }
+
+  private boolean hasHistory(Channel channel) {
+    return !inbox().entries.selectListed(channel).isEmpty()
+        || !outbox().entries.selectListed(channel).isEmpty();
   }
 
   void leave(Channel channel) {
