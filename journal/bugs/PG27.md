@@ -5,4 +5,4 @@
 - **Cause:** The fix of PG4 showed the text of a replacement for a restore too. Both phones of a restore have the same keys, so only a replacement cuts one off.
 - **Fix:** The dialog says that the old phone can take the conversation back, and names the replacement.
 - **Cost:** None.
-- **Test:** `ContactTest.confirmationOfARestorePromisesNoCutOff`
+- **Test:** `ContactTest.confirmationOfARestorePromisesNoCutOff`. The finder's script still exits with 1, since it expects the behavior that the former text described.

@@ -5,4 +5,4 @@
 - **Cause:** The dialog warned only while the whole message could be cancelled.
 - **Fix:** Each pending message gets a text that says so.
 - **Cost:** None.
-- **Test:** `MessageTest`, the deletion of a message that leaves during the dialog
+- **Test:** `MessageTest`, the deletion of a message that leaves during the dialog. The finder's script still exits with 1, since it expects the behavior that the former text described.
