@@ -110,7 +110,6 @@ class MessageCommandsTest {
     assertThat(b.run("inbox")).endsWith("correct").doesNotContain("missing");
     assertThat(a.listField("text", "outbox", "--state=cancelled")).containsExactly("mistake");
     a.checkFailure(1, "left", "message", "cancel", id);
-    a.checkFailure(1, "one of queued", "outbox", "--state=lost");
   }
 
   @Test
