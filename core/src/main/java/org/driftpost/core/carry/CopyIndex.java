@@ -37,8 +37,11 @@ public final class CopyIndex {
   /** An authored envelope that no other device has taken. */
   public static final int UNSENT = 16;
 
-  /** The envelope is flooded as well. Bit 64 is unused, and may be set in a stored state. */
+  /** The envelope is flooded as well. */
   public static final int URGENT = 32;
+
+  /** A cache copy from a peer without the zone key, which is in no offer, answer or upload yet. */
+  public static final int QUARANTINED = 64;
 
   /** Leaves bits of an int for a rank beside the slot. */
   public static final int SLOT_BITS = 22;

@@ -127,6 +127,9 @@ public final class CopyReceiver {
   public int storeCached(byte[] buffer, int offset, float weight) {
     long address = Envelope.getAddress(buffer, offset);
     int slot = copies.getCopies(Label.LOCAL).find(address);
+    if (slot != CopyIndex.ABSENT) {
+      copies.getCopies(Label.LOCAL).setFlag(slot, CopyIndex.QUARANTINED, false);
+    }
     if (slot != CopyIndex.ABSENT
         || !isAdmissible(buffer, offset)
         || copies.getVaccines(Label.LOCAL).contains(address)
@@ -144,7 +147,41 @@ public final class CopyReceiver {
     return copies.addCached(Label.LOCAL, buffer, offset);
   }
 
-  /** Each label keeps the vaccine only for a copy of its own, so neither shows in the other. */
+  /**
+   * As {@link #storeCached}, for a peer without the zone key. That peer can measure this node's
+   * other links, so a new copy is quarantined, and a released one gains no weight.
+   */
+  public int storeUntrusted(byte[] buffer, int offset, float weight) {
+    policy.scheduleRelease();
+    // Other links start an early round after a change, which must not show that the copy was new.
+    changeCount++;
+    long address = Envelope.getAddress(buffer, offset);
+    for (Label label : Label.VALUES) {
+      CopyIndex index = copies.getCopies(label);
+      int heldSlot = index.find(address);
+      if (heldSlot != CopyIndex.ABSENT && !index.hasFlag(heldSlot, CopyIndex.QUARANTINED)) {
+        return CopyIndex.ABSENT;
+      }
+    }
+    int slot = storeCached(buffer, offset, weight);
+    if (slot != CopyIndex.ABSENT) {
+      copies.getCopies(Label.LOCAL).setFlag(slot, CopyIndex.QUARANTINED, true);
+    }
+    return slot;
+  }
+
+  /**
+   * As {@link #applyVaccine}, for a peer without the zone key. That peer is offered only this
+   * node's own envelopes, so any other vaccine would be a tag.
+   */
+  void applyUntrustedVaccine(byte[] buffer, int offset) {
+    CopyIndex index = copies.getCopies(Label.PRIVATE);
+    int slot = index.find(Vaccine.computeAddress(buffer, offset));
+    if (slot != CopyIndex.ABSENT && index.hasFlag(slot, CopyIndex.AUTHORED)) {
+      applyVaccine(buffer, offset);
+    }
+  }
+
   /** Deletes the copies that a vaccine matches, and keeps it if there was one. */
   public void applyVaccine(byte[] buffer, int offset) {
     if (!policy.getCopyRules().caching()) {

@@ -85,12 +85,16 @@ final class HandoffReceiver {
   /** Gives the item's share to its local copy, which is a new cache copy if there is none. */
   private void storeCopy(Batch batch, int item, Forwarding forwarding) {
     Share share = batch.getShare(item);
-    int slot = node.receiver().storeCached(batch.buffer(), batch.offsets()[item], share.weight());
+    int offset = batch.offsets()[item];
+    int slot =
+        forwarding.disclosure().carriedCopies()
+            ? node.receiver().storeCached(batch.buffer(), offset, share.weight())
+            : node.receiver().storeUntrusted(batch.buffer(), offset, share.weight());
     if (slot != CopyIndex.ABSENT) {
       forwarding.handleReceived(
           node.copies().getCopies(Label.LOCAL), slot, share, batch.getHint(item));
     } else if (forwarding.reportsDeclined()) {
-      declinedAddresses.add(Envelope.getAddress(batch.buffer(), batch.offsets()[item]));
+      declinedAddresses.add(Envelope.getAddress(batch.buffer(), offset));
     }
   }
 

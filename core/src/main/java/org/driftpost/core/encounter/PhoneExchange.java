@@ -104,7 +104,9 @@ final class PhoneExchange implements Round {
   private void mergeHeld(CopyIndex index, OfferMatcher matcher, Offer offer, byte[] codes) {
     int[] slots = matcher.findSlots(index);
     for (int i = 0; i < slots.length; i++) {
-      if (slots[i] != CopyIndex.ABSENT && codes[i] == Offer.WANTED) {
+      if (slots[i] != CopyIndex.ABSENT
+          && codes[i] == Offer.WANTED
+          && !index.hasFlag(slots[i], CopyIndex.QUARANTINED)) {
         boolean atRelay = forwarding.getShare(index, slots[i]).atRelay();
         codes[i] = (byte) (atRelay ? Offer.HELD_AT_RELAY : Offer.HELD);
         forwarding.mergeOffer(index, slots[i], Share.decode(offer.shares()[i]));
@@ -142,7 +144,11 @@ final class PhoneExchange implements Round {
         items.length,
         () -> {
           for (int offset = 0; offset < items.length; offset += Vaccine.BYTES) {
-            node.receiver().applyVaccine(items, offset);
+            if (forwarding.disclosure().carriedCopies()) {
+              node.receiver().applyVaccine(items, offset);
+            } else {
+              node.receiver().applyUntrustedVaccine(items, offset);
+            }
           }
         });
   }

@@ -86,7 +86,11 @@ final class OfferSelector {
       }
       if (round.showsUrgency()) {
         index.forEachUrgent(
-            slot -> OfferQueue.addAtLevel(builder, index, slot, OfferQueue.FLOOD_LEVEL));
+            slot -> {
+              if (!isWithheld(index, slot)) {
+                OfferQueue.addAtLevel(builder, index, slot, OfferQueue.FLOOD_LEVEL);
+              }
+            });
       }
       index.ageRecent(round.seed());
     }
@@ -96,6 +100,9 @@ final class OfferSelector {
   }
 
   private void addCandidate(Selection.Builder builder, CopyIndex index, int slot) {
+    if (isWithheld(index, slot)) {
+      return;
+    }
     int destination = index.getZone(slot);
     int remainingHours = valuation.getRemainingHours(index, slot);
     boolean atRelay = round.remoteCosts() == null && index.hasFlag(slot, CopyIndex.AT_RELAY);
@@ -111,6 +118,11 @@ final class OfferSelector {
     } else if (value > getPrice(destination) && rank >= round.peer().admissionValue()) {
       OfferQueue.addCandidate(builder, index, slot, rank);
     }
+  }
+
+  /** No relay can tunnel a link between gateways to a visitor. */
+  private boolean isWithheld(CopyIndex index, int slot) {
+    return index.hasFlag(slot, CopyIndex.QUARANTINED) && !round.budget().gateway;
   }
 
   private float getPrice(int destination) {

@@ -117,6 +117,10 @@ public final class RelayVisit {
   }
 
   private void addUpload(Selection.Builder builder, CopyIndex index, int slot, Listing listing) {
+    if (index.hasFlag(slot, CopyIndex.QUARANTINED)) {
+      // The relay could stream the block to another phone, which would offer the copy at once.
+      return;
+    }
     if (listing != Listing.ABSENT) {
       markAtRelay(index, slot);
     }

@@ -42,6 +42,9 @@ public interface RoutingPolicy {
     return false;
   }
 
+  /** Ensures that the copies which are quarantined next will be released. */
+  default void scheduleRelease() {}
+
   default void setPrivateTravel(boolean value) {}
 
   /** Applies what time and movement have made due. Cheap if nothing is. */

@@ -39,6 +39,7 @@ final class ZonedPolicy implements RoutingPolicy {
   private final PeerHistory history;
   private final CacheBudget cacheBudget;
   private final GatewayRoutes gatewayRoutes;
+  private final Quarantine quarantine;
   private final boolean blindRelay;
 
   /** The own envelopes that peers without the zone key have taken during this stay. */
@@ -73,6 +74,7 @@ final class ZonedPolicy implements RoutingPolicy {
     rules = new CopyRules(/* caching= */ true, message, control, 2 * count, delaySeconds);
     cacheBudget = new CacheBudget(copies, movement, this::createValuation, getCountedLimitBytes());
     gatewayRoutes = new GatewayRoutes(platform.clock(), network.getZoneMap().getZoneCount());
+    quarantine = new Quarantine(copies, network, platform);
     stayZone = movement.getCurrentZone();
     blindRelay = Policies.isBlindRelay(network, role);
     sweepNumber = copies.getNowHour() / WeightAging.SWEEP_HOURS;
@@ -218,12 +220,18 @@ final class ZonedPolicy implements RoutingPolicy {
   }
 
   @Override
+  public void scheduleRelease() {
+    quarantine.scheduleRelease();
+  }
+
+  @Override
   public void runDueTasks() {
     if (blindRelay) {
       // A relay that was upgraded holds plain copies, which must not keep the cache small.
       eviction.demotePrivateDownTo(getCountedLimitBytes());
       return;
     }
+    quarantine.releaseIfDue();
     int currentSweep = copies.getNowHour() / WeightAging.SWEEP_HOURS;
     // A clock that jumps ahead must not cost more than a day of sweeps.
     for (int i = Math.min(currentSweep - sweepNumber, 24 / WeightAging.SWEEP_HOURS); i > 0; i--) {

@@ -225,6 +225,7 @@ class DisclosureTest {
 
     assertThat(worker.getStoredCount()).isZero();
     assertThat(phone.getCounts()).isEqualTo(Map.of(Envelope.getAddress(envelope, 0), 0));
+    network.clock.advanceSeconds(HOUR_SECONDS);
     assertThat(createPeer(LinkClass.RESIDENT).visit(phone).offeredEnvelopes).hasSize(1);
   }
 

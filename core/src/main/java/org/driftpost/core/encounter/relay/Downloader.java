@@ -38,7 +38,7 @@ final class Downloader {
     node.receiver().deliverIfOwn(buffer, offset);
     CopyIndex index = node.copies().getCopies(Label.LOCAL);
     if (!index.contains(Envelope.getAddress(buffer, offset))) {
-      int slot = node.receiver().storeCached(buffer, offset, 0);
+      int slot = node.receiver().storeUntrusted(buffer, offset, 0);
       if (slot != CopyIndex.ABSENT) {
         index.setWeight(slot, RelayVisit.REPORT_WEIGHT);
       }
