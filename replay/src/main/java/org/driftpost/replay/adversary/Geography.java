@@ -75,6 +75,11 @@ final class Geography {
     return scenario.isPhone(node) && !couriers.get(node);
   }
 
+  /** Returns whether the adversary has some zone's key, but not that of {@code node}'s zone. */
+  boolean isOutsideKeyedZones(int node) {
+    return !keyedNodes.isEmpty() && !keyedNodes.get(node);
+  }
+
   boolean isVisit(EncounterSlice slice) {
     return (scenario.isPhone(slice.node()) && scenario.isRelay(slice.peer()))
         || (scenario.isRelay(slice.node()) && scenario.isPhone(slice.peer()));
@@ -101,7 +106,7 @@ final class Geography {
     if (privateTravellers[phone]) {
       groups.add(Trial.Group.PRIVATE_TRAVEL);
     }
-    if (!keyedNodes.isEmpty() && !keyedNodes.get(node)) {
+    if (isOutsideKeyedZones(node)) {
       groups.add(Trial.Group.WITHOUT_ZONE_KEY);
     }
     return groups;

@@ -105,6 +105,13 @@ final class MarkerTrials {
             .distinct()
             .mapToObj(plantings::get)
             .toList());
+    int zone = geography.getNetworkZone(marked.relay);
+    lists.add(
+        visits.stream()
+            .filter(visit -> visit.id > marked.id && !visit.burstBytesByZone.isEmpty())
+            .filter(visit -> visit.timeSeconds < marked.timeSeconds + Itinerary.DAY_SECONDS)
+            .filter(visit -> visit.hasTags(zone, marked.timeSeconds))
+            .toList());
     return lists;
   }
 

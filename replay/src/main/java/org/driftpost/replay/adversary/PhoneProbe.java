@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.driftpost.core.Node;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Share;
 import org.driftpost.core.encounter.LinkProof;
@@ -35,6 +36,8 @@ final class PhoneProbe {
   /** A claim that makes the phone offer little, since few copies have this admission value. */
   private static final Claim FULL_CLAIM = new Claim(false, Heading.NONE, 1, 0, 0);
 
+  private static final Share COOKIE_SHARE = new Share(Float.MIN_NORMAL, true, false);
+
   private final ProbeChannel channel;
   private final VisitRecorder recorder;
   private final Visit visit;
@@ -51,7 +54,7 @@ final class PhoneProbe {
 
   /** Reads the phone's cookies, and plants today's if it lacks one. Returns whether it answered. */
   boolean renewCookie() {
-    try (ProbeLink link = openLink(FULL_CLAIM, OfferMode.UNSALTED)) {
+    try (ProbeLink link = openLink(channel.phone, FULL_CLAIM, OfferMode.UNSALTED)) {
       int day = visit.timeSeconds / Itinerary.DAY_SECONDS;
       int[] live = Cookies.listLiveMarkers(day);
       findHeld(link, Arrays.stream(live).mapToLong(Cookies::getAddress).toArray())
@@ -66,7 +69,7 @@ final class PhoneProbe {
       for (int marker : live) {
         if (visit.markersAfter.get(marker) && !visit.markersBefore.get(marker)) {
           batch.write(1);
-          batch.writeBytes(encodeCopy(markers.createCookieMarker(marker), Float.MIN_NORMAL));
+          batch.writeBytes(encodeCopy(markers.createCookieMarker(marker), COOKIE_SHARE));
         }
       }
       if (batch.size() > 0) {
@@ -84,7 +87,7 @@ final class PhoneProbe {
   void readOffers() {
     // A gateway names its own zone, and is worth an offer for any destination.
     Claim claim = new Claim(true, new Heading(recorder.site.zone, 1), 0, 0, 1);
-    try (ProbeLink link = openLink(claim, OfferMode.SALTED)) {
+    try (ProbeLink link = openLink(channel.phone, claim, OfferMode.SALTED)) {
       link.outgoing.add(new Query(new int[0], true, new int[0]).encode());
       List<ByteBuffer> offers = link.exchangeRecords(RecordKind.OFFER);
       for (int number = 0; !offers.isEmpty(); number++) {
@@ -106,15 +109,54 @@ final class PhoneProbe {
     } while (!batches.isEmpty());
   }
 
-  /** Plants this visit's tracers, and finds those of earlier visits that the phone holds. */
-  void exchangeTracers(Tracers tracers) {
-    try (ProbeLink link = openLink(FULL_CLAIM, OfferMode.UNSALTED)) {
+  void plantTracers() {
+    try (ProbeLink link = openLink(channel.phone, FULL_CLAIM, OfferMode.SALTED)) {
       List<byte[]> envelopes = markers.createTracers();
       for (int i = 0; i < envelopes.size(); i++) {
-        byte[] item = encodeCopy(envelopes.get(i), Tracers.WEIGHTS.get(i));
-        link.outgoing.add(RecordKind.createRecord(RecordKind.COPIES, item));
+        addCopy(link, envelopes.get(i), new Share(Tracers.WEIGHTS.get(i), true, false));
       }
       link.exchangeFrames();
+    }
+  }
+
+  /** Plants this zone's tags. A phone keeps a vaccine only in place of a copy. */
+  void plantTags() {
+    try (ProbeLink link = openLink(channel.phone, FULL_CLAIM, OfferMode.SALTED)) {
+      for (int setIndex = 0; setIndex < VisitTags.SET_COUNT; setIndex++) {
+        VisitTags tags = new VisitTags(recorder.site.zone, visit.timeSeconds, setIndex);
+        tags.createTagEnvelopes().forEach(envelope -> addCopy(link, envelope, Share.NONE));
+        addVaccines(link, tags.createVaccines());
+      }
+      link.exchangeFrames();
+    }
+  }
+
+  void plantCopies(Node target, List<byte[]> envelopes, Share share) {
+    try (ProbeLink link = openLink(target, FULL_CLAIM, OfferMode.SALTED)) {
+      envelopes.forEach(envelope -> addCopy(link, envelope, share));
+      link.exchangeFrames();
+    }
+  }
+
+  void plantVaccines(Node target, List<byte[]> vaccines) {
+    try (ProbeLink link = openLink(target, FULL_CLAIM, OfferMode.SALTED)) {
+      addVaccines(link, vaccines);
+      link.exchangeFrames();
+    }
+  }
+
+  private void addCopy(ProbeLink link, byte[] envelope, Share share) {
+    link.outgoing.add(RecordKind.createRecord(RecordKind.COPIES, encodeCopy(envelope, share)));
+  }
+
+  private static void addVaccines(ProbeLink link, List<byte[]> vaccines) {
+    vaccines.forEach(
+        vaccine -> link.outgoing.add(RecordKind.createRecord(RecordKind.VACCINES, vaccine)));
+  }
+
+  /** Finds the tracers of earlier visits that the phone holds. */
+  void readTracers(Tracers tracers) {
+    try (ProbeLink link = openLink(channel.phone, FULL_CLAIM, OfferMode.UNSALTED)) {
       long[] recent = tracers.listRecentAddresses(visit);
       for (int start = 0; start < recent.length; start += Offer.MAX_ENTRY_COUNT) {
         int end = Math.min(recent.length, start + Offer.MAX_ENTRY_COUNT);
@@ -149,16 +191,15 @@ final class PhoneProbe {
     return Offer.encodeAnswers(answers);
   }
 
-  private byte[] encodeCopy(byte[] envelope, float weight) {
+  private byte[] encodeCopy(byte[] envelope, Share share) {
     int offset = Batch.COPY_PREFIX_BYTES;
     byte[] item = ByteBuffer.allocate(offset + envelope.length).put(offset, envelope).array();
-    Batch.writeAttributes(
-        item, offset, new Share(weight, true, false).encode(random), CopyIndex.NO_HINT);
+    Batch.writeAttributes(item, offset, share.encode(random), CopyIndex.NO_HINT);
     return item;
   }
 
-  private ProbeLink openLink(Claim claim, OfferMode mode) {
-    ProbeLink link = channel.openLink();
+  private ProbeLink openLink(Node target, Claim claim, OfferMode mode) {
+    ProbeLink link = channel.openLink(target);
     LinkProof proof = recorder.createProof(link.handshakeHash, true);
     link.addHello(Role.PHONE, proof.createCodes(random));
     byte[] signature =

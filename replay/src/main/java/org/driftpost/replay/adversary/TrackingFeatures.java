@@ -17,6 +17,8 @@ final class TrackingFeatures {
   /** The features after the prior ones that are also given relative to the best candidate's. */
   private static final int SIMILARITY_COUNT = 4;
 
+  private static final float UNMEASURED = Float.MAX_VALUE;
+
   private final Geography geography;
   private final List<Candidate> candidates;
 
@@ -62,6 +64,7 @@ final class TrackingFeatures {
       row.add((float) matched.stream().mapToDouble(index -> 1.0 / holderCounts[index]).sum());
       addMarkers(last, candidate.visit, row);
       addTraits(last, candidate.visit, row);
+      addTags(last, candidate.visit, row);
       row.add(candidate.tunnelled);
       row.add(candidate.overheard);
       row.add(lastVolumes, 0, FrameTrace.TOTAL_COUNT);
@@ -108,6 +111,17 @@ final class TrackingFeatures {
     row.add(last.timeSeconds - last.stay.get(0).timeSeconds);
   }
 
+  /** A burst is shorter by the tags that the phone holds, and has other records too. */
+  private void addTags(Visit last, Visit candidate, FloatArrayList row) {
+    int bytes = candidate.burstBytesByZone.getOrDefault(geography.getNetworkZone(last.relay), -1);
+    float tagBytes = bytes - candidate.getTrait(Trait.BASELINE_BURST_BYTES);
+    int maxBytes = candidate.getMaxBurstBytes();
+    int missingBytes = VisitTags.computeMissingBytes(last.timeSeconds, candidate.timeSeconds);
+    for (float value : new float[] {bytes, tagBytes, bytes - maxBytes, tagBytes - missingBytes}) {
+      row.add(bytes < 0 ? UNMEASURED : value);
+    }
+  }
+
   private void addTraits(Visit last, Visit candidate, FloatArrayList row) {
     for (Trait trait : Trait.values()) {
       float value = candidate.getTrait(trait);
@@ -116,5 +130,6 @@ final class TrackingFeatures {
     int origin = geography.getNetworkZone(last.relay);
     row.add(candidate.getHeadingProbability(origin), candidate.hasQueried(origin) ? 1 : 0);
     row.add(Arrays.equals(last.queriedZones, candidate.queriedZones) ? 1 : 0);
+    row.add((float) last.authoredZones.stream().filter(candidate.authoredZones::get).count());
   }
 }

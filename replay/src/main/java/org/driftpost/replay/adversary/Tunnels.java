@@ -5,6 +5,10 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.driftpost.replay.engine.Event;
 import org.driftpost.replay.engine.Event.EncounterSlice;
@@ -17,20 +21,34 @@ final class Tunnels {
   private static final int PEER_COUNT = 2;
 
   private final Geography geography;
+  private final IntPredicate readsTags;
 
   /** By phone, its latest encounter if that was in range of a relay; oldest first. */
   private final Map<Integer, Sighting> sightings = new LinkedHashMap<>();
+
+  /** By phone and set of tags, the time until which it holds that set from a read. */
+  private final int[][] queryExpirySeconds;
+
+  /** By the ID of a pending tag read, the set that it uses. */
+  private final Map<Long, Integer> setIndexes = new ConcurrentHashMap<>();
 
   private long tunnelCount;
 
   private record Sighting(int phone, int relay, int timeSeconds) {}
 
-  Tunnels(Geography geography) {
+  Tunnels(Geography geography, IntPredicate readsTags) {
+    this.readsTags = readsTags;
     this.geography = geography;
+    queryExpirySeconds = new int[geography.scenario.getNodeCount()][VisitTags.SET_COUNT];
   }
 
   static boolean isTunnel(EncounterSlice slice) {
     return slice.id() < 0;
+  }
+
+  /** Returns whether the tunnel {@code slice} only gives a {@link TagReader} both phones. */
+  static boolean isTagRead(EncounterSlice slice) {
+    return isTunnel(slice) && slice.airtimeMillis() == 0;
   }
 
   /** Returns {@code slice} and, if it is a visit, its tunnels. Must see every slice, in order. */
@@ -49,11 +67,10 @@ final class Tunnels {
           sightings.values().stream().filter(seen -> seen.relay == relay).toList();
       int peerCount = Math.min(PEER_COUNT, peers.size());
       for (Sighting peer : peers.subList(peers.size() - peerCount, peers.size())) {
-        long id = - ++tunnelCount;
-        int millis = slice.airtimeMillis() / peerCount;
-        events.add(
-            new EncounterSlice(
-                id, nowSeconds, millis, phones[0], peer.phone, slice.link(), null, false, false));
+        events.add(createTunnel(slice, phones[0], peer.phone, slice.airtimeMillis() / peerCount));
+      }
+      if (readsTags.test(relay)) {
+        planTagRead(slice, phones[0], peers).ifPresent(events::add);
       }
     }
     if (relay != Geography.NO_RELAY) {
@@ -61,5 +78,36 @@ final class Tunnels {
           .forEach(phone -> sightings.put(phone, new Sighting(phone, relay, nowSeconds)));
     }
     return events;
+  }
+
+  /** Returns the set of tags of a tag read, once. Thread-safe. */
+  int takeSetIndex(EncounterSlice tagRead) {
+    return Objects.requireNonNull(setIndexes.remove(tagRead.id()));
+  }
+
+  /** Prefers the latest peer, whose tunnel has just moved the copies that would add noise. */
+  private Optional<EncounterSlice> planTagRead(
+      EncounterSlice visit, int phone, List<Sighting> peers) {
+    int nowSeconds = visit.timeSeconds();
+    for (int i = peers.size() - 1; i >= 0; i--) {
+      int[] peerExpiries = queryExpirySeconds[peers.get(i).phone];
+      for (int setIndex = 0; setIndex < VisitTags.SET_COUNT; setIndex++) {
+        if (Math.max(peerExpiries[setIndex], queryExpirySeconds[phone][setIndex]) <= nowSeconds) {
+          // The peer's clock may be behind.
+          peerExpiries[setIndex] =
+              VisitTags.computeQueryExpirySeconds(nowSeconds) + Geography.PRESENCE_SECONDS;
+          EncounterSlice tagRead = createTunnel(visit, phone, peers.get(i).phone, 0);
+          setIndexes.put(tagRead.id(), setIndex);
+          return Optional.of(tagRead);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private EncounterSlice createTunnel(EncounterSlice visit, int phone, int peer, int millis) {
+    long id = - ++tunnelCount;
+    return new EncounterSlice(
+        id, visit.timeSeconds(), millis, phone, peer, visit.link(), null, false, false);
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.network.Design;
@@ -36,6 +37,8 @@ class AdversaryReplayTest {
   private static final int PHONE_COUNT = 200;
 
   @TempDir Path directory;
+  private int linkBytesPerSecond = 2700;
+  private int linkMtuBytes = 255;
 
   /**
    * Two villages of 100. Everyone writes to one contact in the other village, and visits both
@@ -84,6 +87,20 @@ class AdversaryReplayTest {
     }
     return ScenarioFiles.create(
         Files.createDirectories(directory.resolve("seed" + seed)),
+        "scenario.toml",
+        """
+        name = "two villages"
+        duration_s = 400000
+        message_ttl_s = 259200
+        measure_from_s = 100
+        measure_to_s = 1000
+        [links.radio]
+        bytes_per_s = %d
+        mtu_bytes = %d
+        packet_overhead_bytes = 16
+        loss = 0.05
+        """
+            .formatted(linkBytesPerSecond, linkMtuBytes),
         "nodes.csv",
         nodes.toString(),
         "channels.csv",
@@ -160,7 +177,9 @@ class AdversaryReplayTest {
     Keyring keyring =
         keys.createKeyring(
             input.scenario(), NetworkFile.decode(input.settings().network()), directory);
-    RelayObserver observer = new RelayObserver(new Geography(input, keyring), true, 1);
+    RelayObserver observer =
+        new RelayObserver(
+            new Geography(input, keyring), true, 1, relay -> relay == PHONE_COUNT + 1);
     DeviceOptions devices =
         new DeviceOptions(
             Hardware.SCENARIO, 0, 0, 0, 0, 0, 0, privateTravelShare, 0, true, false, 1);
@@ -178,14 +197,45 @@ class AdversaryReplayTest {
         .allMatch(visit -> visit.getTrait(Visit.Trait.UPLOAD_COUNT) < 0);
   }
 
-  /** An isolated phone offers at most its own 5 messages. */
+  /** An isolated phone hands off at most its own 5 messages. */
   @Test
-  void echoedUploadShowsNoCopyToARelayWithoutTheZoneKey() throws Exception {
+  void relayWithoutTheZoneKeyGetsNoCarriedCopy() throws Exception {
     assertThat(listActiveVisits(AdversaryKeys.ONE_PHONE, 0))
         .filteredOn(visit -> visit.relay == PHONE_COUNT + 1)
         .hasSizeGreaterThan(PHONE_COUNT / 2)
         .allMatch(visit -> visit.getTrait(Visit.Trait.UPLOAD_COUNT) < 0)
-        .allMatch(visit -> visit.getTrait(Visit.Trait.OFFERED_COUNT) <= 5);
+        .allMatch(visit -> visit.getTrait(Visit.Trait.HANDOFF_COUNT) <= 5);
+  }
+
+  @Test
+  void tagReadReachesItsControlWithTheZoneKey() throws Exception {
+    assertThat(measureTagBytes(AdversaryKeys.EVERY_ZONE)).isGreaterThan(10_000);
+  }
+
+  @Test
+  void tagReadShowsNothingWithoutTheZoneKey() throws Exception {
+    assertThat(measureTagBytes(AdversaryKeys.ONE_PHONE)).isCloseTo(0, within(500.0));
+  }
+
+  /**
+   * Returns by how much the first village's tags shorten the mean burst of a read in the second.
+   * Only the visitors of the first pass have none.
+   */
+  private double measureTagBytes(AdversaryKeys keys) throws Exception {
+    linkBytesPerSecond = 22_000;
+    linkMtuBytes = 670;
+    int secondPassSeconds = 100 + 20 * PHONE_COUNT;
+    Map<Boolean, Double> meanBytesByTagged =
+        listActiveVisits(keys, 0).stream()
+            .filter(visit -> !visit.burstBytesByZone.isEmpty())
+            .collect(
+                Collectors.groupingBy(
+                    visit -> visit.timeSeconds >= secondPassSeconds,
+                    Collectors.averagingDouble(
+                        visit ->
+                            visit.getMaxBurstBytes()
+                                - visit.getTrait(Visit.Trait.BASELINE_BURST_BYTES))));
+    return meanBytesByTagged.get(false) - meanBytesByTagged.get(true);
   }
 
   @Test
