@@ -53,6 +53,7 @@ final class Exchange implements Link.Handler {
   private boolean endReceived;
   private boolean drained;
   private boolean lapsed;
+  private boolean peerMayClose;
 
   Exchange(EncounterHost host, NodeParts node, Clock linkClock, LinkProperties link) {
     this.host = host;
@@ -114,6 +115,13 @@ final class Exchange implements Link.Handler {
     return round instanceof PhoneRound phoneRound
         && seenOwnerChangeCount == node.receiver().getOwnerChangeCount()
         && phoneRound.isAirtimeExhausted();
+  }
+
+  /** Returns whether a record since the last call may make the peer end the encounter. */
+  boolean pollPeerMayClose() {
+    boolean result = peerMayClose;
+    peerMayClose = false;
+    return result;
   }
 
   boolean isDrained() {
@@ -277,6 +285,7 @@ final class Exchange implements Link.Handler {
     byte[] record = round.pollUrgent();
     for (int i = 0; record == null && i < extensions.size(); i++) {
       byte[] body = extensions.get(i).pollRecord();
+      peerMayClose |= body != null && extensions.get(i).mayEndEncounter(body);
       record = body == null ? null : RecordKind.createRecord(RecordKind.FIRST_EXTENSION + i, body);
     }
     record = record != null ? record : round.pollBulk();

@@ -13,6 +13,11 @@ public interface Extension {
   /** Returns the next record for the peer's extension, or null. */
   byte @Nullable [] pollRecord();
 
+  /** Returns whether the peer may end the encounter on receiving {@code record}. */
+  default boolean mayEndEncounter(byte[] record) {
+    return false;
+  }
+
   /**
    * Handles a record of the peer's extension. {@link MalformedDataException} ends the encounter.
    */

@@ -2,6 +2,7 @@ package org.driftpost.core.encounter;
 
 import java.util.function.BooleanSupplier;
 import org.driftpost.core.link.Link;
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.MalformedDataException;
@@ -59,6 +60,10 @@ public final class LinkEncounter implements Encounter {
   public int pollTransmit(byte[] frame) {
     try {
       int length = isClosed() ? 0 : link.pollTransmit(frame);
+      // BLE and TCP report a close, and a radio's peer may be silent during other links' bursts.
+      if (exchange.pollPeerMayClose() && properties.kind() == LinkKind.WIFI) {
+        link.expectPeerClose();
+      }
       if (length > 0) {
         host.handleFrame(properties, length);
         node.counters().add(Counter.FRAMES_SENT, 1);

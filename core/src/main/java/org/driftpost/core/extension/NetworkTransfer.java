@@ -246,6 +246,12 @@ public final class NetworkTransfer implements Extension.Factory {
           .array();
     }
 
+    /** Any symbol may complete the peer's download, and an installation ends its encounters. */
+    @Override
+    public boolean mayEndEncounter(byte[] record) {
+      return record[0] == SYMBOL;
+    }
+
     @Override
     public void handleRecord(byte[] buffer, int offset, int length) {
       ByteBuffer record = ByteBuffer.wrap(buffer, offset, length);

@@ -137,6 +137,11 @@ public final class Link {
         : timers.getKeepaliveDeadlineMillis(handshake.isInitiator());
   }
 
+  /** Detects sooner that the peer has closed the link, which no frame announces. */
+  public void expectPeerClose() {
+    timers.shortenTimeout(clock.getMonotonicMillis());
+  }
+
   public void handleTimeout() {
     long nowMillis = clock.getMonotonicMillis();
     if (nowMillis >= timers.getTimeoutDeadlineMillis()) {

@@ -22,12 +22,16 @@ final class LinkTimers {
   /** The backoff stops at this fraction of the timeout, so a lossy link gets enough attempts. */
   private static final int PROBES_PER_TIMEOUT = 20;
 
+  /** The short timeout still spans several probes. */
+  private static final int SHORT_TIMEOUT_DIVISOR = 8;
+
   private final long timeoutMillis;
   private final long firstProbeMillis;
   private final long maxProbeMillis;
   private long probeIntervalMillis;
   private long lastReceiveMillis;
   private long lastTransmitMillis;
+  private long shortTimeoutEndMillis = Long.MIN_VALUE;
 
   LinkTimers(LinkProperties properties, long nowMillis) {
     long frameMillis = 1000L * properties.mtuBytes() / properties.bytesPerSecond();
@@ -62,17 +66,26 @@ final class LinkTimers {
     probeIntervalMillis = Math.min(2 * probeIntervalMillis, maxProbeMillis);
   }
 
+  /** Shortens the timeout and the keepalive, for the duration of one normal timeout. */
+  void shortenTimeout(long nowMillis) {
+    shortTimeoutEndMillis = nowMillis + timeoutMillis;
+  }
+
+  private long getTimeoutMillis() {
+    return timeoutMillis / (lastReceiveMillis < shortTimeoutEndMillis ? SHORT_TIMEOUT_DIVISOR : 1);
+  }
+
   long getProbeDeadlineMillis() {
     return lastTransmitMillis + probeIntervalMillis;
   }
 
   /** The initiator is first, so that one probe and its answer keep both sides alive. */
   long getKeepaliveDeadlineMillis(boolean initiator) {
-    long silenceMillis = timeoutMillis * (initiator ? 4 : 5) / 10;
+    long silenceMillis = getTimeoutMillis() * (initiator ? 4 : 5) / 10;
     return Math.max(lastReceiveMillis + silenceMillis, getProbeDeadlineMillis());
   }
 
   long getTimeoutDeadlineMillis() {
-    return lastReceiveMillis + timeoutMillis;
+    return lastReceiveMillis + getTimeoutMillis();
   }
 }

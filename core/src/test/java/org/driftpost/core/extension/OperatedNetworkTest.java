@@ -23,6 +23,7 @@ import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Updates and a relay's own messages, between real nodes with the default settings. */
 class OperatedNetworkTest {
@@ -70,6 +71,61 @@ class OperatedNetworkTest {
     network.meet(source, phone);
 
     assertThat(phone.node.getNetwork()).isSameAs(merged);
+  }
+
+  @Test
+  void senderOfAnUpdateSoonDetectsThatTheReceiverHasClosed() {
+    TestDevice sender = addUpdatedPhone();
+    TestDevice receiver = network.addPhone(0);
+    TestLink link = new TestLink(sender, receiver, TestLink.WIFI).runFor(1, true);
+    receiver.node.applyNetworkUpdate();
+    assertThat(receiver.node.getNetwork().getSerialNumber()).isEqualTo(2);
+
+    link.runFor(2, false);
+
+    assertThat(sender.node.getStatus().encounterCount()).isZero();
+  }
+
+  @Test
+  void senderOfAnUpdateKeepsALinkThatTheReceiverAnswers() {
+    TestDevice sender = addUpdatedPhone();
+
+    new TestLink(sender, network.addPhone(0), TestLink.WIFI).runFor(30, false);
+
+    assertThat(sender.node.getStatus().encounterCount()).isOne();
+  }
+
+  private TestDevice addUpdatedPhone() {
+    NetworkBuilder builder = NetworkBuilder.startUpdate(SIGNING_KEY, network.file);
+    SITES.forEach(site -> builder.addRelay(site, SITES.indexOf(site)));
+    TestDevice phone = network.addPhone(0);
+    phone.node.updateNetwork(builder.build());
+    return phone;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a relay receives no message, so it never learns the operator's new zone",
+      withExceptions = AssertionError.class)
+  void reportIsAddressedToTheZoneOfAMovedOffice() {
+    TestDevice operator = network.addPhone(0);
+    TestDevice relay = network.addRelay(1);
+    relay
+        .node
+        .getMessenger()
+        .acceptInvitation("operator", operator.node.getMessenger().createInvitation("relay"));
+    operator.node.setPosition(TestNetwork.getPosition(1));
+    for (int day = 0; day < 10; day++) {
+      relay.send("operator", "report " + day);
+      network.clock.advanceSeconds(DAY_SECONDS);
+      operator.node.setPosition(TestNetwork.getPosition(1));
+      network.meet(operator, relay);
+    }
+    relay.send("operator", "last report");
+
+    List<Integer> zones = new ArrayList<>();
+    relay.node.forEachEnvelope((address, zone, count) -> zones.add(zone));
+    assertThat(zones).contains(network.getZone(1));
   }
 
   @Test
