@@ -143,6 +143,7 @@ public final class HealthReporter {
     figures.put(HealthReport.VERSION, softwareVersion);
     boolean hasKeys = status.enrollment().state() != State.REVOKED;
     figures.put(HealthReport.KEYS, hasKeys ? HealthReport.OK : "missing");
+    figures.put(HealthReport.GENERATION, Integer.toString(status.enrollment().keyGeneration()));
     figures.put(HealthReport.ZONE, Integer.toString(status.currentZone()));
     return new HealthReport(figures);
   }

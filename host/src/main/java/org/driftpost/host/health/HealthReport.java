@@ -27,6 +27,9 @@ public record HealthReport(Map<String, String> figures) {
   public static final String VERSION = "version";
   public static final String KEYS = "keys";
 
+  /** The relay's key generation. Two generations' editions can have one serial number. */
+  public static final String GENERATION = "gen";
+
   /** The zone of the position in the relay's certificate. */
   public static final String ZONE = "zone";
 

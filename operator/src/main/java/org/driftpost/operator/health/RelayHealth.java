@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
+import org.driftpost.core.network.KeySchedule;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.health.HealthReport;
 import org.driftpost.operator.directory.NetworkDirectory;
@@ -71,7 +72,8 @@ public record RelayHealth(String name, State state, @Nullable DatedReport latest
             relay ->
                 assess(relay, latestByContact.get(relay.provision().toContactName()), cutoff)
                     .checkNetwork(
-                        state.findZone(relay), neededSerialNumber, neededSeconds, silenceThreshold))
+                        state.findZone(relay), neededSerialNumber, neededSeconds, silenceThreshold)
+                    .checkKeyGeneration(state.network().getKeySchedule(), silenceThreshold))
         .sorted(Comparator.comparing(RelayHealth::state))
         .toList();
   }
@@ -118,6 +120,21 @@ public record RelayHealth(String name, State state, @Nullable DatedReport latest
                 .anyMatch(
                     needed -> needed.getKey() > serialNumber && needed.getValue() < cutoffSeconds)
             : zone >= 0 && zone != expectedZone;
+    return failing ? new RelayHealth(name, State.WARNING, latest) : this;
+  }
+
+  /** Each generation gets {@code updateTimeout} from its start to reach the relay. */
+  RelayHealth checkKeyGeneration(KeySchedule schedule, Duration updateTimeout) {
+    if (state != State.OK || latest == null) {
+      return this;
+    }
+    long number = latest.report().getNumber(HealthReport.GENERATION);
+    long cutoffSeconds = latest.created().minus(updateTimeout).getEpochSecond();
+    boolean failing =
+        number >= 0
+            && schedule.generations().stream()
+                .anyMatch(
+                    needed -> needed.number() > number && needed.startSeconds() < cutoffSeconds);
     return failing ? new RelayHealth(name, State.WARNING, latest) : this;
   }
 

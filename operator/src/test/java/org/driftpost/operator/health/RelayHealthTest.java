@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import org.driftpost.core.network.KeyGeneration;
+import org.driftpost.core.network.KeySchedule;
 import org.driftpost.host.health.HealthReport;
 import org.driftpost.operator.health.RelayHealth.DatedReport;
 import org.driftpost.operator.health.RelayHealth.State;
@@ -33,6 +36,21 @@ class RelayHealthTest {
         .isEqualTo(State.OK);
     assertThat(health.checkNetwork(1, 3, Map.of(3, -11L), TIMEOUT).state())
         .isEqualTo(State.WARNING);
+  }
+
+  @Test
+  void missingKeyGenerationIsAWarningOnlyAfterTheDeadline() {
+    HealthReport report = new HealthReport(Map.of(HealthReport.GENERATION, "0"));
+    RelayHealth relay =
+        new RelayHealth("Mill", State.OK, new DatedReport(Instant.ofEpochSecond(111), report));
+    KeySchedule schedule =
+        new KeySchedule(List.of(new KeyGeneration(0, 0), new KeyGeneration(1, 100)));
+
+    assertThat(relay.checkKeyGeneration(schedule, TIMEOUT).state()).isEqualTo(State.WARNING);
+    assertThat(relay.checkKeyGeneration(schedule, TIMEOUT.plusSeconds(1)).state())
+        .isEqualTo(State.OK);
+    assertThat(health.checkKeyGeneration(schedule, Duration.ofSeconds(-200)).state())
+        .isEqualTo(State.OK);
   }
 
   @Test
