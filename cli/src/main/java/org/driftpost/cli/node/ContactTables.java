@@ -91,7 +91,10 @@ final class ContactTables {
             String uniqueName = name;
             while (rowCounts.merge(uniqueName, 1, Integer::sum) > 1) {
               if (!numberRepeats) {
-                throw reader.createError("the name " + TableReader.quote(name) + " is repeated");
+                throw reader.createError(
+                    "the name "
+                        + TableReader.quote(name)
+                        + " is repeated; give each row its contact's name, as in the output of 'invite export'");
               }
               uniqueName = uniqueName + " (" + rowCounts.get(uniqueName) + ")";
             }

@@ -214,6 +214,9 @@ public final class TableReader implements AutoCloseable {
       while (records.hasNext()) {
         CsvRecord record = records.next();
         current = record;
+        if (isRepeatedHeader(record.getFields())) {
+          continue;
+        }
         for (int field = 0; field < record.getFieldCount(); field++) {
           if (!record.getField(field).isBlank()) {
             return true;
@@ -228,6 +231,14 @@ public final class TableReader implements AutoCloseable {
           formatLocation(getLine() + breakCount + 1)
               + ": the row is not valid CSV; check that each of its quotes is closed");
     }
+  }
+
+  /** Sheets that were pasted together each bring their header. */
+  private boolean isRepeatedHeader(List<String> fields) {
+    // The first comparison keeps the rows of a large table from being normalized.
+    return !fields.isEmpty()
+        && fields.get(0).strip().equalsIgnoreCase(header.labels.get(0).strip())
+        && fields.stream().map(label -> toKey(removeUnit(label))).toList().equals(header.keys);
   }
 
   /** Runs {@code rowReader} on each remaining row, and then throws the errors of all of them. */
