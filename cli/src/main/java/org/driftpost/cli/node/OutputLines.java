@@ -96,7 +96,8 @@ final class OutputLines {
     }
     return switch (message.path("queued_reason").asText()) {
       case "no_position" -> " (this device needs a position)";
-      case "not_connected" -> " (the invitation is unanswered)";
+      case "not_connected" ->
+          " (the invitation is unanswered, or no member of the group has answered)";
       case "contact_blocked" -> " (see 'contact list')";
       case "clock_untrusted" -> " (the clock is untrusted)";
       case "store_full" -> " (the store is full)";

@@ -7,6 +7,18 @@ import org.junit.jupiter.api.Test;
 
 class MergedDraftTest extends PageFixture {
   @Test
+  void openConversationThatAMergeClosesLeavesANote() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    TestPhone clinic = startContact(nurse, "Clinic");
+    clinic.accept("Nurse 2", nurse.invite("Clinic 2"));
+    page.openChat(nurse, "Clinic 2");
+
+    clinic.meet(nurse);
+
+    page.waitForText("#toast", "joined with your other contact");
+  }
+
+  @Test
   void mergeKeepsTheDraftsOfBothContacts() throws Exception {
     TestPhone nurse = startPhone("Nurse");
     TestPhone clinic = startContact(nurse, "Clinic");

@@ -24,6 +24,7 @@ import { createPositionScreen } from './screens/position.js';
 import { createTravelScreen, createTripScreen } from './screens/travel.js';
 import { createWarningsScreen } from './screens/warnings.js';
 import { getConversation, getStatus, refreshStore, startPolling, storeChanged } from './store.js';
+import { showToast } from './widgets/toast.js';
 
 // The parameter of these routes is a contact ID. Their `update` gets its conversation.
 const CONTACT_SCREENS = new Map([
@@ -55,6 +56,7 @@ const SCREENS = new Map([
 let home = null;
 let screen = {};
 let contactId = null;
+let shownConversation = null;
 
 function showScreen(name, parameter) {
   const container = document.getElementById('screen');
@@ -62,6 +64,7 @@ function showScreen(name, parameter) {
     screen.close();
   }
   contactId = CONTACT_SCREENS.has(name) ? parameter : null;
+  shownConversation = null;
   const exists = SCREENS.has(name) && (contactId === null || getConversation(contactId));
   screen = exists ? SCREENS.get(name)(parameter) : {};
   setChildren(container, screen.content);
@@ -76,10 +79,17 @@ function showScreen(name, parameter) {
 
 function updateScreens() {
   home.update(contactId);
-  if (contactId !== null && !getConversation(contactId)) {
+  const previous = shownConversation;
+  shownConversation = getConversation(contactId);
+  if (contactId !== null && !shownConversation) {
+    // The owner removes a group, an introduction, or a contact on its own screen, and expects it.
+    const isChat = document.getElementById('screen').dataset.name === 'chat';
+    if (isChat && previous && !previous.group && previous.state !== 'introduced') {
+      showToast(translate('chat.gone', { name: previous.name }));
+    }
     goHome();
   } else if (screen.update) {
-    screen.update(getConversation(contactId));
+    screen.update(shownConversation);
   }
 }
 

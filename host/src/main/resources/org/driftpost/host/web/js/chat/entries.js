@@ -6,7 +6,13 @@ import { getConversation } from '../store.js';
 import { createButton } from '../widgets/controls.js';
 import { createIcon } from '../widgets/icons.js';
 import { getResendKey, openMessageMenu, resendMessage } from './message-menu.js';
-import { MESSAGE_STATE_ICONS, getShownState, getStateKey, isFailedState } from './states.js';
+import {
+  MESSAGE_STATE_ICONS,
+  getQueuedReasonKey,
+  getShownState,
+  getStateKey,
+  isFailedState,
+} from './states.js';
 
 /** Returns distinct JSON values. Only those that stand for an item have a `cursor`. */
 export function listEntries(items, dividerCursor) {
@@ -27,7 +33,7 @@ export function listEntries(items, dividerCursor) {
     // Reading a message does not change its element.
     entries.push({ ...item, unread: undefined, hasOwnDay });
     if (item.state === 'queued' && (items[index + 1] || {}).state !== 'queued') {
-      entries.push({ type: 'reason', reason: item.queued_reason, previousCursor: item.cursor });
+      entries.push({ type: 'reason', key: getQueuedReasonKey(item), previousCursor: item.cursor });
     }
   });
   return entries;
@@ -76,7 +82,7 @@ const ELEMENT_FACTORIES = {
     createElement('li.event.gap', {}, translate('chat.gap', { count })),
   day: ({ day }) => createElement('li.day', {}, day),
   divider: () => createElement('li.divider', {}, translate('chat.divider')),
-  reason: ({ reason }) => createElement('li.reason', {}, translate(`queued.${reason}`)),
+  reason: ({ key }) => createElement('li.reason', {}, translate(key)),
 };
 
 export function createEntryElement(entry) {

@@ -9,7 +9,7 @@ import { createParagraph } from '../widgets/controls.js';
 import { openFormDialog, openMenuDialog } from '../widgets/dialog.js';
 import { createIcon } from '../widgets/icons.js';
 import { showToast } from '../widgets/toast.js';
-import { MESSAGE_STATE_ICONS, getShownState, getStateKey } from './states.js';
+import { MESSAGE_STATE_ICONS, getQueuedReasonKey, getShownState, getStateKey } from './states.js';
 
 const MAX_LISTED_RECIPIENT_COUNT = 64;
 
@@ -67,7 +67,7 @@ function createRecipientList(members) {
 function getStateTextKey(message, recipients) {
   const state = getShownState(message);
   if (state === 'queued') {
-    return `queued.${message.queued_reason}`;
+    return getQueuedReasonKey(message);
   }
   if (state === 'unconfirmed' && !message.has_left) {
     return 'state.unconfirmed.unsent';

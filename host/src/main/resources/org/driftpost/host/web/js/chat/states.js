@@ -1,5 +1,7 @@
 // What the states of messages and contacts mean for the page.
 
+import { getConversation } from '../store.js';
+
 export const MESSAGE_STATE_ICONS = {
   queued: 'clock',
   sent: 'check',
@@ -46,4 +48,12 @@ export function hasEndedMembership({ group }) {
 /** Returns false while the contact needs a decision from the owner, and after a membership. */
 export function canWriteTo(contact) {
   return ['invited', 'connecting', 'established', 'unanswered'].includes(getCondition(contact));
+}
+
+/** Returns the key of the text that says what the queued `message` waits for. */
+export function getQueuedReasonKey({ queued_reason, contact_id }) {
+  const { group } = getConversation(contact_id) || {};
+  return group && queued_reason === 'not_connected'
+    ? 'queued.not_connected.group'
+    : `queued.${queued_reason}`;
 }
