@@ -8,6 +8,9 @@
 
 **Fix:** The page says when their order is chance, and names the lower figure for planning. Five runs each would more than double the time, and still not guarantee an order.
 
+No number of runs can guarantee the order: where travel does not limit delivery, the cases have the same mean, and either estimate is the higher one about half the time. Sorting or
+clamping the figures would report a result that no run of that case had, and would hide a network in which more travel really adds congestion.
+
 **Cost:** None.
 
 **Test:** `ForecastPageTest`.
