@@ -2,7 +2,7 @@
 
 - **Found by:** an independent test of the upgrade, by a model.
 - **Symptom:** The phone with the restored copy's code was `revoked` after the next rotation.
-- **Cause:** The merge keeps one holder for a name, and said so only for a village.
-- **Fix:** It says that the phone needs a new code. Keeping both under two names was rejected: `network revoke NAME` would then leave one of them enrolled.
-- **Cost:** The operator must take a new code to that phone before the next key switch.
-- **Test:** `DirectoryRestoreTest.courierThatBothCopiesHaveEnrolledIsToldToGetANewCode`
+- **Cause:** The merge kept one holder for a name.
+- **Fix:** It keeps both under that name, and a revocation or a new route applies to both. A notice alone still cut the phone off. With two names, `network revoke NAME` would have left one enrolled.
+- **Cost:** If the later file has revoked that name, the old copy's phone may be the seized one. It then needs a new code, and the merge says so.
+- **Test:** `DirectoryRestoreTest.courierThatBothCopiesHaveEnrolledKeepsBothCodesUntilItsRevocation`, `secondCodeOfACourierThatTheLaterFileHasRevokedIsDropped`

@@ -345,14 +345,57 @@ class DirectoryRestoreTest {
   }
 
   @Test
-  void courierThatBothCopiesHaveEnrolledIsToldToGetANewCode() throws IOException {
+  void courierThatBothCopiesHaveEnrolledKeepsBothCodesUntilItsRevocation() throws IOException {
     byte[] backup = Files.readAllBytes(getStateFile());
-    operator.enrollCourier("bus", "Ford");
+    TestNode first = createCourierPhone("bus", "first");
     operator.enrollCourier("truck", "Ford");
     byte[] laterFile = restoreOldCopy(backup);
+    TestNode second = createCourierPhone("bus", "second");
+
+    assertThat(supplyFile(laterFile)).doesNotContain("new code", "Removed");
     operator.enrollCourier("bus", "Ford");
+    operator.run("network", "update", "--rotate-key", "--overlap=0s");
+    assertThat(operator.installUpdate(first)).isEqualTo("enrolled Ford");
+    assertThat(operator.installUpdate(second)).isEqualTo("enrolled Ford");
+
+    operator.run("network", "revoke", "bus");
+    assertThat(operator.installUpdate(first)).isEqualTo("revoked Ford");
+    assertThat(operator.installUpdate(second)).isEqualTo("revoked Ford");
+  }
+
+  @Test
+  void secondCodeOfACourierThatTheLaterFileHasRevokedIsDropped() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.enrollCourier("bus", "Ford");
+    replacePhone("bus", "replacement");
+    byte[] laterFile = restoreOldCopy(backup);
+    TestNode other = createCourierPhone("bus", "other");
 
     assertThat(supplyFile(laterFile)).contains("bus: a phone with a code from the old copy needs");
+    assertThat(operator.installUpdate(other)).isEqualTo("revoked Ford");
+  }
+
+  /** Both copies derive the same certificate number for the replacement. */
+  @Test
+  void mergeRevokesBothReplacementsOfOneRelay() throws IOException {
+    operator.run("relay", "provision", "Ford");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("relay", "revoke", "Ford");
+    // Only their times distinguish the two provisions.
+    operator.getNode().run("clock", "set", Instant.now().plusSeconds(600).toString());
+    operator.installRelay("ford");
+    Path seizedDirectory = Files.move(root.resolve("ford"), root.resolve("seized"));
+    operator.enrollCourier("bus", "Ford");
+    byte[] missedFile = restoreOldCopy(backup);
+    operator.run("relay", "revoke", "Ford");
+    TestNode replacement = operator.installRelay("ford");
+    operator.enrollCourier("truck", "Ford");
+    operator.enrollCourier("van", "Ford");
+
+    supplyFile(missedFile);
+
+    assertThat(operator.installUpdate(new TestNode(seizedDirectory))).isEqualTo("revoked Ford");
+    assertThat(operator.installUpdate(replacement)).isEqualTo("revoked Ford");
   }
 
   @Test
@@ -492,12 +535,12 @@ class DirectoryRestoreTest {
     operator.run("network", "revoke", holderName);
     return holderName.equals("Ford")
         ? operator.createPhone(phoneName, holderName)
-        : TestNode.create(
-            root,
-            phoneName,
-            "--enrollment",
-            operator.enrollCourier(holderName, "Ford"),
-            "--no-encrypt");
+        : createCourierPhone(holderName, phoneName);
+  }
+
+  private TestNode createCourierPhone(String courierName, String phoneName) throws IOException {
+    String code = operator.enrollCourier(courierName, "Ford");
+    return TestNode.create(root, phoneName, "--enrollment", code, "--no-encrypt");
   }
 
   /** Restores {@code backup}, and returns the network file that this discards. */

@@ -174,7 +174,10 @@ public final class NetworkUpdate {
               + name
               + "' is both a village and a courier; rename the village with 'network update' first");
     }
-    replaceCouriers(state.couriers().stream().filter(c -> !c.equals(courier)).toList());
+    replaceCouriers(
+        state.couriers().stream()
+            .filter(other -> !RelayRow.isSameName(other.name(), name))
+            .toList());
     addRevocation(Revocation.create(KeyHolder.Kind.COURIER, courier.name()));
     return courier.name();
   }
@@ -226,6 +229,12 @@ public final class NetworkUpdate {
     int number = old == null || revoked ? holderNumbers.next() : old.holderNumber();
     List<String> names =
         stops.stream().map(stop -> state.getVillage(stop).name()).distinct().toList();
+    // After a merge of two copies, one name can have several holders.
+    couriers.replaceAll(
+        other ->
+            RelayRow.isSameName(other.name(), name)
+                ? new Courier(name, other.holderNumber(), names, gateway)
+                : other);
     couriers.add(new Courier(name, number, names, gateway));
     replaceCouriers(couriers);
   }

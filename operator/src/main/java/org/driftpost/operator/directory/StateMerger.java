@@ -28,6 +28,7 @@ final class StateMerger {
   private final OperatorState later;
   private final PlanMerger planMerger;
   private final Set<Integer> laterNumbers;
+  private final List<Revocation> laterRevocations;
 
   /** The entry in {@code own} of each village of {@code later}, by its later name. */
   private final Map<String, RelayEntry> ownEntries;
@@ -53,8 +54,9 @@ final class StateMerger {
     laterNumbers = later.collectHolderNumbers();
     ownEntries = RowMatcher.matchRows(own, later.listRows());
     ownEntries.forEach((name, old) -> laterNames.put(old.name(), name));
+    laterRevocations = later.readRevocations();
     Set<Integer> laterIds =
-        later.readRevocations().stream().map(Revocation::id).collect(Collectors.toSet());
+        laterRevocations.stream().map(Revocation::id).collect(Collectors.toSet());
     lostRevocations =
         own.readRevocations().stream()
             .filter(
@@ -106,7 +108,7 @@ final class StateMerger {
       Courier old = own.findCourier(courier.name()).orElse(null);
       if (old == null) {
         lines.add("Added the courier " + courier.name() + ".");
-      } else if (old.holderNumber() != courier.holderNumber()
+      } else if (!merged.collectHolderNumbers().contains(old.holderNumber())
           && isUnknownLater(old.holderNumber())) {
         lines.add(courier.name() + NEW_CODE_NOTICE);
       }
@@ -288,7 +290,9 @@ final class StateMerger {
     for (Courier courier : NetworkUpdate.renameStops(own.couriers(), villageNames)) {
       if (isUnknownLater(courier.holderNumber())
           && !containsRevocation(overridingRevocations, Kind.COURIER, courier.name())
-          && later.withCouriers(couriers).findCourier(courier.name()).isEmpty()
+          // Both holders of one name stay, unless this one may be the phone that was revoked.
+          && (later.withCouriers(couriers).findCourier(courier.name()).isEmpty()
+              || !containsRevocation(laterRevocations, Kind.COURIER, courier.name()))
           && later.findRelay(courier.name()).isEmpty()) {
         couriers.add(courier);
       } else if (planMerger.isChangedOnlyByOwn(UpdateHistory.getItemName(courier))) {
