@@ -204,7 +204,7 @@ public record ContactManager(
     // The rest of a roster must not add this contact to what was written before the unblock.
     for (OutboxEntry entry : outbox().entries.select(outbox()::isPending)) {
       if (entry.progress != null
-          && entry.progress.awaitsRoster
+          && entry.channel.isTeam()
           && !entry.progress.isExcluded(channel.id)) {
         entry.progress.excludeContact(channel.id);
         outbox().saveProgress(entry);

@@ -165,7 +165,7 @@ public record GroupSender(
       // The copies from the backup may be for members that were removed since.
       new ArrayList<>(progress.copies.values()).forEach(outbox()::remove);
     } else {
-      changed |= progress.awaitsRoster && addLearnedRecipients(entry);
+      changed |= channel.isTeam() && addLearnedRecipients(entry);
       updateCopies(entry);
     }
     if (changed || progress.unsaved) {
@@ -254,14 +254,17 @@ public record GroupSender(
 
   /**
    * Adds those who were members when this node was invited, and whose entries have arrived since.
+   * Entries of later members can make the roster look complete before that.
    */
   private boolean addLearnedRecipients(OutboxEntry entry) {
     Group team = entry.channel.getGroup();
     GroupProgress progress = entry.getProgress();
     int previousCount = progress.getRecipientCount();
+    boolean awaitedRoster = progress.awaitsRoster;
     for (int index = 0; index < team.members.size(); index++) {
       RosterEntry member = team.members.get(index).getEntry();
       if (member != null
+          && (awaitedRoster || team.members.get(index).wasUnknownAt(entry.getWrittenSeconds()))
           && isRecipient(team.members.get(index))
           && !progress.isExcluded(team.members.get(index).contactId)
           && !progress.isDropped(index)
@@ -269,8 +272,8 @@ public record GroupSender(
         progress.addRecipient(index);
       }
     }
-    progress.awaitsRoster = !team.isRosterComplete();
-    return !progress.awaitsRoster || progress.getRecipientCount() > previousCount;
+    progress.awaitsRoster &= !team.isRosterComplete();
+    return progress.awaitsRoster != awaitedRoster || progress.getRecipientCount() > previousCount;
   }
 
   /** What this node wrote before it left still goes out. */

@@ -1,0 +1,36 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PartialRosterTest extends GroupFixture {
+  /** Ben's four notices are the invitation and three entries. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void messageReachesAnEarlierMemberWhoseEntryALaterOneHasOvertaken(int delayedIndex) {
+    TestEndpoint ben = addContact("ben");
+    TestEndpoint cai = addContact("cai");
+    addContact("dawa");
+    exchangeAll(RECEIPT_HOURS);
+    alice.getMessenger().createGroup("group", List.of("ben", "cai"), false);
+    List<byte[]> envelopes = new ArrayList<>(alice.takeEnvelopes());
+    cai.fetch(envelopes);
+    acceptGroup(cai);
+    inFlight.add(envelopes.remove(delayedIndex));
+    clock.advanceSeconds(HOUR_SECONDS);
+    setMembers("ben", "cai", "dawa");
+    envelopes.addAll(alice.takeEnvelopes());
+    inFlight.addAll(envelopes);
+    ben.fetch(envelopes);
+    acceptGroup(ben);
+    ben.send("group", "hello");
+
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(cai.receiveTexts()).containsExactly("hello");
+  }
+}
