@@ -6,8 +6,8 @@
 
 **Cause.** The first two must commit before the node may act.
 
-**Fix.** The page's backup is now [streamed](ST18.md). The rest stays: a copy that acts before its restore is on disk can deliver twice, and a stay that is only in memory continues in the old zone after a kill, which links the two zones. A failed commit frees the reserve, so the fix is now repeated at once, and fails only if there is no reserve or another program takes its space. `backup export`, `backup restore` and the app still hold the archive in memory.
+**Fix.** The page's backup is now [streamed](ST18.md). The rest stays: a copy that acts before its restore is on disk can deliver twice, and a stay that is only in memory continues in the old zone after a kill, which links the two zones. The failed fix frees the reserve, so the next one succeeds unless another program takes that space. Repeating it inside `Node.setPosition` worked with a reserve, and was undone: `Storage` does not tell a full disk from an I/O error, so the repeat also hid a failed sync from the host. `backup export`, `backup restore` and the app still hold the archive in memory.
 
 **Cost.** None.
 
-**Test.** `BackupHeapTest`, `StorageFaultTest.fixInAnotherZoneUsesTheReserveOfAFullDisk`; without a reserve, `StorageFaultTest.fixInAnotherZoneSucceedsOnAFullDisk` is expected to fail
+**Test.** `BackupHeapTest`; `StorageFaultTest.fixInAnotherZoneSucceedsOnAFullDisk` is expected to fail

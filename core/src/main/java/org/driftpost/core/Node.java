@@ -144,14 +144,8 @@ public final class Node implements AutoCloseable {
    */
   public void setPosition(Position position) {
     LoadedNode node = refreshNode();
-    if (node.network.isPlaceholder()) {
-      return;
-    }
-    try {
+    if (!node.network.isPlaceholder()) {
       node.setPosition(position);
-    } catch (StorageException e) {
-      // On a full disk, the failed commit has freed the reserve for the commit of the new stay.
-      refreshNode().setPosition(position);
     }
   }
 

@@ -15,7 +15,6 @@ import org.driftpost.core.model.StorageException;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
-import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.ScriptedPeer;
 import org.driftpost.core.testing.TestDevice;
@@ -188,24 +187,7 @@ class StorageFaultTest {
   }
 
   @Test
-  void fixInAnotherZoneUsesTheReserveOfAFullDisk() {
-    TestDevice phone = new TestNetwork(TestNetwork.createBuilder(2).build(), 1).addPhone(0);
-    phone.node.setStationary(false);
-    phone.storage.setLimitBytes(Integer.MAX_VALUE);
-    phone.node.getMessenger().createInvitation("bob");
-    assertThat(phone.storage.listFiles()).contains(RecordStore.RESERVE_FILE_NAME);
-    phone.storage.setLimitBytes(phone.storage.getTotalBytes());
-
-    phone.setFix(1);
-
-    phone.restartAfterPowerLoss();
-    assertThat(phone.node.getStatus().currentZone()).isEqualTo(1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a new stay needs a commit, and this store has no reserve",
-      withExceptions = StorageException.class)
+  @ExpectedToFail(value = "a new stay needs a commit", withExceptions = StorageException.class)
   void fixInAnotherZoneSucceedsOnAFullDisk() {
     TestDevice phone = new TestNetwork(TestNetwork.createBuilder(2).build(), 1).addPhone(0);
     phone.node.setStationary(false);
