@@ -212,7 +212,7 @@ public record ContactManager(
     }
     Referral offer = channel.referral;
     // A team that the restore has lost may yet return, with this contact as a member.
-    channel.formerBlockRestoreSeconds = block.sourceId();
+    channel.setFormerBlockRestoreSeconds(block.sourceId());
     channel.setRestriction(null);
     channels().reinstate(channel, "contact");
     if (PairHandshakes.isValid(block.staticKey(), block.zone())) {

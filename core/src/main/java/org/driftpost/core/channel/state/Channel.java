@@ -339,6 +339,10 @@ public final class Channel {
     this.referral = referral;
   }
 
+  public void setFormerBlockRestoreSeconds(long restoreSeconds) {
+    formerBlockRestoreSeconds = restoreSeconds;
+  }
+
   public void setRestriction(@Nullable DeviceRestriction restriction) {
     this.restriction = restriction;
   }
