@@ -44,6 +44,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
 
   public final List<Page> pages = new ArrayList<>();
   public final List<Request> requests = new ArrayList<>();
+  public final List<Short> requestedPositions = new ArrayList<>();
   public final List<Query> queries = new ArrayList<>();
   public final List<Offer> offers = new ArrayList<>();
 
@@ -327,6 +328,11 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
           claims.add(Claim.decode(body, network.file.getZoneMap().getZoneCount()));
       case RecordKind.PAGE -> addPage(Page.decode(body));
       case RecordKind.REQUEST -> requests.add(Request.decode(body));
+      case RecordKind.BLOCK_REQUEST -> {
+        while (body.hasRemaining()) {
+          requestedPositions.add(body.getShort());
+        }
+      }
       case RecordKind.QUERY -> queries.add(Query.decode(body));
       case RecordKind.REPLY -> replies.add(RecordKind.readBytes(body, body.remaining()));
       case RecordKind.OFFER -> {
