@@ -45,9 +45,12 @@ final class Quarantine {
   }
 
   void releaseIfDue() {
-    if (platform.clock().getMonotonicMillis() < releaseMillis) {
-      return;
+    if (platform.clock().getMonotonicMillis() >= releaseMillis) {
+      releaseCopies();
     }
+  }
+
+  void releaseCopies() {
     releaseMillis = NOT_SCHEDULED;
     for (Label label : Label.VALUES) {
       CopyIndex index = copies.getCopies(label);

@@ -248,6 +248,8 @@ final class ZonedPolicy implements RoutingPolicy {
     int zone = movement.getCurrentZone();
     if (zone != stayZone && zone != NO_ZONE && stayZone != NO_ZONE) {
       WeightAging.renewPrivate(copies, movement.getRoutes().getCosts(stayZone), createValuation());
+      // No peer chooses the time of a move, and the visit to the new zone may be short.
+      quarantine.releaseCopies();
     }
     cacheBudget.handleStayEnded();
     disclosedAddresses.release();

@@ -51,10 +51,10 @@ class QuarantineTest {
   }
 
   @Test
-  void copiesAreReleasedInTheNextZone() {
+  void moveToAnotherZoneReleasesCopies() {
     createStranger().sendCopies(envelopes, 1).visit(phone);
+
     phone.moveTo(0);
-    network.clock.advanceSeconds(HOUR_SECONDS);
 
     assertThat(network.createPeer(0, 0).visit(phone).offeredEnvelopes).hasSameSizeAs(envelopes);
   }
@@ -116,8 +116,9 @@ class QuarantineTest {
 
     createStranger().sendCopies(first, new Share(4, false, true)).visit(phone);
 
-    Share share =
-        createResident().visit(phone).getOfferedShare(TestNetwork.getAddresses(first).get(0));
+    ScriptedPeer resident = createResident().visit(phone);
+    assertThat(resident.offeredEnvelopes).hasSize(1);
+    Share share = resident.getOfferedShare(TestNetwork.getAddresses(first).get(0));
     assertThat(share.weight()).isEqualTo(0.5f);
     assertThat(share.urgent()).isFalse();
   }
