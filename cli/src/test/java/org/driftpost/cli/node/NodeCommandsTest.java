@@ -124,10 +124,10 @@ class NodeCommandsTest {
   @ValueSource(
       strings = {
         "Workers,\nContact:,Roisin\n,\nSupervisor,Name\nRam,Asha\n",
-        "Name:,Roisin\nSupervisor,Worker\nRam,Asha\n",
         "Name:,Role:\nAsha,Worker\n",
         "Name:,Phone\nAsha,9841000001\n",
-        "Contact,Role\nAsha,Worker\n",
+        "Name,Role\nAsha,Worker\n",
+        "Worker,Role\nAsha,Contact\n",
         "Worker,Contact\nAsha,9841000001\n",
         "Contact,Full name\n9841000001,Asha\n"
       })
@@ -140,10 +140,17 @@ class NodeCommandsTest {
     assertThat(node.listField("name", "contact", "list")).containsExactly("Asha");
   }
 
-  @Test
-  void tableWithTwoPossibleHeadersIsRefused() throws IOException {
-    Path names =
-        Files.writeString(root.resolve("names.csv"), "Contact,Roisin\nSupervisor,Name\nRam,Asha\n");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Contact,Roisin\nSupervisor,Name\nRam,Asha\n",
+        "Contact,Roisin\nSupervisor,Worker\nRam,Asha\n",
+        "Name,Roisin\nSupervisor,Name\nRam,Asha\n",
+        "Name:,Roisin\nSupervisor,Worker\nRam,Asha\n",
+        "Name:,Role\nAsha,Worker\nBina,Driver\n"
+      })
+  void tableWithTwoPossibleHeadersIsRefused(String table) throws IOException {
+    Path names = Files.writeString(root.resolve("names.csv"), table);
 
     TestNode.create(root, "a").checkFailure(1, "lines 1 and 2", "send", "--to-file=" + names, "x");
   }

@@ -7,7 +7,7 @@ import org.driftpost.host.api.Route;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The draft during a send whose outcome is unknown, and in several tabs. */
 class DraftTest extends PageFixture {
@@ -169,8 +169,9 @@ class DraftTest extends PageFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "No"})
-  void laterEqualTextIsNoRepeatOfAnAbandonedSend(String editedText) throws Exception {
+  @CsvSource({"'', true", "No, true", "'', false", "No, false"})
+  void laterEqualTextIsNoRepeatOfAnAbandonedSend(String editedText, boolean leavesChat)
+      throws Exception {
     startHeldSend("Yes", true);
     editDraft(editedText);
     page.runScript("restoreFetch(); dropResponse()");
@@ -180,9 +181,11 @@ class DraftTest extends PageFixture {
     String script =
         "return import('./js/chat/draft.js').then((module) => module.getDraft(arguments[0]).isSending())";
     page.waitUntil("the end of the send", () -> page.runScript(script, contactId).equals(false));
-    page.pressBack();
-    page.waitForAbsence(".composer");
-    page.openChat("Clinic");
+    if (leavesChat) {
+      page.pressBack();
+      page.waitForAbsence(".composer");
+      page.openChat("Clinic");
+    }
 
     editDraft("Yes");
     page.tap("#send", "");

@@ -66,11 +66,18 @@ public final class TableReader implements AutoCloseable {
           .count();
     }
 
+    /** Returns the index in {@code synonyms} of the one that the line has. */
+    int getRank(String synonyms) {
+      return Arrays.stream(synonyms.split("[|]", -1))
+          .map(TableReader::toKey)
+          .toList()
+          .indexOf(keys.get(findField(keys, synonyms)));
+    }
+
     /** Returns whether the line is a label with its value, as in a title's "Contact:,Roisin". */
-    boolean isFormField(List<String> names) {
-      int field = names.size() == 1 ? findField(keys, names.get(0)) : -1;
-      return field >= 0
-          && field + 1 < labels.size()
+    boolean isFormField(String synonyms) {
+      int field = findField(keys, synonyms);
+      return field + 1 < labels.size()
           && labels.get(field).strip().endsWith(":")
           && !labels.get(field + 1).isBlank()
           && !labels.get(field + 1).strip().endsWith(":");
@@ -113,17 +120,18 @@ public final class TableReader implements AutoCloseable {
   }
 
   private static Header findHeader(Path file, List<String> required) throws IOException {
-    Header formField = null;
+    Header header = null;
     for (int line = 1; line <= MAX_TITLE_LINES; line++) {
-      Header header = parseHeader(file, line, required);
-      if (header != null && !header.isFormField(required)) {
-        checkNoLaterHeader(file, header, required);
-        return header;
+      Header candidate = parseHeader(file, line, required);
+      if (candidate != null && required.size() != 1) {
+        return candidate;
+      } else if (candidate != null) {
+        header =
+            header == null ? candidate : selectHeader(file, header, candidate, required.get(0));
       }
-      formField = formField == null ? header : formField;
     }
-    if (formField != null) {
-      return formField;
+    if (header != null) {
+      return header;
     }
     String columns = String.join(",", required.stream().map(TableReader::getMainName).toList());
     throw new MalformedDataException(
@@ -146,20 +154,20 @@ public final class TableReader implements AutoCloseable {
         .orElse(null);
   }
 
-  /** A single synonym, such as "Contact", can also be a cell of a title. */
-  private static void checkNoLaterHeader(Path file, Header header, List<String> required)
-      throws IOException {
-    if (required.size() != 1 || findField(header.keys, getMainName(required.get(0))) >= 0) {
-      return;
+  /** One word of {@code synonyms} can also be a cell of a title, or a value such as a role. */
+  private static Header selectHeader(Path file, Header first, Header later, String synonyms) {
+    int laterRank = later.getRank(synonyms);
+    boolean isFormField = first.isFormField(synonyms);
+    if (first.keys.equals(later.keys)
+        || later.line <= first.line + countLineBreaks(first.labels)
+        || (!isFormField && laterRank > 0 && laterRank >= first.getRank(synonyms))) {
+      return first;
+    } else if (isFormField && laterRank == 0) {
+      return later;
     }
-    List<String> mainNames = List.of(getMainName(required.get(0)));
-    for (int line = header.line + 1; line <= MAX_TITLE_LINES; line++) {
-      if (parseHeader(file, line, mainNames) != null) {
-        throw new MalformedDataException(
-            "%s: lines %s and %s both look like the header; delete the one that is not"
-                .formatted(file, header.line, line));
-      }
-    }
+    throw new MalformedDataException(
+        "%s: lines %s and %s both look like the header; start the file with the header, and call its column %s"
+            .formatted(file, first.line, later.line, quote(getMainName(synonyms))));
   }
 
   private static List<String> readLabels(Path file, int line, char separator) throws IOException {
@@ -168,6 +176,10 @@ public final class TableReader implements AutoCloseable {
     } catch (CsvParseException otherSeparator) {
       return List.of();
     }
+  }
+
+  private static long countLineBreaks(List<String> fields) {
+    return fields.stream().flatMap(text -> LINE_BREAK.matcher(text).results()).count();
   }
 
   private static String removeUnit(String label) {
@@ -225,8 +237,7 @@ public final class TableReader implements AutoCloseable {
       }
       return false;
     } catch (CsvParseException e) {
-      long breakCount =
-          current.getFields().stream().flatMap(text -> LINE_BREAK.matcher(text).results()).count();
+      long breakCount = countLineBreaks(current.getFields());
       throw new MalformedDataException(
           formatLocation(getLine() + breakCount + 1)
               + ": the row is not valid CSV; check that each of its quotes is closed");

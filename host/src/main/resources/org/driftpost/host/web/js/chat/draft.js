@@ -39,7 +39,6 @@ class Draft {
     this.contactId = contactId;
     // The store's entry at the last synchronization. The store replaces it after each change.
     this.conversation = getConversation(contactId);
-    // `savedText` is null while the stored draft has the right text under an outdated key.
     this.text = this.savedText = this.conversation.draft;
     // Null until the key of a stored draft has loaded. Until then the draft must not change.
     this.idempotencyKey = this.text ? null : createRandomHex();
@@ -50,7 +49,7 @@ class Draft {
     this.isUrgent = false;
     // The text of the send in progress, or null.
     this.pendingText = null;
-    // `{text, isStored}` of the last send that reached the node or may have, until it is settled.
+    // `{text, idempotencyKey, isStored}` of the last send that reached the node or may have, until it is settled.
     this.dispatched = null;
     this.sendError = null;
     this.saveTimeoutId = 0;
@@ -75,11 +74,6 @@ class Draft {
   /** Saves the text, and forgets the last send's outcome if the history could show it. */
   close() {
     if (!this.isSending() && !getConnectionError()) {
-      if (this.isUnconfirmed() && this.text.trim() !== this.dispatched.text.trim()) {
-        // Under the key of that send, the node would take a later, equal text for its repeat.
-        this.idempotencyKey = createRandomHex();
-        this.savedText = this.text ? null : this.savedText;
-      }
       this.dispatched = null;
     }
     this.synchronize();
@@ -100,12 +94,24 @@ class Draft {
     }
   }
 
+  /**
+   * The key of an unconfirmed send stays with its wording only. Typed again once the history could
+   * show that send, the same text is a new message, which the node must not take for a repeat.
+   */
+  selectKey(text) {
+    const { dispatched, idempotencyKey } = this;
+    const hasSentKey = this.isUnconfirmed() && idempotencyKey === dispatched.idempotencyKey;
+    const isSentText = this.isUnconfirmed() && text.trim() === dispatched.text.trim();
+    if (isSentText && (hasSentKey || this.isSending() || getConnectionError())) {
+      return dispatched.idempotencyKey;
+    }
+    return hasSentKey || !text ? createRandomHex() : idempotencyKey;
+  }
+
   setText(text) {
     this.text = text;
     this.sendError = null;
-    if (!text && !this.isUnconfirmed()) {
-      this.idempotencyKey = createRandomHex();
-    }
+    this.idempotencyKey = this.selectKey(text);
     clearTimeout(this.saveTimeoutId);
     this.saveTimeoutId = setTimeout(this.synchronize, SAVE_DELAY_MILLIS);
     this.changed.notifyListeners();
@@ -177,7 +183,7 @@ class Draft {
       return null;
     }
     const previous = this.dispatched;
-    this.dispatched = { text: this.pendingText, isStored: false };
+    this.dispatched = { text: this.pendingText, idempotencyKey: parameters.idempotency_key, isStored: false };
     this.changed.notifyListeners();
     try {
       return await callApi('POST', '/v1/messages', parameters);
