@@ -15,11 +15,16 @@ checks every API call. Its checker was written for 0.3.0. I ran it six times, th
 The last two runs, after these fixes, had 9,069 sends and 12 restores. No `receive` or cursor returned a message twice or skipped one that no disk had returned, and none had a wrong order or a false `delivered`.
 An earlier run had 7 repeats, from the remainder of K22: in the two that I traced, the lost disk's receipt reached the sender after the resend had been shown.
 
+## A change of the interface
+
+The checker takes `expires` less `created` for the TTL, and `created` for the time of sending, and so reports wrong expiries, late deliveries and exceeded urgent limits.
+That was right for 0.3.0, but a resend now keeps its time of writing ([PG8](bugs/PG8.md)); the changelog lists the change. My copy takes the TTL from the request.
+An independent review, by a model, found that copy weaker: it has no upper bound for a resend's expiry, so these runs did not check that.
+
 ## Errors of the checker
 
 | Report | Why |
 |---|---|
-| Wrong expiry, late delivery, urgent limit | It takes `expires` less `created` for the TTL, and `created` for the time of sending. The API of 0.3.0 promises neither, and a resend keeps its time of writing ([PG8](bugs/PG8.md)). My copy takes the TTL from the request, and still requires the equality for a first send |
 | Shown twice, never received, skipped by the cursor | It follows IDs. The resend of a message that a lost disk had returned is in the whole inbox, and is rightly not returned again |
 | Missing from the outbox | Deleting one send deletes them all |
 | False refusal in a team | Its author was removed ([K5](bugs/K5.md)) |

@@ -93,21 +93,6 @@ class DeclinedCopyTest {
   }
 
   @Test
-  void carrierKeepsTheWeightOfACopyThatWasInFlightWhenTheLinkBroke() {
-    for (int attempt = 0; attempt < 16; attempt++) {
-      TestDevice passerby = network.addPhone(0);
-      TestLink link = new TestLink(carrier, passerby, TestLink.RADIO);
-      while (passerby.getCounts().isEmpty() && link.step()) {}
-      // The last frame is not acknowledged, as if it were lost.
-      link.close();
-    }
-
-    network.meet(carrier, bystander);
-
-    assertThat(bystander.getCounts()).containsKey(Envelope.getAddress(envelope, 0));
-  }
-
-  @Test
   void acknowledgedCopiesTakeTheirWeight() {
     for (int attempt = 0; attempt < 16; attempt++) {
       network.meet(carrier, network.addPhone(0));

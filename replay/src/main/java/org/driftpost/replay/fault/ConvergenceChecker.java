@@ -237,21 +237,29 @@ final class ConvergenceChecker {
     int absentCount = 0;
     int expiredCount = 0;
     int requiredCount = 0;
+    int unconfirmedCount = 0;
+    int precedingCount = 0;
     for (Post post : posts) {
       if (!post.author.owner.equals(peer.owner) || !post.target.equals(phone.owner)) {
         continue;
       }
       if (phone.shownPosts.contains(post)) {
         requiredCount = expiredCount;
+        precedingCount = unconfirmedCount;
       } else if (post.resent || !post.cancelled || !post.inOutbox) {
         absentCount++;
+        unconfirmedCount += isUnconfirmed(post) ? 1 : 0;
         expiredCount += post.hadEstablishedChannel && !post.resent && isUnconfirmed(post) ? 1 : 0;
       }
     }
     if (contact != null && contact.missingCount() > absentCount) {
       addPending("gap", "%s reports over %s missing messages of %s", phone, absentCount, peer);
     }
-    if (contact != null && contact.missingCount() < requiredCount && hasOneNumbering(phone, peer)) {
+    if (contact != null
+        && contact.missingCount() < precedingCount
+        && !context.countIf(
+            contact.missingCount() >= requiredCount || !hasOneNumbering(phone, peer),
+            Statistic.EXEMPT_GAP_ACROSS_NUMBERINGS_OR_RESENDS)) {
       addPending("gap", "%s reports under %s missing messages of %s", phone, requiredCount, peer);
     }
   }

@@ -36,7 +36,7 @@ final class Post {
   /** Cleared when the author deletes it, or is restored to an earlier backup. */
   boolean inOutbox = true;
 
-  /** Whether it is a private message, and both ends had finished their handshake at its send. */
+  /** Whether it is a private message, and its author had finished the handshake at its send. */
   boolean hadEstablishedChannel;
 
   boolean cancelled;
