@@ -13,7 +13,7 @@
 - The query's length showed the throttle. It is now constant.
 - An isolated author offered the same envelopes in every zone. It now shows each only in the stay in which it first leaves.
 
-Such a peer can still plant envelopes, and find them in a zone whose key it has.
+Such a peer can still plant envelopes, and find them in a zone whose key it has. It could also find them through a tunnel: see [CA27](CA27.md).
 
 **Cost:** Without a fix, or outside its code's zones, a phone fetches nothing from carriers. A phone without a fix gives each own envelope to one peer only.
 So a village whose only visitors lack its key sends nothing to other villages through them, and a handshake with it does not finish. A courier's code restores both.
