@@ -124,7 +124,7 @@ class ApiOverloadTest {
       strings = {
         "",
         "GET /v1/st",
-        "POST /v1/session HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9\r\n\r\n{"
+        "POST /v1/sessions HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9\r\n\r\n{"
       })
   void stalledConnectionsDoNotBlockTheApi(String requestStart) throws Exception {
     List<Socket> sockets = new ArrayList<>();
@@ -158,6 +158,55 @@ class ApiOverloadTest {
     assertThat(exchangeText("/v1/inbox?contact=" + "a".repeat(17_000)))
         .startsWith("HTTP/1.1 414")
         .contains("\"code\":\"too_large\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GET / HTTP/1.1\r\nHost: localhost\r\n",
+        "POST /v1/sessions HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n"
+      })
+  void incompleteRequestWithTooManyFieldsIsDisconnected(String requestStart) throws IOException {
+    try (Socket socket = openSocket()) {
+      // Shorter than the server's idle timeout.
+      socket.setSoTimeout(15_000);
+      socket.getOutputStream().write((requestStart + "a:b\r\n".repeat(200)).getBytes(UTF_8));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .matches("(?s)|HTTP/1.1 431.*too_large.*");
+    }
+  }
+
+  @Test
+  void errorBeforeTheBodyAnnouncesThatTheConnectionCloses() throws IOException {
+    try (Socket socket = openSocket()) {
+      String headers = SEND + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n\r\n";
+      socket.getOutputStream().write(headers.getBytes(UTF_8));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 401")
+          .contains("Connection: close");
+    }
+  }
+
+  @Test
+  void requestThatWaitsLongerThanTheBodyTimeoutGetsAResponse() throws Exception {
+    try (Socket slowSocket = openSocket();
+        Socket queuedSocket = openSocket()) {
+      String headers =
+          "PUT /v1/network HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: 12\r\nExpect: 100-continue\r\n\r\n"
+              .formatted(daemon.getDirectory().loadApiToken());
+      slowSocket.getOutputStream().write(headers.getBytes(UTF_8));
+      // The interim response shows that this request holds the lock for network files.
+      assertThat(slowSocket.getInputStream().read()).isEqualTo('H');
+      BufferedReader response = writeRequest(queuedSocket, "PUT /v1/network", "{}");
+      for (int index = 0; index < 12; index++) {
+        Thread.sleep(1000);
+        slowSocket.getOutputStream().write(' ');
+      }
+
+      assertThat(response.readLine()).startsWith("HTTP/1.1 400");
+    }
   }
 
   @Test

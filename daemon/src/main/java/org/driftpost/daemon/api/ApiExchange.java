@@ -29,6 +29,7 @@ import org.eclipse.jetty.http.HttpHeaderValue;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.IdleTimeout;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.BufferUtil;
@@ -136,6 +137,8 @@ record ApiExchange(Request http, Response response, Callback callback, ExchangeE
 
   /** Blocks until the body has arrived. */
   ApiRequest readRequest(Route route) throws IOException {
+    // The time in the queue or waiting for a lock does not count as the client's idle time.
+    ((IdleTimeout) getConnection().getEndPoint()).notIdle();
     getConnection().getEndPoint().setIdleTimeout(BODY_TIMEOUT_MILLIS);
     byte[] body = Content.Source.asInputStream(http).readNBytes(getMaxBodyBytes(route) + 1);
     getConnection().getEndPoint().setIdleTimeout(0);
@@ -231,6 +234,10 @@ record ApiExchange(Request http, Response response, Callback callback, ExchangeE
   /** Ends the exchange with {@code body}. Does not block. */
   void sendBytesAsync(int statusCode, String contentType, byte[] body) {
     setHeaders(statusCode, contentType);
+    // Jetty closes a connection with an unread body, and the client must not reuse it.
+    if (!http.consumeAvailable()) {
+      response.getHeaders().put(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE);
+    }
     response.write(true, ByteBuffer.wrap(body), callback);
   }
 

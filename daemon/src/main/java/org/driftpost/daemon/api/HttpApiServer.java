@@ -31,7 +31,6 @@ import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
-import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.Server;
@@ -105,7 +104,7 @@ public final class HttpApiServer implements Closeable {
     // The cache takes about 100 KB for each connection.
     configuration.setHeaderCacheSize(0);
     ServerConnector connector =
-        new ServerConnector(server, 0, 1, new HttpConnectionFactory(configuration));
+        new ServerConnector(server, 0, 1, new FieldLimitingConnectionFactory(configuration));
     connector.setIdleTimeout(ApiExchange.IDLE_TIMEOUT_MILLIS);
     connector.addEventListener(limiter);
     connector.open(channel);
@@ -132,7 +131,8 @@ public final class HttpApiServer implements Closeable {
               new ApiError(
                   statusCode,
                   "too_large",
-                  "the URL and the headers exceed " + MAX_HEADER_BYTES + " bytes");
+                  "the URL and the headers exceed %s bytes or %s fields"
+                      .formatted(MAX_HEADER_BYTES, FieldLimitingConnectionFactory.MAX_FIELD_COUNT));
           case HttpStatus.INTERNAL_SERVER_ERROR_500, HttpStatus.SERVICE_UNAVAILABLE_503 ->
               new ApiError(statusCode, "unavailable", "the request was aborted");
           default ->
