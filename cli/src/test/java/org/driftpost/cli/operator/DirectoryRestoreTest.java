@@ -24,9 +24,11 @@ import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.host.storage.SecretSource;
 import org.driftpost.operator.directory.OperatorState;
+import org.driftpost.operator.plan.RelayRow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -305,23 +307,109 @@ class DirectoryRestoreTest {
     TestNode relay = operator.installRelay("mill");
     operator.enrollCourier("bus", "Mill");
     byte[] missedFile = restoreOldCopy(backup);
-    operator.run("network", "update", operator.writeSpreadsheet(ROWS + "Pass,-3.2,36.6,150\n"));
+    operator.run("network", "update", "--set=night_hour_utc=4");
     // The missed file then has a higher, the same or a lower serial number.
     for (int index = 0; index < variant; index++) {
-      operator.enrollCourier("truck" + index, "Pass");
+      operator.enrollCourier("truck" + index, "Market");
     }
 
     supplyFile(missedFile);
     operator.run("network", "update", "--rotate-key");
 
-    OperatorState merged = OperatorState.read(operator.getDirectory(), SecretSource.NONE);
-    assertThat(merged.listRows()).extracting("name").contains("Mill", "Pass");
+    OperatorState merged = readState();
+    assertThat(merged.listRows()).extracting("name").contains("Mill");
     assertThat(merged.office()).isEqualTo("Mill");
     assertThat(merged.findCourier("bus").orElseThrow().stops()).containsExactly("Mill");
     assertThat(readEnrollment(operator.getNode())).isEqualTo("enrolled Mill");
     assertThat(operator.installUpdate(phone)).isEqualTo("enrolled Mill");
     assertThat(operator.installUpdate(relay)).isEqualTo("enrolled Mill");
     assertThat(supplyFile(missedFile)).doesNotContain("repeats");
+  }
+
+  @Test
+  void conflictingSpreadsheetsAreNotCombined() throws IOException {
+    TestNode seized = operator.createPhone("seized", "Ford");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS.replace("Ford", "Bridge")));
+    operator.enrollCourier("bus", "Market");
+    operator.enrollCourier("truck", "Market");
+    List<RelayRow> expectedRows = readState().listRows();
+    byte[] laterFile = restoreOldCopy(backup);
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS + "Mill,-3.345,36.8,150\n"));
+    operator.run("network", "revoke", "Ford");
+
+    assertThat(supplyFile(laterFile)).contains("Removed Mill", "file 3 conflicts", "file 4, which");
+
+    assertThat(readState().listRows()).isEqualTo(expectedRows);
+    assertThat(operator.installUpdate(seized)).isEqualTo("revoked Bridge");
+  }
+
+  @Test
+  void villageThatOneCopyRenamesAndTheOtherMovesKeepsItsRelay() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("network", "update", operator.writeSpreadsheet(moveFord(ROWS)), "--yes");
+    operator.enrollCourier("bus", "Market");
+    List<RelayRow> expectedRows = readState().listRows();
+    byte[] laterFile = restoreOldCopy(backup);
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS.replace("Ford", "Bridge")));
+    operator.run("relay", "provision", "Bridge");
+
+    supplyFile(laterFile);
+
+    assertThat(readState().listRows()).isEqualTo(expectedRows);
+    assertThat(readState().getRelay("Ford").hasProvision()).isTrue();
+  }
+
+  @Test
+  void villageThatOneCopyMovesAndThenRenamesKeepsItsCode() throws IOException {
+    TestNode phone = operator.createPhone("phone", "Ford");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    for (String name : List.of("bus", "truck", "van")) {
+      operator.enrollCourier(name, "Ford");
+    }
+    byte[] laterFile = restoreOldCopy(backup);
+    for (String rows : List.of(moveFord(ROWS), moveFord(ROWS).replace("Ford", "Bridge"))) {
+      operator.run("network", "update", operator.writeSpreadsheet(rows), "--yes");
+    }
+
+    supplyFile(laterFile);
+
+    assertThat(operator.installUpdate(phone)).isEqualTo("enrolled Bridge");
+    assertThat(readState().findCourier("bus").orElseThrow().stops()).containsExactly("Bridge");
+  }
+
+  @Test
+  void renamingToTheNameOfALaterCourierIsAConflict() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.enrollCourier("Bridge", "Market");
+    operator.enrollCourier("bus", "Market");
+    byte[] laterFile = restoreOldCopy(backup);
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS.replace("Ford", "Bridge")));
+
+    assertThat(supplyFile(laterFile)).contains("conflicts");
+    assertThat(readState().listRows()).extracting("name").contains("Ford");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', Mill", "'Pass,-3.2,36.6,150', Pass"})
+  void mergeAccountsForAMissedUpdateWithoutASnapshot(String missedRow, String expectedName)
+      throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    String spreadsheet = operator.writeSpreadsheet(ROWS + missedRow);
+    operator.run("network", "update", spreadsheet, "--set=night_hour_utc=4");
+    OperatorState state = readState();
+    NetworkFile legacy = NetworkBuilder.startUpdate(state.signingKey(), state.network()).build();
+    Files.write(operator.getNetworkPath(), legacy.encode());
+    operator.run("network", "update", spreadsheet, "--yes");
+    byte[] laterFile = restoreOldCopy(backup);
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS + "Mill,-3.345,36.8,150\n"));
+
+    supplyFile(laterFile);
+
+    assertThat(readState().listRows())
+        .hasSize(state.listRows().size() + (missedRow.isEmpty() ? 1 : 0))
+        .extracting("name")
+        .contains(expectedName);
   }
 
   @Test
@@ -338,7 +426,7 @@ class DirectoryRestoreTest {
     supplyFile(missedFile);
     operator.run("network", "update", "--rotate-key");
 
-    OperatorState merged = OperatorState.read(operator.getDirectory(), SecretSource.NONE);
+    OperatorState merged = readState();
     assertThat(merged.listRows()).extracting("name").doesNotContain("Mill", "Ford");
     assertThat(merged.findCourier("bus").orElseThrow().stops()).containsExactly("Bridge");
     assertThat(operator.installUpdate(phone)).isEqualTo("enrolled Bridge");
@@ -486,7 +574,7 @@ class DirectoryRestoreTest {
     byte[] backup = Files.readAllBytes(getStateFile());
     String rows = ROWS + "Mill,-3.345,36.8,150\n";
     operator.run("network", "update", operator.writeSpreadsheet(rows));
-    OperatorState state = OperatorState.read(operator.getDirectory(), SecretSource.NONE);
+    OperatorState state = readState();
     NetworkFile later = NetworkBuilder.startUpdate(state.signingKey(), state.network()).build();
     Files.write(operator.getNetworkPath(), later.encode());
     Files.write(getStateFile(), backup);
@@ -560,6 +648,14 @@ class DirectoryRestoreTest {
     PrivateFiles.deleteTree(operator.getDirectory());
     Files.createDirectory(operator.getDirectory());
     Files.write(getStateFile(), backup);
+  }
+
+  private static String moveFord(String rows) {
+    return rows.replace("36.74", "36.742");
+  }
+
+  private OperatorState readState() throws IOException {
+    return OperatorState.read(operator.getDirectory(), SecretSource.NONE);
   }
 
   private Path getStateFile() {

@@ -76,10 +76,15 @@ public final class NetworkUpdate {
 
   /** Replaces the spreadsheet. Returns the names of the relays that it lacks, which are removed. */
   public List<String> replaceRows(List<RelayRow> rows) {
+    return replaceRows(rows, RowMatcher.matchRows(state, rows));
+  }
+
+  /** {@code matches} has the current entry of each row that is not new, by the row's name. */
+  List<String> replaceRows(List<RelayRow> rows, Map<String, RelayEntry> matches) {
     rows.forEach(this::checkNotCourier);
     OperatorState old = state;
     previousEntries.clear();
-    previousEntries.putAll(RowMatcher.matchRows(old, rows));
+    previousEntries.putAll(matches);
     Map<String, String> newNames = new HashMap<>();
     previousEntries.forEach((name, entry) -> newNames.put(entry.name(), name));
     revocations.replaceAll(revocation -> revocation.renameVillage(newNames));
@@ -102,7 +107,7 @@ public final class NetworkUpdate {
   }
 
   private void checkNotCourier(RelayRow row) {
-    if (state.findCourier(row.name()).isPresent() && state.findRelay(row.name()).isEmpty()) {
+    if (state.isOnlyCourierName(row.name())) {
       throw new RefusedException(
           "a relay needs a name that no courier has, but has '" + row.name() + "'");
     }

@@ -98,7 +98,7 @@ public record OperatorState(
 
   UpdateHistory readHistory() throws IOException {
     StateSnapshot snapshot = StateSnapshot.readSnapshot(signingKey, network);
-    return snapshot == null ? UpdateHistory.EMPTY : snapshot.history();
+    return snapshot == null ? UpdateHistory.createEmpty(this) : snapshot.history();
   }
 
   public List<RelayRow> listRows() {
@@ -141,6 +141,11 @@ public record OperatorState(
 
   public Optional<Courier> findCourier(String name) {
     return couriers.stream().filter(c -> RelayRow.isSameName(c.name(), name)).findFirst();
+  }
+
+  /** Returns whether a courier is called {@code name}, and no relay is. */
+  boolean isOnlyCourierName(String name) {
+    return findCourier(name).isPresent() && findRelay(name).isEmpty();
   }
 
   public Position getPosition(RelayEntry relay) {

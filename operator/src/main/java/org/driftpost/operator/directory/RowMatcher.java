@@ -30,12 +30,32 @@ final class RowMatcher {
 
   /** Returns the entry of {@code state} for each row that is not new, by the row's name. */
   static Map<String, RelayEntry> matchRows(OperatorState state, List<RelayRow> rows) {
-    RowMatcher matcher = new RowMatcher(state.relays(), rows);
-    matcher.matchByKey(row -> List.of(toNameKey(row), row.latitude(), row.longitude()));
-    matcher.matchByKey(row -> List.of(row.latitude(), row.longitude()));
-    matcher.matchReusedNames(state.network().getProjection());
-    matcher.matchByKey(RowMatcher::toNameKey);
-    return matcher.matches;
+    return new RowMatcher(state.relays(), rows).matchRemainingRows(state.network().getProjection());
+  }
+
+  /**
+   * Returns the entry of {@code state} for each village of {@code other}, by its name there. A
+   * holder number identifies a village even if both its name and its position differ.
+   */
+  static Map<String, RelayEntry> matchVillages(OperatorState state, OperatorState other) {
+    RowMatcher matcher = new RowMatcher(state.relays(), other.listRows());
+    Map<Integer, RelayEntry> entriesByHolder = new HashMap<>();
+    state.relays().forEach(entry -> entriesByHolder.put(entry.villageHolder(), entry));
+    for (RelayEntry village : other.relays()) {
+      RelayEntry entry = entriesByHolder.get(village.villageHolder());
+      if (village.villageHolder() >= 0 && matcher.unmatched.remove(entry)) {
+        matcher.matches.put(village.name(), entry);
+      }
+    }
+    return matcher.matchRemainingRows(state.network().getProjection());
+  }
+
+  private Map<String, RelayEntry> matchRemainingRows(Projection projection) {
+    matchByKey(row -> List.of(toNameKey(row), row.latitude(), row.longitude()));
+    matchByKey(row -> List.of(row.latitude(), row.longitude()));
+    matchReusedNames(projection);
+    matchByKey(RowMatcher::toNameKey);
+    return matches;
   }
 
   private void matchByKey(Function<RelayRow, Object> toKey) {

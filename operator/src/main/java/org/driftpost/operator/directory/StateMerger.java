@@ -52,7 +52,7 @@ final class StateMerger {
     this.later = later;
     planMerger = new PlanMerger(own, later);
     laterNumbers = later.collectHolderNumbers();
-    ownEntries = RowMatcher.matchRows(own, later.listRows());
+    ownEntries = RowMatcher.matchVillages(own, later);
     ownEntries.forEach((name, old) -> laterNames.put(old.name(), name));
     laterRevocations = later.readRevocations();
     Set<Integer> laterIds =
@@ -100,7 +100,7 @@ final class StateMerger {
     if (own.needsUpgrade()) {
       return List.of();
     }
-    Map<String, RelayEntry> entries = RowMatcher.matchRows(own, merged.listRows());
+    Map<String, RelayEntry> entries = RowMatcher.matchVillages(own, merged);
     List<String> lines =
         new ArrayList<>(
             new NetworkChange(own, merged, entries, List.of(), false, false).listChanges());
@@ -120,6 +120,11 @@ final class StateMerger {
           && isUnknownLater(old.villageHolder())) {
         lines.add(village.name() + NEW_CODE_NOTICE);
       }
+    }
+    if (planMerger.hasRowConflict()) {
+      lines.add(
+          "The spreadsheet of network file %s conflicts with that of file %s, which applies. To repeat its changes, run 'network update' with a spreadsheet that has those of both; a village that this adds again needs a new code."
+              .formatted(own.network().getSerialNumber(), later.network().getSerialNumber()));
     }
     return lines;
   }
@@ -161,7 +166,7 @@ final class StateMerger {
     listOverriddenHolders().forEach(update.getBuilder()::revokeCertificate);
     lostRevocations.forEach(update::addRevocation);
     update.replaceHolders(getMergedState().relays().stream().map(this::repeatRevocations).toList());
-    Map<String, RelayEntry> entries = RowMatcher.matchRows(own, planMerger.getRows());
+    Map<String, RelayEntry> entries = RowMatcher.matchVillages(own, planMerger.getRowSource());
     Map<String, String> mergedNames = new HashMap<>();
     entries.forEach((name, old) -> mergedNames.put(old.name(), name));
     planMerger.repeatChanges(update, mergedNames);

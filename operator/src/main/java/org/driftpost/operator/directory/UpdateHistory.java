@@ -1,12 +1,17 @@
 package org.driftpost.operator.directory;
 
+import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
@@ -17,20 +22,38 @@ import org.driftpost.operator.plan.RelayRow;
  * the operator's directory can each use the same ones.
  *
  * @param updateIds in ascending order; each is a serial number above 32 random bits
- * @param updateIdsByItem the update that last added, changed or removed each item, such as a row
+ * @param updateIdsByItem the update that last added, changed or removed each item, such as a
+ *     setting
+ * @param initialRowsDigest identifies the rows of the file without a snapshot that precedes the
+ *     updates
  */
-record UpdateHistory(List<Long> updateIds, Map<String, Long> updateIdsByItem) {
-  static final UpdateHistory EMPTY = new UpdateHistory(List.of(), Map.of());
+record UpdateHistory(
+    List<Long> updateIds, Map<String, Long> updateIdsByItem, String initialRowsDigest) {
   static final String DESIGN_ITEM = "design";
   static final String OFFICE_ITEM = "office";
-  private static final String ROW_PREFIX = "row ";
+  static final String ROWS_ITEM = "rows";
+
+  /** Returns the history of a file without a snapshot. */
+  static UpdateHistory createEmpty(OperatorState state) throws IOException {
+    List<RelayRow> sortedRows =
+        state.listRows().stream()
+            .sorted(Comparator.comparing(RelayRow::name))
+            .map(
+                row ->
+                    new RelayRow(
+                        row.name(),
+                        row.latitude(),
+                        row.longitude(),
+                        row.workers(),
+                        new TreeMap<>(row.adjoining())))
+            .toList();
+    byte[] digest =
+        Kdf.derive(state.signingKey(), "rows digest", JsonFiles.encodeCompactly(sortedRows));
+    return new UpdateHistory(List.of(), Map.of(), HexFormat.of().formatHex(digest, 0, Long.BYTES));
+  }
 
   static String getItemName(KeyGeneration generation) {
     return "key generation " + generation.number();
-  }
-
-  static String getItemName(RelayRow row) {
-    return ROW_PREFIX + RelayRow.toNameKey(row.name());
   }
 
   static String getItemName(Courier courier) {
@@ -48,32 +71,23 @@ record UpdateHistory(List<Long> updateIds, Map<String, Long> updateIdsByItem) {
     Stream.concat(previousValues.keySet().stream(), nextValues.keySet().stream())
         .filter(item -> !Objects.equals(previousValues.get(item), nextValues.get(item)))
         .forEach(item -> idsByItem.put(item, id));
-    // Only a removed row needs an entry: a removed courier is revoked, and a generation expires.
-    idsByItem
-        .keySet()
-        .removeIf(item -> !nextValues.containsKey(item) && !item.startsWith(ROW_PREFIX));
-    return new UpdateHistory(mergeIds(List.of(id)), idsByItem);
+    // A removed courier is revoked, and a generation expires, so neither needs an entry.
+    idsByItem.keySet().retainAll(nextValues.keySet());
+    return new UpdateHistory(mergeIds(List.of(id)), idsByItem, initialRowsDigest);
   }
 
   UpdateHistory addMergedUpdates(UpdateHistory other) {
-    return new UpdateHistory(mergeIds(other.updateIds), updateIdsByItem);
+    return new UpdateHistory(mergeIds(other.updateIds), updateIdsByItem, initialRowsDigest);
   }
 
   boolean containsAll(UpdateHistory other) {
-    return other.updateIds.stream().allMatch(this::containsUpdate);
+    return Set.copyOf(updateIds).containsAll(other.updateIds);
   }
 
   /** Returns whether this history has the update in which {@code other} changed {@code item}. */
   boolean containsChange(UpdateHistory other, String item) {
     Long id = other.updateIdsByItem.get(item);
-    return id == null || containsUpdate(id);
-  }
-
-  /** A history starts again after a file without a snapshot, and must assume what preceded it. */
-  private boolean containsUpdate(long id) {
-    return updateIds.isEmpty()
-        || id >> Integer.SIZE < updateIds.get(0) >> Integer.SIZE
-        || updateIds.contains(id);
+    return id == null || updateIds.contains(id);
   }
 
   private List<Long> mergeIds(Collection<Long> otherIds) {
@@ -91,7 +105,7 @@ record UpdateHistory(List<Long> updateIds, Map<String, Long> updateIdsByItem) {
           getItemName(courier),
           List.of(state.toCourierHolder(courier).positions(), courier.gateway()));
     }
-    state.listRows().forEach(row -> values.put(getItemName(row), row));
+    values.put(ROWS_ITEM, Set.copyOf(state.listRows()));
     for (Setting setting : Setting.values()) {
       values.put(setting.getName(), file.get(setting));
     }
