@@ -8,6 +8,6 @@
 
 **Fix.** It takes one of the numbers that the restore skipped, from the lowest. The lost disk had used at least as many, so its cursor is past them, and a new client still gets them.
 
-**Cost.** A client that had not paged such a message, and has moved on since the restore, does not get it by paging. It is unread in its conversation.
+**Cost.** A client that had paged only some of these messages can miss one ([LD34](LD34.md)). This fix also hid them from a new client, until [LD33](LD33.md).
 
 **Test.** `RestoreRepeatTest.cursorOfTheLostDiskDoesNotReturnItsMessagesAgain`.

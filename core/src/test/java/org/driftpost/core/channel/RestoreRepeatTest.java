@@ -143,6 +143,71 @@ class RestoreRepeatTest extends GroupFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void cursorThatPredatesALostMessageReturnsItsResend(boolean startsAtZero) {
+    long backupCursor = deliverAndPage("in the backup", 0);
+    MemoryStorage backup = bob.storage.copy();
+    long lostId = alice.send("bob", "lost");
+    exchangeAll(RECEIPT_HOURS);
+    inFlight.clear();
+    restore(bob, backup);
+    exchangeAll(4);
+    long cursor = startsAtZero ? listAfter(0).get(0).sequenceNumber() : backupCursor;
+    cursor = deliverAndPage("new", cursor);
+    bob.restart();
+
+    alice.getMessenger().resendMessage(lostId);
+    exchangeAll(2);
+
+    assertThat(listTextsAfter(cursor)).containsExactly("lost");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cursorOfTheLostDiskSkipsAResendThatFollowsANewMessage(boolean pagesBeforeResend) {
+    MemoryStorage backup = bob.storage.copy();
+    long cursor = deliverAndPage("lost", 0);
+    long lostId = alice.getMessenger().listOutbox("bob", 1).get(0).id();
+    restore(bob, backup);
+    exchangeAll(4);
+    alice.send("bob", "new");
+    exchangeAll(2);
+    if (pagesBeforeResend) {
+      cursor = listAfter(cursor).get(0).sequenceNumber();
+      bob.restart();
+      assertThat(listTextsAfter(0)).containsExactly("new");
+    }
+
+    alice.getMessenger().resendMessage(lostId);
+    exchangeAll(2);
+
+    assertThat(listTextsAfter(cursor)).isEqualTo(pagesBeforeResend ? List.of() : List.of("new"));
+    assertThat(listTextsAfter(0)).containsExactly("lost", "new");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the lost disk knew which message had which sequence number",
+      withExceptions = AssertionError.class)
+  void cursorBetweenTwoLostMessagesReturnsOnlyTheSecond() {
+    MemoryStorage backup = bob.storage.copy();
+    long cursor = deliverAndPage("first", 0);
+    long firstId = alice.getMessenger().listOutbox("bob", 1).get(0).id();
+    long secondId = alice.send("bob", "second");
+    exchangeAll(RECEIPT_HOURS);
+    inFlight.clear();
+    restore(bob, backup);
+    exchangeAll(4);
+
+    for (long id : List.of(secondId, firstId)) {
+      alice.getMessenger().resendMessage(id);
+      exchangeAll(2);
+    }
+
+    assertThat(listTextsAfter(cursor)).containsExactly("second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void cursorFromAClockThatWasAheadSkipsNothing(boolean backupIsAhead) {
     MemoryStorage backup = bob.storage.copy();
     long correctMillis = clock.getWallMillis();
@@ -295,6 +360,10 @@ class RestoreRepeatTest extends GroupFixture {
     List<ReceivedMessage> page = listAfter(cursor);
     assertThat(page).map(message -> new String(message.text(), UTF_8)).containsExactly(text);
     return page.get(0).sequenceNumber();
+  }
+
+  private List<String> listTextsAfter(long cursor) {
+    return listAfter(cursor).stream().map(message -> new String(message.text(), UTF_8)).toList();
   }
 
   private List<ReceivedMessage> listAfter(long cursor) {

@@ -20,6 +20,12 @@ public final class Identity {
   private static final int ERASURE_PENDING = 2;
   private static final int DELETION_PENDING = 4;
 
+  /** Since the latest restore, a client has paged the inbox from a number of a lost disk. */
+  private static final int HAS_LOST_CURSOR = 8;
+
+  /** Since then, a client has paged the inbox past the numbers that the restore skipped. */
+  private static final int HAS_LATER_CURSOR = 16;
+
   /** No node lists more than 2 to this power messages a second, on average. */
   private static final int LIST_NUMBER_RATE_BITS = 10;
 
@@ -59,6 +65,9 @@ public final class Identity {
   private long lastEntryNumber;
 
   private long lastLostNumber;
+
+  /** {@link #HAS_LOST_CURSOR} and {@link #HAS_LATER_CURSOR}. */
+  private int cursorFlags;
 
   public int retentionDays = Messenger.DEFAULT_RETENTION_DAYS;
 
@@ -160,6 +169,7 @@ public final class Identity {
             : lastListNumber + (1 + nowSeconds % Durations.HOUR_SECONDS) * LOST_LIST_NUMBER_COUNT;
     restoreListNumber = lastListNumber;
     lastLostNumber = lastEntryNumber;
+    cursorFlags = 0;
   }
 
   /** Stages that a message of this time has come from a clock that is ahead of this one. */
@@ -209,9 +219,29 @@ public final class Identity {
     return lastListNumber;
   }
 
-  /** Returns the next of the numbers that the latest restore has skipped, if there is one. */
+  /** Stages that a client pages the inbox from {@code cursor}. Returns whether that is a change. */
+  boolean recordInboxCursor(long cursor) {
+    int flag =
+        cursor >= restoreListNumber && cursor <= lastListNumber
+            ? HAS_LATER_CURSOR
+            : cursor > lastLostNumber ? HAS_LOST_CURSOR : 0;
+    if (restoreListNumber == 0 || (cursorFlags | flag) == cursorFlags) {
+      return false;
+    }
+    cursorFlags |= flag;
+    saveState();
+    return true;
+  }
+
+  /**
+   * Returns the number for a message that a lost disk has listed: one that the latest restore has
+   * skipped, so that a cursor of that disk does not repeat the message. If only other cursors are
+   * in use and have passed those numbers, it returns a new one, so that they do not skip it.
+   */
   public long takeLostListNumber() {
-    long number = (lastLostNumber < restoreListNumber ? lastLostNumber : lastListNumber) + 1;
+    boolean usesSkippedNumber =
+        lastLostNumber < restoreListNumber && cursorFlags != HAS_LATER_CURSOR;
+    long number = (usesSkippedNumber ? lastLostNumber : lastListNumber) + 1;
     raiseListNumber(number);
     return number;
   }
@@ -290,6 +320,7 @@ public final class Identity {
   private long encodeState() {
     return deduplicationFloorSeconds << 32
         | (long) erasedEpoch << 16
+        | cursorFlags
         | (restorePending ? RESTORE_PENDING : 0)
         | (erasurePending ? ERASURE_PENDING : 0)
         | (deletionPending ? DELETION_PENDING : 0);
@@ -318,6 +349,7 @@ public final class Identity {
     firstAheadSeconds = version > 3 ? Fields.getSeconds(input) : 0;
     lastAheadSeconds = version > 3 ? Fields.getSeconds(input) : 0;
     erasedEpoch = (int) (state >>> 16) & 0xffff;
+    cursorFlags = (int) state & (HAS_LOST_CURSOR | HAS_LATER_CURSOR);
     restorePending = (state & RESTORE_PENDING) != 0;
     erasurePending = (state & ERASURE_PENDING) != 0;
     deletionPending = (state & DELETION_PENDING) != 0;

@@ -90,6 +90,7 @@ public final class MessageIndex<E extends MessageEntry> {
   /** Returns the page of {@code query} among the listed entries that match, oldest first. */
   public <T> List<T> listMessages(MessageQuery query, Predicate<E> filter, Function<E, T> reader) {
     List<T> messages = new ArrayList<>();
+    long lastNumber = query.cursor();
     int step = query.forward() ? 1 : -1;
     for (int index = findStartIndex(identity.resolveCursor(query));
         index >= 0 && index < entries.size() && messages.size() < query.maxCount();
@@ -97,10 +98,16 @@ public final class MessageIndex<E extends MessageEntry> {
       E entry = entries.get(index);
       if (entry.isListed() && filter.test(entry)) {
         messages.add(reader.apply(entry));
+        lastNumber = entry.getListNumber();
       }
     }
     if (!query.forward()) {
       Collections.reverse(messages);
+    } else if (type == RecordType.INBOX) {
+      boolean hasChanged = identity.recordInboxCursor(query.cursor());
+      if (identity.recordInboxCursor(lastNumber) || hasChanged) {
+        store.commit();
+      }
     }
     return messages;
   }

@@ -1,0 +1,15 @@
+# LD33: a cursor that starts after a restore skips the resend of a lost message
+
+**Found by.** An independent test of contacts and restores, by a model.
+
+**Symptom.** A program paged a restored inbox from 0, and read one new message. It never got a later resend, whose sender saw `delivered`.
+
+**Cause.** The fix of [LD30](LD30.md) numbers such a resend below every message since the restore.
+
+**Fix.** After one new message, a new cursor and one from the lost disk are the same number, so the node records which kinds it has seen since the restore.
+If a cursor has passed the skipped numbers, and none came from the lost disk, the resend takes a new number. Undoing LD30 would repeat every resend for every program that survives a restore.
+
+**Cost.** Two flags, and at most two commits by listings after each restore. With both kinds in use, the new cursor still misses the resend. One from the lost disk repeats it,
+if it is first used after both another client's listing and the resend.
+
+**Test.** `RestoreRepeatTest.cursorThatPredatesALostMessageReturnsItsResend` and `cursorOfTheLostDiskSkipsAResendThatFollowsANewMessage`.

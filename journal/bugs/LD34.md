@@ -1,0 +1,14 @@
+# LD34: a cursor between two lost messages repeats one resend, and misses the other
+
+**Found by.** An independent test of contacts and restores, by a model.
+
+**Symptom.** A program had paged Carol's message, but not Bob's, when the disk was lost. Bob resent first. The cursor returned Carol's again, and Bob's never.
+
+**Cause.** Resends take the skipped numbers in their order of arrival ([LD30](LD30.md)).
+
+**Fix.** Open. Only the lost disk knew which message had which number: both orders of arrival leave the same backup, cursor and senders, and need opposite answers.
+An exact fix needs the number in each receipt, which would show a contact how many other messages the node handles. New numbers for all resends trade the loss for LD30's repeats.
+
+**Cost.** Such a message is unread in its conversation, and in a listing from 0.
+
+**Test.** `RestoreRepeatTest.cursorBetweenTwoLostMessagesReturnsOnlyTheSecond` is expected to fail.
