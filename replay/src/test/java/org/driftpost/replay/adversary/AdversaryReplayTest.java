@@ -197,14 +197,15 @@ class AdversaryReplayTest {
         .allMatch(visit -> visit.getTrait(Visit.Trait.UPLOAD_COUNT) < 0);
   }
 
-  /** An isolated phone hands off at most its own 5 messages. */
+  /** An isolated phone offers at most its own 5 messages. */
   @Test
   void relayWithoutTheZoneKeyGetsNoCarriedCopy() throws Exception {
     assertThat(listActiveVisits(AdversaryKeys.ONE_PHONE, 0))
         .filteredOn(visit -> visit.relay == PHONE_COUNT + 1)
         .hasSizeGreaterThan(PHONE_COUNT / 2)
         .allMatch(visit -> visit.getTrait(Visit.Trait.UPLOAD_COUNT) < 0)
-        .allMatch(visit -> visit.getTrait(Visit.Trait.HANDOFF_COUNT) <= 5);
+        .allMatch(visit -> visit.getTrait(Visit.Trait.OFFERED_COUNT) <= 5)
+        .allMatch(visit -> visit.getTrait(Visit.Trait.HANDOFF_COUNT) <= 0);
   }
 
   @Test
