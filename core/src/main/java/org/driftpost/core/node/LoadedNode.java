@@ -319,9 +319,7 @@ public final class LoadedNode implements EncounterHost {
       long ageMillis = 1000 * Math.abs(clock.getNowSeconds() - stay.getLong());
       staying = stay.get() == 1;
       usage.restoreLevels(stay, ageMillis);
-      if (movement.getLatestPosition() == null) {
-        movement.restoreStay(stay, ageMillis);
-      }
+      movement.restoreStay(stay, ageMillis);
       // Release 0.3.0 saved no levels of the zone.
       if (stay.limit() > STAY_STATE_BYTES) {
         usage.restoreZoneLevels(

@@ -136,12 +136,21 @@ public final class MovementTracker {
     }
   }
 
-  /** No sensor has observed the last {@code ageMillis}, so they count as motion. */
+  /**
+   * No sensor has observed the last {@code ageMillis}, so they count as motion. A present fix
+   * replaces all of the saved state but the time of an earlier visit to a site.
+   */
   public void restoreStay(ByteBuffer input, long ageMillis) {
-    nearSite = input.get() == 1;
-    nearSiteMillis = hostClock.getMonotonicMillis() - input.getLong() - ageMillis;
-    motion.reset(input.getLong() + ageMillis);
-    site = input.get() == 1 ? new Position(input.getInt(), input.getInt()) : null;
+    boolean wasNearSite = input.get() == 1;
+    long visitMillis = hostClock.getMonotonicMillis() - input.getLong() - ageMillis;
+    if (position == null || !nearSite) {
+      nearSiteMillis = visitMillis;
+    }
+    if (position == null) {
+      nearSite = wasNearSite;
+      motion.reset(input.getLong() + ageMillis);
+      site = input.get() == 1 ? new Position(input.getInt(), input.getInt()) : null;
+    }
   }
 
   /** Records what the motion sensor reports. */

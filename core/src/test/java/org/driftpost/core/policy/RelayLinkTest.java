@@ -261,6 +261,26 @@ class RelayLinkTest {
     assertThat(!visitRelay(phone, 0, TestLink.WIFI).isEmpty()).isEqualTo(uploaded);
   }
 
+  @Test
+  void restartOfAStationaryNeighborIsNoVisitToTheRelay() {
+    network.connect(phone, "phone", network.addPhone(0), "recipient");
+    phone.send("recipient", "hello");
+    TestDevice neighbor = network.addPhone(0);
+    setStatedPosition(neighbor, 3000);
+    setStatedPosition(phone, 0);
+
+    for (int hour = 0; hour < 60; hour++) {
+      network.clock.advanceSeconds(HOUR_SECONDS);
+      if (hour % 12 == 0) {
+        neighbor.restart();
+      }
+      neighbor.node.runDueTasks();
+      network.meet(phone, neighbor);
+    }
+
+    assertThat(visitRelay(phone, 0, TestLink.WIFI)).isNotEmpty();
+  }
+
   /** Links cannot be the evidence: a relay that refused the neighbors would force the upload. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
