@@ -6,7 +6,7 @@
 
 **Cause.** A move made the node seal its pending messages again, but not its receipts.
 
-**Fix.** A new home that the known zones do not cover makes the acknowledgments of the last 3 days pending again.
+**Fix.** A new zone that the known ones do not cover makes the acknowledgments of the last 3 days pending again. Testing only the home was not enough ([SE24](SE24.md)).
 
 **Cost.** They travel with the reply to the zone update; one scan of the inbox for each such move.
 

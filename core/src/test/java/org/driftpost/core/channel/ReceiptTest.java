@@ -57,17 +57,41 @@ class ReceiptTest extends GroupFixture {
     assertAllDelivered();
   }
 
-  @Test
-  void receiptsFollowASenderThatHasMoved() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void receiptsFollowASenderThatHasMoved(boolean isSecondZoneFirst) {
     clock.advanceSeconds(RECEIPT_HOURS * HOUR_SECONDS);
     assertThat(bob.takeEnvelopes()).as("the receipt for the former home").hasSize(1);
     // With this delay, no copy for an overdue receipt could arrive in time.
     alice.endpoint.channels.get("bob").delaySeconds = DAY_SECONDS;
+    if (isSecondZoneFirst) {
+      alice.tripZone = 2;
+      bob.fetch(alice.takeEnvelopes());
+      exchangeAll(2);
+      alice.tripZone = -1;
+    }
     alice.homeZone = 2;
 
     exchangeAll(RECEIPT_HOURS + 2);
 
     assertAllDelivered();
+  }
+
+  @Test
+  void receiptIsDelayedWhileAnEarlierReplyIsQueued() {
+    bob.send("alice", "ok");
+    clock.advanceSeconds(RECEIPT_HOURS * HOUR_SECONDS);
+    bob.runDueTasks();
+    int queuedCount = bob.envelopes.size();
+    alice.send("bob", "later");
+
+    bob.fetch(alice.takeEnvelopes());
+    bob.runDueTasks();
+
+    assertThat(bob.receiveTexts()).containsExactly("later");
+    assertThat(bob.envelopes).hasSize(queuedCount);
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(alice.getOutboxStates()).containsOnly(State.DELIVERED);
   }
 
   @Test

@@ -161,7 +161,7 @@ public record Receipts(ChannelStore store, Channels channels, Timeouts timeouts)
 
   /** Starts the delay after which a receipt goes out alone, unless one is running. */
   private void schedule(Channel channel) {
-    if (!channel.hasPendingReceipt()) {
+    if (!channel.replyPending && !channel.hasUnsealedAnswer(timeouts.clock().getWallSeconds())) {
       channel.scheduleReceipt(timeouts.drawDelayedSeconds(DELAY_FACTOR / 2, DELAY_FACTOR * 3 / 2));
     }
     channels.markActive(channel, channel.receiptDueSeconds);

@@ -90,7 +90,7 @@ public record ZoneUpdater(ChannelContext context, Transmitter transmitter, Conta
       channels().requestResendScan(channel);
       if (zones().tracksContacts()
           && previousZones != Zones.UNKNOWN
-          && !Zones.covers(previousZones, Zones.getHome(state.peer))) {
+          && !Zones.coversAll(previousZones, state.peer)) {
         receipts().repeatAcknowledgments(channel, inbox());
       }
     }

@@ -213,8 +213,10 @@ public final class Channel {
     return group != null && !group.announceOnly;
   }
 
-  public boolean hasPendingReceipt() {
-    return replyPending || !pendingReceipts.isEmpty() || pendingRefusals.length > 0;
+  /** Returns whether an acknowledgment or a refusal is pending that no queued envelope holds. */
+  public boolean hasUnsealedAnswer(long wallSeconds) {
+    return pendingRefusals.length > 0
+        || !getCarriedReceipts(wallSeconds).containsAll(pendingReceipts);
   }
 
   /** Returns the acknowledgments that wait in a pending message's envelope, the latest first. */
