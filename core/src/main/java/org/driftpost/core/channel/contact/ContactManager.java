@@ -12,6 +12,8 @@ import org.driftpost.core.channel.protocol.Scheduler;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.DeviceRestriction.Kind;
+import org.driftpost.core.channel.state.Group;
+import org.driftpost.core.channel.state.GroupMember;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.Referral;
 import org.driftpost.core.channel.state.Session;
@@ -19,6 +21,7 @@ import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Notice;
+import org.driftpost.core.channel.wire.RosterEntry;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
@@ -228,10 +231,15 @@ public record ContactManager(
     saveAndSend(channel);
   }
 
-  /** Connects to a member of an accepted team, whose contact has no channel. */
-  void connectDevice(Channel channel, byte[] staticKey, int zone) {
+  /** Connects to a member of the accepted {@code team}, whose contact has no channel. */
+  void connectDevice(Group team, Channel channel, byte[] staticKey, int zone) {
     prepareHandshake();
     pairs.connect(channel, staticKey, zone);
+    GroupMember own = team.findMember(GroupMember::isSelf);
+    RosterEntry ownEntry = own == null ? null : own.getEntry();
+    if (ownEntry != null && !Zones.covers(zones().getOwnZones(), ownEntry.zone())) {
+      scheduler.zoneUpdater().search().handleOwnMove(channel);
+    }
     saveAndSend(channel);
   }
 
@@ -360,6 +368,7 @@ public record ContactManager(
     }
     channel.zones.startWithZones(zones().getOwnZones());
     boolean isContact = mergeContactsOf(invitation.staticKey(), channel);
+    boolean mayHaveMoved = introducer != null && mayHaveNamedFormerZone(introducer, invitation);
     // A device that still has a channel ignores its half of the introduction.
     // After three days, it may hold a later introduction whose copy for this node has expired.
     if (isContact
@@ -369,13 +378,16 @@ public record ContactManager(
       pairs.connect(channel, invitation.staticKey(), invitation.zone());
     } else if (notice.type() == Notice.Type.INTRODUCTION_TO_INITIATOR) {
       handshaker.acceptInvitation(channel.session, invitation);
-    } else if (introducer != null && mayHaveNamedFormerZone(introducer, invitation)) {
-      // Message 1 would go to a zone that this node has left.
-      pairs.connect(channel, invitation.staticKey(), invitation.zone());
+    } else if (mayHaveMoved) {
+      // Message 1 may go to a zone that this node has left.
+      pairs.connectAsResponder(channel, invitation);
     } else {
       channel.session.setPeerStaticKey(invitation.staticKey());
       channel.zones.setPeerZones(Zones.pack(invitation.zone(), -1));
       handshaker.awaitInitiation(channel.session, invitation);
+    }
+    if (mayHaveMoved) {
+      scheduler.zoneUpdater().search().handleOwnMove(channel);
     }
   }
 
@@ -385,7 +397,8 @@ public record ContactManager(
   private boolean mayHaveNamedFormerZone(Channel introducer, Invitation invitation) {
     // The first epoch precedes that of the introduction.
     return Zones.getHome(introducer.zones.announced) != Zones.getHome(zones().getOwnZones())
-        || introducer.zones.hasFormerZoneAfter(invitation.firstEpoch());
+        || (invitation.firstEpoch() != Invitation.PERMANENT
+            && introducer.zones.hasFormerZoneAfter(invitation.firstEpoch()));
   }
 
   /**

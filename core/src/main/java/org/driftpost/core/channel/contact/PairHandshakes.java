@@ -29,6 +29,7 @@ import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.X25519;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Durations;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Connects two devices that know each other's static keys, with no invitation. Each side that lacks
@@ -61,12 +62,28 @@ public record PairHandshakes(
 
   /** Starts the channel over, with a handshake that is due now. The caller saves the channel. */
   void connect(Channel channel, byte[] staticKey, int zone) {
+    connect(channel, staticKey, zone, null);
+  }
+
+  /**
+   * Connects, and still listens for message 1 of {@code introduction}, whose early chain has the
+   * initiator's first messages. The caller saves the channel.
+   */
+  void connectAsResponder(Channel channel, Invitation introduction) {
+    connect(channel, introduction.staticKey(), introduction.zone(), introduction);
+  }
+
+  private void connect(
+      Channel channel, byte[] staticKey, int zone, @Nullable Invitation introduction) {
     // A message 1 from before this time may belong to the channel that this node has lost.
     long staleSeconds = Math.max(channel.zones.peerSeconds, identity().restoreSeconds);
     devices.merger().mergeKeepingNames(channel);
     devices.resetSession(channel);
     channel.zones.ignorePacketsBefore(staleSeconds);
     channel.zones.startWithZones(zones().getOwnZones());
+    if (introduction != null) {
+      handshaker.awaitInitiation(channel.session, introduction);
+    }
     handshaker.acceptInvitation(channel.session, createInvitation(staticKey, zone));
     channel.session.receiveChains.removeIf(chain -> chain.kind == Kind.REJECTION);
     listen(channel);
@@ -112,10 +129,17 @@ public record PairHandshakes(
 
   private void updateContact(Channel channel) {
     if (awaitsInFormerHome(channel)) {
-      connect(
+      Session session = channel.session;
+      // Message 1 goes to the former home, which must stay tested.
+      channel.zones.announceZones(zones().getOwnZones(), clock().getNowSeconds());
+      connectAsResponder(
           channel,
-          Objects.requireNonNull(channel.session.peerStaticKey),
-          Zones.getHome(channel.zones.peer));
+          new Invitation(
+              Objects.requireNonNull(session.peerStaticKey),
+              Objects.requireNonNull(session.invitationSecret),
+              Zones.getHome(channel.zones.peer),
+              session.invitationEpoch,
+              0));
     }
     if (needsProbe(channel)) {
       queueProbe(channel.session);

@@ -43,22 +43,22 @@ public record TeamContacts(
       }
       Channel contact = channels().find(member.contactId);
       if (contact != null && mayConnect && member.isActive()) {
-        connectMember(contact, entry);
+        connectMember(team, contact, entry);
       }
     }
   }
 
   /** The team vouches only for the device in its roster. */
-  private void connectMember(Channel contact, @Nullable RosterEntry entry) {
+  private void connectMember(Group team, Channel contact, @Nullable RosterEntry entry) {
     Invitation invitation = contact.isIntroduced() ? Referrals.findInvitation(contact) : null;
     if (invitation != null
         && (entry == null || Arrays.equals(entry.staticKey(), invitation.staticKey()))) {
-      contacts.connectDevice(contact, invitation.staticKey(), invitation.zone());
+      contacts.connectDevice(team, contact, invitation.staticKey(), invitation.zone());
     } else if (entry != null
         && contact.session.state == Session.State.REJECTED
         && contact.hasDevice(entry.staticKey())
         && PairHandshakes.isValid(entry.staticKey(), entry.zone())) {
-      contacts.connectDevice(contact, entry.staticKey(), entry.zone());
+      contacts.connectDevice(team, contact, entry.staticKey(), entry.zone());
     }
   }
 

@@ -50,10 +50,12 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
     }
   }
 
-  /** If both sides have moved, each one's updates go to a zone that the other has left. */
-  void handleOwnMove(Channel channel) {
-    channel.zones.endSearch(true);
-    sendSearch(channel, false);
+  /** If both sides have moved, each one's packets go to a zone that the other has left. */
+  public void handleOwnMove(Channel channel) {
+    if (zones().tracksContacts()) {
+      channel.zones.endSearch(true);
+      sendSearch(channel, false);
+    }
   }
 
   private void sendSearch(Channel channel, boolean includesHome) {

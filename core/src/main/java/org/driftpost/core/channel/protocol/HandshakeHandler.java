@@ -75,9 +75,11 @@ public record HandshakeHandler(
     session.addReceiveChain(ReceiveChain.Kind.EARLY, sessionId, initiation.createEarlyChain());
     channels().markRekeyed(session.channel);
     // Release 0.1.0 let two nodes accept each other's invitations for one channel.
+    // An introduced responder's own handshake always goes on, since the initiator yields to it.
     PendingHandshake crossed = session.findHandshake(ReceiveChain.Kind.INVITATION);
     if (crossed != null
-        && StaticKeys.isLower(identity().getPublicKey(), noise.getRemoteStaticKey())) {
+        && (session.channel.introducerId != 0
+            || StaticKeys.isLower(identity().getPublicKey(), noise.getRemoteStaticKey()))) {
       handshaker.queueHandshake(session, crossed);
       return true;
     }
