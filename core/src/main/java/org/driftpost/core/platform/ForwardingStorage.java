@@ -63,8 +63,13 @@ public abstract class ForwardingStorage implements Storage {
   }
 
   @Override
-  public Watermark readCopyWatermark() {
-    return delegate.readCopyWatermark();
+  public CopyWatermarks readCopyWatermarks() {
+    return delegate.readCopyWatermarks();
+  }
+
+  @Override
+  public void discardCopyWatermarks() throws IOException {
+    delegate.discardCopyWatermarks();
   }
 
   @Override

@@ -2,10 +2,13 @@ package org.driftpost.core.store;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.driftpost.core.model.StorageException;
-import org.driftpost.core.platform.Watermark;
+import org.driftpost.core.platform.CopyWatermarks;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Separates the states of a log after a file copy has written one over another. Such a copy deletes
@@ -24,19 +27,34 @@ final class MergedCopies {
     /** The segment count in the last commit marker, or 0 without one. */
     int segmentCount;
 
+    /** Whether a commit in this segment ends at one of the watermarks. */
+    boolean hasWatermark;
+
+    /** Whether a commit in this segment ends at the watermark of the last copy. */
+    boolean hasLastCopyWatermark;
+
+    /** Whether a retire entry has a range, which releases up to 0.3.0 did not write. */
+    boolean hasRangeEntry;
+
     boolean hasEndMarker;
     boolean damaged;
 
     Summary(Segment segment) {
       this.segment = segment;
     }
+
+    List<RetiredRange> getCommittedRanges() {
+      return retiredRanges.subList(0, committedRangeCount);
+    }
   }
 
   private final SegmentTable segments;
+  private final CopyWatermarks copies;
   private final List<Summary> summaries = new ArrayList<>();
 
   MergedCopies(SegmentTable segments) throws IOException {
     this.segments = segments;
+    copies = segments.storage.readCopyWatermarks();
     byte[] buffer = new byte[0];
     for (Segment segment : segments.getAll()) {
       buffer = segments.readSegment(segment, buffer);
@@ -45,46 +63,133 @@ final class MergedCopies {
   }
 
   /**
-   * Keeps the state that ends at {@code copyWatermark}, or else the newest whole one. Throws {@link
-   * StorageException}, and changes no file, if there are several states and none is whole.
+   * Keeps the state of the last copy, or else the newest one. Throws {@link StorageException}, and
+   * changes no file, unless that state is whole and the files prove that it replaces the others.
    */
-  void keepOneState(Watermark copyWatermark) throws IOException {
+  void keepOneState() throws IOException {
     List<Summary> heads = listHeads();
-    // If the node ran during the copy, the watermark may be before or after the log's end.
-    List<Summary> candidates = new ArrayList<>();
-    heads.stream()
-        .filter(
-            head -> head.segment.sequence >= copyWatermark.commitEnd() >> RecordIndex.OFFSET_BITS)
-        .findFirst()
-        .ifPresent(candidates::add);
-    Collections.reverse(heads);
-    candidates.addAll(heads);
-    for (Summary head : candidates) {
-      List<Summary> members = listMembers(head);
-      if (members.size() >= head.segmentCount) {
-        deleteOtherSegments(members);
-        return;
-      }
+    Summary head = heads.isEmpty() ? null : selectHead(heads);
+    if (head == null) {
+      throw new StorageException(describeRefusal(heads), null);
     }
-    if (heads.size() > 1) {
-      throw new StorageException(
-          "An incomplete copy was written over the store, and neither state is whole; copy it"
-              + " again, into an empty directory",
-          null);
-    }
+    deleteOtherSegments(listMembers(head));
   }
 
   /** Keeps the newest state if it is whole and undamaged. Returns whether that deleted a file. */
   boolean tryKeepNewestState() throws IOException {
     Summary head = summaries.get(summaries.size() - 1);
     List<Summary> members = listMembers(head);
-    if (members.size() < head.segmentCount
+    if (!isWhole(members, !head.hasEndMarker)
         || members.size() == summaries.size()
         || members.stream().anyMatch(member -> member.damaged)) {
       return false;
     }
     deleteOtherSegments(members);
     return true;
+  }
+
+  private @Nullable Summary selectHead(List<Summary> heads) throws IOException {
+    Summary newest = heads.get(heads.size() - 1);
+    // A copy of a running node can miss the watermark file, which each commit renames.
+    boolean isBeyondWatermarks =
+        newest.segment.sequence > Collections.max(copies.commitEnds()) >> RecordIndex.OFFSET_BITS;
+    Summary lastCopy = findLastCopy(heads);
+    if (lastCopy != null
+        && !isBeyondWatermarks
+        && isWhole(listMembers(lastCopy), !lastCopy.hasEndMarker)
+        // Only its watermark proves that a later state was written before the last copy.
+        && heads.subList(heads.indexOf(lastCopy) + 1, heads.size()).stream()
+            .allMatch(head -> head.hasWatermark || head.hasEndMarker)) {
+      return lastCopy;
+    }
+    List<Summary> members = listMembers(newest);
+    if (!isWhole(members, !newest.hasEndMarker && (newest.hasWatermark || isBeyondWatermarks))) {
+      return null;
+    }
+    if (!copies.diverged()) {
+      return newest;
+    }
+    if (copies.lastCopyEnd() == CopyWatermarks.UNKNOWN) {
+      return hasLiveRecordOutside(members) ? null : newest;
+    }
+    // An interrupted copy can join segments of two histories, which no entry reveals.
+    return isBeyondWatermarks ? newest : null;
+  }
+
+  /** If the node ran during the copy, its log continues after the watermark. */
+  private @Nullable Summary findLastCopy(List<Summary> heads) {
+    if (copies.lastCopyEnd() == CopyWatermarks.OLDEST) {
+      return heads.get(0);
+    }
+    return heads.stream()
+        .filter(head -> listMembers(head).stream().anyMatch(member -> member.hasLastCopyWatermark))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Returns whether a retire entry of the state covers each sequence that it lacks. Releases up to
+   * 0.3.0 dropped retire entries, so with {@code allowsOldGaps} the segment count alone accounts
+   * for the gaps that precede the first entry of a later release.
+   */
+  private static boolean isWhole(List<Summary> members, boolean allowsOldGaps) {
+    Summary head = members.get(0);
+    List<RetiredRange> retired = new ArrayList<>(head.getCommittedRanges());
+    members.subList(1, members.size()).forEach(member -> retired.addAll(member.retiredRanges));
+    retired.sort(Comparator.comparingLong(RetiredRange::firstSequence));
+    boolean requiresProof = !allowsOldGaps;
+    long nextSequence = 0;
+    int rangeIndex = 0;
+    for (int i = members.size() - 1; i >= 0; i--) {
+      while (rangeIndex < retired.size()
+          && retired.get(rangeIndex).firstSequence() <= nextSequence) {
+        nextSequence = Math.max(nextSequence, retired.get(rangeIndex++).lastSequence() + 1);
+      }
+      Summary member = members.get(i);
+      if (requiresProof && nextSequence < member.segment.sequence) {
+        return false;
+      }
+      nextSequence = member.segment.sequence + 1;
+      requiresProof |= member.hasRangeEntry;
+    }
+    return allowsOldGaps
+        ? members.size() >= head.segmentCount
+        : members.size() == head.segmentCount;
+  }
+
+  /** Returns whether a replay of all segments leaves a record in one that is not a member. */
+  private boolean hasLiveRecordOutside(List<Summary> members) throws IOException {
+    BitSet liveIds = new BitSet();
+    byte[] buffer = new byte[0];
+    for (Summary summary : summaries) {
+      boolean isMember = members.contains(summary);
+      buffer = segments.readSegment(summary.segment, buffer);
+      EntryScanner scanner = new EntryScanner(summary.segment, buffer, summary.segment.sizeBytes);
+      while (scanner.moveToNext()) {
+        switch (scanner.getKind()) {
+          case EntryFormat.PUT -> liveIds.set(scanner.getId(), !isMember);
+          case EntryFormat.REMOVE -> liveIds.clear(scanner.getId());
+          default -> {}
+        }
+      }
+    }
+    return !liveIds.isEmpty();
+  }
+
+  private String describeRefusal(List<Summary> heads) {
+    List<String> wholeHeadNames = new ArrayList<>();
+    for (Summary head : heads) {
+      if (isWhole(listMembers(head), head.hasWatermark && !head.hasEndMarker)) {
+        wholeHeadNames.add(head.segment.name);
+      }
+    }
+    return "The store holds several copies, and the last one is incomplete or cannot be identified;"
+        + " copy it again, into an empty directory. If its source is lost, duplicate this directory,"
+        + " and in the duplicate delete store/.watermark-*"
+        + (wholeHeadNames.isEmpty()
+            ? " to open the remaining records as a damaged store"
+            : " and each segment after the last one of the state to open: "
+                + String.join(" or ", wholeHeadNames));
   }
 
   /** Returns each segment with a commit after which the log does not continue, oldest first. */
@@ -108,11 +213,10 @@ final class MergedCopies {
    */
   private List<Summary> listMembers(Summary head) {
     List<Summary> members = new ArrayList<>(List.of(head));
-    List<RetiredRange> retired =
-        new ArrayList<>(head.retiredRanges.subList(0, head.committedRangeCount));
+    List<RetiredRange> retired = new ArrayList<>(head.getCommittedRanges());
     for (int i = summaries.indexOf(head) - 1; i >= 0; i--) {
       Summary summary = summaries.get(i);
-      if ((summary.hasEndMarker || summary.damaged)
+      if (summary.hasEndMarker
           && retired.stream().noneMatch(range -> range.contains(summary.segment))) {
         members.add(summary);
         retired.addAll(summary.retiredRanges);
@@ -133,14 +237,22 @@ final class MergedCopies {
     }
   }
 
-  private static Summary summarizeSegment(Segment segment, byte[] bytes) {
+  private Summary summarizeSegment(Segment segment, byte[] bytes) {
     Summary summary = new Summary(segment);
     EntryScanner scanner = new EntryScanner(segment, bytes, segment.sizeBytes);
     while (scanner.moveToNext()) {
       switch (scanner.getKind()) {
-        case EntryFormat.RETIRE -> summary.retiredRanges.add(scanner.getRetiredRange());
+        case EntryFormat.RETIRE -> {
+          RetiredRange range = scanner.getRetiredRange();
+          summary.retiredRanges.add(range);
+          summary.hasRangeEntry |=
+              scanner.isFlagged() || range.firstSequence() < range.lastSequence();
+        }
         case EntryFormat.END -> summary.hasEndMarker = true;
         case EntryFormat.COMMIT -> {
+          long commitEnd = segment.toPosition(scanner.getEnd());
+          summary.hasWatermark |= copies.commitEnds().contains(commitEnd);
+          summary.hasLastCopyWatermark |= commitEnd == copies.lastCopyEnd();
           summary.segmentCount = scanner.getSegmentCount();
           summary.committedRangeCount = summary.retiredRanges.size();
         }

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.driftpost.core.model.StorageException;
+import org.driftpost.core.platform.CopyWatermarks;
 import org.driftpost.core.platform.Storage;
 import org.driftpost.core.platform.Watermark;
 
@@ -62,9 +63,9 @@ final class Recovery {
 
   /** Recovers the log. Returns false, and changes no file, if the log has no commit. */
   boolean recoverLog() throws IOException {
-    Watermark copyWatermark = segments.storage.readCopyWatermark();
-    if (!copyWatermark.equals(Watermark.NONE)) {
-      new MergedCopies(segments).keepOneState(copyWatermark);
+    if (!segments.storage.readCopyWatermarks().equals(CopyWatermarks.NONE)) {
+      new MergedCopies(segments).keepOneState();
+      segments.storage.discardCopyWatermarks();
     }
     if (!discardUncommittedTail()) {
       return false;
@@ -86,8 +87,11 @@ final class Recovery {
         segments.delete(segment);
       }
     }
-    if (segments.getAll().size() < expectedSegmentCount) {
-      damagedRegionCount += expectedSegmentCount - segments.getAll().size();
+    // A retired segment that a copy has brought back does not replace a missing one.
+    long presentCount =
+        segments.getAll().stream().filter(s -> !retiredSegments.contains(s)).count();
+    if (presentCount < expectedSegmentCount) {
+      damagedRegionCount += expectedSegmentCount - (int) presentCount;
       protectedEntryLost = true;
     }
     long logEnd = segments.getHead().toPosition(segments.getHead().sizeBytes);

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.driftpost.core.platform.CopyWatermarks;
 import org.driftpost.core.platform.Storage;
 import org.driftpost.core.platform.Watermark;
 import org.jspecify.annotations.Nullable;
@@ -232,8 +233,15 @@ public class FileStorage implements Storage, Closeable {
   }
 
   @Override
-  public Watermark readCopyWatermark() {
-    return watermarkFile == null ? Watermark.NONE : watermarkFile.getCopyWatermark();
+  public CopyWatermarks readCopyWatermarks() {
+    return watermarkFile == null ? CopyWatermarks.NONE : watermarkFile.getCopyWatermarks();
+  }
+
+  @Override
+  public void discardCopyWatermarks() throws IOException {
+    if (watermarkFile != null) {
+      watermarkFile.discardCopyWatermarks();
+    }
   }
 
   @Override

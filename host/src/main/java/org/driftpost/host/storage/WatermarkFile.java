@@ -13,13 +13,15 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32;
+import org.driftpost.core.platform.CopyWatermarks;
 import org.driftpost.core.platform.Watermark;
 import org.jspecify.annotations.Nullable;
 
@@ -36,20 +38,18 @@ final class WatermarkFile implements Closeable {
   private static final Pattern WATERMARK =
       Pattern.compile("([0-7][0-9a-f]{15})-([0-7][0-9a-f]{15})");
 
-  /** The groups: the identity, its part up to the inode number, the birth time, the watermark. */
+  /** The groups: the identity, its part up to the inode number, the watermark, the suffix. */
   private static final Pattern NAME =
-      Pattern.compile("((\\.watermark--?\\d+-)(\\d{1,18})-\\d+-)(.*)");
+      Pattern.compile("((\\.watermark--?\\d+-)\\d{1,18}-\\d+-)(.*?)((?:\\.[0-9a-f-]{36})?)");
 
-  /** Selects the oldest state in the directory. */
-  private static final Watermark LOG_START = new Watermark(1, 0);
-
-  /** The watermark that a copy has brought, and the birth time of the file that it came from. */
-  private record CopiedWatermark(long birthMicros, Watermark watermark) {}
+  /** A watermark file. Its {@code historyId} is its name without the watermark. */
+  private record Entry(Path path, String historyId, long commitEnd) {}
 
   private final Path directory;
   private final ChangeTimeMarker changeTimeMarker;
   private Watermark watermark = Watermark.NONE;
-  private Watermark copyWatermark = Watermark.NONE;
+  private CopyWatermarks copyWatermarks = CopyWatermarks.NONE;
+  private final List<Entry> copies = new ArrayList<>();
   private boolean restored;
 
   /** Null until the directory is marked as the original. */
@@ -58,6 +58,9 @@ final class WatermarkFile implements Closeable {
   /** The part of the name before the watermark. */
   private String identity = "";
 
+  /** The part after the watermark: random without birth times, since inode numbers are reused. */
+  private String suffix = "";
+
   private @Nullable FileChannel channel;
 
   WatermarkFile(Path directory) throws IOException {
@@ -65,7 +68,7 @@ final class WatermarkFile implements Closeable {
     changeTimeMarker = new ChangeTimeMarker(directory);
     List<Path> candidates = PrivateFiles.listFiles(directory, PREFIX + "*");
     boolean birthTimeRecorded = !candidates.isEmpty();
-    List<CopiedWatermark> copies = new ArrayList<>();
+    List<Entry> entries = new ArrayList<>();
     for (Path candidate : candidates) {
       identity = describeIdentity(candidate);
       Matcher name = NAME.matcher(String.valueOf(candidate.getFileName()));
@@ -77,10 +80,17 @@ final class WatermarkFile implements Closeable {
       birthTimeRecorded &= hasBirthTime(recorded);
       // An update of Java may add or remove birth times, which leaves only the inode number.
       boolean comparable = hasBirthTime(recorded) == hasBirthTime(identity);
-      Watermark named = parseWatermark(name.group(4));
-      if (!identity.startsWith(comparable ? recorded : name.group(2))) {
+      Watermark named = parseWatermark(name.group(3));
+      suffix = name.group(4);
+      Entry entry = new Entry(candidate, recorded + suffix, named.commitEnd());
+      entries.add(entry);
+      boolean hasSameIdentity = identity.startsWith(comparable ? recorded : name.group(2));
+      // A copy can get the inode number of its deleted original.
+      boolean hasUniqueIdentity = comparable && hasBirthTime(recorded);
+      if (!hasSameIdentity
+          || (candidates.size() > 1 && !hasUniqueIdentity && !changeTimeMarker.wasMarkedHere())) {
         restored = true;
-        copies.add(new CopiedWatermark(Long.parseLong(name.group(3)), named));
+        copies.add(entry);
       }
       mergeWatermark(named);
       String content = new String(PrivateFiles.readIfIntact(candidate), ISO_8859_1);
@@ -101,15 +111,28 @@ final class WatermarkFile implements Closeable {
       watermark = Watermark.NONE;
       file = null;
     }
-    if (candidates.size() > 1 && !copies.isEmpty()) {
-      // Each restore creates a file, so an earlier birth time belongs to an abandoned history.
-      Comparator<CopiedWatermark> order =
-          Comparator.comparingLong(CopiedWatermark::birthMicros)
-              .thenComparingLong(copy -> copy.watermark().commitEnd());
-      copyWatermark = Collections.max(copies, order).watermark();
+    List<Long> commitEnds = entries.stream().map(Entry::commitEnd).collect(Collectors.toList());
+    if (entries.size() > 1 && !copies.isEmpty()) {
+      copyWatermarks =
+          new CopyWatermarks(commitEnds, findLastCopyEnd(), countHistories(entries) > 1);
     } else if (hasCopiedMarker) {
-      copyWatermark = LOG_START;
+      copyWatermarks = new CopyWatermarks(commitEnds, CopyWatermarks.OLDEST, false);
     }
+  }
+
+  /** Marking deletes all other watermark files, so each copied one is later than the original. */
+  private long findLastCopyEnd() throws IOException {
+    String historyId = new HistoryFile(directory).readHistoryId();
+    boolean hasOneHistory = countHistories(copies) == 1;
+    return copies.stream()
+        .filter(copy -> hasOneHistory || copy.historyId().equals(historyId))
+        .map(Entry::commitEnd)
+        .max(Comparator.naturalOrder())
+        .orElse(CopyWatermarks.UNKNOWN);
+  }
+
+  private static long countHistories(List<Entry> entries) {
+    return entries.stream().map(Entry::historyId).distinct().count();
   }
 
   /** Returns true if the directory is a copy, or was never marked. */
@@ -121,14 +144,32 @@ final class WatermarkFile implements Closeable {
     return watermark;
   }
 
-  /** Returns the watermark of the latest copy, if the directory holds more than one state. */
-  Watermark getCopyWatermark() {
-    return copyWatermark;
+  CopyWatermarks getCopyWatermarks() {
+    return copyWatermarks;
+  }
+
+  /** Deletes all watermark files but one copied one, which keeps the directory a copy. */
+  void discardCopyWatermarks() throws IOException {
+    if (!copies.isEmpty()) {
+      long lastCopyEnd = copyWatermarks.lastCopyEnd();
+      Entry kept =
+          copies.stream()
+              .filter(copy -> copy.commitEnd() == lastCopyEnd)
+              .findFirst()
+              .orElse(copies.get(0));
+      for (Path other : PrivateFiles.listFiles(directory, PREFIX + "*")) {
+        if (!other.equals(kept.path())) {
+          Files.delete(other);
+        }
+      }
+      PrivateFiles.syncDirectory(directory);
+    }
+    copyWatermarks = CopyWatermarks.NONE;
   }
 
   /** Returns whether a copy without a watermark, as from release 0.1.0, was put back. */
   boolean hasCopiedMarker() {
-    return copyWatermark.equals(LOG_START);
+    return !copyWatermarks.equals(CopyWatermarks.NONE) && copies.isEmpty();
   }
 
   /** Records a commit. It syncs nothing, unless the log has become shorter. */
@@ -143,7 +184,9 @@ final class WatermarkFile implements Closeable {
         channel = FileChannel.open(file, StandardOpenOption.WRITE);
       }
       String text = formatWatermark();
-      file = Files.move(file, directory.resolve(identity + text), StandardCopyOption.ATOMIC_MOVE);
+      file =
+          Files.move(
+              file, directory.resolve(identity + text + suffix), StandardCopyOption.ATOMIC_MOVE);
       PrivateFiles.writeFully(
           channel, ByteBuffer.wrap(appendChecksum(text).getBytes(ISO_8859_1)), 0);
       if (lowered) {
@@ -163,7 +206,8 @@ final class WatermarkFile implements Closeable {
       Files.deleteIfExists(temporary);
       PrivateFiles.createFile(temporary, new byte[0]);
       identity = describeIdentity(temporary);
-      Path created = directory.resolve(identity + formatWatermark());
+      suffix = hasBirthTime(identity) ? "" : "." + UUID.randomUUID();
+      Path created = directory.resolve(identity + formatWatermark() + suffix);
       Files.move(temporary, created, StandardCopyOption.ATOMIC_MOVE);
       for (Path oldFile : oldFiles) {
         if (!oldFile.equals(created)) {
@@ -178,8 +222,9 @@ final class WatermarkFile implements Closeable {
     } else {
       changeTimeMarker.renew();
     }
-    copyWatermark = Watermark.NONE;
+    copyWatermarks = CopyWatermarks.NONE;
     restored = false;
+    new HistoryFile(directory).writeHistoryId(identity + suffix);
   }
 
   @Override

@@ -7,26 +7,36 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
+import org.junitpioneer.jupiter.params.IntRangeSource;
 
 /** Copies one state of a store directory over another with real tools, which delete no file. */
 class OverwrittenStoreTest {
   private static final int SEED_COUNT = 2;
+  private static final String REPLACE_SCRIPT = "rm -r $2; cp -a $1 $2";
   private static final List<RecordType> TYPES =
       List.of(RecordType.NETWORK, RecordType.ENVELOPE, RecordType.INBOX, RecordType.CHANNEL);
 
@@ -44,6 +54,8 @@ class OverwrittenStoreTest {
   }
 
   private final KeyWrapper wrapper = new MockKeyWrapper();
+  private final Set<List<String>> committedStates = new HashSet<>();
+  private String refusalMessage = "";
   @TempDir Path root;
   private Path directory;
   private Random random;
@@ -96,7 +108,6 @@ class OverwrittenStoreTest {
     String script = CopyTool.CP_ARCHIVE.script;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       createStore(seed, encrypted);
-      assumeTrue(!Files.exists(directory.resolve("node/.restore-marker")), "needs birth times");
       changeStore();
       copyFiles(script, "node", "first");
       changeStore();
@@ -112,7 +123,7 @@ class OverwrittenStoreTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void olderCopyOverANewerCopyOpensAsOneWholeState(boolean encrypted) throws Exception {
+  void olderCopyOverANewerCopyOpensAsOneWholeStateOrIsRefused(boolean encrypted) throws Exception {
     String script = CopyTool.CP_ARCHIVE.script;
     for (int seed = 0; seed < 5 * SEED_COUNT; seed++) {
       createStore(seed, encrypted);
@@ -122,7 +133,12 @@ class OverwrittenStoreTest {
       copyFiles(script, "node", "newer");
 
       copyFiles(script, "older", "newer");
-      assertThat(readRecords("newer")).as("%s", directory).isIn(olderRecords, newerRecords);
+      List<String> records = tryReadRecords("newer");
+      if (records == null) {
+        deleteFilesAfter("newer", refusalMessage.substring(refusalMessage.lastIndexOf(' ') + 1));
+        records = readRecords("newer");
+      }
+      assertThat(records).as("%s", directory).isIn(olderRecords, newerRecords);
     }
   }
 
@@ -175,6 +191,141 @@ class OverwrittenStoreTest {
     assertRecords("node", records);
   }
 
+  @CartesianTest
+  void randomCopiesOpenWithTheExpectedStateOrAreRefused(
+      @IntRangeSource(from = 0, to = 10) int seed,
+      @Values(booleans = {false, true}) boolean encrypted)
+      throws Exception {
+    createStore(seed, encrypted);
+    String script = CopyTool.CP_ARCHIVE.script;
+    List<String> earlyRecords = changeStore();
+    copyFiles(script, "node", "early");
+    copyFiles(script, "node", "backup");
+    List<String> backupRecords = earlyRecords;
+    for (int step = 0; step < 6; step++) {
+      List<String> nodeRecords = changeStore();
+      assertInterruptedCopy("node", "backup");
+      assertInterruptedCopy("backup", "node");
+      switch (random.nextInt(6)) {
+        case 0 -> assertThat(runCommand("backup")).isEqualTo(backupRecords);
+        case 1 -> {
+          copyFiles(script, "early", "node");
+          assertThat(runCommand("node")).isEqualTo(earlyRecords);
+        }
+        case 2 -> {
+          copyFiles(script, "backup", "node");
+          assertThat(runCommand("node")).isEqualTo(backupRecords);
+        }
+        default -> {
+          copyFiles(script, "node", "backup");
+          backupRecords = nodeRecords;
+        }
+      }
+      copyFiles(REPLACE_SCRIPT, "backup", "restored");
+      assertRecords("restored", backupRecords);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupThatMissedTheWatermarkOpensWithItsLastState(boolean encrypted) throws Exception {
+    for (int seed = 0; seed < 3 * SEED_COUNT; seed++) {
+      createStore(seed, encrypted);
+      for (int backupIndex = 0; backupIndex < 2; backupIndex++) {
+        changeStore();
+        copyFiles(CopyTool.CP_ARCHIVE.script, "node", "backup");
+      }
+      List<String> records = changeStore();
+
+      copyFiles("tar -cC $1 --exclude='.watermark-*' . | tar -xC $2", "node", "backup");
+      assertRecords("backup", records);
+    }
+  }
+
+  @Test
+  void historiesOfUnknownOrderAreRefusedUntilOneIsSelected() throws Exception {
+    createStore(0, false);
+    String script = CopyTool.CP_ARCHIVE.script;
+    insertRecords(1);
+    copyFiles(script, "node", "early");
+    try (StoreFiles files = openFiles("node")) {
+      RecordStore store = RecordStore.open(files.getStorage(), NodeListener.NONE);
+      store.remove(store.listIds(RecordType.INBOX)[0]);
+      store.commit();
+      store.eraseDeadRecords();
+    }
+    copyFiles(script, "node", "backup");
+    copyFiles(REPLACE_SCRIPT, "early", "node");
+    runCommand("node");
+    List<String> records = insertRecords(2);
+    // Release 0.3.0 has no history file.
+    copyFiles(script + "; rm $2/.history", "node", "backup");
+
+    assertThat(tryReadRecords("backup")).isNull();
+
+    Path head = Collections.max(PrivateFiles.listFiles(directory.resolve("node"), "v1-*"));
+    assertThat(refusalMessage).contains(String.valueOf(head.getFileName()));
+    deleteFilesAfter("backup", String.valueOf(head.getFileName()));
+    assertRecords("backup", records);
+  }
+
+  /** Writes a random prefix of the files of {@code source} over a duplicate of the destination. */
+  private void assertInterruptedCopy(String source, String destination) throws Exception {
+    copyFiles(REPLACE_SCRIPT, destination, "partial");
+    List<Path> files = new ArrayList<>(PrivateFiles.listFiles(directory.resolve(source), "*"));
+    files.sort(null);
+    int segmentCount = PrivateFiles.listFiles(directory.resolve(source), "v1-*").size();
+    for (Path file : files.subList(0, files.size() - 1 - random.nextInt(segmentCount))) {
+      Path target = directory.resolve("partial").resolve(file.getFileName());
+      Files.copy(file, target, StandardCopyOption.REPLACE_EXISTING, LinkOption.NOFOLLOW_LINKS);
+    }
+    List<String> records = tryReadRecords("partial");
+    if (records != null) {
+      assertThat(committedStates.contains(records)).as("%s over %s", source, destination).isTrue();
+    }
+  }
+
+  /** Returns null after a refusal, which must change no segment and no watermark file. */
+  private @Nullable List<String> tryReadRecords(String name) throws IOException {
+    Map<Path, Integer> hashes = hashFiles(name);
+    try {
+      return readRecords(name);
+    } catch (StorageException e) {
+      assertThat(e).hasMessageContaining("into an empty directory");
+      assertThat(hashFiles(name)).isEqualTo(hashes);
+      refusalMessage = String.valueOf(e.getMessage());
+      return null;
+    }
+  }
+
+  /** Deletes the watermark files and the segments after {@code headName}, as a refusal advises. */
+  private void deleteFilesAfter(String name, String headName) throws IOException {
+    for (Path file : hashFiles(name).keySet()) {
+      String fileName = String.valueOf(file.getFileName());
+      if (fileName.startsWith(".") || fileName.compareTo(headName) > 0) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  private Map<Path, Integer> hashFiles(String name) throws IOException {
+    Map<Path, Integer> hashes = new HashMap<>();
+    for (Path file : PrivateFiles.listFiles(directory.resolve(name), "{v1-*,.watermark-*}")) {
+      hashes.put(file, Arrays.hashCode(Files.readAllBytes(file)));
+    }
+    return hashes;
+  }
+
+  /** Commits and marks the directory as an original, as each command does. Returns its records. */
+  private List<String> runCommand(String name) throws IOException {
+    try (StoreFiles files = openFiles(name)) {
+      RecordStore store = RecordStore.open(files.getStorage(), NodeListener.NONE);
+      store.commitEvenIfEmpty();
+      files.renewMarker();
+      return listRecords(store);
+    }
+  }
+
   /** Encrypts the segments of the copy as release 0.1.0 did, under a wholly random nonce. */
   private void removeCheckValuesOfCopy() throws IOException {
     FileCipher cipher =
@@ -225,6 +376,7 @@ class OverwrittenStoreTest {
           stageRandomChange(store);
         }
         store.commit();
+        committedStates.add(listRecords(store));
         if (erases && random.nextInt(8) == 0) {
           store.eraseDeadRecords();
         }
@@ -233,7 +385,8 @@ class OverwrittenStoreTest {
     }
     // rsync skips a file of the same size that was modified in the same second.
     changeCount++;
-    for (Path file : PrivateFiles.listFiles(directory.resolve("node"), "{v1-*,.encryption-*}")) {
+    for (Path file :
+        PrivateFiles.listFiles(directory.resolve("node"), "{v1-*,.encryption-*,.history}")) {
       Files.setLastModifiedTime(file, FileTime.fromMillis(changeCount * 10_000L));
     }
     return records;
