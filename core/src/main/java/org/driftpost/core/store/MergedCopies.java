@@ -90,9 +90,9 @@ final class MergedCopies {
 
   private @Nullable Summary selectHead(List<Summary> heads) throws IOException {
     Summary newest = heads.get(heads.size() - 1);
+    long highestSequence = Collections.max(copies.commitEnds()) >> RecordIndex.OFFSET_BITS;
     // A copy of a running node can miss the watermark file, which each commit renames.
-    boolean isBeyondWatermarks =
-        newest.segment.sequence > Collections.max(copies.commitEnds()) >> RecordIndex.OFFSET_BITS;
+    boolean isBeyondWatermarks = newest.segment.sequence > highestSequence;
     Summary lastCopy = findLastCopy(heads);
     if (lastCopy != null
         && !isBeyondWatermarks
@@ -101,6 +101,11 @@ final class MergedCopies {
         && heads.subList(heads.indexOf(lastCopy) + 1, heads.size()).stream()
             .allMatch(head -> head.hasWatermark || head.hasEndMarker)) {
       return lastCopy;
+    }
+    boolean endsLog = !newest.hasEndMarker && newest.segment == segments.getHead();
+    if (newest.segment.sequence < highestSequence && !endsLog) {
+      // A later state has existed, and its segments are missing or unreadable.
+      return null;
     }
     List<Summary> members = listMembers(newest);
     if (!isWhole(members, !newest.hasEndMarker && (newest.hasWatermark || isBeyondWatermarks))) {

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 import org.junitpioneer.jupiter.params.IntRangeSource;
@@ -267,6 +268,19 @@ class OverwrittenStoreTest {
     assertThat(refusalMessage).contains(String.valueOf(head.getFileName()));
     deleteFilesAfter("backup", String.valueOf(head.getFileName()));
     assertRecords("backup", records);
+  }
+
+  @Test
+  void interruptedCopyUnderAnotherKeyDoesNotOpenThePrefixOfTheLog() throws Exception {
+    randomCopiesOpenWithTheExpectedStateOrAreRefused(75, true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ST29: no entry tells the segments of two histories apart",
+      withExceptions = AssertionError.class)
+  void backupWithTwoHistoriesOverANewerUnopenedCopyIsRefused() throws Exception {
+    randomCopiesOpenWithTheExpectedStateOrAreRefused(57, false);
   }
 
   /** Writes a random prefix of the files of {@code source} over a duplicate of the destination. */
