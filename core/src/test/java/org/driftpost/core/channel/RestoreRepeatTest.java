@@ -153,6 +153,7 @@ class RestoreRepeatTest extends GroupFixture {
     exchangeAll(4);
     long cursor = startsAtZero ? listAfter(0).get(0).sequenceNumber() : backupCursor;
     cursor = deliverAndPage("new", cursor);
+    bob.store.commit();
     bob.restart();
 
     alice.getMessenger().resendMessage(lostId);
@@ -173,6 +174,7 @@ class RestoreRepeatTest extends GroupFixture {
     exchangeAll(2);
     if (pagesBeforeResend) {
       cursor = listAfter(cursor).get(0).sequenceNumber();
+      bob.store.commit();
       bob.restart();
       assertThat(listTextsAfter(0)).containsExactly("new");
     }
@@ -182,6 +184,21 @@ class RestoreRepeatTest extends GroupFixture {
 
     assertThat(listTextsAfter(cursor)).isEqualTo(pagesBeforeResend ? List.of() : List.of("new"));
     assertThat(listTextsAfter(0)).containsExactly("lost", "new");
+  }
+
+  @Test
+  void restoredInboxCanBePagedOnADiskThatRefusesWrites() {
+    MemoryStorage backup = bob.storage.copy();
+    long cursor = deliverAndPage("lost", 0);
+    restore(bob, backup);
+    exchangeAll(4);
+    alice.send("bob", "new");
+    exchangeAll(2);
+
+    bob.storage.failAfter(0);
+
+    assertThat(listTextsAfter(0)).containsExactly("new");
+    assertThat(listTextsAfter(cursor)).containsExactly("new");
   }
 
   @Test

@@ -219,18 +219,16 @@ public final class Identity {
     return lastListNumber;
   }
 
-  /** Stages that a client pages the inbox from {@code cursor}. Returns whether that is a change. */
-  boolean recordInboxCursor(long cursor) {
+  /** Stages that a client pages the inbox from {@code cursor}. */
+  void recordInboxCursor(long cursor) {
     int flag =
         cursor >= restoreListNumber && cursor <= lastListNumber
             ? HAS_LATER_CURSOR
             : cursor > lastLostNumber ? HAS_LOST_CURSOR : 0;
-    if (restoreListNumber == 0 || (cursorFlags | flag) == cursorFlags) {
-      return false;
+    if (restoreListNumber != 0 && (cursorFlags | flag) != cursorFlags) {
+      cursorFlags |= flag;
+      saveState();
     }
-    cursorFlags |= flag;
-    saveState();
-    return true;
   }
 
   /**

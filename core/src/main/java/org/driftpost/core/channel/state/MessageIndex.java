@@ -104,10 +104,9 @@ public final class MessageIndex<E extends MessageEntry> {
     if (!query.forward()) {
       Collections.reverse(messages);
     } else if (type == RecordType.INBOX) {
-      boolean hasChanged = identity.recordInboxCursor(query.cursor());
-      if (identity.recordInboxCursor(lastNumber) || hasChanged) {
-        store.commit();
-      }
+      // The next commit stores these, since a listing must work on a disk that refuses writes.
+      identity.recordInboxCursor(query.cursor());
+      identity.recordInboxCursor(lastNumber);
     }
     return messages;
   }
