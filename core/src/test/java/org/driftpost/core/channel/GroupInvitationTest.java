@@ -7,6 +7,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.envelope.Envelope;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -59,6 +61,63 @@ class GroupInvitationTest extends GroupFixture {
       }
     }
     assertThat(getMembership(ben)).isEqualTo(Contact.Membership.ACTIVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void messageReachesAMemberWhoseEntryALaterOneOvertakes(int delayedIndex) {
+    TestEndpoint cai = addContact("cai");
+    addContact("dawa");
+    alice.takeEnvelopes();
+    alice.getMessenger().createGroup("group", List.of("ben", "cai"), false);
+    List<byte[]> envelopes = new ArrayList<>(alice.takeEnvelopes());
+    byte[] delayed = listEnvelopesFor(ben, envelopes).get(delayedIndex);
+    clock.advanceSeconds(60);
+    setMembers("ben", "cai", "dawa");
+    envelopes.addAll(alice.takeEnvelopes());
+    inFlight.addAll(envelopes);
+    envelopes.remove(delayed);
+    ben.fetch(envelopes);
+    if (ben.getMessenger().findContact("group") == null) {
+      ben.fetch(inFlight);
+    }
+
+    acceptGroup(ben);
+    long messageId = ben.send("group", "hello");
+    exchangeAll(1);
+    endpoints.forEach(GroupFixture::acceptGroup);
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(cai.receiveTexts()).containsExactly("hello");
+    assertThat(getState(ben, messageId)).isEqualTo(SentMessage.State.DELIVERED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void rosterCompletesIfALaterEntryHasReplacedACountedOne(int delayedIndex) {
+    addContact("cai");
+    alice.takeEnvelopes();
+    alice.getMessenger().createGroup("group", List.of("ben", "cai"), false);
+    inFlight.addAll(alice.takeEnvelopes());
+    inFlight.remove(listEnvelopesFor(ben, inFlight).get(delayedIndex));
+    clock.advanceSeconds(60);
+    setMembers("ben");
+    clock.advanceSeconds(60);
+    setMembers("ben", "cai");
+    exchangeAll(60);
+    endpoints.forEach(GroupFixture::acceptGroup);
+
+    long messageId = ben.send("group", "hello");
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(getState(ben, messageId)).isEqualTo(SentMessage.State.DELIVERED);
+  }
+
+  private static List<byte[]> listEnvelopesFor(TestEndpoint recipient, List<byte[]> envelopes) {
+    recipient.fetch(List.of());
+    return envelopes.stream()
+        .filter(each -> recipient.endpoint.addresses.find(Envelope.getAddress(each, 0)) != null)
+        .toList();
   }
 
   @Test

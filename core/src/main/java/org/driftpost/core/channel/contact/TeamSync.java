@@ -167,6 +167,9 @@ public record TeamSync(
     }
     int previousDigest = team.computeDigest();
     boolean hadOwnEntry = team.findMember(GroupMember::isSelf) != null;
+    if (mayBeOfLaterMember(team, entry)) {
+      expectFurtherEntry(team, sender);
+    }
     GroupMember subject = rosters.merge(channel, entry);
     referrals.setMembership(channel, rosters.updateMembership(team, hadOwnEntry), sender, "team");
     if (subject != null
@@ -179,6 +182,31 @@ public record TeamSync(
         && team.computeDigest() != previousDigest
         && mayCreatorLack(team, entry, sender)) {
       notices.repeat(team, creator, HEADER);
+    }
+  }
+
+  /** Returns whether {@code entry} could take the count of one that is still in transit. */
+  private static boolean mayBeOfLaterMember(Group team, RosterEntry entry) {
+    return !team.isOwned()
+        && team.isActive()
+        && !team.isRosterComplete()
+        && team.members.size() < Group.MAX_TEAM_INDEXES
+        && team.findById(entry.memberId()) == null
+        && entry.version() > team.expectedVersion
+        && (entry.namedVersion() == 0 || entry.namedVersion() > team.expectedVersion);
+  }
+
+  /**
+   * The entry may also have replaced one that the invitation counted. The reply to an inventory
+   * then corrects the count.
+   */
+  private void expectFurtherEntry(Group team, Channel sender) {
+    team.expectedEntryCount++;
+    GroupMember creator = team.findMember(team::isCreator);
+    if (creator != null) {
+      notices.repeat(team, creator, INVENTORY);
+    } else if (sender.hasDevice(team.creatorKey)) {
+      notices.send(sender, team.id, INVENTORY, () -> encodeInventory(team, INVENTORY));
     }
   }
 
