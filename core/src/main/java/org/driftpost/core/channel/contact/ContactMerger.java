@@ -71,6 +71,7 @@ public record ContactMerger(ChannelContext context, Transmitter transmitter)
   void moveContent(Channel duplicate, Channel primary) {
     new InboxMerger(context).moveMessages(duplicate, primary);
     moveSentMessages(duplicate, primary);
+    outbox().moveAcknowledgments(duplicate, primary);
     context.drafts().moveDraft(duplicate, primary);
     for (Channel channel : groups().getAll()) {
       if (moveMembership(channel.getGroup(), duplicate, primary)) {

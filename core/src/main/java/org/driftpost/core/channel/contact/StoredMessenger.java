@@ -341,8 +341,7 @@ public record StoredMessenger(
         .listMessages(
             query,
             entry ->
-                filter.test(entry.getConversation())
-                    && states.contains(entry.getState(clock().getWallSeconds())),
+                filter.test(entry.getConversation()) && states.contains(outbox().getState(entry)),
             outbox()::readMessage);
   }
 

@@ -237,6 +237,18 @@ public final class Outbox {
     }
   }
 
+  /** Stages that the group messages which {@code duplicate} has acknowledged are its device's. */
+  public void moveAcknowledgments(Channel duplicate, Channel primary) {
+    long startSeconds = primary.deviceHistory.getStartSeconds();
+    for (OutboxEntry entry : entries.select(each -> each.createdSeconds < startSeconds)) {
+      if (entry.progress != null && isAcknowledgedBy(entry, duplicate)) {
+        store.commitIfStagingIsFull();
+        entry.progress.addLaterDevice(duplicate.getDeviceHash());
+        saveIfPossible(entry);
+      }
+    }
+  }
+
   /** Stages that the unexpired messages which the contact's removal stopped are sent again. */
   public void resumeMessages(Channel channel) {
     for (OutboxEntry entry : entries.selectListed(channel)) {
@@ -578,8 +590,26 @@ public final class Outbox {
         || (entry.isListed() && entry.isRefused() && entry.expirySeconds > seconds);
   }
 
-  public SentMessage readMessage(OutboxEntry entry) {
+  /** Returns the state that the owner sees, for which a former member's refusal does not count. */
+  public SentMessage.State getState(OutboxEntry entry) {
     SentMessage.State state = entry.getState(clock.getWallSeconds());
+    return state == SentMessage.State.REFUSED && isRefusedOnlyByFormerMembers(entry)
+        ? SentMessage.State.DELIVERED
+        : state;
+  }
+
+  private boolean isRefusedOnlyByFormerMembers(OutboxEntry entry) {
+    GroupProgress progress = entry.progress;
+    return progress != null
+        && entry.channel.group != null
+        && entry.channel.group.isActive()
+        && progress.getDeliveredCount() > 0
+        && progress.listOutstanding().length == 0
+        && countRefusals(entry) == 0;
+  }
+
+  public SentMessage readMessage(OutboxEntry entry) {
+    SentMessage.State state = getState(entry);
     GroupProgress progress = entry.progress;
     return new SentMessage(
         entry.messageId,
@@ -593,7 +623,11 @@ public final class Outbox {
         state == SentMessage.State.QUEUED ? getQueuedReason(entry) : null,
         entry.hasAnyFlag(OutboxEntry.RESENT),
         entry.urgent,
-        progress == null ? 1 : progress.getRecipientCount(),
+        progress == null
+            ? 1
+            : state == SentMessage.State.DELIVERED
+                ? progress.getDeliveredCount()
+                : progress.getRecipientCount(),
         progress != null
             ? progress.getDeliveredCount()
             : state == SentMessage.State.DELIVERED ? 1 : 0,
@@ -738,6 +772,9 @@ public final class Outbox {
         ? !progress.isDelivered(index)
         : accepted && progress.mayReachDropped(index)) {
       progress.markAnswered(index, accepted);
+      if (accepted && !entry.isForCurrentDevice(member)) {
+        progress.addLaterDevice(member.getDeviceHash());
+      }
       if (accepted) {
         recordLateReceipt(entry, member);
       }

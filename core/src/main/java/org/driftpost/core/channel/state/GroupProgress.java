@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 public final class GroupProgress {
   private static final int AWAITS_ROSTER = 1;
   private static final int HAS_EXTENSION = 2;
+  private static final int HAS_LATER_DEVICES = 4;
+
+  /** The limit of a stored list. The losses of further devices are not reported. */
+  private static final int MAX_LATER_DEVICE_COUNT = 255;
 
   /** The copies on the members' own channels, by contact ID. Not stored. */
   public final Map<Long, OutboxEntry> copies = new LinkedHashMap<>();
@@ -33,6 +37,9 @@ public final class GroupProgress {
 
   /** The number of recipients in a record of release 0.2.0, and otherwise 0. Not stored. */
   public int version2RecipientCount;
+
+  /** The hashes of the devices that acknowledged, and became their contacts' after the writing. */
+  private long[] laterDeviceHashes = Fields.NO_LONGS;
 
   private final BitSet recipients = new BitSet();
   private final BitSet delivered = new BitSet();
@@ -123,6 +130,17 @@ public final class GroupProgress {
     return LongStream.of(excludedIds).anyMatch(id -> id == contactId);
   }
 
+  public void addLaterDevice(long deviceHash) {
+    if (!hasLaterDevice(deviceHash) && laterDeviceHashes.length < MAX_LATER_DEVICE_COUNT) {
+      laterDeviceHashes =
+          LongStream.concat(LongStream.of(laterDeviceHashes), LongStream.of(deviceHash)).toArray();
+    }
+  }
+
+  boolean hasLaterDevice(long deviceHash) {
+    return LongStream.of(laterDeviceHashes).anyMatch(hash -> hash == deviceHash);
+  }
+
   public void addRecipient(int index) {
     recipients.set(index);
   }
@@ -189,20 +207,27 @@ public final class GroupProgress {
   public int getMaxEncodedBytes() {
     int setBytes =
         Fields.MAX_VARINT_BYTES + Math.max(getIndexLimit(), sent.length()) / Byte.SIZE + 1;
-    return 8 + 1 + 6 * setBytes + 1 + excludedIds.length * Long.BYTES;
+    return 8 + 1 + 6 * setBytes + 2 + (excludedIds.length + laterDeviceHashes.length) * Long.BYTES;
   }
 
   void encode(ByteBuffer output) {
     boolean hasExtension = !dropped.isEmpty() || excludedIds.length > 0;
     output
         .putLong(orderKey)
-        .put((byte) ((awaitsRoster ? AWAITS_ROSTER : 0) | (hasExtension ? HAS_EXTENSION : 0)));
+        .put(
+            (byte)
+                ((awaitsRoster ? AWAITS_ROSTER : 0)
+                    | (hasExtension ? HAS_EXTENSION : 0)
+                    | (laterDeviceHashes.length > 0 ? HAS_LATER_DEVICES : 0)));
     for (BitSet set : getSets()) {
       encodeSet(output, set);
     }
     if (hasExtension) {
       encodeSet(output, dropped);
       Fields.putLongList(output, excludedIds);
+    }
+    if (laterDeviceHashes.length > 0) {
+      Fields.putLongList(output, laterDeviceHashes);
     }
   }
 
@@ -223,6 +248,9 @@ public final class GroupProgress {
     if ((flags & HAS_EXTENSION) != 0) {
       progress.dropped.or(decodeSet(input));
       progress.excludedIds = Fields.getLongList(input);
+    }
+    if ((flags & HAS_LATER_DEVICES) != 0) {
+      progress.laterDeviceHashes = Fields.getLongList(input);
     }
     return progress;
   }

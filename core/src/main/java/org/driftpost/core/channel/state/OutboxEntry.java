@@ -144,8 +144,9 @@ public final class OutboxEntry extends MessageEntry {
 
   /** Returns whether the message went to the current device of {@code contact}, if to any. */
   public boolean isForCurrentDevice(Channel contact) {
-    return contact.deviceHistory.isCurrentDeviceAt(
-        Math.max(createdSeconds, redirectedSeconds), contact.getDeviceHash());
+    return (progress != null && progress.hasLaterDevice(contact.getDeviceHash()))
+        || contact.deviceHistory.isCurrentDeviceAt(
+            Math.max(createdSeconds, redirectedSeconds), contact.getDeviceHash());
   }
 
   public void copyPosition(OutboxEntry other) {

@@ -1,0 +1,79 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the author of a group message learns of a member's restore. */
+class GroupLossTest extends GroupFixture {
+  private final TestEndpoint ben = addContact("ben");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newDeviceReportsALostMessageFromBeforeTheReplacement(boolean announceOnly) {
+    createGroup(announceOnly, "ben");
+    endpoints.remove(ben);
+    long messageId = alice.send("group", "pending");
+    clock.advanceSeconds(HOUR_SECONDS);
+    TestEndpoint device = createEndpoint();
+    device.getMessenger().acceptInvitation("alice", alice.getMessenger().replaceContact("ben"));
+    MemoryStorage backup = device.storage.copy();
+    exchangeAll(3);
+    acceptGroup(device);
+    exchangeAll(4 * 24);
+    assertThat(getState(alice, messageId)).isEqualTo(SentMessage.State.DELIVERED);
+    alice.restart();
+
+    restore(device, backup);
+    exchangeAll(3 * RECEIPT_HOURS);
+
+    assertThat(alice.getMessenger().findSentMessage(messageId).refusedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void mergedContactReportsALostTeamMessage() {
+    TestEndpoint dispatcher = addContact("dispatcher");
+    connect(dispatcher, "dispatcher", ben, "ben");
+    endpoints.remove(ben);
+    TestEndpoint device = createEndpoint();
+    device
+        .getMessenger()
+        .acceptInvitation("dispatcher", dispatcher.getMessenger().replaceContact("ben"));
+    exchangeAll(2);
+    dispatcher.getMessenger().introduceContacts("alice", "ben");
+    exchangeAll(1, device);
+    connect(alice, "alice", device, "ben new");
+    createGroup(false, "ben new");
+    MemoryStorage backup = device.storage.copy();
+    long messageId = alice.send("group", "to the team");
+    exchangeAll(RECEIPT_HOURS);
+    alice.confirmContact("ben");
+    exchangeAll(4 * 24);
+
+    restore(device, backup);
+    exchangeAll(3 * RECEIPT_HOURS);
+
+    assertThat(alice.getMessenger().findSentMessage(messageId).refusedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void refusalOfAFormerMemberDoesNotCount() {
+    addContact("cai");
+    createGroup(false, "ben", "cai");
+    long messageId = alice.send("group", "hello");
+    inFlight.addAll(alice.takeEnvelopes());
+    restore(ben, ben.storage.copy());
+    exchangeAll(2 * RECEIPT_HOURS);
+    assertThat(getState(alice, messageId)).isEqualTo(SentMessage.State.REFUSED);
+
+    setMembers("cai");
+
+    SentMessage message = alice.getMessenger().findSentMessage(messageId);
+    assertThat(message.state()).isEqualTo(SentMessage.State.DELIVERED);
+    assertThat(message.recipientCount()).isEqualTo(1);
+  }
+}
