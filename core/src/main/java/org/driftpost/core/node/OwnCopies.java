@@ -97,6 +97,13 @@ final class OwnCopies implements Carrier {
   }
 
   @Override
+  public boolean holdsUnsentEnvelope(long address) {
+    CopyIndex index = copies.getCopies(Label.PRIVATE);
+    int slot = index.find(address);
+    return slot != CopyIndex.ABSENT && copies.isUnsent(index, slot);
+  }
+
+  @Override
   public void removeOwnEnvelope(long address) {
     CopyIndex index = copies.getCopies(Label.PRIVATE);
     int slot = index.find(address);

@@ -77,7 +77,7 @@ class ContactConvergenceTest extends GroupFixture {
       value = "a merge renumbers a pending message",
       withExceptions = AssertionError.class)
   void mergesOfRepeatedInvitationsKeepTheOrder() {
-    contactsKeepTheirIdentityAndConnect(24612);
+    contactsKeepTheirIdentityAndConnect(25719);
   }
 
   private void runScenario() {

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A second invitation with a device of release 0.3.0, which keeps both contacts. Two endpoints with
@@ -48,6 +49,31 @@ class MixedReleaseReconnectionTest extends GroupFixture {
         .containsExactlyInAnyOrder("bob: from the first", "bob 2: from the second");
     assertThat(List.of(first.receiveTexts(), second.receiveTexts()))
         .containsExactly(List.of("to the first"), List.of("to the second"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a contact has one session, and 0.3.0 goes on using the first",
+      withExceptions = AssertionError.class)
+  void firstContactOfTheEarlierReleaseSurvivesAnInvitationUnderTheSameName() {
+    TestEndpoint first = createEndpoint();
+    TestEndpoint second = createEndpoint();
+    second.storage = first.storage.copy();
+    second.restart();
+    connect(alice, "alice", first, "bob");
+    alice.getMessenger().acceptInvitation("bob", second.getMessenger().createInvitation("alice"));
+    second.fetch(alice.takeEnvelopes());
+    alice.fetch(
+        second.takeEnvelopes().stream().map(envelope -> removeMergeTag(alice, envelope)).toList());
+    exchangeAll(4);
+    second.send("alice", "from the second");
+    exchangeAll(2);
+    assertThat(alice.receiveTexts()).containsExactly("from the second");
+
+    first.send("alice", "from the first");
+    exchangeAll(2);
+
+    assertThat(alice.receiveTexts()).containsExactly("from the first");
   }
 
   @Test

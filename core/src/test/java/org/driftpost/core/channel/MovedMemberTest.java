@@ -3,6 +3,7 @@ package org.driftpost.core.channel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.driftpost.core.channel.api.Contact;
 import org.junit.jupiter.api.Test;
 
 class MovedMemberTest extends GroupFixture {
@@ -22,5 +23,22 @@ class MovedMemberTest extends GroupFixture {
     exchangeAll(60);
 
     assertThat(cai.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void membersThatHaveLeftTheRostersZonesConnectWithoutATimeout() {
+    TestEndpoint ben = addContact("ben");
+    TestEndpoint cai = addContact("cai");
+    alice.getMessenger().createGroup("group", List.of("ben", "cai"), false);
+    exchangeAll(2);
+    ben.homeZone = 2;
+    cai.homeZone = 3;
+    exchangeAll(2);
+
+    acceptGroup(ben);
+    acceptGroup(cai);
+    exchangeAll(MAX_ROUND_TRIPS);
+
+    assertThat(ben.getContact("cai").state()).isEqualTo(Contact.State.ESTABLISHED);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -25,6 +26,39 @@ class OpenContactBugTest extends GroupFixture {
     exchangeAll(4);
 
     assertThat(describeConversation(ben, "alice")).containsExactly("first", "second");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node connects only to active members",
+      withExceptions = AssertionError.class)
+  void memberRestoredWithoutAContactGetsWhatItWroteBeforeLeaving() {
+    MemoryStorage backup = cai.storage.copy();
+    createGroup(false, "ben", "cai");
+    restore(cai, backup);
+    ben.send("group", "goodbye");
+    ben.getMessenger().leaveGroup(ben.getContact("group").id());
+    exchangeAll(2, cai);
+    exchangeAll(RECEIPT_HOURS);
+    acceptGroup(cai);
+    exchangeAll(48);
+    assertThat(alice.receiveTexts()).containsExactly("goodbye");
+    assertThat(listMemberNames(cai)).containsExactly("alice");
+
+    assertThat(cai.receiveTexts()).containsExactly("goodbye");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without a pending message, the first search waits 3 days",
+      withExceptions = AssertionError.class)
+  void invitationOfAMovedInviterConnectsWithoutATimeout() {
+    String invitation = ben.getMessenger().createInvitation("cai");
+    ben.homeZone = 2;
+    cai.getMessenger().acceptInvitation("ben", invitation);
+    exchangeAll(2 * MAX_ROUND_TRIPS);
+
+    assertThat(cai.getContact("ben").state()).isEqualTo(Contact.State.ESTABLISHED);
   }
 
   @Test

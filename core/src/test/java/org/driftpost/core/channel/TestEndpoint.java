@@ -310,6 +310,11 @@ final class TestEndpoint implements Carrier, NodeListener {
   }
 
   @Override
+  public boolean holdsUnsentEnvelope(long address) {
+    return envelopes.stream().anyMatch(envelope -> Envelope.getAddress(envelope, 0) == address);
+  }
+
+  @Override
   public void removeOwnEnvelope(long address) {
     removedAddresses.add(address);
     envelopes.removeIf(envelope -> Envelope.getAddress(envelope, 0) == address);

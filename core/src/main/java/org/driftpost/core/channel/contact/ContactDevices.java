@@ -64,7 +64,7 @@ public record ContactDevices(
         channel,
         channel.pendingMessages.stream()
             .anyMatch(entry -> entry.isListed() && entry.hasEverLeft()));
-    channel.forgetDevice();
+    channel.forgetSession();
     channel.setIntroducer(introducerId, introducerName);
     channel.setRestriction(unconfirmed ? restriction : null);
   }
@@ -155,6 +155,10 @@ public record ContactDevices(
   /** Declines the report and the offer, and resumes every contact with the current device. */
   void declineReplacement(Channel channel) {
     byte[] key = channel.session.peerStaticKey;
+    Invitation offer = Referrals.findInvitation(channel);
+    if (offer != null) {
+      channels().reports.declineOffer(offer.staticKey());
+    }
     channel.setReferral(null);
     if (key != null) {
       channels().reports.declineReport(key);

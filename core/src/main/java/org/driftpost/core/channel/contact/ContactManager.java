@@ -439,10 +439,14 @@ public record ContactManager(
         .anyMatch(other -> other.hasDevice(staticKey) || other.blocksDevice(staticKey));
   }
 
-  /** The device's earlier handshakes belong to the channel that this node has erased. */
+  /**
+   * The device's earlier handshakes belong to the channel that this node has erased, and so did its
+   * zone updates.
+   */
   private void reconnect(Channel channel, DeviceRestriction device) {
     channel.zones.ignorePacketsBefore(clock().getNowSeconds());
     pairs.connect(channel, device.staticKey(), device.zone());
+    channel.zones.markPeerOutdated();
   }
 
   private String inviteDevice(Channel channel) {

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.contact;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -86,6 +87,10 @@ public record PairHandshakes(
     }
     handshaker.acceptInvitation(channel.session, createInvitation(staticKey, zone));
     channel.session.receiveChains.removeIf(chain -> chain.kind == Kind.REJECTION);
+    if (channel.lastSealedSeconds == clock().getNowSeconds()) {
+      Objects.requireNonNull(channel.session.findHandshake(Kind.INVITATION))
+          .markAmbiguous(clock().getNowSeconds());
+    }
     listen(channel);
   }
 
@@ -217,12 +222,28 @@ public record PairHandshakes(
     return session.rootKey != null && Arrays.equals(probe.body, createProbe(session));
   }
 
+  /**
+   * Returns false for a probe that has been handled. Carriers offer it again after a restart, and
+   * later packets do not make it stale if the clock that dated it has been corrected.
+   */
+  private boolean registerProbe(Channel channel, Packet probe) {
+    long probeHash = ByteBuffer.wrap(probe.body).getLong() + probe.sealedSeconds;
+    if (channel.hasFutureProbe(probeHash)) {
+      return false;
+    }
+    if (probe.sealedSeconds > clock().getNowSeconds()) {
+      channel.addFutureProbe(probeHash);
+    }
+    return true;
+  }
+
   private Outcome applyHandshake(Channel channel, List<Channel> deviceChannels, Packet packet) {
     Session session = channel.session;
     int zone = Zones.getHome(packet.senderZones);
     boolean isProbe = packet.body.length == Long.BYTES;
     if (packet.kind != Packet.Kind.HANDSHAKE
         || zone == Zones.NONE
+        || (isProbe && !registerProbe(channel, packet))
         || (isProbe
             && deviceChannels.stream().anyMatch(other -> matchesProbe(other.session, packet)))) {
       return Outcome.REFUSED;

@@ -15,6 +15,7 @@ import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Notice;
 import org.driftpost.core.channel.wire.RosterEntry;
+import org.driftpost.core.channel.wire.Zones;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each member of a team a contact, and connects those of an accepted team. */
@@ -43,7 +44,24 @@ public record TeamContacts(
       }
       Channel contact = channels().find(member.contactId);
       if (contact != null && mayConnect && member.isActive()) {
+        if (contact.isIntroduced()) {
+          excludeFromUntrustedTeams(contact, index);
+        }
         connectMember(team, contact, entry);
+      }
+    }
+  }
+
+  /** One team's connection is not the owner's acceptance that a team of a thief waits for. */
+  private void excludeFromUntrustedTeams(Channel contact, DeviceIndex index) {
+    for (Channel channel : groups().getAll()) {
+      Group team = channel.getGroup();
+      int memberIndex = channel.isTeam() ? team.findIndex(contact.id) : -1;
+      if (memberIndex >= 0 && !isCreatorTrusted(channels(), team, index)) {
+        store().requireSpace(0);
+        team.members.get(memberIndex).untrusted = true;
+        team.save(store(), channel);
+        channels().markChanged(channel);
       }
     }
   }

@@ -25,6 +25,9 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
   private static final int MIN_INTERVAL_SECONDS = 6 * Durations.HOUR_SECONDS;
   private static final int MAX_DOUBLING_COUNT = 5;
 
+  /** The searches for a contact with outdated zones that do not wait for a pending message. */
+  private static final int PROMPT_SEARCH_COUNT = 3;
+
   long getDueSeconds(Channel channel) {
     ZoneState state = channel.zones;
     if (!awaitsAnswer(channel)) {
@@ -99,7 +102,12 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
   /** Only a pending message of the owner keeps the interval from growing to months. */
   private long getIntervalSeconds(Channel channel) {
     int doublingCount = Math.min(channel.zones.searchCount, MAX_DOUBLING_COUNT);
-    if (!hasPendingMessage(channel)) {
+    boolean isPrompt = channel.zones.isPeerOutdated && doublingCount < PROMPT_SEARCH_COUNT;
+    if (isPrompt && doublingCount == 0) {
+      // A handshake in the second of the ended session's last packet would be refused as stale.
+      return 1;
+    }
+    if (!isPrompt && !hasPendingMessage(channel)) {
       return (long) Timeouts.MAX_TIMER_SECONDS << doublingCount;
     }
     long firstSeconds =

@@ -28,6 +28,7 @@ public record PacketBuilder(ChannelContext context, KeyUpdater keyUpdater)
   public Packet createPacket(Channel channel, Packet.Kind kind) {
     Packet packet = new Packet(kind);
     packet.sealedSeconds = clock().getNowSeconds();
+    channel.markSealed(packet.sealedSeconds);
     packet.hasStatus = !kind.hasMessageId();
     packet.senderZones = zones().getOwnZones();
     packet.recipientZonesDigest = Zones.getDigest(channel.zones.peer);

@@ -127,8 +127,10 @@ public record Scheduler(
         long intervalSeconds =
             (timeouts().getReplyTimeoutSeconds(session.channel) / HANDSHAKE_REPEATS_PER_TIMEOUT)
                 << Math.min(handshake.sendCount, MAX_HANDSHAKE_DOUBLINGS);
-        handshake.countSend(
-            clock().getNowSeconds() + Math.min(intervalSeconds, MAX_HANDSHAKE_INTERVAL_SECONDS));
+        long nowSeconds = clock().getNowSeconds();
+        long limitSeconds =
+            handshake.isAmbiguousAt(nowSeconds) ? 1 : MAX_HANDSHAKE_INTERVAL_SECONDS;
+        handshake.countSend(nowSeconds + Math.min(intervalSeconds, limitSeconds));
         changed = true;
       }
     }

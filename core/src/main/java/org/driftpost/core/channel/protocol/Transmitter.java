@@ -184,6 +184,35 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
         }
       }
     }
+    for (Channel channel : channels().getAll()) {
+      for (PendingHandshake handshake : channel.session.handshakes) {
+        if (drawsIndex(channel, handshake.chain, handshake)) {
+          reloadUnsentHandshake(channel, handshake);
+        }
+      }
+    }
+  }
+
+  private void reloadUnsentHandshake(Channel channel, PendingHandshake handshake) {
+    SendChain chain = handshake.chain;
+    for (int zone : zones().getDestinations(channel)) {
+      for (int space : chain.listUsedSpaces(zones().getSpaceZone(zone))) {
+        byte[] epochKey = chain.keys.deriveEpochKey(AddressSpace.getEpoch(space));
+        for (int index = 0; index < SendChain.FIRST_OVERFLOW_INDEX; index++) {
+          long address = AddressSpace.computeAddress(space, computeSecret(epochKey, space, index));
+          if (carrier().holdsUnsentEnvelope(address)) {
+            unsentResets.addEnvelope(address, channel.session, handshake);
+          }
+        }
+      }
+    }
+  }
+
+  /** A node can lose the counts of a recovery or a pair chain. */
+  private static boolean drawsIndex(
+      Channel channel, SendChain chain, @Nullable PendingHandshake pending) {
+    return chain.equals(channel.session.recoverySendChain)
+        || (pending != null && !chain.keys.isRatcheted());
   }
 
   private static Priority getPriority(OutboxEntry entry) {
@@ -291,13 +320,11 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
     }
     boolean isRecovery = chain.equals(channel.session.recoverySendChain);
     boolean isAnswer = isRecovery && body[0] != Reset.Type.REQUEST.ordinal();
-    // A node can lose the counts of a recovery or a pair chain.
-    boolean drawsIndex = isRecovery || (pending != null && !chain.keys.isRatcheted());
     Priority priority = isSearch ? Priority.CONTROL : Priority.ORDINARY;
     for (int zone : destinations) {
       Packet packet = packets.createHandshake(channel, body);
       int space = getSpace(chain, zone);
-      if (!drawsIndex) {
+      if (!drawsIndex(channel, chain, pending)) {
         sendHandshakeAt(
             chain, packet, zone, space, takeIndex(channel, chain, space, packet), priority);
         continue;

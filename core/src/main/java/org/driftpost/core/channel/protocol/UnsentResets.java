@@ -9,8 +9,8 @@ import org.driftpost.core.channel.state.Session;
 
 /**
  * Moves a reset or a pair handshake that no peer takes to another address. A carrier holds one
- * envelope for each address, and may have a lost disk's reset there. Nothing here is stored: after
- * a restart, the ordinary repeat moves it.
+ * envelope for each address, and may have a lost disk's reset there. Nothing here is stored: {@link
+ * Transmitter#reloadEnvelopes} adds the unsent envelopes after a restart.
  */
 public final class UnsentResets implements ChannelService {
   /** Leaves an encounter the time to take the envelope. */

@@ -23,6 +23,11 @@ public interface Carrier {
    */
   boolean reloadOwnEnvelope(long address, Priority priority);
 
+  /** Returns whether this node holds an envelope of its own that no peer has taken. */
+  default boolean holdsUnsentEnvelope(long address) {
+    return false;
+  }
+
   /** Withdraws an envelope of this node. Does nothing if the node no longer holds it. */
   void removeOwnEnvelope(long address);
 

@@ -19,6 +19,7 @@ public final class Channel {
   private static final float RATE_WEIGHT = 0.25f;
 
   private static final int MAX_ABANDONED_COUNT = 8;
+  private static final int MAX_FUTURE_PROBE_COUNT = 8;
 
   /** Random, local and nonzero; inbox, outbox and draft records refer to it. */
   public final long id;
@@ -42,6 +43,9 @@ public final class Channel {
 
   /** The latest handshakes that this node answered, and whose sessions it has ended. */
   long[] abandonedSessionIds = Fields.NO_LONGS;
+
+  /** The hashes of the latest pair probes that were dated in the future when they arrived. */
+  long[] futureProbeHashes = Fields.NO_LONGS;
 
   /** The contact who introduced this one, or 0, and its name at that time. */
   public long introducerId;
@@ -130,6 +134,9 @@ public final class Channel {
   /** The highest order key among the messages that were read or handed out. */
   public long readOrderKey;
 
+  /** The time of this node's latest packet to the contact, or 0. */
+  public long lastSealedSeconds;
+
   /** Whether the channel is in the list from which direct offers are drawn. */
   public boolean active;
 
@@ -168,6 +175,9 @@ public final class Channel {
 
   /** Replaces this channel's ended session by that of {@code source}, which keeps none. */
   public void takeSession(Channel source) {
+    if (source.session.holderKeyChain == null) {
+      source.session.holderKeyChain = session.holderKeyChain;
+    }
     session = source.session;
     session.moveTo(this);
     zones = source.zones;
@@ -207,6 +217,17 @@ public final class Channel {
 
   public boolean hasAbandonedSession(long sessionId) {
     return org.bouncycastle.util.Arrays.contains(abandonedSessionIds, sessionId);
+  }
+
+  public boolean hasFutureProbe(long probeHash) {
+    return org.bouncycastle.util.Arrays.contains(futureProbeHashes, probeHash);
+  }
+
+  public void addFutureProbe(long probeHash) {
+    futureProbeHashes =
+        LongStream.concat(LongStream.of(probeHash), Arrays.stream(futureProbeHashes))
+            .limit(MAX_FUTURE_PROBE_COUNT)
+            .toArray();
   }
 
   public boolean isTeam() {
@@ -256,6 +277,13 @@ public final class Channel {
     introducerName = "";
   }
 
+  /** As {@link #forgetDevice}, but keeps what reaches the device's backups with an invitation. */
+  public void forgetSession() {
+    SendChain holderKeyChain = session.holderKeyChain;
+    forgetDevice();
+    session.holderKeyChain = holderKeyChain;
+  }
+
   /** Records a send, unless an earlier one is still unanswered. */
   public void markUnanswered(long nowSeconds) {
     if (unansweredSinceSeconds == 0 || unansweredSinceSeconds > nowSeconds) {
@@ -265,6 +293,10 @@ public final class Channel {
 
   public boolean isUnansweredSince(long seconds) {
     return unansweredSinceSeconds != 0 && unansweredSinceSeconds <= seconds;
+  }
+
+  public void markSealed(long nowSeconds) {
+    lastSealedSeconds = nowSeconds;
   }
 
   public void markAnswered() {

@@ -137,6 +137,7 @@ final class ChannelCodec {
     channel.formerNames.forEach(name -> Fields.putString(output, name));
     channel.deviceHistory.encode(output);
     Fields.putVarints(output, channel.formerBlockRestoreSeconds);
+    Fields.putLongList(output, channel.futureProbeHashes);
   }
 
   private static void decodeExtension(Channel channel, ByteBuffer input, int flags, int version) {
@@ -172,6 +173,7 @@ final class ChannelCodec {
       }
       channel.deviceHistory.decode(input);
       channel.formerBlockRestoreSeconds = Fields.getLongVarint(input);
+      channel.futureProbeHashes = Fields.getLongList(input);
     } else {
       channel.zones.migrateFormerZones();
     }

@@ -382,7 +382,11 @@ public final class Channels {
     active.remove(channel);
     channel.active = false;
     byNameKey.remove(ContactNames.getKey(channel.name), channel);
-    channel.forgetDevice();
+    if (block != null && channel.hasDevice(block.staticKey())) {
+      channel.forgetSession();
+    } else {
+      channel.forgetDevice();
+    }
     channel.restriction = block;
     channel.referral = offer;
     channel.receiveOrder.hideMissingBefore(Long.MAX_VALUE);

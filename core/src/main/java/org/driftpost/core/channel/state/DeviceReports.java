@@ -68,6 +68,20 @@ public final class DeviceReports {
     }
   }
 
+  /** Records that the owner has declined {@code staticKey} as a contact's next device. */
+  public void declineOffer(byte[] staticKey) {
+    saveReport(computeOfferHash(staticKey), 0);
+  }
+
+  public boolean isOfferDeclined(byte[] staticKey) {
+    return isDeclined(computeOfferHash(staticKey));
+  }
+
+  /** Differs from the hash under which a report of the same device is declined. */
+  private static long computeOfferHash(byte[] staticKey) {
+    return ~Fields.hash64(staticKey);
+  }
+
   /** Follows a restore, which may have lost a report that came after a decline. */
   public void removeDeclined() {
     long[] keyHashes = byKeyHash.keys().toArray();

@@ -18,6 +18,9 @@ public final class PendingHandshake {
   public long dueSeconds;
   public int sendCount;
 
+  /** The second of the ended session's last packet, in which this one seems stale. Not stored. */
+  private long ambiguousSeconds;
+
   /** Not stored. */
   private int retractedCount;
 
@@ -58,6 +61,14 @@ public final class PendingHandshake {
 
   public void schedule(long seconds) {
     dueSeconds = seconds;
+  }
+
+  public void markAmbiguous(long seconds) {
+    ambiguousSeconds = seconds;
+  }
+
+  public boolean isAmbiguousAt(long seconds) {
+    return seconds == ambiguousSeconds;
   }
 
   /** Returns whether an earlier envelope was sealed, and has not brought an answer. */

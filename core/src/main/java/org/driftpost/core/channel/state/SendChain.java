@@ -102,6 +102,15 @@ public final class SendChain {
         .toArray();
   }
 
+  /** Returns the used spaces of {@code spaceZone} whose keys this chain has. */
+  public int[] listUsedSpaces(int spaceZone) {
+    return counts.keySet().stream()
+        .mapToInt(Integer::intValue)
+        .filter(space -> AddressSpace.getZone(space) == spaceZone)
+        .filter(space -> AddressSpace.getEpoch(space) >= keys.getFirstEpoch())
+        .toArray();
+  }
+
   public MarkerSchedule getMarkerSchedule(int space) {
     return markers.computeIfAbsent(space, unused -> new MarkerSchedule());
   }

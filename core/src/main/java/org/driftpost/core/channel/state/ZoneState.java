@@ -27,7 +27,13 @@ public final class ZoneState {
   /** Release 0.3.0 gave up after this many updates. */
   private static final int VERSION_3_UPDATE_COUNT = 3;
 
+  private static final int HOME_UNCONFIRMED = 1;
+  private static final int PEER_OUTDATED = 2;
+
   public int peer = Zones.UNKNOWN;
+
+  /** Whether {@link #peer} predates a period in which this node discarded the contact's updates. */
+  public boolean isPeerOutdated;
 
   /** When the contact sealed the packet that {@link #peer} came from. */
   public long peerSeconds;
@@ -138,6 +144,7 @@ public final class ZoneState {
   void forgetPeer() {
     peer = Zones.UNKNOWN;
     peerSeconds = 0;
+    isPeerOutdated = false;
     cancelUpdate();
     endSearch(true);
   }
@@ -161,12 +168,14 @@ public final class ZoneState {
 
   /** Writes the fields that version 4 of the channel record adds. */
   void encodeExtension(ByteBuffer output) {
-    Fields.putVarints(
-        output, isHomeUnconfirmed ? 1 : 0, settledSeconds, searchStartSeconds, searchCount);
+    int flags = (isHomeUnconfirmed ? HOME_UNCONFIRMED : 0) | (isPeerOutdated ? PEER_OUTDATED : 0);
+    Fields.putVarints(output, flags, settledSeconds, searchStartSeconds, searchCount);
   }
 
   void decodeExtension(ByteBuffer input) {
-    isHomeUnconfirmed = Fields.getVarint(input) != 0;
+    int flags = Fields.getVarint(input);
+    isHomeUnconfirmed = (flags & HOME_UNCONFIRMED) != 0;
+    isPeerOutdated = (flags & PEER_OUTDATED) != 0;
     settledSeconds = Fields.getLongVarint(input);
     searchStartSeconds = Fields.getLongVarint(input);
     searchCount = Fields.getVarint(input);
@@ -199,7 +208,12 @@ public final class ZoneState {
 
   public boolean acceptPeerZones(int zones, long sealedSeconds) {
     peerSeconds = sealedSeconds;
+    isPeerOutdated = false;
     return setPeerZones(zones);
+  }
+
+  public void markPeerOutdated() {
+    isPeerOutdated = true;
   }
 
   /**

@@ -1,0 +1,121 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.testing.SettableClock;
+import org.junit.jupiter.api.Test;
+
+/** A pair handshake must neither wait for a timeout, nor restart a working channel. */
+class PairHandshakeTest extends GroupFixture {
+  private final TestEndpoint ben = addContact("ben");
+  private final long benId = alice.getContact("ben").id();
+
+  @Test
+  void unblockInTheSecondOfTheLastPacketConnects() {
+    exchangeAll(1);
+    alice.getMessenger().removeContact("ben");
+    alice.getMessenger().unblockContact(benId);
+    // The new session has no exception for the second of an invitation's handshake.
+    TestEndpoint.exchangeDirectly(alice, ben);
+    assertEstablished();
+    alice.takeEnvelopes();
+
+    alice.getMessenger().removeContact("ben");
+    alice.getMessenger().unblockContact(benId);
+    for (int roundTrip = 0; roundTrip < 2; roundTrip++) {
+      ben.fetch(alice.takeEnvelopes());
+      alice.fetch(ben.takeEnvelopes());
+      clock.advanceSeconds(1);
+    }
+
+    assertEstablished();
+  }
+
+  @Test
+  void unblockFindsAContactThatMovedDuringTheBlock() {
+    exchangeAll(1);
+    alice.getMessenger().removeContact("ben");
+    ben.homeZone = 2;
+    exchangeAll(1);
+
+    alice.getMessenger().unblockContact(benId);
+    alice.restart();
+    exchangeAll(3);
+
+    assertEstablished();
+  }
+
+  @Test
+  void unblockFindsAContactThatMovesBeforeTheHandshakeArrives() {
+    exchangeAll(1);
+    alice.getMessenger().removeContact("ben");
+    alice.getMessenger().unblockContact(benId);
+    exchangeAll(1, ben);
+
+    ben.homeZone = 2;
+    inFlight.clear();
+    exchangeAll(24);
+
+    assertEstablished();
+  }
+
+  @Test
+  void handshakeThatNoPeerTakesAfterARestartMovesToAnotherAddress() {
+    exchangeAll(1);
+    alice.getMessenger().removeContact("ben");
+    alice.getMessenger().unblockContact(benId);
+    clock.advanceSeconds(1);
+    alice.runDueTasks();
+    List<Long> occupiedAddresses = List.copyOf(alice.usedAddresses);
+    alice.restart();
+
+    TestEndpoint.exchangeDirectly(alice, createEndpoint());
+    clock.advanceSeconds(60);
+    ben.fetch(
+        alice.takeEnvelopes().stream()
+            .filter(envelope -> !occupiedAddresses.contains(Envelope.getAddress(envelope, 0)))
+            .toList());
+    alice.fetch(ben.takeEnvelopes());
+
+    assertEstablished();
+  }
+
+  @Test
+  void probeFromAClockThatWasAheadStartsOnlyOneHandshake() {
+    // The copy's reset is unanswered, and so is followed by a probe.
+    TestEndpoint ahead =
+        new TestEndpoint(new SettableClock(clock.getWallMillis() + 3_600_000), NETWORK, 99);
+    ahead.restore(ben.storage);
+    ahead.takeEnvelopes();
+    ahead.clock.advanceSeconds(3 * HOUR_SECONDS);
+    List<byte[]> probes = ahead.takeEnvelopes();
+    clock.advanceSeconds(60);
+    alice.getMessenger().removeContact("ben");
+    alice.getMessenger().unblockContact(benId);
+    exchangePromptly();
+    alice.fetch(probes);
+    assertThat(alice.getContact("ben").state()).isEqualTo(Contact.State.CONNECTING);
+    exchangePromptly();
+    assertEstablished();
+
+    alice.restart();
+    alice.fetch(probes);
+
+    assertEstablished();
+  }
+
+  private void exchangePromptly() {
+    for (int roundTrip = 0; roundTrip < MAX_ROUND_TRIPS; roundTrip++) {
+      clock.advanceSeconds(60);
+      ben.fetch(alice.takeEnvelopes());
+      alice.fetch(ben.takeEnvelopes());
+    }
+  }
+
+  private void assertEstablished() {
+    assertThat(alice.getContact("ben").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+}
