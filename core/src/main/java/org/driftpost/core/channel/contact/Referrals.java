@@ -35,13 +35,17 @@ public record Referrals(ChannelContext context, ContactDevices devices, PairHand
     if (notice == null || (invitation != null && !isValid(invitation, notice.name()))) {
       return false;
     }
+    // An offer that the owner has not seen is no repeat of what the owner has declined.
+    boolean isRepeat =
+        notice.isRepeat()
+            && (invitation == null || channels().reports.isOfferDeclined(invitation.staticKey()));
     Arrays.stream(notice.replacedKeyHashes())
         .limit(Notice.MAX_REPLACED_KEYS)
         .filter(hash -> invitation == null || hash != Fields.hash64(invitation.staticKey()))
-        .filter(hash -> !notice.isRepeat() || !channels().reports.isDeclined(hash))
+        .filter(hash -> !isRepeat || !channels().reports.isDeclined(hash))
         .forEach(hash -> applyReport(sender, hash));
     boolean isDeclined =
-        notice.isRepeat()
+        isRepeat
             && Arrays.stream(notice.replacedKeyHashes()).anyMatch(channels().reports::isDeclined);
     if (invitation != null && !isDeclined) {
       applyIntroduction(sender, notice, invitation);
