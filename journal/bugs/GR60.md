@@ -6,8 +6,8 @@
 
 **Cause.** The restore undoes the replacement, and the invitation is open again. The first holder answers it by [K14](K14.md)'s chain.
 
-**Fix.** None; the bug is open. The backup holds nothing that tells the first holder from the intended one, and the next device shares no secret with it. Withholding messages until the owner confirms the device would make every such recovery manual, and was not built.
+**Fix.** The backup holds nothing that tells the first holder from the intended one, so the owner decides. The device connects as unconfirmed: the contact shows `reconnect_requested`, and private and list messages in both directions wait for `contact accept` or `contact replace`. A decline removes the contact.
 
-**Cost.** As with any backup from before a replacement, the owner must replace the contact again.
+**Cost.** One confirmation after each such recovery. `holder_key_is_cancelled_by_late_packet.py` expects a delivery without it. A restore within 3 days of the invitation's use can still get its message 1 from a carrier, and then connects without asking, as in 0.3.0.
 
-**Test.** `HolderKeyTest.replacedHolderDoesNotBecomeTheContactAgain` (expected to fail), `replaced_holder_takes_over_contact.py`.
+**Test.** `HolderKeyTest.replacedHolderGetsNoMessageWithoutAConfirmation`, `replaced_holder_takes_over_contact.py`.

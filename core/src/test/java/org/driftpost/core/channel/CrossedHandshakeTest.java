@@ -25,6 +25,8 @@ class CrossedHandshakeTest extends GroupFixture {
     restore(ben, backup);
     cai.send("ben", "after the restore");
     exchangeAll(3 * RECEIPT_HOURS);
+    ben.confirmContact("cai");
+    exchangeAll(1);
 
     assertThat(ben.receiveTexts()).containsExactly("after the restore");
     assertConnected(ben, "cai", cai, "ben");

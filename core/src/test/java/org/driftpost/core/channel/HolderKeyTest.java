@@ -8,7 +8,6 @@ import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Alice restores a backup that holds only her invitation to ben. */
 class HolderKeyTest extends GroupFixture {
@@ -49,6 +48,8 @@ class HolderKeyTest extends GroupFixture {
     ben.send("alice", "after the restore");
     ben.fetch(delayed);
     exchangeAll(3 * RECEIPT_HOURS);
+    alice.confirmContact("ben");
+    exchangeAll(1);
 
     assertThat(alice.receiveTexts()).containsExactly("after the restore");
   }
@@ -63,11 +64,8 @@ class HolderKeyTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the restore undoes the replacement, and the invitation is open again",
-      withExceptions = AssertionError.class)
-  void replacedHolderDoesNotBecomeTheContactAgain() {
-    replaceDevice("ben");
+  void replacedHolderGetsNoMessageWithoutAConfirmation() {
+    TestEndpoint device = replaceDevice("ben");
     exchangeAll(5 * 24);
     restore(alice, backup);
     ben.send("alice", "from the replaced device");
@@ -75,12 +73,51 @@ class HolderKeyTest extends GroupFixture {
     exchangeAll(3 * RECEIPT_HOURS);
 
     assertThat(ben.receiveTexts()).isEmpty();
+    assertThat(alice.receiveTexts()).isEmpty();
+    assertThat(alice.getContact("ben").problem()).isEqualTo(Contact.Problem.RECONNECT_REQUESTED);
+
+    device.getMessenger().acceptInvitation("alice", alice.getMessenger().replaceContact("ben"));
+    exchangeAll(4);
+    assertThat(device.receiveTexts()).containsExactly("private");
+    assertThat(ben.receiveTexts()).isEmpty();
   }
 
-  private void assertRestoreRecovers() {
+  @Test
+  void confirmationReleasesTheWithheldMessages() {
+    restoreAndReconnect();
+    alice.send("ben", "private");
+    alice.restart();
+    exchangeAll(2);
+    assertThat(ben.receiveTexts()).isEmpty();
+
+    alice.confirmContact("ben");
+    exchangeAll(2);
+
+    assertThat(ben.receiveTexts()).containsExactly("private");
+  }
+
+  @Test
+  void declineRemovesTheContact() {
+    restoreAndReconnect();
+    alice.send("ben", "private");
+
+    alice.getMessenger().declineContact(alice.getContact("ben").id());
+    exchangeAll(3 * RECEIPT_HOURS);
+
+    assertThat(alice.getMessenger().listContacts()).isEmpty();
+    assertThat(ben.receiveTexts()).isEmpty();
+  }
+
+  private void restoreAndReconnect() {
     restore(alice, backup);
     ben.send("alice", "after the restore");
     exchangeAll(3 * RECEIPT_HOURS);
+  }
+
+  private void assertRestoreRecovers() {
+    restoreAndReconnect();
+    alice.confirmContact("ben");
+    exchangeAll(1);
     assertThat(alice.receiveTexts()).containsExactly("after the restore");
   }
 }

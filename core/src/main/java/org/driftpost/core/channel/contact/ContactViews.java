@@ -191,7 +191,10 @@ public record ContactViews(ChannelContext context) implements ChannelService {
           : Contact.Problem.REPLACEMENT_REPORTED;
     }
     if (channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)) {
-      return Contact.Problem.REPLACEMENT_OFFERED;
+      // Without a source, the device itself has stated its key to a restored inviter.
+      return getReplacementSourceId(channel) == 0
+          ? Contact.Problem.RECONNECT_REQUESTED
+          : Contact.Problem.REPLACEMENT_OFFERED;
     }
     if (channel.hasRestriction(DeviceRestriction.Kind.RECONNECT_REQUESTED)) {
       return Contact.Problem.RECONNECT_REQUESTED;

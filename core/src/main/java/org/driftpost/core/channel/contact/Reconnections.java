@@ -65,9 +65,16 @@ public record Reconnections(
         || (contact.session.peerStaticKey != null && !contact.hasDevice(key))) {
       return Outcome.REFUSED;
     }
+    boolean isUnknownDevice = contact.session.peerStaticKey == null;
     contact.session.setPeerStaticKey(key);
     contacts.releaseUnconfirmedDevice(contact);
     pairs.connect(contact, key, zone);
+    if (isUnknownDevice) {
+      // The owner may have replaced or blocked this device after the backup.
+      contact.setRestriction(
+          new DeviceRestriction(DeviceRestriction.Kind.UNCONFIRMED, 0, new byte[0], Zones.NONE));
+      channels().markChanged(contact);
+    }
     return Outcome.APPLIED;
   }
 
