@@ -233,6 +233,19 @@ class OrderTest extends EndpointPairFixture {
   }
 
   @Test
+  void messageClosesItsGapAfterManyStreamsWithoutMessages() {
+    ReceiveOrder order = new ReceiveOrder();
+    order.markWritten(1, 1);
+    for (int stream = 2; stream < 20; stream++) {
+      order.markWritten(stream, 0);
+    }
+
+    order.markDelivered(1, 1);
+
+    assertThat(order.countMissing(0, Long.MAX_VALUE)).isZero();
+  }
+
+  @Test
   void contactThatNamesEverNewStreamsCannotOverflowTheRecord() {
     ReceiveOrder order = new ReceiveOrder();
     for (int stream = 1; stream < 10_000; stream++) {

@@ -360,10 +360,21 @@ public final class ReceiveOrder {
     long highRank = index == streams.size() ? lowRank + 2 * RANK_STEP : streams.get(index).rank();
     streams.add(index, new Stream(stream, (lowRank + highRank) / 2, 0));
     if (streams.size() > MAX_STREAM_COUNT) {
-      streams.remove(0);
-      index--;
+      int evictedIndex = selectEvictedIndex(index);
+      streams.remove(evictedIndex);
+      index -= evictedIndex < index ? 1 : 0;
     }
     return index;
+  }
+
+  /** A stream without messages goes first: no key has its rank, so it can be ranked anew. */
+  private int selectEvictedIndex(int addedIndex) {
+    for (int index = 0; index < streams.size() - 1; index++) {
+      if (index != addedIndex && streams.get(index).lastSequence() == 0) {
+        return index;
+      }
+    }
+    return 0;
   }
 
   private void putRange(long firstKey, long lastKey) {
