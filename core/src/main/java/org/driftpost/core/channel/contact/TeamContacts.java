@@ -15,7 +15,6 @@ import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Notice;
 import org.driftpost.core.channel.wire.RosterEntry;
-import org.driftpost.core.channel.wire.Zones;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each member of a team a contact, and connects those of an accepted team. */
