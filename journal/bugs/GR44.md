@@ -8,6 +8,6 @@
 
 **Fix.** A renewed report or introduction is marked as a repeat, which a node that has declined the replacement ignores.
 
-**Cost.** After a decline, a new report or offer about that device is ignored too if no copy arrives in its first three days. A declined introduction of a new person can still be offered again.
+**Cost.** It also dropped later notices, until [GR63](GR63.md) and [GR68](GR68.md). Release 0.3.0 ignores the mark ([GR69](GR69.md)). A declined introduction of a new person can still be offered again.
 
 **Test.** `ReconnectionTest.renewedNoticeDoesNotOverrideADecline`.

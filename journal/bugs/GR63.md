@@ -6,7 +6,7 @@
 
 **Cause.** A renewed notice was ignored if any of its replaced keys had been declined.
 
-**Fix.** A decline also records the offered key, and only a renewed offer of that key is ignored. A second report without an offer that arrives only as a renewal is still ignored: it does not differ from the first.
+**Fix.** A decline also records the offered key, and only a renewed offer of that key is ignored. [GR68](GR68.md) covers a second report without an offer.
 
 **Cost.** One record for each declined offer.
 

@@ -6,8 +6,8 @@
 
 **Cause.** An introduction lists the subject's replaced keys, and the recipient applies them to the contact that has one.
 
-**Fix.** None; the bug is open. If the introducer omitted a key that another of its contacts now has, a recipient that still has Bob at that key would go on writing to Dave. Only the recipient knows whom it means by that key, and it does not store that.
+**Fix.** Partial. If the introducer omitted a key that another of its contacts now has, a recipient that still has Bob at that key would go on writing to Dave. So the recipient decides: it ignores the key if its own name for that device is also the name in a team of the introducer, and is not the introduced name. Without such a team, nothing tells it that Dave is not its own name for Bob.
 
 **Cost.** The offer needs the owner's acceptance. A phone that is wiped before it is passed on has a new key.
 
-**Test.** `StolenDeviceTest.introductionLeavesTheNextHolderOfAReplacedDeviceAlone` (expected to fail), `introduction_offers_bob_as_dave.py`.
+**Test.** `StolenDeviceTest.introductionLeavesTheNextHolderOfAReplacedDeviceAlone` and `introductionReplacesAReusedDeviceThatIsStillItsFormerHoldersContact`. `introductionLeavesANextHolderOutsideTeamsAlone` shows the remainder, and is expected to fail.

@@ -161,7 +161,7 @@ public record ContactDevices(
     }
     channel.setReferral(null);
     if (key != null) {
-      channels().reports.declineReport(key);
+      channels().reports.declineReport(key, clock().getNowSeconds());
     }
     for (Channel other : channels().getAll()) {
       if (other.equals(channel) || (key != null && other.hasDevice(key))) {

@@ -184,9 +184,10 @@ public record ContactManager(
     DeviceRestriction confirmed = channel.restriction;
     if (confirmed != null && confirmed.kind() == Kind.UNCONFIRMED) {
       offer = ContactDevices.createOffer(confirmed.sourceId(), block.staticKey(), block.zone());
-      block =
-          new DeviceRestriction(
-              Kind.BLOCKED, block.sourceId(), confirmed.staticKey(), confirmed.zone());
+      // If the confirmed device is now another contact's, this one awaits its next device.
+      byte[] key =
+          isDeviceInUse(confirmed.staticKey(), channel) ? new byte[0] : confirmed.staticKey();
+      block = new DeviceRestriction(Kind.BLOCKED, block.sourceId(), key, confirmed.zone());
     }
     boolean hasDevice = block.staticKey().length > 0 || channel.replacedKeyHashes.length > 0;
     channels().remove(channel, hasDevice ? block : null, hasDevice ? offer : null);

@@ -28,6 +28,7 @@ final class DeviceIndex {
       }
     }
     channels.getAll().forEach(this::addReplaced);
+    channels.getRemoved().forEach(this::addLaterBlock);
     channels.listContacts().forEach(this::addCurrent);
   }
 
@@ -51,6 +52,21 @@ final class DeviceIndex {
             || !other.hasDevice(key)
             || other.zones.peerSeconds <= channel.zones.peerSeconds)) {
       contacts.put(Fields.hash64(key), channel);
+    }
+  }
+
+  /** A replaced device may have become another contact's, which the owner has then blocked. */
+  private void addLaterBlock(Channel blocked) {
+    if (blocked.restriction == null) {
+      return;
+    }
+    byte[] key = blocked.restriction.staticKey();
+    long hash = Fields.hash64(key);
+    Channel holder = contacts.get(hash);
+    if (holder != null
+        && !holder.blocksDevice(key)
+        && blocked.deviceHistory.getEndSeconds(hash) > holder.deviceHistory.getEndSeconds(hash)) {
+      contacts.put(hash, blocked);
     }
   }
 

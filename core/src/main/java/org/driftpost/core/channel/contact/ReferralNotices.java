@@ -91,7 +91,9 @@ public final class ReferralNotices implements ChannelService {
       outbox().remove(entry);
       // The recipient forgets that ID at the first expiry, and may have declined the notice.
       Notice notice = Notice.decode(body);
-      transmitter.enqueue(renewed, notice == null ? body : notice.copyAsRepeat().encode());
+      long sentSeconds = Math.min(entry.createdSeconds, scanSeconds);
+      transmitter.enqueue(
+          renewed, notice == null ? body : notice.copyAsRepeat(sentSeconds).encode());
     }
   }
 
@@ -100,13 +102,12 @@ public final class ReferralNotices implements ChannelService {
     if (!isReport(body)) {
       return body;
     }
+    Notice report = Objects.requireNonNull(Notice.decode(body));
     long[] keyHashes =
-        Arrays.stream(Objects.requireNonNull(Notice.decode(body)).replacedKeyHashes())
+        Arrays.stream(report.replacedKeyHashes())
             .filter(hash -> !SentReports.isInUse(hash, devices))
             .toArray();
-    return keyHashes.length == 0
-        ? new byte[0]
-        : new Notice(Notice.Type.REPLACEMENT, null, "", keyHashes).encode();
+    return keyHashes.length == 0 ? new byte[0] : report.copyWithKeys(keyHashes).encode();
   }
 
   /** After that long without an answer, no lost message could be sent again. */

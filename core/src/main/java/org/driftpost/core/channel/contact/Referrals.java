@@ -3,6 +3,7 @@ package org.driftpost.core.channel.contact;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.protocol.ChannelContext;
@@ -16,6 +17,7 @@ import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Notice;
+import org.driftpost.core.channel.wire.RosterEntry;
 import org.driftpost.core.channel.wire.Zones;
 import org.jspecify.annotations.Nullable;
 
@@ -30,23 +32,24 @@ public record Referrals(ChannelContext context, ContactDevices devices, PairHand
 
   /** Returns false if the notice is invalid. */
   boolean applyNotice(Channel sender, byte[] body) {
-    Notice notice = Notice.decode(body);
-    Invitation invitation = notice == null ? null : notice.invitation();
-    if (notice == null || (invitation != null && !isValid(invitation, notice.name()))) {
+    Notice decoded = Notice.decode(body);
+    Invitation invitation = decoded == null ? null : decoded.invitation();
+    if (decoded == null || (invitation != null && !isValid(invitation, decoded.name()))) {
       return false;
     }
+    Notice notice = invitation == null ? decoded : removeReusedDevices(sender, decoded);
     // An offer that the owner has not seen is no repeat of what the owner has declined.
     boolean isRepeat =
         notice.isRepeat()
             && (invitation == null || channels().reports.isOfferDeclined(invitation.staticKey()));
+    LongPredicate isDeclinedKey =
+        hash -> isRepeat && channels().reports.isDeclinedSince(hash, notice.issuedSeconds());
     Arrays.stream(notice.replacedKeyHashes())
         .limit(Notice.MAX_REPLACED_KEYS)
         .filter(hash -> invitation == null || hash != Fields.hash64(invitation.staticKey()))
-        .filter(hash -> !isRepeat || !channels().reports.isDeclined(hash))
+        .filter(hash -> !isDeclinedKey.test(hash))
         .forEach(hash -> applyReport(sender, hash));
-    boolean isDeclined =
-        isRepeat
-            && Arrays.stream(notice.replacedKeyHashes()).anyMatch(channels().reports::isDeclined);
+    boolean isDeclined = Arrays.stream(notice.replacedKeyHashes()).anyMatch(isDeclinedKey);
     if (invitation != null && !isDeclined) {
       applyIntroduction(sender, notice, invitation);
     }
@@ -75,6 +78,43 @@ public record Referrals(ChannelContext context, ContactDevices devices, PairHand
         devices.holdContact(channel);
       }
     }
+  }
+
+  /** Returns {@code introduction} without the replaced keys that are now another person's. */
+  private Notice removeReusedDevices(Channel sender, Notice introduction) {
+    DeviceIndex index = new DeviceIndex(channels());
+    return introduction.copyWithKeys(
+        Arrays.stream(introduction.replacedKeyHashes())
+            .filter(hash -> !isOtherPerson(index.find(hash), sender, introduction.name()))
+            .toArray());
+  }
+
+  /**
+   * Returns whether this node and a team of {@code sender} have the same name for the device of
+   * {@code contact}, and it is not {@code subjectName}. If they differ, the contact may still stand
+   * for the device's former holder.
+   */
+  private boolean isOtherPerson(@Nullable Channel contact, Channel sender, String subjectName) {
+    if (contact == null) {
+      return false;
+    }
+    String nameKey = ContactNames.getKey(contact.name);
+    return !nameKey.equals(computeRosterNameKey(subjectName))
+        && groups().getAll().stream()
+            .filter(group -> group.isTeam() && TeamContacts.isAccepted(group))
+            .filter(team -> sender.hasDevice(team.getGroup().creatorKey))
+            .flatMap(team -> team.getGroup().members.stream())
+            .map(GroupMember::getEntry)
+            .anyMatch(
+                entry ->
+                    entry != null
+                        && entry.isActive()
+                        && contact.hasDevice(entry.staticKey())
+                        && nameKey.equals(ContactNames.getKey(entry.name())));
+  }
+
+  private static String computeRosterNameKey(String name) {
+    return ContactNames.getKey(ContactNames.truncate(name, RosterEntry.MAX_NAME_BYTES));
   }
 
   private void applyReport(Channel sender, long keyHash) {

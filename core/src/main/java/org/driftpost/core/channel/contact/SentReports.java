@@ -116,7 +116,8 @@ public final class SentReports implements ChannelService {
               null,
               "",
               Arrays.copyOfRange(keyHashes, index * step, end),
-              isRepeat);
+              isRepeat,
+              0);
     }
     Channel[] recipients = new Channel[notices.length];
     Arrays.fill(recipients, recipient);

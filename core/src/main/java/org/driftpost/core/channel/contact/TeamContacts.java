@@ -273,7 +273,7 @@ public record TeamContacts(
     }
   }
 
-  private static boolean isAccepted(Channel team) {
+  static boolean isAccepted(Channel team) {
     return team.referral == null && team.getGroup().isActive();
   }
 

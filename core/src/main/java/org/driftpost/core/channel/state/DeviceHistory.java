@@ -32,6 +32,15 @@ public final class DeviceHistory {
     return periods.isEmpty() ? 0 : periods.get(periods.size() - 1).endSeconds();
   }
 
+  /** Returns when the device with {@code deviceHash} was last cut off, or 0. */
+  public long getEndSeconds(long deviceHash) {
+    return periods.stream()
+        .filter(period -> period.deviceHash() == deviceHash)
+        .mapToLong(Period::endSeconds)
+        .max()
+        .orElse(0);
+  }
+
   /**
    * Returns whether another device than that with {@code deviceHash} was the last to be cut off.
    */

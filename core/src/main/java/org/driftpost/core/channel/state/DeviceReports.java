@@ -17,7 +17,7 @@ public final class DeviceReports {
   private static final int VERSION = 1;
 
   /** A declined report has the {@code reporterId} 0. */
-  private record Report(int recordId, long reporterId) {}
+  private record Report(int recordId, long reporterId, long declinedSeconds) {}
 
   private final ChannelStore store;
 
@@ -31,7 +31,7 @@ public final class DeviceReports {
 
   private void loadReport(ByteBuffer input, int recordId) {
     Fields.getVersion(input, VERSION);
-    byKeyHash.put(input.getLong(), new Report(recordId, input.getLong()));
+    byKeyHash.put(input.getLong(), new Report(recordId, input.getLong(), Fields.getSeconds(input)));
   }
 
   /** Returns the ID of the contact or team that first reported {@code staticKey}, or 0. */
@@ -49,7 +49,12 @@ public final class DeviceReports {
     return count;
   }
 
-  public boolean isDeclined(long keyHash) {
+  /** Returns whether the owner has declined a report of {@code keyHash} at or after that time. */
+  public boolean isDeclinedSince(long keyHash, long seconds) {
+    return isDeclined(keyHash) && byKeyHash.get(keyHash).declinedSeconds() >= seconds;
+  }
+
+  private boolean isDeclined(long keyHash) {
     Report report = byKeyHash.get(keyHash);
     return report != null && report.reporterId() == 0;
   }
@@ -57,20 +62,20 @@ public final class DeviceReports {
   /** Keeps an earlier report of {@code keyHash} unless declined. The caller has reserved space. */
   public void addReport(long keyHash, long reporterId) {
     if (!byKeyHash.containsKey(keyHash) || isDeclined(keyHash)) {
-      saveReport(keyHash, reporterId);
+      saveReport(keyHash, reporterId, 0);
     }
   }
 
   /** The caller has reserved space. */
-  public void declineReport(byte[] staticKey) {
+  public void declineReport(byte[] staticKey, long nowSeconds) {
     if (findReporterId(staticKey) != 0) {
-      saveReport(Fields.hash64(staticKey), 0);
+      saveReport(Fields.hash64(staticKey), 0, nowSeconds);
     }
   }
 
   /** Records that the owner has declined {@code staticKey} as a contact's next device. */
   public void declineOffer(byte[] staticKey) {
-    saveReport(computeOfferHash(staticKey), 0);
+    saveReport(computeOfferHash(staticKey), 0, 0);
   }
 
   public boolean isOfferDeclined(byte[] staticKey) {
@@ -94,12 +99,18 @@ public final class DeviceReports {
     }
   }
 
-  private void saveReport(long keyHash, long reporterId) {
+  private void saveReport(long keyHash, long reporterId, long declinedSeconds) {
     Report earlier = byKeyHash.get(keyHash);
     byte[] body =
-        Fields.encode(output -> output.put((byte) VERSION).putLong(keyHash).putLong(reporterId));
+        Fields.encode(
+            output ->
+                output
+                    .put((byte) VERSION)
+                    .putLong(keyHash)
+                    .putLong(reporterId)
+                    .putInt((int) declinedSeconds));
     int recordId =
         store.put(earlier == null ? -1 : earlier.recordId(), RecordType.DEVICE_REPORT, body, 0);
-    byKeyHash.put(keyHash, new Report(recordId, reporterId));
+    byKeyHash.put(keyHash, new Report(recordId, reporterId, declinedSeconds));
   }
 }

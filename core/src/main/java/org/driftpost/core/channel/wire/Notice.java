@@ -14,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param name the introducer's name for that contact
  * @param replacedKeyHashes identify the contact's devices that have been replaced
  * @param isRepeat whether the node repeats the notice without its owner's action
+ * @param issuedSeconds in a repeat, when the owner took that action; 0 if unknown
  */
 public record Notice(
     Type type,
     @Nullable Invitation invitation,
     String name,
     long[] replacedKeyHashes,
-    boolean isRepeat) {
+    boolean isRepeat,
+    long issuedSeconds) {
   /** The ordinal is the wire code. */
   public enum Type {
     INTRODUCTION_TO_RESPONDER,
@@ -31,26 +33,34 @@ public record Notice(
   }
 
   public static final int MAX_REPLACED_KEYS = 3;
+  private static final int REPEAT_BYTES = 1 + Integer.BYTES;
   private static final int MAX_NAME_BYTES =
       Messenger.MAX_MESSAGE_BYTES - 3 - Invitation.ENCODED_BYTES - MAX_REPLACED_KEYS * Long.BYTES;
 
   public Notice(Type type, @Nullable Invitation invitation, String name, long[] replacedKeyHashes) {
-    this(type, invitation, name, replacedKeyHashes, false);
+    this(type, invitation, name, replacedKeyHashes, false, 0);
   }
 
-  public Notice copyAsRepeat() {
-    return new Notice(type, invitation, name, replacedKeyHashes, true);
+  /** Keeps the time of a notice that is a repeat already, unless {@code sentSeconds} is earlier. */
+  public Notice copyAsRepeat(long sentSeconds) {
+    long seconds = isRepeat ? Math.min(issuedSeconds, sentSeconds) : sentSeconds;
+    return new Notice(type, invitation, name, replacedKeyHashes, true, seconds);
+  }
+
+  public Notice copyWithKeys(long[] keyHashes) {
+    return new Notice(type, invitation, name, keyHashes, isRepeat, issuedSeconds);
   }
 
   public byte[] encode() {
     ByteBuffer output = ByteBuffer.allocate(Messenger.MAX_MESSAGE_BYTES).put((byte) type.ordinal());
     if (invitation != null) {
       invitation.encode(output);
-      Fields.putString(output, ContactNames.truncate(name, MAX_NAME_BYTES - (isRepeat ? 1 : 0)));
+      Fields.putString(
+          output, ContactNames.truncate(name, MAX_NAME_BYTES - (isRepeat ? REPEAT_BYTES : 0)));
     }
     Fields.putLongList(output, replacedKeyHashes);
     if (isRepeat) {
-      output.put((byte) 1);
+      output.put((byte) 1).putInt((int) issuedSeconds);
     }
     return Fields.toArray(output);
   }
@@ -72,7 +82,8 @@ public record Notice(
           introduces ? Invitation.decode(input) : null,
           introduces ? ContactNames.normalize(Fields.getString(input)) : "",
           input.hasRemaining() ? Fields.getLongList(input) : Fields.NO_LONGS,
-          input.hasRemaining() && input.get() != 0);
+          input.hasRemaining() && input.get() != 0,
+          input.remaining() >= Integer.BYTES ? Fields.getSeconds(input) : 0);
     } catch (BufferUnderflowException | RefusedException malformed) {
       return null;
     }
