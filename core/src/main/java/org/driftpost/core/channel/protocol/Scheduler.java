@@ -191,10 +191,7 @@ public record Scheduler(
   private boolean needsReceipt(Channel channel) {
     return channel.replyPending
         || (context.policy().sendsReceipts()
-            && (channel.pendingRefusals.length > 0
-                || !channel
-                    .getCarriedReceipts(clock().getWallSeconds())
-                    .containsAll(channel.pendingReceipts)));
+            && channel.hasUnsealedAnswer(clock().getWallSeconds()));
   }
 
   /** Returns whether a direct exchange with the contact would carry anything. */
