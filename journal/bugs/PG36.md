@@ -6,3 +6,5 @@
 - **Fix:** A row that equals the header is skipped in every table. The guide and the refusal name the export's output. Numbering the rows again in `send` was rejected: a row that was copied by mistake would address another person.
 - **Cost:** None.
 - **Test:** `RepeatedRowTest`
+
+A second independent test, by a model, found that a repeated header with a byte order mark was still invited. It is now skipped too.

@@ -14,7 +14,8 @@ class RepeatedRowTest {
   void exportSkipsARepeatedHeaderAndItsOutputAddressesNamesakes() throws Exception {
     TestNode node = TestNode.create(root, "a");
     Path workers = root.resolve("workers.csv");
-    Files.writeString(workers, "name,village\nRam,Ford\nName,Village\nRam,Mill\n");
+    Files.writeString(
+        workers, "name,village\nRam,Ford\nName,Village\nRam,Mill\n\uFEFFName,Village\n");
     String invitations = root.resolve("invitations.csv").toString();
 
     node.run("invite", "export", workers.toString(), "--out", invitations);

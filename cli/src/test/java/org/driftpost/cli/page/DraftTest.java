@@ -169,9 +169,8 @@ class DraftTest extends PageFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"'', true", "No, true", "'', false", "No, false"})
-  void laterEqualTextIsNoRepeatOfAnAbandonedSend(String editedText, boolean leavesChat)
-      throws Exception {
+  @CsvSource({"'', leave", "No, leave", "'', stay", "No, stay", "'', outage"})
+  void laterEqualTextIsNoRepeatOfAnAbandonedSend(String editedText, String event) throws Exception {
     startHeldSend("Yes", true);
     editDraft(editedText);
     page.runScript("restoreFetch(); dropResponse()");
@@ -181,13 +180,19 @@ class DraftTest extends PageFixture {
     String script =
         "return import('./js/chat/draft.js').then((module) => module.getDraft(arguments[0]).isSending())";
     page.waitUntil("the end of the send", () -> page.runScript(script, contactId).equals(false));
-    if (leavesChat) {
+    if (event.equals("leave")) {
       page.pressBack();
       page.waitForAbsence(".composer");
       page.openChat("Clinic");
+    } else if (event.equals("outage")) {
+      nurse.close();
+      page.waitForText("#connection", "not running");
     }
 
     editDraft("Yes");
+    if (event.equals("outage")) {
+      nurse.start();
+    }
     page.tap("#send", "");
 
     page.waitForTexts(".outgoing .text", "Yes", "Yes");

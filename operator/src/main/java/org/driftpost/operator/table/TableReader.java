@@ -248,7 +248,8 @@ public final class TableReader implements AutoCloseable {
   private boolean isRepeatedHeader(List<String> fields) {
     // The first comparison keeps the rows of a large table from being normalized.
     return !fields.isEmpty()
-        && fields.get(0).strip().equalsIgnoreCase(header.labels.get(0).strip())
+        && (fields.get(0).startsWith("\uFEFF")
+            || fields.get(0).strip().equalsIgnoreCase(header.labels.get(0).strip()))
         && fields.stream().map(label -> toKey(removeUnit(label))).toList().equals(header.keys);
   }
 

@@ -95,14 +95,14 @@ class Draft {
   }
 
   /**
-   * The key of an unconfirmed send stays with its wording only. Typed again once the history could
-   * show that send, the same text is a new message, which the node must not take for a repeat.
+   * The key of an unconfirmed send stays with its wording only. Typed again after that send has
+   * ended, the same text is a new message, which the node must not take for a repeat.
    */
   selectKey(text) {
     const { dispatched, idempotencyKey } = this;
     const hasSentKey = this.isUnconfirmed() && idempotencyKey === dispatched.idempotencyKey;
     const isSentText = this.isUnconfirmed() && text.trim() === dispatched.text.trim();
-    if (isSentText && (hasSentKey || this.isSending() || getConnectionError())) {
+    if (isSentText && (hasSentKey || this.isSending())) {
       return dispatched.idempotencyKey;
     }
     return hasSentKey || !text ? createRandomHex() : idempotencyKey;
