@@ -463,6 +463,43 @@ class DirectoryRestoreTest {
     assertThat(operator.installUpdate(other)).isEqualTo("revoked Ford");
   }
 
+  @Test
+  void catchUpAppliesARevocationToBothHoldersOfACourierName() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    TestNode first = createCourierPhone("bus", "first");
+    operator.enrollCourier("truck", "Ford");
+    byte[] enrolledState = Files.readAllBytes(getStateFile());
+    byte[] enrolledFile = restoreOldCopy(backup);
+    TestNode second = createCourierPhone("bus", "second");
+    supplyFile(enrolledFile);
+    byte[] mergedState = Files.readAllBytes(getStateFile());
+    restoreOldCopy(enrolledState);
+    operator.run("network", "revoke", "bus");
+    operator.enrollCourier("van", "Ford");
+
+    assertThat(supplyFile(restoreOldCopy(mergedState))).contains("Removed the courier bus.");
+
+    operator.run("network", "update", "--rotate-key", "--overlap=0s");
+    assertThat(operator.installUpdate(first)).isEqualTo("revoked Ford");
+    assertThat(operator.installUpdate(second)).isEqualTo("revoked Ford");
+  }
+
+  @Test
+  void catchUpKeepsACourierThatWasEnrolledAfterASharedRevocation() throws IOException {
+    operator.enrollCourier("bus", "Ford");
+    operator.run("network", "revoke", "bus");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.enrollCourier("truck", "Ford");
+    operator.enrollCourier("van", "Ford");
+    byte[] laterFile = restoreOldCopy(backup);
+    TestNode replacement = createCourierPhone("bus", "replacement");
+
+    supplyFile(laterFile);
+
+    operator.run("network", "update", "--rotate-key", "--overlap=0s");
+    assertThat(operator.installUpdate(replacement)).isEqualTo("enrolled Ford");
+  }
+
   /** Both copies derive the same certificate number for the replacement. */
   @Test
   void mergeRevokesBothReplacementsOfOneRelay() throws IOException {

@@ -295,6 +295,7 @@ final class StateMerger {
     for (Courier courier : NetworkUpdate.renameStops(own.couriers(), villageNames)) {
       if (isUnknownLater(courier.holderNumber())
           && !containsRevocation(overridingRevocations, Kind.COURIER, courier.name())
+          && !hasRevokedDuplicate(courier)
           // Both holders of one name stay, unless this one may be the phone that was revoked.
           && (later.withCouriers(couriers).findCourier(courier.name()).isEmpty()
               || !containsRevocation(laterRevocations, Kind.COURIER, courier.name()))
@@ -305,6 +306,13 @@ final class StateMerger {
       }
     }
     return couriers;
+  }
+
+  /** A revocation applies to all holders of a name, including those that {@code later} lacks. */
+  private boolean hasRevokedDuplicate(Courier courier) {
+    return own.couriers().stream()
+        .filter(other -> RelayRow.isSameName(other.name(), courier.name()))
+        .anyMatch(other -> later.network().isRevoked(other.holderNumber()));
   }
 
   private boolean isRevokedByBackup(Courier courier) {
