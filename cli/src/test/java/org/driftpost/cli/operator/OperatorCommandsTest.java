@@ -163,6 +163,18 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void healthShowsTheKeyGenerationColumnAndTheCurrentGeneration() throws IOException {
+    operator.run("network", "update", "--rotate-key", "--overlap=0s");
+    operator.run("network", "update", "--rotate-key", "--overlap=1d");
+
+    Result health = operator.tryRun("network", "health");
+
+    String totals = "The current key generation (gen) is 1.";
+    assertThat(health.out() + health.err()).containsPattern("zone +gen").contains(totals);
+    assertThat(Files.readString(operator.getDirectory().resolve("health.html"))).contains(totals);
+  }
+
+  @Test
   void relayWithoutReportBecomesSilent() throws IOException {
     operator.run("relay", "provision", "Ford");
     operator.run("network", "health");

@@ -32,7 +32,8 @@ public record HealthTable(List<RelayHealth> relays, NetworkFile network, Instant
           HealthReport.NETWORK,
           HealthReport.VERSION,
           HealthReport.KEYS,
-          HealthReport.ZONE);
+          HealthReport.ZONE,
+          HealthReport.GENERATION);
 
   /** Returns the header and one row per relay, in aligned columns. */
   public List<String> formatLines() {
@@ -63,8 +64,14 @@ public record HealthTable(List<RelayHealth> relays, NetworkFile network, Instant
         formatCounts(reports.map(last -> "on " + last.report().getFigure(HealthReport.VERSION)));
     int neededNumber = network.getRelayEdition(now.getEpochSecond()).getSerialNumber();
     String releases = versions.isEmpty() ? "" : " Releases: " + versions + ".";
-    return "%s. The current network file is %s, and relays need %s or later.%s"
-        .formatted(states, network.getSerialNumber(), neededNumber, releases);
+    int generation =
+        network
+            .getKeySchedule()
+            .addFirstGeneration()
+            .getCurrentGeneration(now.getEpochSecond())
+            .number();
+    return "%s. The current network file is %s, and relays need %s or later. The current key generation (gen) is %s.%s"
+        .formatted(states, network.getSerialNumber(), neededNumber, generation, releases);
   }
 
   public String renderHtml(RelayLayout layout) {
