@@ -20,6 +20,10 @@ public final class LinkEncounter implements Encounter {
   private final LinkProperties properties;
   private final Exchange exchange;
   private final Link link;
+
+  /** Unlike the handshake's role, this stays true on both sides of a simultaneous open. */
+  private final boolean dialer;
+
   private boolean closed;
 
   /** Set while the encounter has no slot in the node's table. */
@@ -37,6 +41,7 @@ public final class LinkEncounter implements Encounter {
     this.node = node;
     this.clock = clock;
     this.properties = properties;
+    dialer = initiator;
     exchange = new Exchange(host, node, clock, properties);
     link = new Link(initiator, networkKey, properties, clock, node.random(), exchange);
   }
@@ -61,7 +66,8 @@ public final class LinkEncounter implements Encounter {
     try {
       int length = isClosed() ? 0 : link.pollTransmit(frame);
       // BLE and TCP report a close, and a radio's peer may be silent during other links' bursts.
-      if (exchange.pollPeerMayClose() && properties.kind() == LinkKind.WIFI) {
+      // A listener does not redial, so its early close would leave the dialer on a dead link.
+      if (exchange.pollPeerMayClose() && dialer && properties.kind() == LinkKind.WIFI) {
         link.expectPeerClose();
       }
       if (length > 0) {

@@ -9,6 +9,8 @@ import static org.driftpost.core.network.NetworkFixtures.createSite;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Role;
@@ -93,6 +95,22 @@ class OperatedNetworkTest {
     new TestLink(sender, network.addPhone(0), TestLink.WIFI).runFor(30, false);
 
     assertThat(sender.node.getStatus().encounterCount()).isOne();
+  }
+
+  @Test
+  void listeningSenderOfAnUpdateKeepsItsLinkDuringAShortOutage() {
+    TestDevice sender = addUpdatedPhone();
+    Encounter dialer = network.addPhone(0).node.startEncounter(TestLink.WIFI);
+    byte[] frame = new byte[TestLink.WIFI.mtuBytes()];
+    int length = dialer.pollTransmit(frame);
+    Encounter listener =
+        Objects.requireNonNull(sender.node.acceptEncounter(TestLink.WIFI, frame, length));
+    new TestLink(network.clock, TestLink.WIFI, dialer, listener).runFor(1, true);
+
+    network.clock.advanceSeconds(2);
+    listener.handleTimeout();
+
+    assertThat(listener.isClosed()).isFalse();
   }
 
   private TestDevice addUpdatedPhone() {
