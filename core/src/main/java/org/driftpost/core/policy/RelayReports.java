@@ -15,8 +15,11 @@ public final class RelayReports {
   public static Selection take(CopyStore copies, int maxCount) {
     CopyIndex index = copies.getCopies(Label.PRIVATE);
     Selection.Builder builder = new Selection.Builder(copies);
+    int handshakeSlot = findLatestHandshake(copies, index);
     for (int slot = 0; slot < index.getSize(); slot++) {
-      if (index.getWeight(slot) >= MIN_WEIGHT && index.getExpiryHour(slot) > copies.getNowHour()) {
+      if (slot == handshakeSlot) {
+        builder.addAtRank(index, slot, 0);
+      } else if (isEligible(copies, index, slot)) {
         builder.add(index, slot, index.getWeight(slot));
       }
     }
@@ -26,5 +29,23 @@ public final class RelayReports {
       index.setWeight(slot, index.getWeight(slot) * DECAY);
     }
     return selection;
+  }
+
+  /** No report is readable without the handshake, which is a relay's only control envelope. */
+  private static int findLatestHandshake(CopyStore copies, CopyIndex index) {
+    int latestSlot = CopyIndex.ABSENT;
+    for (int slot = 0; slot < index.getSize(); slot++) {
+      if (index.hasFlag(slot, CopyIndex.CONTROL)
+          && isEligible(copies, index, slot)
+          && (latestSlot == CopyIndex.ABSENT
+              || index.getExpiryHour(slot) > index.getExpiryHour(latestSlot))) {
+        latestSlot = slot;
+      }
+    }
+    return latestSlot;
+  }
+
+  private static boolean isEligible(CopyStore copies, CopyIndex index, int slot) {
+    return index.getWeight(slot) >= MIN_WEIGHT && index.getExpiryHour(slot) > copies.getNowHour();
   }
 }

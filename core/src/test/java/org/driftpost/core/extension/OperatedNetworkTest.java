@@ -1,5 +1,6 @@
 package org.driftpost.core.extension;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.core.network.NetworkFixtures.SIGNING_KEY;
 import static org.driftpost.core.network.NetworkFixtures.createBuilder;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.driftpost.core.encounter.Encounter;
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Role;
@@ -25,6 +27,7 @@ import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Updates and a relay's own messages, between real nodes with the default settings. */
@@ -111,6 +114,36 @@ class OperatedNetworkTest {
     listener.handleTimeout();
 
     assertThat(listener.isClosed()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void firstVisitorOfARelayCarriesTheLatestReportAndItsHandshake(int dayCount) {
+    TestDevice operator = network.addPhone(0);
+    TestDevice relay = network.addRelay(1);
+    relay
+        .node
+        .getMessenger()
+        .acceptInvitation("operator", operator.node.getMessenger().createInvitation("relay"));
+    TestDevice courier = network.addPhone(0);
+    for (int day = 1; day <= dayCount; day++) {
+      byte[] report = ("report " + day).getBytes(UTF_8);
+      relay.node.getMessenger().send("operator", report, Envelope.MAX_TTL_SECONDS, null);
+      for (int step = 0; step < (day < dayCount ? 4 : 1); step++) {
+        network.clock.advanceSeconds(DAY_SECONDS / 4);
+        relay.node.runDueTasks();
+      }
+    }
+    courier.node.setPosition(TestNetwork.getPosition(1));
+    network.meet(courier, relay);
+    network.clock.advanceSeconds(DAY_SECONDS / 8);
+    courier.node.setPosition(TestNetwork.getPosition(0));
+    for (int visit = 0; visit < 2; visit++) {
+      network.meet(courier, operator);
+      network.clock.advanceSeconds(DAY_SECONDS / 8);
+    }
+
+    assertThat(operator.receiveTexts()).contains("report " + dayCount);
   }
 
   private TestDevice addUpdatedPhone() {

@@ -47,6 +47,7 @@ record HolderKeys(ChannelContext context, Transmitter transmitter) implements Ch
     // Message 1 of the invitation states the key itself.
     PendingHandshake initiation = contact.session.findHandshake(Kind.INVITATION);
     return contact.isOpen()
+        && carrier().receivesEnvelopes()
         && (initiation == null || !initiation.chain.keys.isRatcheted())
         && chain.getEpochCount(Epochs.getEpoch(nowSeconds)) == 0
         && awaitsAnswer(contact, nowSeconds);

@@ -169,10 +169,11 @@ public record PairHandshakes(
 
   /**
    * Returns whether message 1 of an invitation or an introduction has timed out. The device may not
-   * listen for it, and yet have this node as a contact.
+   * listen for it, and yet have this node as a contact. A blind relay never receives an answer.
    */
   private boolean isInitiationIgnored(Channel channel) {
-    return channel.session.findHandshake(Kind.INVITATION) != null
+    return carrier().receivesEnvelopes()
+        && channel.session.findHandshake(Kind.INVITATION) != null
         && !isConnecting(channel)
         && channel.isUnansweredSince(clock().getNowSeconds() - FIRST_PROBE_DELAY_SECONDS)
         && channels().listDuplicates(channel).isEmpty();

@@ -320,7 +320,9 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
     }
     boolean isRecovery = chain.equals(channel.session.recoverySendChain);
     boolean isAnswer = isRecovery && body[0] != Reset.Type.REQUEST.ordinal();
-    Priority priority = isSearch ? Priority.CONTROL : Priority.ORDINARY;
+    // A blind relay tells its handshakes from its reports by this priority.
+    Priority priority =
+        isSearch || !carrier().receivesEnvelopes() ? Priority.CONTROL : Priority.ORDINARY;
     for (int zone : destinations) {
       Packet packet = packets.createHandshake(channel, body);
       int space = getSpace(chain, zone);
