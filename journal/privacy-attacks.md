@@ -8,19 +8,37 @@ broke that protocol: a second link that shows who requests twice, and a merge th
 
 ## Release 0.4.0
 
-A peer without the zone key sees no carried copy ([K47](bugs/K47.md)), and offers are salted ([K52](bugs/K52.md)). The attack now matches offers against the addresses that its relay knows,
-and is otherwise unchanged. Only small runs exist: the threat model's commands with `--scale 0.03` and `--adversary-keys one_phone`, one run each. "After" is 931bd474 with those
-two fixes and [CA12](bugs/CA12.md), so it also has other changes since 55ab78cc.
+A peer without the zone key sees no carried copy ([K47](bugs/K47.md)), and offers are salted ([K52](bugs/K52.md)). Another model then read those fixes, and adapted the attack.
 
-| Metric | 55ab78cc | After | Without records | Trials, phones |
-|---|---|---|---|---|
-| `sender_recipient`, other zones | 0.452 | 0.000 | 0.008 | 104, 93 |
-| `marker_tracing`, other zones | 0.862 | 0.690 | 0.172 | 29, 11 |
-| `active_tracking`, all zones | 0.962 | 0.980 | 0.171 | 398, 41 |
-| Delivered within the TTL, without an adversary | 83.15% | 82.86% | | 45,742 messages |
+| What a peer with only the worker key tries | Result |
+|---|---|
+| Answers to its offers, acknowledgments, counts, vaccines, the claim, the lengths of lists | Constant. The echo and the reading of tracers were dropped; the cookie probe stays, and would show a relapse |
+| Throttles | A worker link sees only the airtime of the stay |
+| An isolated author's envelopes | Still readable. Their number and destination zones became features |
+| Planting, and reading through a tunnel | A leak: [CA27](bugs/CA27.md). The attack keeps this probe |
 
-At this scale one code has the keys of nearly every zone, which leaves 2 tracking trials outside them. So these runs say nothing about tracking there. Within its zones the code follows
-phones as before. Marker tracing stays high, probably because a marker that is planted anywhere can be read in the code's zones.
+[The threat model](../docs/threat-model.md) has the commands and the main figures: fitted on seed 1, scored on seed 11, one run each. The `relay` run precedes the quarantine and the
+adapted attack, and the `one_phone` run precedes the release of quarantined copies on a move.
+
+| Keys | Metric | Success / without records | Interval of the excess | Surest 5% | Trials, phones |
+|---|---|---|---|---|---|
+| `relay` | `active_tracking` | 0.164 / 0.127 | 0.010 to 0.069 | 0.39 | 2,678, 210 |
+| `relay` | `targeted_tracking` | 0.160 / 0.143 | -0.033 to 0.072 | 0.20 | 729, 109 |
+| `one_phone`, other zones | `active_tracking` | 0.164 / 0.123 | 0.011 to 0.073 | 0.41 | 1,570, 157 |
+| `one_phone`, other zones | `targeted_tracking` | 0.110 / 0.110 | 0 | 0.19 | 419, 66 |
+| `one_phone`, all zones | `active_tracking` | 0.330 / 0.127 | 0.143 to 0.259 | 0.89 | 2,678, 210 |
+| `one_phone`, all zones | `targeted_tracking` | 0.366 / 0.143 | 0.091 to 0.368 | 0.97 | 729, 109 |
+| `one_phone`, all zones | `marker_tracing` | 0.534 / 0.427 | 0.075 to 0.142 | 0.95 | 4,327, 587 |
+| `one_phone`, all zones | `same_zone` | 0.063 / 0.024 | 0.030 to 0.048 | 0.19 | 2,663, 1,840 |
+| `every_zone`, all phones | `active_tracking` | 0.738 / 0.127 | 0.548 to 0.673 | 0.99 | 2,678, 210 |
+| `every_zone`, all phones | `targeted_tracking` | 0.835 / 0.143 | 0.606 to 0.767 | 1.00 | 729, 109 |
+| `every_zone`, all phones | `marker_tracing` | 0.618 / 0.427 | 0.144 to 0.246 | 0.98 | 4,327, 587 |
+| `every_zone`, all phones | `same_zone` | 0.118 / 0.024 | 0.082 to 0.107 | 0.67 | 2,663, 1,840 |
+| `every_zone`, private travel | `active_tracking` | 0.344 / 0.108 | 0.146 to 0.326 | 0.68 | 783, 68 |
+| `every_zone`, private travel | `targeted_tracking` | 0.655 / 0.089 | 0.324 to 0.732 | 0.44 | 180, 35 |
+
+An excess of 0 means that the fit kept no tree that changes a guess. With `every_zone`, `targeted_tracking` exceeds its control of 0.5, and `sender_recipient` is about 40 times chance; `marker_tracing` still misses its control.
+`AdversaryReplayTest` checks the controls on a small scenario, that of the tag read too; those on `baseline` were not repeated at scale.
 
 ## Release 0.3.0
 
