@@ -10,4 +10,4 @@
 
 **Cost.** The message is `refused` again if that member returns, and can then be resent.
 
-**Test.** `GroupLossTest.refusalOfAFormerMemberDoesNotCount`, `removed_member_keeps_message_refused.py`.
+**Test.** `GroupLossTest.refusalOfAFormerMemberDoesNotCount`, `removed_member_keeps_message_refused.py`. `messageThatExpiredOnlyForAFormerMemberIsDelivered` is expected to fail.

@@ -7,6 +7,7 @@ import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the author of a group message learns of a member's restore. */
 class GroupLossTest extends GroupFixture {
@@ -58,6 +59,19 @@ class GroupLossTest extends GroupFixture {
     exchangeAll(3 * RECEIPT_HOURS);
 
     assertThat(alice.getMessenger().findSentMessage(messageId).refusedCount()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "an ended message drops no member", withExceptions = AssertionError.class)
+  void messageThatExpiredOnlyForAFormerMemberIsDelivered() {
+    addContact("cai");
+    createGroup(false, "ben", "cai");
+    long messageId = alice.send("group", "hello");
+    exchangeAll(4 * 24, ben);
+
+    setMembers("cai");
+
+    assertThat(getState(alice, messageId)).isEqualTo(SentMessage.State.DELIVERED);
   }
 
   @Test
