@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintStream;
 import java.net.URISyntaxException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -58,6 +60,19 @@ class ApkIT {
     assertThat(findMissingApis(files.stream().filter(file -> !file.startsWith(compat)))).isEmpty();
     assertThat(findMissingApis(files.stream().filter(file -> file.startsWith(compat))))
         .contains("listenUsingInsecureL2capChannel");
+  }
+
+  @Test
+  void apkContainsNoticesOfItsLibraries() throws IOException {
+    try (FileSystem apk = FileSystems.newFileSystem(APK)) {
+      Path directory = apk.getPath("assets/licenses");
+
+      assertThat(Files.readString(directory.resolve("THIRD-PARTY.txt"))).contains("hppc", "icu4j");
+      assertThat(Files.readString(directory.resolve("THIRD-PARTY-NOTICES.txt"))).contains("ICU4J");
+      assertThat(Files.readString(directory.resolve("LICENSE")))
+          .contains("Apache License", "Bouncy Castle");
+      assertThat(Files.readString(directory.resolve("NOTICE"))).contains("Jackson");
+    }
   }
 
   @Test
