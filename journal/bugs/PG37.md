@@ -5,4 +5,4 @@
 - **Cause:** `not_connected` had one text, and the page left a missing conversation silently.
 - **Fix:** A group has its own text, and a closed conversation leaves a note.
 - **Cost:** None.
-- **Test:** `MergedDraftTest.openConversationThatAMergeClosesLeavesANote`
+- **Test:** `MergedDraftTest.openConversationThatAMergeClosesLeavesANote`, `GroupTest.queuedGroupMessageWaitsForAMemberAndNotForAnInvitation`

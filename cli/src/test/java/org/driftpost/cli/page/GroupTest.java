@@ -47,6 +47,18 @@ class GroupTest extends PageFixture {
   }
 
   @Test
+  void queuedGroupMessageWaitsForAMemberAndNotForAnInvitation() throws Exception {
+    TestPhone office = startPhone("Office");
+    office.invite("Sita");
+    office.run(node -> node.getMessenger().createGroup("News", List.of("Sita"), true));
+    office.send("News", "We start at 9.");
+
+    page.openChat(office, "News");
+
+    page.waitForText("#screen", "until a member's phone has answered");
+  }
+
+  @Test
   void memberOfAListCannotWrite() throws Exception {
     TestPhone office = startPhone("Office");
     TestPhone sita = startContact(office, "Sita");
