@@ -107,14 +107,17 @@ final class WatermarkFile implements Closeable {
             && changeTimeMarker.isPresent()
             && !changeTimeMarker.isIntact();
     restored |= hasCopiedMarker || (!birthTimeRecorded && !changeTimeMarker.isIntact());
+    long lastCopyEnd = copies.isEmpty() ? CopyWatermarks.UNKNOWN : findLastCopyEnd();
     if (restored) {
-      watermark = Watermark.NONE;
+      // A tool lists the names before it copies the log, so the name's commit end is a lower bound.
+      // The response to the restore covers any lost protected entry.
+      watermark =
+          lastCopyEnd == CopyWatermarks.UNKNOWN ? Watermark.NONE : new Watermark(lastCopyEnd, 0);
       file = null;
     }
     List<Long> commitEnds = entries.stream().map(Entry::commitEnd).collect(Collectors.toList());
     if (entries.size() > 1 && !copies.isEmpty()) {
-      copyWatermarks =
-          new CopyWatermarks(commitEnds, findLastCopyEnd(), countHistories(entries) > 1);
+      copyWatermarks = new CopyWatermarks(commitEnds, lastCopyEnd, countHistories(entries) > 1);
     } else if (hasCopiedMarker) {
       copyWatermarks = new CopyWatermarks(commitEnds, CopyWatermarks.OLDEST, false);
     }

@@ -270,6 +270,40 @@ class OverwrittenStoreTest {
     assertRecords("backup", records);
   }
 
+  @CartesianTest
+  void lostTailOfACopyIsReportedAsDamage(
+      @Values(ints = {1, 2}) int copyCount,
+      @Values(booleans = {false, true}) boolean truncated,
+      @Values(booleans = {false, true}) boolean encrypted)
+      throws Exception {
+    createStore(0, encrypted);
+    for (int copyIndex = 0; copyIndex < copyCount; copyIndex++) {
+      insertRecords(3);
+      copyFiles(CopyTool.CP_ARCHIVE.script, "node", "backup");
+    }
+    copyFiles(REPLACE_SCRIPT, "backup", "intact");
+    Path head = Collections.max(PrivateFiles.listFiles(directory.resolve("backup"), "v1-*"));
+    byte[] content = Files.readAllBytes(head);
+    byte[] prefix = Arrays.copyOf(content, content.length - 100);
+    Files.write(head, truncated ? prefix : Arrays.copyOf(prefix, content.length));
+
+    assertThat(readDamagedRegionCount("intact")).isZero();
+    assertThat(readDamagedRegionCount("backup")).isPositive();
+    assertThat(runCommand("backup")).hasSize(3 * copyCount - 1);
+    assertThat(readDamagedRegionCount("backup")).isZero();
+  }
+
+  @Test
+  void hardLinkedSnapshotIsNotDamagedByLaterCommits() throws Exception {
+    createStore(0, false);
+    List<String> records = insertRecords(3);
+    copyFiles("cp -al $1/. $2", "node", "snapshot");
+    insertRecords(3);
+
+    assertThat(readDamagedRegionCount("snapshot")).isZero();
+    assertRecords("snapshot", records);
+  }
+
   @Test
   void interruptedCopyUnderAnotherKeyDoesNotOpenThePrefixOfTheLog() throws Exception {
     randomCopiesOpenWithTheExpectedStateOrAreRefused(75, true);
@@ -432,6 +466,12 @@ class OverwrittenStoreTest {
       RecordStore store = RecordStore.open(files.getStorage(), NodeListener.NONE);
       store.commitEvenIfEmpty();
       return listRecords(store);
+    }
+  }
+
+  private int readDamagedRegionCount(String name) throws IOException {
+    try (StoreFiles files = openFiles(name)) {
+      return RecordStore.open(files.getStorage(), NodeListener.NONE).getDamagedRegionCount();
     }
   }
 
