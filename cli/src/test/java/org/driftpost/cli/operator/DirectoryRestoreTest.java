@@ -500,6 +500,87 @@ class DirectoryRestoreTest {
     assertThat(operator.installUpdate(replacement)).isEqualTo("enrolled Ford");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void revocationAppliesToACourierThatTheOtherCopyHasEnrolled(int extraUpdateCount)
+      throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.enrollCourier("bus", "Ford");
+    operator.run("network", "revoke", "bus");
+    byte[] missedFile = restoreOldCopy(backup);
+    TestNode seized = createCourierPhone("bus", "seized");
+    // The missed file then has a higher, the same or a lower serial number.
+    for (int index = 0; index < extraUpdateCount; index++) {
+      operator.enrollCourier("truck" + index, "Market");
+    }
+
+    assertThat(supplyFile(missedFile)).containsAnyOf("Removed the courier bus", "Revoked bus");
+
+    operator.run("network", "update", "--rotate-key", "--overlap=0s");
+    assertThat(operator.installUpdate(seized)).isEqualTo("revoked Ford");
+  }
+
+  @Test
+  void catchUpKeepsTheReplacementOfACourierThatBothCopiesHaveRevoked() throws IOException {
+    operator.enrollCourier("bus", "Ford");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("network", "revoke", "bus");
+    operator.enrollCourier("truck", "Ford");
+    operator.enrollCourier("van", "Ford");
+    byte[] laterFile = restoreOldCopy(backup);
+    TestNode replacement = replacePhone("bus", "replacement");
+
+    supplyFile(laterFile);
+
+    operator.run("network", "update", "--rotate-key", "--overlap=0s");
+    assertThat(operator.installUpdate(replacement)).isEqualTo("enrolled Ford");
+  }
+
+  @Test
+  void outputDescribesEachHolderOfACourierNameOnce() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.enrollCourier("bus", "Market");
+    operator.enrollCourier("truck", "Ford");
+    byte[] laterFile = restoreOldCopy(backup);
+    operator.enrollCourier("bus", "Ford");
+
+    assertThat(supplyFile(laterFile))
+        .contains("bus: a second code also stays valid, with the route Market.")
+        .doesNotContain("bus: route");
+    assertThat(operator.run("network", "update", "--rotate-key")).doesNotContain("bus");
+    assertThat(operator.run("network", "revoke", "bus"))
+        .containsOnlyOnce("Removed the courier bus.");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mergeRevokesTheCodeAndRelayOfAVillageThatItRemoves(boolean isMissedFile) throws IOException {
+    String rows = ROWS.replace("140", "150");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS + "Mill,-3.345,36.8,150\n"));
+    TestNode phone = operator.createPhone("phone", "Mill");
+    TestNode relay = operator.installRelay("mill");
+    operator.run("network", "update", "--set=night_hour_utc=4");
+    int holderNumber = readState().getRelay("Mill").villageHolder();
+    byte[] stateWithMill = Files.readAllBytes(getStateFile());
+    byte[] fileWithMill = restoreOldCopy(backup);
+    operator.run("network", "update", operator.writeSpreadsheet(rows));
+    operator.run("network", "update", "--set=night_hour_utc=5");
+    operator.enrollCourier("bus", "Ford");
+
+    assertThat(supplyFile(isMissedFile ? fileWithMill : restoreOldCopy(stateWithMill)))
+        .contains("Removed Mill.", "Revoked the relay of Mill");
+
+    assertThat(operator.readNetwork().isRevoked(holderNumber)).isTrue();
+    assertThat(operator.installUpdate(relay)).startsWith("revoked");
+    assertThat(supplyFile(fileWithMill)).doesNotContain("repeats");
+    assertRefused(operator.tryRun("network", "revoke", "Mill"), "--rotate-key");
+    operator.run("network", "update", operator.writeSpreadsheet(rows + "Mill,-3.345,36.8,150\n"));
+    operator.run("network", "update", "--rotate-key", "--overlap=0s");
+    assertThat(operator.installUpdate(phone)).startsWith("revoked");
+    operator.run("relay", "provision", "Mill");
+  }
+
   /** Both copies derive the same certificate number for the replacement. */
   @Test
   void mergeRevokesBothReplacementsOfOneRelay() throws IOException {

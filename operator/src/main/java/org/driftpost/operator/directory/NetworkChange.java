@@ -2,6 +2,7 @@ package org.driftpost.operator.directory;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -53,15 +54,23 @@ public record NetworkChange(
     previous.relays().stream()
         .filter(old -> !keptNames.contains(old.name()))
         .forEach(old -> lines.add("Removed " + old.name() + "."));
-    previous.couriers().forEach(old -> describeCourier(old, lines));
+    // After a merge of two copies, one name can have several holders.
+    Set<String> courierLines = new LinkedHashSet<>();
+    previous.couriers().forEach(old -> describeCourier(old, courierLines));
+    lines.addAll(courierLines);
     if (movesOffice()) {
       lines.add("Your node moves to " + next.office() + "; --office names another village.");
     }
     return lines;
   }
 
-  private void describeCourier(Courier old, List<String> lines) {
-    Courier courier = next.findCourier(old.name()).orElse(null);
+  private void describeCourier(Courier old, Set<String> lines) {
+    Courier courier =
+        next.couriers().stream()
+            .filter(each -> each.holderNumber() == old.holderNumber())
+            .findFirst()
+            .or(() -> next.findCourier(old.name()))
+            .orElse(null);
     if (courier == null) {
       lines.add("Removed the courier " + old.name() + ".");
     } else if (!courier.equals(old)) {

@@ -193,7 +193,9 @@ public final class NetworkUpdate {
       String names = NameList.formatNames(villages.stream().map(RelayEntry::name).toList());
       throw new RefusedException(
           villages.isEmpty()
-              ? "the network has no village or courier called '" + zoneText + "'"
+              ? "the network has no village or courier called '"
+                  + zoneText
+                  + "'; 'network update --rotate-key' excludes the phones of a removed one"
               : "zone " + zoneText + " has several villages (" + names + "); name those to revoke");
     }
     return villages.get(0);

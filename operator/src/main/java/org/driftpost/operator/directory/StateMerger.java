@@ -9,9 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.KeyHolder.Kind;
 import org.driftpost.core.network.KeySchedule;
+import org.driftpost.operator.plan.NameList;
 import org.driftpost.operator.plan.RelayRow;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +30,9 @@ final class StateMerger {
   private final OperatorState later;
   private final PlanMerger planMerger;
   private final Set<Integer> laterNumbers;
-  private final List<Revocation> laterRevocations;
+
+  /** The revocations that only {@code later} has. */
+  private final List<Revocation> missedRevocations;
 
   /** The entry in {@code own} of each village of {@code later}, by its later name. */
   private final Map<String, RelayEntry> ownEntries;
@@ -54,14 +58,10 @@ final class StateMerger {
     laterNumbers = later.collectHolderNumbers();
     ownEntries = RowMatcher.matchVillages(own, later);
     ownEntries.forEach((name, old) -> laterNames.put(old.name(), name));
-    laterRevocations = later.readRevocations();
-    Set<Integer> laterIds =
-        laterRevocations.stream().map(Revocation::id).collect(Collectors.toSet());
+    missedRevocations = listUnknownRevocations(later, own);
     lostRevocations =
-        own.readRevocations().stream()
-            .filter(
-                revocation ->
-                    !laterIds.contains(revocation.id()) && !isReplacementKnownLater(revocation))
+        listUnknownRevocations(own, later).stream()
+            .filter(revocation -> !isReplacementKnownLater(revocation))
             .map(revocation -> revocation.renameVillage(laterNames))
             .toList();
     overridingRevocations =
@@ -80,6 +80,14 @@ final class StateMerger {
                 .filter(revocation -> revocation.kind() != Kind.RELAY)
                 .toList();
     return new StateMerger(missed, current, overriding);
+  }
+
+  /** Returns the revocations of {@code state} that {@code other} lacks. */
+  private static List<Revocation> listUnknownRevocations(OperatorState state, OperatorState other)
+      throws IOException {
+    Set<Integer> otherIds =
+        other.readRevocations().stream().map(Revocation::id).collect(Collectors.toSet());
+    return state.readRevocations().stream().filter(each -> !otherIds.contains(each.id())).toList();
   }
 
   /** A state lists only the last revocation of each village, so its ID can be gone. */
@@ -108,9 +116,14 @@ final class StateMerger {
       Courier old = own.findCourier(courier.name()).orElse(null);
       if (old == null) {
         lines.add("Added the courier " + courier.name() + ".");
-      } else if (!merged.collectHolderNumbers().contains(old.holderNumber())
-          && isUnknownLater(old.holderNumber())) {
-        lines.add(courier.name() + NEW_CODE_NOTICE);
+      } else if (!merged.collectHolderNumbers().contains(old.holderNumber())) {
+        if (isUnknownLater(old.holderNumber())) {
+          lines.add(courier.name() + NEW_CODE_NOTICE);
+        }
+      } else if (!own.collectHolderNumbers().contains(courier.holderNumber())) {
+        lines.add(
+            "%s: a second code also stays valid, with the route %s."
+                .formatted(courier.name(), NameList.formatNames(courier.stops())));
       }
     }
     for (RelayEntry village : merged.relays()) {
@@ -121,9 +134,14 @@ final class StateMerger {
         lines.add(village.name() + NEW_CODE_NOTICE);
       }
     }
+    for (RelayEntry village : listRemovedVillages()) {
+      if (isUnknownLater(village.provision().certificateNumber())) {
+        lines.add("Revoked the relay of " + village.name() + ", which is no longer listed.");
+      }
+    }
     if (planMerger.hasRowConflict()) {
       lines.add(
-          "The spreadsheet of network file %s conflicts with that of file %s, which applies. To repeat its changes, run 'network update' with a spreadsheet that has those of both; a village that this adds again needs a new code."
+          "The spreadsheet of network file %s conflicts with that of file %s, which applies. To repeat its changes, run 'network update' with a spreadsheet that has those of both; a village that this adds again needs a new code and a new bundle."
               .formatted(own.network().getSerialNumber(), later.network().getSerialNumber()));
     }
     return lines;
@@ -150,6 +168,7 @@ final class StateMerger {
   /** Returns whether the backup has signed a change that must be repeated. */
   boolean hasLostChanges() {
     return hasLostRevocations()
+        || !listRemovedNumbers().isEmpty()
         || hasLostRotation()
         || !mergeCouriers(later.couriers(), laterNames).equals(later.couriers())
         || planMerger.hasLostChanges();
@@ -164,6 +183,7 @@ final class StateMerger {
   void repeatChanges(NetworkUpdate update, Instant now) {
     own.network().getRevokedNumbers().forEach(update.getBuilder()::revokeCertificate);
     listOverriddenHolders().forEach(update.getBuilder()::revokeCertificate);
+    listRemovedNumbers().forEach(update.getBuilder()::revokeCertificate);
     lostRevocations.forEach(update::addRevocation);
     update.replaceHolders(getMergedState().relays().stream().map(this::repeatRevocations).toList());
     Map<String, RelayEntry> entries = RowMatcher.matchVillages(own, planMerger.getRowSource());
@@ -222,6 +242,21 @@ final class StateMerger {
         .filter(courier -> containsRevocation(overridingRevocations, Kind.COURIER, courier.name()))
         .forEach(courier -> numbers.add(courier.holderNumber()));
     return numbers.stream().filter(this::isUnknownLater).toList();
+  }
+
+  /** Returns the villages of {@code own} that the merged state lacks. */
+  private List<RelayEntry> listRemovedVillages() {
+    Set<RelayEntry> kept =
+        Set.copyOf(RowMatcher.matchVillages(own, planMerger.getRowSource()).values());
+    return own.relays().stream().filter(village -> !kept.contains(village)).toList();
+  }
+
+  /** Returns the valid numbers of removed villages and their relays, which no command can name. */
+  private List<Integer> listRemovedNumbers() {
+    return listRemovedVillages().stream()
+        .flatMap(old -> Stream.of(old.villageHolder(), old.provision().certificateNumber()))
+        .filter(this::isUnknownLater)
+        .toList();
   }
 
   private RelayEntry repeatRevocations(RelayEntry relay) {
@@ -296,9 +331,7 @@ final class StateMerger {
       if (isUnknownLater(courier.holderNumber())
           && !containsRevocation(overridingRevocations, Kind.COURIER, courier.name())
           && !hasRevokedDuplicate(courier)
-          // Both holders of one name stay, unless this one may be the phone that was revoked.
-          && (later.withCouriers(couriers).findCourier(courier.name()).isEmpty()
-              || !containsRevocation(laterRevocations, Kind.COURIER, courier.name()))
+          && !isRevokedOnlyLater(courier.name())
           && later.findRelay(courier.name()).isEmpty()) {
         couriers.add(courier);
       } else if (planMerger.isChangedOnlyByOwn(UpdateHistory.getItemName(courier))) {
@@ -306,6 +339,15 @@ final class StateMerger {
       }
     }
     return couriers;
+  }
+
+  /**
+   * Returns whether the backup's holder may be the phone that {@code later} has revoked. If the
+   * backup has revoked that name too, its holder is the replacement.
+   */
+  private boolean isRevokedOnlyLater(String courierName) {
+    return containsRevocation(missedRevocations, Kind.COURIER, courierName)
+        && !containsRevocation(lostRevocations, Kind.COURIER, courierName);
   }
 
   /** A revocation applies to all holders of a name, including those that {@code later} lacks. */
