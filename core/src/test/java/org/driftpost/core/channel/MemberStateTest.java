@@ -2,6 +2,7 @@ package org.driftpost.core.channel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.driftpost.core.channel.api.Conversation;
@@ -173,6 +174,56 @@ class MemberStateTest extends GroupFixture {
 
     assertThat(getState(bob, id)).isEqualTo(State.CANCELLED);
     assertThat(listStates(bob, id)).containsExactlyInAnyOrder("alice CANCELLED", "carol CANCELLED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"before the backup", "on the lost disk", "after the restore"})
+  void messageFromTheBackupOfAFormerMemberIsUnconfirmed(String leaveTime) {
+    long id = bob.send("group", "hello");
+    long groupId = bob.getContact("group").id();
+    if (leaveTime.equals("before the backup")) {
+      bob.getMessenger().leaveGroup(groupId);
+    }
+    MemoryStorage backup = bob.storage.copy();
+    if (leaveTime.equals("on the lost disk")) {
+      bob.takeEnvelopes();
+      bob.getMessenger().leaveGroup(groupId);
+      alice.fetch(bob.takeEnvelopes());
+    }
+    restore(bob, backup);
+    if (leaveTime.equals("after the restore")) {
+      bob.getMessenger().leaveGroup(groupId);
+    }
+    exchangeAll(RECEIPT_HOURS);
+    bob.restart();
+
+    assertThat(getState(bob, id)).isEqualTo(State.UNCONFIRMED);
+    assertThat(listStates(bob, id))
+        .containsExactlyInAnyOrder("alice UNCONFIRMED", "carol UNCONFIRMED");
+    assertThatThrownBy(() -> bob.getMessenger().cancelMessage(id))
+        .hasMessageContaining("cannot be cancelled");
+  }
+
+  @Test
+  void messageThatALeaveHasStoppedIsNotDeliveredByOneReceipt() {
+    long id = bob.send("group", "hello");
+    exchangeAll(RECEIPT_HOURS, carol);
+    inFlight.clear();
+    bob.getMessenger().leaveGroup(bob.getContact("group").id());
+    restore(bob, bob.storage.copy());
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(getState(bob, id)).isEqualTo(State.UNCONFIRMED);
+    assertThat(listStates(bob, id))
+        .containsExactlyInAnyOrder("alice DELIVERED", "carol UNCONFIRMED");
+
+    setMembers("bob", "carol");
+    exchangeAll(2);
+    acceptGroup(bob);
+    bob.getMessenger().resendMessage(id);
+    exchangeAll(2 * RECEIPT_HOURS);
+    assertThat(carol.receiveTexts()).containsExactly("hello");
+    assertThat(alice.receiveTexts()).containsExactly("hello");
   }
 
   @Test

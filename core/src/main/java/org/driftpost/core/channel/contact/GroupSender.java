@@ -181,8 +181,8 @@ public record GroupSender(
     GroupProgress progress = entry.getProgress();
     boolean isRemoved = isRemoved(entry.channel.getGroup());
     if (!isRemoved && entry.hasAnyFlag(OutboxEntry.LEFT)) {
-      // It comes from the backup, so it may have arrived.
-      new ArrayList<>(progress.copies.values()).forEach(outbox()::remove);
+      // It comes from the backup, so it may have arrived, and late receipts still count.
+      outbox().finish(entry, OutboxEntry.CANCELLED);
       return;
     }
     for (int index : progress.listOutstanding()) {

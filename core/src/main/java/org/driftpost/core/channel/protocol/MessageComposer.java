@@ -139,7 +139,7 @@ public record MessageComposer(ChannelContext context, Transmitter transmitter)
     SentMessage.State state = entry.getState(clock().getWallSeconds());
     if (state == SentMessage.State.QUEUED) {
       withdraw(entry);
-    } else if (!entry.hasAnyFlag(OutboxEntry.CANCELLED)) {
+    } else if (!entry.hasAnyFlag(OutboxEntry.CANCELLED) || entry.hasAnyFlag(OutboxEntry.LEFT)) {
       throw new RefusedException(
           "already_sent",
           "the message cannot be cancelled: it has left this device, or has expired");

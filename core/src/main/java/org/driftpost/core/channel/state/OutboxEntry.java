@@ -265,7 +265,7 @@ public final class OutboxEntry extends MessageEntry {
       return hasAnyFlag(DELIVERED) ? SentMessage.State.DELIVERED : SentMessage.State.REFUSED;
     }
     if (hasAnyFlag(CANCELLED)) {
-      return leftEarlier ? SentMessage.State.UNCONFIRMED : SentMessage.State.CANCELLED;
+      return hasEverLeft() ? SentMessage.State.UNCONFIRMED : SentMessage.State.CANCELLED;
     }
     if (expirySeconds <= wallSeconds || (progress != null && progress.isAbandoned())) {
       return SentMessage.State.UNCONFIRMED;
