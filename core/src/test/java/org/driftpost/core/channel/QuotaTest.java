@@ -131,6 +131,21 @@ class QuotaTest extends EndpointPairFixture {
     assertThat(alice.getOutboxStates()).isEmpty();
   }
 
+  @Test
+  void messageThatAFullInboxDefersStillDeliversItsAcknowledgments() {
+    bob = new TestEndpoint(clock, NETWORK, 2, SMALL_CAPACITY_BYTES);
+    importChannel();
+    sendMany(alice, 300);
+    bob.fetch(alice.takeEnvelopes());
+    bob.send("alice", "question");
+    alice.fetch(bob.takeEnvelopes());
+    alice.getMessenger().send("bob", new byte[200], TTL_SECONDS, null);
+
+    assertThat(bob.fetch(alice.takeEnvelopes())).isZero();
+
+    assertThat(bob.getOutboxStates()).containsExactly(SentMessage.State.DELIVERED);
+  }
+
   private static void sendMany(TestEndpoint sender, int count) {
     for (int i = 0; i < count; i++) {
       sender.send("bob", TEXT);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.envelope.Envelope;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,6 +113,24 @@ class ReceiptTest extends GroupFixture {
     List<byte[]> envelopes = bob.takeEnvelopes();
 
     assertThat(envelopes.get(1)).hasSizeLessThan(envelopes.get(0).length);
+  }
+
+  @Test
+  void receiptsWaitForTheReplysEnvelopeToEachZone() {
+    alice.tripZone = 2;
+    alice.runDueTasks();
+    alice.send("bob", "on a trip");
+    bob.fetch(alice.takeEnvelopes());
+    long replyId = bob.send("alice", "ok");
+    byte[] homeEnvelope = bob.envelopes.get(bob.envelopes.size() - 1);
+    assertThat(Envelope.getZone(homeEnvelope, 0)).isEqualTo(alice.homeZone);
+    bob.endpoint.handleEnvelopeSent(Envelope.getAddress(homeEnvelope, 0));
+    bob.getMessenger().deleteMessage(replyId);
+
+    clock.advanceSeconds(RECEIPT_HOURS * HOUR_SECONDS);
+    alice.fetch(bob.takeEnvelopes());
+
+    assertThat(alice.getOutboxStates()).containsOnly(State.DELIVERED);
   }
 
   private void assertAllDelivered() {

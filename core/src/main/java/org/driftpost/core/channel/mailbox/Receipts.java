@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Channels;
@@ -31,17 +32,28 @@ public record Receipts(ChannelStore store, Channels channels, Timeouts timeouts)
     }
   }
 
-  /** Stages the acknowledgments of the last 3 days as pending again. */
+  /** Stages the acknowledgments and the refusals of the last 3 days as pending again. */
   public void repeatAcknowledgments(Channel channel, Inbox inbox) {
     long limitSeconds = timeouts.clock().getNowSeconds() - Envelope.MAX_TTL_SECONDS;
-    inbox
-        .entries
-        .select(
-            entry ->
-                entry.channel.equals(channel)
-                    && entry.getStoredSeconds() > limitSeconds
-                    && !entry.hasAnyFlag(InboxEntry.HELD))
+    List<InboxEntry> recent =
+        inbox.entries.select(
+            entry -> entry.channel.equals(channel) && entry.getStoredSeconds() > limitSeconds);
+    recent.stream()
+        .filter(entry -> !entry.hasAnyFlag(InboxEntry.HELD))
         .forEach(this::requestAcknowledgment);
+    for (int shortId : getSentRefusals(channel)) {
+      // A later copy may have proved the message new.
+      if (recent.stream().noneMatch(entry -> (int) entry.messageId == shortId)) {
+        requestRefusal(channel, shortId);
+      }
+    }
+  }
+
+  /** Returns the latest refusals, unless none is of the last 3 days. */
+  private int[] getSentRefusals(Channel channel) {
+    return channel.refusalSentSeconds + Envelope.MAX_TTL_SECONDS > timeouts.clock().getNowSeconds()
+        ? channel.sentRefusals
+        : Packet.NO_IDS;
   }
 
   /** Makes the sent acknowledgment of a loaded {@code entry} available for repetition. */
@@ -114,8 +126,14 @@ public record Receipts(ChannelStore store, Channels channels, Timeouts timeouts)
       packet.refusals =
           truncate(refusals, Packet.getIdCapacity(maxBytes - packet.getEncodedBytes()));
     }
-    // A message's envelope may be withdrawn before it leaves, and nothing repeats a refusal.
+    // A message's envelope may be withdrawn before it leaves, and only a move repeats a refusal.
     if (refusals.length > 0 && packet.kind == Packet.Kind.RECEIPT) {
+      channel.setSentRefusals(
+          IntStream.concat(Arrays.stream(packet.refusals), Arrays.stream(getSentRefusals(channel)))
+              .distinct()
+              .limit(MAX_PENDING_REFUSALS)
+              .toArray(),
+          timeouts.clock().getNowSeconds());
       channel.setPendingRefusals(
           Arrays.copyOfRange(refusals, packet.refusals.length, refusals.length));
     }

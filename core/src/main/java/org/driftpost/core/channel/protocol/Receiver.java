@@ -143,6 +143,9 @@ public record Receiver(
         };
     if (chain.kind.carriesMessages() && outcome != PacketHandler.Outcome.DEFERRED) {
       applyOptions(chain, packet);
+    } else if (chain.kind.carriesMessages()) {
+      // The sender counts them as sent, and the packet may stay deferred until it expires.
+      applyAnswers(channel, packet);
     } else if (outcome == PacketHandler.Outcome.APPLIED) {
       // A handshake may have moved the chain to another channel.
       applyStatus(chain.channel, packet);
@@ -153,13 +156,17 @@ public record Receiver(
   /** Applies the acknowledgments, refusals and zones of an authentic packet. */
   public void applyStatus(Channel channel, Packet packet) {
     channel.markAnswered();
+    applyAnswers(channel, packet);
+    zoneUpdater.applyZones(channel, packet);
+  }
+
+  private void applyAnswers(Channel channel, Packet packet) {
     for (int acknowledgment : packet.acknowledgments) {
       outbox().handleAnswer(channel, acknowledgment, true);
     }
     for (int refusal : packet.refusals) {
       outbox().handleAnswer(channel, refusal, false);
     }
-    zoneUpdater.applyZones(channel, packet);
   }
 
   private void applyOptions(ReceiveChain chain, Packet packet) {

@@ -99,6 +99,7 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
       for (int zone : newDestinations) {
         sendMessageToZone(entry, chain, packet, zone, sizeClass);
       }
+      transmission.awaitLatestEnvelopes(newDestinations.length);
     }
     outbox().save(entry, text);
     return true;
@@ -127,7 +128,8 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
   }
 
   /**
-   * Stages the acknowledgments in a message's envelope as sent; until now it could be withdrawn.
+   * Stages a message's acknowledgments as sent once its envelope to each zone has left. Until then
+   * one could be withdrawn.
    */
   public void handleEnvelopeSent(long address) {
     OutboxEntry entry = outbox().findByAddress(address);
@@ -135,10 +137,9 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
       return;
     }
     Transmission transmission = entry.getTransmission();
-    List<Transmission.Address> addresses = transmission.addresses;
     if (!transmission.carriedReceipts.isEmpty()
         && entry.channel.session.sendsOn(transmission.sessionId)
-        && addresses.get(addresses.size() - 1).computeValue() == address) {
+        && transmission.markEnvelopeSent(address)) {
       receipts().markSent(entry.channel, transmission.carriedReceipts);
       transmission.setCarriedReceipts(Collections.emptyList());
     }

@@ -83,6 +83,11 @@ public final class Channel {
   /** The low 32 bits of the IDs of refused messages that the contact has not been told of. */
   public int[] pendingRefusals = Packet.NO_IDS;
 
+  /** The same for the latest refusals that it has been sent, and when the last of them was. */
+  public int[] sentRefusals = Packet.NO_IDS;
+
+  public long refusalSentSeconds;
+
   /** The time of the first send since the contact was last heard, or 0. */
   public long unansweredSinceSeconds;
 
@@ -272,6 +277,7 @@ public final class Channel {
     zones.forgetPeer();
     replyPending = false;
     pendingRefusals = Packet.NO_IDS;
+    setSentRefusals(Packet.NO_IDS, 0);
     unansweredSinceSeconds = 0;
     introducerId = 0;
     introducerName = "";
@@ -359,6 +365,11 @@ public final class Channel {
 
   public void setPendingRefusals(int[] pendingRefusals) {
     this.pendingRefusals = pendingRefusals;
+  }
+
+  public void setSentRefusals(int[] shortIds, long sentSeconds) {
+    sentRefusals = shortIds;
+    refusalSentSeconds = sentSeconds;
   }
 
   public void setReceiptCarrier(OutboxEntry entry) {

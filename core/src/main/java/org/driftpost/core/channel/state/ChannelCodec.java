@@ -138,6 +138,8 @@ final class ChannelCodec {
     channel.deviceHistory.encode(output);
     Fields.putVarints(output, channel.formerBlockRestoreSeconds);
     Fields.putLongList(output, channel.futureProbeHashes);
+    Fields.putIntList(output, channel.sentRefusals);
+    Fields.putVarints(output, channel.refusalSentSeconds);
   }
 
   private static void decodeExtension(Channel channel, ByteBuffer input, int flags, int version) {
@@ -174,6 +176,7 @@ final class ChannelCodec {
       channel.deviceHistory.decode(input);
       channel.formerBlockRestoreSeconds = Fields.getLongVarint(input);
       channel.futureProbeHashes = Fields.getLongList(input);
+      channel.setSentRefusals(Fields.getIntList(input), Fields.getLongVarint(input));
     } else {
       channel.zones.migrateFormerZones();
     }

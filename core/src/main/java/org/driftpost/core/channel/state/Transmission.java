@@ -53,11 +53,11 @@ public final class Transmission {
   /** Whether it comes from the disk, whose flag for a copy that has left may lag. Not stored. */
   public boolean loaded;
 
-  /**
-   * The acknowledgments that count as sent once the last of {@link #addresses} has left. Not
-   * stored.
-   */
+  /** The acknowledgments that count as sent once the latest envelopes have left. Not stored. */
   public List<InboxEntry> carriedReceipts = Collections.emptyList();
+
+  /** The envelopes with {@link #carriedReceipts} that have yet to leave. Not stored. */
+  private final List<Address> unsentAddresses = new ArrayList<>(0);
 
   /** Returns a transmission without envelopes, which still knows whether it comes from the disk. */
   public Transmission restart() {
@@ -107,6 +107,22 @@ public final class Transmission {
 
   public void setCarriedReceipts(List<InboxEntry> receipts) {
     carriedReceipts = receipts;
+  }
+
+  /** Records that the last {@code count} of {@link #addresses} hold {@link #carriedReceipts}. */
+  public void awaitLatestEnvelopes(int count) {
+    unsentAddresses.clear();
+    if (!carriedReceipts.isEmpty()) {
+      unsentAddresses.addAll(addresses.subList(addresses.size() - count, addresses.size()));
+    }
+  }
+
+  /**
+   * Returns whether {@code address} was the last envelope with {@link #carriedReceipts} to leave.
+   */
+  public boolean markEnvelopeSent(long address) {
+    return unsentAddresses.removeIf(unsent -> unsent.computeValue() == address)
+        && unsentAddresses.isEmpty();
   }
 
   public void addTimeouts(int count) {
