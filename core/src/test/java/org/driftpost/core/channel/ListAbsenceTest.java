@@ -69,4 +69,23 @@ class ListAbsenceTest extends GroupFixture {
 
     assertThat(describeConversation(device, "group")).containsExactly("to the new device");
   }
+
+  @Test
+  void restoreOfAnInvitedMemberLeavesTheGapSinceTheAddition() {
+    bob = addContact("bob");
+    addContact("carol");
+    createGroup(true, "carol");
+    setMembers("bob", "carol");
+    alice.send("group", "missed");
+    exchangeAll(4 * 24, bob);
+    inFlight.clear();
+    restore(bob, bob.storage);
+    exchangeAll(RECEIPT_HOURS);
+    acceptGroup(bob);
+    alice.send("group", "received");
+
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(describeConversation(bob, "group")).containsExactly("gap of 1", "received");
+  }
 }

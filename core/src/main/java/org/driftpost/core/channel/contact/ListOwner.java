@@ -74,8 +74,10 @@ public record ListOwner(ChannelContext context, GroupNotices notices) implements
       }
       if (contact != null && member.detectDataLoss(contact.session)) {
         uncover(channel, member);
-        // It may have a new device, which misses none of the messages to the earlier one.
-        member.startSequence = channel.sendOrder.lastSequence;
+        if (contact.deviceHistory.getStartSeconds() >= Group.getVersionSeconds(member.term)) {
+          // It has a new device, which misses none of the messages to the earlier one.
+          member.startSequence = channel.sendOrder.lastSequence;
+        }
         repeatNotices(list, member);
         outbox().forgetCancellations(channel);
       }
