@@ -210,8 +210,8 @@ final class AddressRanking {
       Session session = chain.channel.session;
       boolean isPair = chain.kind == ReceiveChain.Kind.PAIR;
       boolean awaitsAnswer =
-          session.findHandshake(isPair ? ReceiveChain.Kind.INVITATION : ReceiveChain.Kind.RECOVERY)
-              != null;
+          session.findHandshake(chain.kind) != null
+              || (isPair && session.findHandshake(ReceiveChain.Kind.INVITATION) != null);
       probability =
           awaitsAnswer
               ? 1.0 / SendChain.RECOVERY_INDEX_COUNT

@@ -87,10 +87,8 @@ public record PairHandshakes(
     }
     handshaker.acceptInvitation(channel.session, createInvitation(staticKey, zone));
     channel.session.receiveChains.removeIf(chain -> chain.kind == Kind.REJECTION);
-    if (channel.lastSealedSeconds == clock().getNowSeconds()) {
-      Objects.requireNonNull(channel.session.findHandshake(Kind.INVITATION))
-          .markAmbiguous(clock().getNowSeconds());
-    }
+    markIfAmbiguous(
+        channel, Objects.requireNonNull(channel.session.findHandshake(Kind.INVITATION)));
     listen(channel);
   }
 
@@ -193,8 +191,23 @@ public record PairHandshakes(
   void queueProbe(Session session) {
     byte[] key = Objects.requireNonNull(session.peerStaticKey);
     SendChain chain = new SendChain(createInvitation(key, 0).createKeyChain());
-    handshaker.queueHandshake(
-        session, new PendingHandshake(Kind.PAIR, 0, chain, createProbe(session), new byte[0]));
+    PendingHandshake probe =
+        new PendingHandshake(Kind.PAIR, 0, chain, createProbe(session), new byte[0]);
+    handshaker.queueHandshake(session, probe);
+    markIfAmbiguous(session.channel, probe);
+    ReceiveChain pairChain = session.findReceiveChain(Kind.PAIR, 0);
+    if (pairChain != null) {
+      // A probe makes the contact's pair handshake likely.
+      pairChain.leaveRanking();
+      channels().markRekeyed(session.channel);
+    }
+  }
+
+  /** The device takes {@code handshake} for stale if it has heard another session in its second. */
+  private void markIfAmbiguous(Channel channel, PendingHandshake handshake) {
+    if (channel.lastSealedSeconds == clock().getNowSeconds()) {
+      handshake.markAmbiguous(clock().getNowSeconds());
+    }
   }
 
   private static byte[] createProbe(Session session) {

@@ -112,6 +112,11 @@ public final class ReceiveChain {
     return isNew;
   }
 
+  /** Makes the chain's addresses be ranked anew when its channel is next marked as rekeyed. */
+  public void leaveRanking() {
+    rankingNumber = 0;
+  }
+
   /**
    * Returns the epoch that the contact sends in during {@code epoch}. A chain that was created
    * under a date that was too late stays in its first epoch until that date.

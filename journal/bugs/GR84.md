@@ -1,0 +1,13 @@
+# GR84: a probe in the second of an abandoned reply is ignored
+
+**Found by.** the fault simulator (seed 2000000600764).
+
+**Symptom.** An unblock crossed a second invitation. The two ends kept different sessions until the next repeat, half a day later.
+
+**Cause.** The inviter replied to the invitation, switched to the pair handshake, and probed, all in one second. The contact takes a packet that is no later than the session's last for stale.
+
+**Fix.** Such a probe is repeated a second later, as a pair handshake already is.
+
+**Cost.** Two envelopes in that case.
+
+**Test.** `PairProbeTest.probeInTheSecondOfAnAbandonedReplyIsRepeatedAtOnce`.
