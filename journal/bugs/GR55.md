@@ -2,14 +2,24 @@
 
 **Found by.** The fault simulator's `extended` seeds.
 
-**Symptom.** The contact stayed `connecting` for 3 days, or for 6 h and more with a pending message (2000000001024, 2000000003289, 2000000100406).
+**Symptom.** The contact stayed `connecting` for 3 to 6 days, or for 6 h and more with a pending message.
 
-**Cause.** A block discards the contact's zone updates. Two members that had both left the roster's zones missed each other. Each waited for the first search.
+**Cause.** The named zone was outdated, and the node waited for a search:
 
-**Fix.** An unblock searches at once, and twice more as if a message were pending. A member whose own entry names a former home searches at once, as it does after a move.
+| Case | Seeds, from 2000000000000 |
+|---|---|
+| A block discards the contact's zone updates | 1024, 3289, 100406 |
+| Two members have left the roster's zones; also if they accept each other before the team, or their second zones become their homes during the handshake | 500093 |
+| The inviter has moved since the invitation | 101354, 501135, 601358 |
+| A backup names a contact's former home, or lacks the channel to a member that has moved | 600380, 600278 |
+| Both have moved, and their first searches have expired | 401142 |
 
-Open where nothing suggests a move, as with an invitation of an inviter that has moved since (2000000101354). The search then finds it after the same waits. A search with every first handshake would cost 12 envelopes for each, or 48,000 in a team of 64, and was not built.
+**Fix.** The first search is immediate wherever something suggests a move: after an unblock; for a member whose own entry names a former home or precedes its restore; for an invitation of an earlier day; after a move during a handshake;
+and after a restore, for each contact that the backup has not heard for a day. Any other unanswered handshake or move is searched for after the reply timeout, and twice more within 3 days each.
 
-**Cost.** 12 small envelopes for each unblock, and up to 96 more if the contact stays silent. 12 for each new contact of a member that has moved. One flag in the channel record.
+Two cases still wait for that timeout, or half of it with a pending message. Nothing suggests that an inviter has moved on the day of its invitation. And a restored node with over 128 channels would fill its store with searches before it had sealed every reset.
+A search with every first handshake would cost 48,000 envelopes in a team of 64, and was not built.
 
-**Test.** `PairHandshakeTest`, `MovedMemberTest`; `OpenContactBugTest.invitationOfAMovedInviterConnectsWithoutATimeout` (expected to fail).
+**Cost.** 12 small envelopes for each of those events, and up to 96 more if the contact stays silent. An inviter that is often switched off dates its invitations earlier, so they all count as old. One flag in the channel record.
+
+**Test.** `ContactSearchTest`, `MovedMemberTest`, `PairHandshakeTest`; `OpenContactBugTest.invitationOfAMovedInviterConnectsWithoutATimeout` (expected to fail).

@@ -127,6 +127,26 @@ class ExclusionTest extends GroupFixture {
   }
 
   @Test
+  void blockRemovesAMemberOfATeamThatWasCreatedInTheSecondOfTheRestore() {
+    MemoryStorage backup = alice.storage.copy();
+    alice.getMessenger().createGroup("group", List.of("ben", "cai"), false);
+    List<byte[]> invitations = alice.takeEnvelopes();
+    alice.restore(backup);
+    List.of(ben, cai).forEach(member -> member.fetch(invitations));
+    endpoints.forEach(GroupFixture::acceptGroup);
+    long benId = alice.getContact("ben").id();
+    alice.getMessenger().removeContact("ben");
+    clock.advanceSeconds(1);
+    alice.getMessenger().unblockContact(benId);
+
+    exchangeAll(RECEIPT_HOURS);
+    acceptGroup(alice);
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(listMemberNames(alice)).containsExactly("cai");
+  }
+
+  @Test
   void blockThatEndsBeforeALostTeamReturnsStillRemovesTheMember() {
     MemoryStorage backup = alice.storage.copy();
     createGroup(false, "ben", "cai");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 
 class MovedMemberTest extends GroupFixture {
@@ -38,6 +39,61 @@ class MovedMemberTest extends GroupFixture {
     acceptGroup(ben);
     acceptGroup(cai);
     exchangeAll(MAX_ROUND_TRIPS);
+
+    assertThat(ben.getContact("cai").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+
+  @Test
+  void movedMembersThatAcceptEachOtherBeforeTheTeamConnectWithoutATimeout() {
+    TestEndpoint ben = addContact("ben");
+    TestEndpoint cai = addContact("cai");
+    alice.getMessenger().createGroup("group", List.of("ben", "cai"), false);
+    exchangeAll(2);
+    ben.homeZone = 2;
+    cai.homeZone = 3;
+    exchangeAll(2);
+
+    ben.confirmContact("cai");
+    cai.confirmContact("ben");
+    exchangeAll(MAX_ROUND_TRIPS);
+
+    assertThat(ben.getContact("cai").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+
+  @Test
+  void membersWhoseSecondZonesBecomeTheirHomesConnectWithoutATimeout() {
+    TestEndpoint ben = addContact("ben");
+    TestEndpoint cai = addContact("cai");
+    alice.getMessenger().createGroup("group", List.of("ben", "cai"), false);
+    exchangeAll(2);
+    ben.tripZone = 2;
+    cai.tripZone = 3;
+    for (TestEndpoint member : List.of(ben, cai)) {
+      acceptGroup(member);
+      member.takeEnvelopes();
+      member.homeZone = member.tripZone;
+      member.tripZone = -1;
+    }
+
+    exchangeAll(MAX_ROUND_TRIPS);
+
+    assertThat(ben.getContact("cai").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+
+  @Test
+  void restoredMemberFindsAMovedMemberWhoseChannelItHasLost() {
+    TestEndpoint ben = addContact("ben");
+    TestEndpoint cai = addContact("cai");
+    MemoryStorage backup = ben.storage.copy();
+    createGroup(false, "ben", "cai");
+    cai.homeZone = 3;
+    exchangeAll(RECEIPT_HOURS);
+    inFlight.clear();
+    restore(ben, backup);
+    exchangeAll(MAX_ROUND_TRIPS);
+
+    acceptGroup(ben);
+    exchangeAll(MAX_ROUND_TRIPS + 1);
 
     assertThat(ben.getContact("cai").state()).isEqualTo(Contact.State.ESTABLISHED);
   }

@@ -50,7 +50,7 @@ class OpenContactBugTest extends GroupFixture {
 
   @Test
   @ExpectedToFail(
-      value = "without a pending message, the first search waits 3 days",
+      value = "nothing in an invitation of the same day suggests a move",
       withExceptions = AssertionError.class)
   void invitationOfAMovedInviterConnectsWithoutATimeout() {
     String invitation = ben.getMessenger().createInvitation("cai");

@@ -74,6 +74,10 @@ public record ContactManager(
             : channels().create(name);
     channel.zones.startWithZones(zones().getOwnZones());
     handshaker.acceptInvitation(channel.session, invitation);
+    // The first epoch precedes the day of the invitation, and a move takes about a day.
+    if (invitation.firstEpoch() + 1 < Epochs.getEpoch(clock().getNowSeconds())) {
+      channel.zones.markPeerOutdated();
+    }
     saveAndSend(channel);
     return channel.isContact() ? channel.id : channel.primaryId;
   }
@@ -216,7 +220,9 @@ public record ContactManager(
     }
     Referral offer = channel.referral;
     // A team that the restore has lost may yet return, with this contact as a member.
-    channel.setFormerBlockRestoreSeconds(block.sourceId());
+    // Its entry may be of the second of that restore, unless a new addition can be too.
+    channel.setFormerBlockRestoreSeconds(
+        block.sourceId() == 0 ? 0 : Math.min(block.sourceId() + 1, clock().getNowSeconds()));
     channel.setRestriction(null);
     channels().reinstate(channel, "contact");
     if (PairHandshakes.isValid(block.staticKey(), block.zone())) {
@@ -236,12 +242,23 @@ public record ContactManager(
   void connectDevice(Group team, Channel channel, byte[] staticKey, int zone) {
     prepareHandshake();
     pairs.connect(channel, staticKey, zone);
+    searchForMember(team, channel);
+    saveAndSend(channel);
+  }
+
+  /** The member may have left the zone of its entry. Searches unless its handshake can arrive. */
+  private void searchForMember(Group team, Channel channel) {
     GroupMember own = team.findMember(GroupMember::isSelf);
     RosterEntry ownEntry = own == null ? null : own.getEntry();
-    if (ownEntry != null && !Zones.covers(zones().getOwnZones(), ownEntry.zone())) {
-      scheduler.zoneUpdater().search().handleOwnMove(channel);
+    if (ownEntry == null) {
+      return;
     }
-    saveAndSend(channel);
+    if (ownEntry.zone() != Zones.getHome(zones().getOwnZones())) {
+      scheduler.zoneUpdater().search().handleOwnMove(channel);
+    } else if (identity().restoreSeconds > Group.getVersionSeconds(ownEntry.version())) {
+      // A member that has a channel to the lost disk starts no handshake.
+      channel.zones.markPeerOutdated();
+    }
   }
 
   String replaceDevice(Channel channel) {
@@ -358,6 +375,7 @@ public record ContactManager(
       throw createNothingOffered(channel);
     }
     Channel introducer = channels().find(Referrals.getIntroducerId(channel));
+    Channel team = channels().find(referral.introducerId());
     if (channel.hasDevice(invitation.staticKey())) {
       // A repeated introduction of one device does not replace that device.
       devices.releaseDevice(channel);
@@ -389,6 +407,8 @@ public record ContactManager(
     }
     if (mayHaveMoved) {
       scheduler.zoneUpdater().search().handleOwnMove(channel);
+    } else if (team != null && team.isTeam()) {
+      searchForMember(team.getGroup(), channel);
     }
   }
 
@@ -399,7 +419,7 @@ public record ContactManager(
     // The first epoch precedes that of the introduction.
     return Zones.getHome(introducer.zones.announced) != Zones.getHome(zones().getOwnZones())
         || (invitation.firstEpoch() != Invitation.PERMANENT
-            && introducer.zones.hasFormerZoneAfter(invitation.firstEpoch()));
+            && introducer.zones.hasFormerHomeAfter(invitation.firstEpoch()));
   }
 
   /**

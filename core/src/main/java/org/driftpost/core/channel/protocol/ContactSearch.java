@@ -25,7 +25,7 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
   private static final int MIN_INTERVAL_SECONDS = 6 * Durations.HOUR_SECONDS;
   private static final int MAX_DOUBLING_COUNT = 5;
 
-  /** The searches for a contact with outdated zones that do not wait for a pending message. */
+  /** The searches after an unanswered handshake or move that need no pending message. */
   private static final int PROMPT_SEARCH_COUNT = 3;
 
   long getDueSeconds(Channel channel) {
@@ -107,11 +107,13 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
       // A handshake in the second of the ended session's last packet would be refused as stale.
       return 1;
     }
-    if (!isPrompt && !hasPendingMessage(channel)) {
+    boolean isUrgent = isPrompt || hasPendingMessage(channel);
+    if (!isUrgent && !(mayHaveMissedAMove(channel) && doublingCount < PROMPT_SEARCH_COUNT)) {
       return (long) Timeouts.MAX_TIMER_SECONDS << doublingCount;
     }
     long firstSeconds =
-        Math.max(MIN_INTERVAL_SECONDS, timeouts().getReplyTimeoutSeconds(channel) / 2);
+        Math.max(
+            MIN_INTERVAL_SECONDS, timeouts().getReplyTimeoutSeconds(channel) / (isUrgent ? 2 : 1));
     return mayHaveMissedAMove(channel)
         ? Math.min(firstSeconds << doublingCount, Timeouts.MAX_TIMER_SECONDS)
         : Timeouts.MAX_TIMER_SECONDS;

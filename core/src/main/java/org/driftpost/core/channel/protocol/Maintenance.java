@@ -21,6 +21,9 @@ public final class Maintenance implements ChannelService {
   /** A contact that is silent this long may have lost keys in a rollback, or use a clone's. */
   private static final int MAX_UNANSWERED_SECONDS = 10 * Epochs.EPOCH_SECONDS;
 
+  /** With more channels, searches right after a restore could leave no space for the resets. */
+  private static final int MAX_SEARCHED_CHANNEL_COUNT = 128;
+
   private final ChannelContext context;
   private final Handshaker handshaker;
   private final Scheduler scheduler;
@@ -85,6 +88,7 @@ public final class Maintenance implements ChannelService {
     long nowSeconds = clock().getNowSeconds();
     identity().startRestore(nowSeconds);
     channels().reports.removeDeclined();
+    boolean searchesAtOnce = channels().getAll().size() <= MAX_SEARCHED_CHANNEL_COUNT;
     for (Channel channel : channels().getAll()) {
       Session session = channel.session;
       store().commitIfStagingIsFull();
@@ -98,6 +102,13 @@ public final class Maintenance implements ChannelService {
       }
       if (session.rootKey != null && session.state != Session.State.REJECTED) {
         recoverSession(session);
+        if (searchesAtOnce
+            && session.findHandshake(ReceiveChain.Kind.INVITATION) == null
+            && channel.zones.peerSeconds != 0
+            && channel.zones.peerSeconds + Epochs.EPOCH_SECONDS < nowSeconds) {
+          // The contact may have moved since, and have told only the lost disk.
+          channel.zones.markPeerOutdated();
+        }
       }
 
       for (PendingHandshake handshake : session.handshakes) {

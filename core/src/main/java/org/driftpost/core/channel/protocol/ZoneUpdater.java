@@ -35,7 +35,8 @@ public record ZoneUpdater(ChannelContext context, Transmitter transmitter, Conta
     ZoneState state = channel.zones;
     boolean isCovered = Zones.coversAll(state.announced, ownZones);
     // A new home that the contact has confirmed as a trip zone needs no update.
-    boolean isNewHome = hasMoved(channel, ownZones) && (state.isUpdatePending() || !isCovered);
+    boolean isConfirmed = !state.isUpdatePending() && channel.session.handshakes.isEmpty();
+    boolean isNewHome = hasMoved(channel, ownZones) && !(isConfirmed && isCovered);
     state.announceZones(ownZones, clock().getNowSeconds());
     if (isNewHome || !isCovered) {
       state.startUpdate(timeouts().drawDelayedSeconds(0, MAX_UPDATE_DELAY_FACTOR), isNewHome);

@@ -32,7 +32,7 @@ public final class ZoneState {
 
   public int peer = Zones.UNKNOWN;
 
-  /** Whether {@link #peer} predates a period in which this node discarded the contact's updates. */
+  /** Whether {@link #peer} predates a period in which this node had no updates of the contact. */
   public boolean isPeerOutdated;
 
   /** When the contact sealed the packet that {@link #peer} came from. */
@@ -58,12 +58,18 @@ public final class ZoneState {
   /** For each zone that this node has left, the last address space that the contact may use. */
   int[] formerSpaces = Packet.NO_IDS;
 
+  /** The last epoch in which the contact may know an earlier home of this node, or 0. */
+  private int formerHomeEpoch;
+
   /**
    * Replaces {@link #announced} at {@code seconds}, and keeps the zones that it loses as former.
    */
   public void announceZones(int ownZones, long seconds) {
     if (ownZones == announced) {
       return;
+    }
+    if (announced != Zones.UNKNOWN && Zones.getHome(announced) != Zones.getHome(ownZones)) {
+      formerHomeEpoch = UNLIMITED_EPOCH;
     }
     IntArrayList spaces = IntArrayList.from(formerSpaces);
     if (isHomeUnconfirmed
@@ -99,6 +105,7 @@ public final class ZoneState {
       return;
     }
     cancelUpdate();
+    formerHomeEpoch = Math.min(formerHomeEpoch, Epochs.getEpoch(sealedSeconds));
     for (int index = 0; index < formerSpaces.length; index++) {
       int space = formerSpaces[index];
       int lastEpoch = Math.min(AddressSpace.getEpoch(space), Epochs.getEpoch(sealedSeconds));
@@ -122,6 +129,11 @@ public final class ZoneState {
   /** Returns whether the contact may address a zone after {@code epoch} that this node has left. */
   public boolean hasFormerZoneAfter(int epoch) {
     return Arrays.stream(formerSpaces).anyMatch(space -> AddressSpace.getEpoch(space) > epoch);
+  }
+
+  /** Returns whether the contact may know an earlier home of this node after {@code epoch}. */
+  public boolean hasFormerHomeAfter(int epoch) {
+    return formerHomeEpoch > epoch;
   }
 
   /** Returns whether a contact that has missed a move states the digest of {@code ownZones} too. */
@@ -169,7 +181,8 @@ public final class ZoneState {
   /** Writes the fields that version 4 of the channel record adds. */
   void encodeExtension(ByteBuffer output) {
     int flags = (isHomeUnconfirmed ? HOME_UNCONFIRMED : 0) | (isPeerOutdated ? PEER_OUTDATED : 0);
-    Fields.putVarints(output, flags, settledSeconds, searchStartSeconds, searchCount);
+    Fields.putVarints(
+        output, flags, settledSeconds, searchStartSeconds, searchCount, formerHomeEpoch);
   }
 
   void decodeExtension(ByteBuffer input) {
@@ -179,6 +192,7 @@ public final class ZoneState {
     settledSeconds = Fields.getLongVarint(input);
     searchStartSeconds = Fields.getLongVarint(input);
     searchCount = Fields.getVarint(input);
+    formerHomeEpoch = Fields.getVarint(input);
   }
 
   /**
@@ -188,6 +202,7 @@ public final class ZoneState {
     Arrays.setAll(
         formerSpaces,
         index -> AddressSpace.pack(UNLIMITED_EPOCH, AddressSpace.getZone(formerSpaces[index])));
+    formerHomeEpoch = formerSpaces.length > 0 ? UNLIMITED_EPOCH : 0;
     if (updateCount >= VERSION_3_UPDATE_COUNT && !isUpdatePending()) {
       startUpdate(0, true);
     }

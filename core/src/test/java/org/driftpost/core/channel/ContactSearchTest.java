@@ -1,0 +1,93 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.api.Test;
+
+/** When a node searches for a contact to which it has no pending message. */
+class ContactSearchTest extends GroupFixture {
+  @Test
+  void oldInvitationOfAMovedInviterConnectsWithoutATimeout() {
+    bob = createEndpoint();
+    String invitation = bob.getMessenger().createInvitation("alice");
+    clock.advanceSeconds(DAY_SECONDS);
+    bob.homeZone = 2;
+
+    alice.getMessenger().acceptInvitation("bob", invitation);
+    exchangeAll(MAX_ROUND_TRIPS);
+
+    assertThat(alice.getContact("bob").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+
+  @Test
+  void newInvitationStartsNoSearch() {
+    acceptInvitation();
+    clock.advanceSeconds(HOUR_SECONDS);
+
+    assertThat(listDestinations(alice)).containsExactly(0);
+  }
+
+  @Test
+  void unansweredInvitationIsSearchedForAfterTheReplyTimeout() {
+    bob = createEndpoint();
+    acceptInvitation();
+    bob.homeZone = 2;
+
+    exchangeAll(36);
+
+    assertThat(alice.getContact("bob").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+
+  @Test
+  void contactsThatBothMovedSearchAgainOnceTheFirstSearchesHaveExpired() {
+    bob = addContact("bob");
+    alice.homeZone = 1;
+    bob.homeZone = 2;
+    endpoints.forEach(TestEndpoint::takeEnvelopes);
+    clock.advanceSeconds(TTL_SECONDS);
+
+    exchangeAll(MAX_ROUND_TRIPS);
+
+    assertThat(alice.endpoint.channels.get("bob").zones.isHomeUnconfirmed).isFalse();
+  }
+
+  @Test
+  void restoredNodeFindsAContactThatHasMovedSinceTheBackup() {
+    bob = addContact("bob");
+    MemoryStorage backup = alice.storage.copy();
+    bob.homeZone = 2;
+    exchangeAll(5 * 24);
+
+    restore(alice, backup);
+    exchangeAll(MAX_ROUND_TRIPS);
+
+    assertThat(alice.getContact("bob").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+
+  @Test
+  void endedTripStartsNoHandshakeOrSearchOfAnIntroducedResponder() {
+    addContact("ben");
+    TestEndpoint cai = addContact("cai");
+    cai.tripZone = 2;
+    exchangeAll(24);
+    cai.tripZone = -1;
+    exchangeAll(2);
+    alice.getMessenger().introduceContacts("ben", "cai");
+    exchangeAll(RECEIPT_HOURS);
+
+    cai.confirmContact("ben");
+
+    assertThat(listDestinations(cai)).isEmpty();
+  }
+
+  private static List<Integer> listDestinations(TestEndpoint endpoint) {
+    return endpoint.takeEnvelopes().stream()
+        .map(envelope -> Envelope.getZone(envelope, 0))
+        .distinct()
+        .toList();
+  }
+}
