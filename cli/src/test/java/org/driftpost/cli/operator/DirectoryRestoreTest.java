@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import org.driftpost.cli.node.TestNode;
+import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.KeySchedule;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
@@ -651,6 +652,66 @@ class DirectoryRestoreTest {
     assertThat(operator.installUpdate(seized)).isEqualTo("revoked Ford");
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void mergeOfARemovalRotatesNoKeys(boolean hasSharedRotation, boolean hasRowConflict)
+      throws IOException {
+    String rows = ROWS + "Mill,-3.345,36.8,150\n";
+    operator.run("network", "update", operator.writeSpreadsheet(rows));
+    operator.enrollCourier("bus", "Mill");
+    if (hasSharedRotation) {
+      operator.run("network", "update", "--rotate-key", "--overlap=0s");
+    }
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("network", "revoke", "Ford");
+    String laterRows = hasRowConflict ? rows.replace("140", "145") : rows;
+    operator.run("network", "update", operator.writeSpreadsheet(laterRows));
+    List<Long> expectedStarts = listKeyGenerationStarts();
+    byte[] laterFile = restoreOldCopy(backup);
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS), "--remove-missing");
+
+    String notices = supplyFile(laterFile);
+
+    assertThat(listKeyGenerationStarts()).isEqualTo(expectedStarts);
+    assertThat(notices).contains("repeats").doesNotContain("switch keys");
+    assertThat(notices.contains("Mill: its code was revoked")).isEqualTo(hasRowConflict);
+  }
+
+  @Test
+  void missedFileWithARevokedCourierKeepsThePendingKeySwitch() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.enrollCourier("bus", "Ford");
+    byte[] missedFile = restoreOldCopy(backup);
+    operator.enrollCourier("bus", "Ford");
+    operator.run("network", "revoke", "bus");
+    List<Long> expectedStarts = listKeyGenerationStarts();
+
+    supplyFile(missedFile);
+
+    assertThat(listKeyGenerationStarts()).isEqualTo(expectedStarts);
+    assertThat(supplyFile(missedFile)).doesNotContain("repeats");
+  }
+
+  @Test
+  void mergeRepeatsTheRotationThatFollowedARemoval() throws IOException {
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS + "Mill,-3.345,36.8,150\n"));
+    TestNode phone = operator.createPhone("phone", "Mill");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    for (int index = 0; index < 3; index++) {
+      operator.run("network", "update", "--rotate-key");
+    }
+    int laterNumber = operator.readNetwork().getKeySchedule().getNewestNumber();
+    byte[] laterFile = restoreOldCopy(backup);
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS), "--remove-missing");
+    operator.run("network", "update", "--rotate-key");
+
+    assertThat(supplyFile(laterFile)).contains("Nodes switch keys at");
+
+    assertThat(operator.readNetwork().getKeySchedule().getNewestNumber())
+        .isGreaterThan(laterNumber);
+    assertThat(operator.installUpdate(phone)).startsWith("revoked");
+  }
+
   @Test
   void catchUpKeepsACompletedKeySwitchBeforeAPendingOne() throws IOException {
     byte[] backup = Files.readAllBytes(getStateFile());
@@ -766,6 +827,12 @@ class DirectoryRestoreTest {
     PrivateFiles.deleteTree(operator.getDirectory());
     Files.createDirectory(operator.getDirectory());
     Files.write(getStateFile(), backup);
+  }
+
+  private List<Long> listKeyGenerationStarts() throws IOException {
+    return operator.readNetwork().getKeySchedule().generations().stream()
+        .map(KeyGeneration::startSeconds)
+        .toList();
   }
 
   private static String moveFord(String rows) {

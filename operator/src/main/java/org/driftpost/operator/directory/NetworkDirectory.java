@@ -224,6 +224,10 @@ public final class NetworkDirectory implements Closeable {
             .formatted(merged.network().getSerialNumber(), signerDescription));
     merger.listRepeatedRevocations().forEach(line -> noticeListener.accept("  " + line));
     change.listRisks().forEach(line -> noticeListener.accept("  " + line));
+    if (merged.network().getKeySchedule().getNewestNumber()
+        != change.previous().network().getKeySchedule().getNewestNumber()) {
+      noticeListener.accept("  Nodes switch keys at " + change.getKeySwitchTime());
+    }
     return merged;
   }
 

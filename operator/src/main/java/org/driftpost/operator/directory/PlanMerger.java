@@ -43,6 +43,11 @@ final class PlanMerger {
     return !laterHistory.containsChange(ownHistory, item);
   }
 
+  /** Unlike {@link #isUnknownLater}, this allows for updates of releases without a history. */
+  boolean mayBeUnknownLater(String item) {
+    return !laterHistory.provesChange(ownHistory, item);
+  }
+
   boolean isChangedOnlyByOwn(String item) {
     return isUnknownLater(item) && ownHistory.containsChange(laterHistory, item);
   }

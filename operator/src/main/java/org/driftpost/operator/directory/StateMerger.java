@@ -132,6 +132,8 @@ final class StateMerger {
           && old.villageHolder() != village.villageHolder()
           && isUnknownLater(old.villageHolder())) {
         lines.add(village.name() + NEW_CODE_NOTICE);
+      } else if (old == null && !laterNumbers.contains(village.villageHolder())) {
+        lines.add(village.name() + ": its code was revoked, so its phones need a new one.");
       }
     }
     for (RelayEntry village : listRemovedVillages()) {
@@ -315,11 +317,21 @@ final class StateMerger {
   private boolean hasLostRotation() {
     int ownNumber = own.network().getKeySchedule().getNewestNumber();
     int laterNumber = later.network().getKeySchedule().getNewestNumber();
+    boolean dropsHolder =
+        !listOverriddenHolders().isEmpty()
+            || later.relays().stream().anyMatch(this::hasLostRevocation)
+            || later.couriers().stream().anyMatch(this::isRevokedByBackup);
+    // Removing a row also revokes holder numbers, but rotates no key.
+    boolean hasKeyRevocation = lostRevocations.stream().anyMatch(lost -> lost.kind() != Kind.RELAY);
     return ownNumber > laterNumber
         || (ownNumber == laterNumber && getNewestStart(own) != getNewestStart(later))
-        || !listOverriddenHolders().isEmpty()
-        || later.relays().stream().anyMatch(this::hasLostRevocation)
-        || later.couriers().stream().anyMatch(this::isRevokedByBackup);
+        || (dropsHolder && (hasKeyRevocation || mayHaveUnknownGeneration()));
+  }
+
+  /** Without one, the backup has excluded nobody from a key, and its holders have no later keys. */
+  private boolean mayHaveUnknownGeneration() {
+    KeyGeneration newest = getNewestGeneration(own);
+    return newest.number() > 0 && planMerger.mayBeUnknownLater(UpdateHistory.getItemName(newest));
   }
 
   /** {@code villageNames} maps the backup's names to those that {@code laterCouriers} use. */
@@ -369,8 +381,12 @@ final class StateMerger {
   }
 
   private static long getNewestStart(OperatorState state) {
+    return getNewestGeneration(state).startSeconds();
+  }
+
+  private static KeyGeneration getNewestGeneration(OperatorState state) {
     KeySchedule schedule = state.network().getKeySchedule().addFirstGeneration();
     List<KeyGeneration> generations = schedule.generations();
-    return generations.get(generations.size() - 1).startSeconds();
+    return generations.get(generations.size() - 1);
   }
 }

@@ -3,6 +3,7 @@ package org.driftpost.operator.directory;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -88,6 +89,12 @@ record UpdateHistory(
   boolean containsChange(UpdateHistory other, String item) {
     Long id = other.updateIdsByItem.get(item);
     return id == null || updateIds.contains(id);
+  }
+
+  /** As {@link #containsChange}, but a change that precedes {@code other} needs a common update. */
+  boolean provesChange(UpdateHistory other, String item) {
+    return containsChange(other, item)
+        && !Collections.disjoint(Set.copyOf(updateIds), other.updateIds);
   }
 
   private List<Long> mergeIds(Collection<Long> otherIds) {
