@@ -27,11 +27,8 @@ final class MergedCopies {
     /** The segment count in the last commit marker, or 0 without one. */
     int segmentCount;
 
-    /** Whether a commit in this segment ends at one of the watermarks. */
-    boolean hasWatermark;
-
-    /** Whether a commit in this segment ends at the watermark of the last copy. */
-    boolean hasLastCopyWatermark;
+    /** The watermarks at which a commit in this segment ends. */
+    final List<Long> watermarkEnds = new ArrayList<>();
 
     /** Whether a retire entry has a range, which releases up to 0.3.0 did not write. */
     boolean hasRangeEntry;
@@ -41,6 +38,10 @@ final class MergedCopies {
 
     Summary(Segment segment) {
       this.segment = segment;
+    }
+
+    boolean hasWatermark() {
+      return !watermarkEnds.isEmpty();
     }
 
     List<RetiredRange> getCommittedRanges() {
@@ -93,14 +94,16 @@ final class MergedCopies {
     long highestSequence = Collections.max(copies.commitEnds()) >> RecordIndex.OFFSET_BITS;
     // A copy of a running node can miss the watermark file, which each commit renames.
     boolean isBeyondWatermarks = newest.segment.sequence > highestSequence;
-    Summary lastCopy = findLastCopy(heads);
-    if (lastCopy != null
-        && !isBeyondWatermarks
-        && isWhole(listMembers(lastCopy), !lastCopy.hasEndMarker)
-        // Only its watermark proves that a later state was written before the last copy.
-        && heads.subList(heads.indexOf(lastCopy) + 1, heads.size()).stream()
-            .allMatch(head -> head.hasWatermark || head.hasEndMarker)) {
-      return lastCopy;
+    for (long commitEnd : List.of(copies.ownEnd(), copies.lastCopyEnd())) {
+      Summary lastCopy = findHead(heads, commitEnd);
+      if (lastCopy != null
+          && !isBeyondWatermarks
+          && isWhole(listMembers(lastCopy), !lastCopy.hasEndMarker)
+          // Only its watermark proves that a later state was written before the last copy.
+          && heads.subList(heads.indexOf(lastCopy) + 1, heads.size()).stream()
+              .allMatch(head -> head.hasWatermark() || head.hasEndMarker)) {
+        return lastCopy;
+      }
     }
     boolean endsLog = !newest.hasEndMarker && newest.segment == segments.getHead();
     if (newest.segment.sequence < highestSequence && !endsLog) {
@@ -108,7 +111,7 @@ final class MergedCopies {
       return null;
     }
     List<Summary> members = listMembers(newest);
-    if (!isWhole(members, !newest.hasEndMarker && (newest.hasWatermark || isBeyondWatermarks))) {
+    if (!isWhole(members, !newest.hasEndMarker && (newest.hasWatermark() || isBeyondWatermarks))) {
       return null;
     }
     if (!copies.diverged()) {
@@ -122,12 +125,15 @@ final class MergedCopies {
   }
 
   /** If the node ran during the copy, its log continues after the watermark. */
-  private @Nullable Summary findLastCopy(List<Summary> heads) {
-    if (copies.lastCopyEnd() == CopyWatermarks.OLDEST) {
+  private @Nullable Summary findHead(List<Summary> heads, long commitEnd) {
+    if (commitEnd == CopyWatermarks.OLDEST) {
       return heads.get(0);
     }
     return heads.stream()
-        .filter(head -> listMembers(head).stream().anyMatch(member -> member.hasLastCopyWatermark))
+        .filter(
+            head ->
+                listMembers(head).stream()
+                    .anyMatch(member -> member.watermarkEnds.contains(commitEnd)))
         .findFirst()
         .orElse(null);
   }
@@ -184,7 +190,7 @@ final class MergedCopies {
   private String describeRefusal(List<Summary> heads) {
     List<String> wholeHeadNames = new ArrayList<>();
     for (Summary head : heads) {
-      if (isWhole(listMembers(head), head.hasWatermark && !head.hasEndMarker)) {
+      if (isWhole(listMembers(head), head.hasWatermark() && !head.hasEndMarker)) {
         wholeHeadNames.add(head.segment.name);
       }
     }
@@ -256,8 +262,9 @@ final class MergedCopies {
         case EntryFormat.END -> summary.hasEndMarker = true;
         case EntryFormat.COMMIT -> {
           long commitEnd = segment.toPosition(scanner.getEnd());
-          summary.hasWatermark |= copies.commitEnds().contains(commitEnd);
-          summary.hasLastCopyWatermark |= commitEnd == copies.lastCopyEnd();
+          if (copies.commitEnds().contains(commitEnd)) {
+            summary.watermarkEnds.add(commitEnd);
+          }
           summary.segmentCount = scanner.getSegmentCount();
           summary.committedRangeCount = summary.retiredRanges.size();
         }

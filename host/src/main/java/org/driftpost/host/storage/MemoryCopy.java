@@ -7,13 +7,19 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.driftpost.core.platform.CopyWatermarks;
 import org.driftpost.core.platform.Storage;
+import org.driftpost.core.platform.Watermark;
 
 /** A copy of a store on a read-only disk. Opening a node writes, if only to drop a torn commit. */
 final class MemoryCopy implements Storage {
   private final Map<String, byte[]> contentsByName = new TreeMap<>();
+  private final Watermark watermark;
+  private CopyWatermarks copyWatermarks;
 
   MemoryCopy(Storage original) throws IOException {
+    watermark = original.readWatermark();
+    copyWatermarks = original.readCopyWatermarks();
     for (String name : original.listFiles()) {
       if (StoreSnapshot.isLogFile(name)) {
         byte[] content = new byte[Math.toIntExact(original.getSize(name))];
@@ -21,6 +27,13 @@ final class MemoryCopy implements Storage {
         contentsByName.put(name, content);
       }
     }
+  }
+
+  /** Shares the arrays of {@code original}, which each change replaces. */
+  MemoryCopy(MemoryCopy original) {
+    watermark = original.watermark;
+    copyWatermarks = original.copyWatermarks;
+    contentsByName.putAll(original.contentsByName);
   }
 
   @Override
@@ -63,6 +76,21 @@ final class MemoryCopy implements Storage {
 
   @Override
   public void syncDirectory() {}
+
+  @Override
+  public Watermark readWatermark() {
+    return watermark;
+  }
+
+  @Override
+  public CopyWatermarks readCopyWatermarks() {
+    return copyWatermarks;
+  }
+
+  @Override
+  public void discardCopyWatermarks() {
+    copyWatermarks = CopyWatermarks.NONE;
+  }
 
   private byte[] getContent(String name) {
     return contentsByName.getOrDefault(name, new byte[0]);

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** An open {@code store} directory: the node's storage, its encryption and its watermark. */
 public final class StoreFiles implements Closeable {
   private final Path directory;
-  private final @Nullable WatermarkFile watermarkFile;
+  private final boolean inMemory;
+  private final WatermarkFile watermarkFile;
   private final Storage storage;
   private final FileStorage files;
   private final @Nullable EncryptedStorage encrypted;
@@ -18,8 +19,9 @@ public final class StoreFiles implements Closeable {
       throws IOException {
     this.directory = directory;
     StoreKeys keys = keyFile == null ? null : keyFile.read();
-    watermarkFile = inMemory ? null : new WatermarkFile(directory);
-    if (watermarkFile != null && watermarkFile.hasCopiedMarker()) {
+    this.inMemory = inMemory;
+    watermarkFile = new WatermarkFile(directory, !inMemory);
+    if (!inMemory && watermarkFile.hasCopiedMarker()) {
       // That copy's nonces have no check value, so the replaced files' would override them.
       NonceCopies.deleteAll(directory);
     }
@@ -59,7 +61,12 @@ public final class StoreFiles implements Closeable {
   /** Captures the files. Call it between two calls on the node, and close the result. */
   public StoreSnapshot openSnapshot() throws IOException {
     FileStorage view = new FileStorage(files);
-    return new StoreSnapshot(view, encrypted == null ? view : encrypted.createView(view));
+    if (storage instanceof MemoryCopy memoryCopy) {
+      // The disk can hold other states, which recovery has deleted only in memory.
+      return new StoreSnapshot(view, new MemoryCopy(memoryCopy), isEncrypted());
+    }
+    return new StoreSnapshot(
+        view, encrypted == null ? view : encrypted.createView(view), isEncrypted());
   }
 
   public long getUsableDiskBytes() {
@@ -72,12 +79,12 @@ public final class StoreFiles implements Closeable {
 
   /** Returns whether the directory is a copy of the one that the node last used. */
   public boolean isRestored() {
-    return watermarkFile != null && watermarkFile.isRestored();
+    return !inMemory && watermarkFile.isRestored();
   }
 
   /** Marks the directory as the original, and so every earlier copy of it as old. */
   public void renewMarker() throws IOException {
-    if (watermarkFile != null) {
+    if (!inMemory) {
       watermarkFile.markOriginal();
     }
   }

@@ -26,10 +26,12 @@ public final class StoreSnapshot implements Closeable {
 
   private final FileStorage files;
   private final Storage storage;
+  private final boolean encrypted;
   private final Map<String, Long> sizesByName = new LinkedHashMap<>();
 
   /** Takes ownership of {@code files}, which {@code storage} reads and no call is changing. */
-  StoreSnapshot(FileStorage files, Storage storage) throws IOException {
+  StoreSnapshot(FileStorage files, Storage storage, boolean encrypted) throws IOException {
+    this.encrypted = encrypted;
     this.files = files;
     this.storage = storage;
     try {
@@ -59,7 +61,7 @@ public final class StoreSnapshot implements Closeable {
     ZipOutputStream zip = new ZipOutputStream(output);
     // Most of a store is ciphertext.
     zip.setLevel(Deflater.NO_COMPRESSION);
-    if (storage instanceof EncryptedStorage) {
+    if (encrypted) {
       zip.putNextEntry(new ZipEntry(ENCRYPTED_ENTRY));
     }
     byte[] buffer = new byte[COPY_BYTES];

@@ -1,6 +1,7 @@
 package org.driftpost.host.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.driftpost.core.platform.CopyWatermarks.UNKNOWN;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -46,7 +47,9 @@ final class WatermarkFile implements Closeable {
   private record Entry(Path path, String historyId, long commitEnd) {}
 
   private final Path directory;
+  private final boolean writable;
   private final ChangeTimeMarker changeTimeMarker;
+  private final HistoryFile historyFile;
   private Watermark watermark = Watermark.NONE;
   private CopyWatermarks copyWatermarks = CopyWatermarks.NONE;
   private final List<Entry> copies = new ArrayList<>();
@@ -63,8 +66,11 @@ final class WatermarkFile implements Closeable {
 
   private @Nullable FileChannel channel;
 
-  WatermarkFile(Path directory) throws IOException {
+  /** Unless {@code writable} is set, this changes no file, and only the getters may be called. */
+  WatermarkFile(Path directory, boolean writable) throws IOException {
     this.directory = directory;
+    this.writable = writable;
+    historyFile = new HistoryFile(directory);
     changeTimeMarker = new ChangeTimeMarker(directory);
     List<Path> candidates = PrivateFiles.listFiles(directory, PREFIX + "*");
     boolean birthTimeRecorded = !candidates.isEmpty();
@@ -107,31 +113,52 @@ final class WatermarkFile implements Closeable {
             && changeTimeMarker.isPresent()
             && !changeTimeMarker.isIntact();
     restored |= hasCopiedMarker || (!birthTimeRecorded && !changeTimeMarker.isIntact());
-    long lastCopyEnd = copies.isEmpty() ? CopyWatermarks.UNKNOWN : findLastCopyEnd();
+    HistoryFile.Content history = historyFile.readContent();
+    long lastCopyEnd = findLastCopyEnd(history.historyId());
+    long ownEnd = findOwnEnd(entries, history);
     if (restored) {
       // A tool lists the names before it copies the log, so the name's commit end is a lower bound.
       // The response to the restore covers any lost protected entry.
-      watermark =
-          lastCopyEnd == CopyWatermarks.UNKNOWN ? Watermark.NONE : new Watermark(lastCopyEnd, 0);
+      long commitEnd = ownEnd == UNKNOWN ? lastCopyEnd : Math.min(ownEnd, lastCopyEnd);
+      watermark = commitEnd == UNKNOWN ? Watermark.NONE : new Watermark(commitEnd, 0);
       file = null;
     }
     List<Long> commitEnds = entries.stream().map(Entry::commitEnd).collect(Collectors.toList());
     if (entries.size() > 1 && !copies.isEmpty()) {
-      copyWatermarks = new CopyWatermarks(commitEnds, lastCopyEnd, countHistories(entries) > 1);
+      copyWatermarks =
+          new CopyWatermarks(commitEnds, ownEnd, lastCopyEnd, countHistories(entries) > 1);
     } else if (hasCopiedMarker) {
-      copyWatermarks = new CopyWatermarks(commitEnds, CopyWatermarks.OLDEST, false);
+      copyWatermarks = new CopyWatermarks(commitEnds, UNKNOWN, CopyWatermarks.OLDEST, false);
     }
   }
 
-  /** Marking deletes all other watermark files, so each copied one is later than the original. */
-  private long findLastCopyEnd() throws IOException {
-    String historyId = new HistoryFile(directory).readHistoryId();
+  /**
+   * Returns the end of the directory's own state, if the history file names no copied one. The last
+   * copy can be of that same state, and then leaves the own watermark file in place.
+   */
+  private long findOwnEnd(List<Entry> entries, HistoryFile.Content history) {
+    long ownEnd = UNKNOWN;
+    for (Entry entry : entries) {
+      if (!entry.historyId().equals(history.historyId())) {
+        continue;
+      }
+      if (!copies.contains(entry)) {
+        ownEnd = entry.commitEnd();
+      } else if (entry.commitEnd() >= history.commitEnd()) {
+        return UNKNOWN;
+      }
+    }
+    return ownEnd;
+  }
+
+  /** The history file's end cannot rank copies, since a tool can skip that file. */
+  private long findLastCopyEnd(String historyId) {
     boolean hasOneHistory = countHistories(copies) == 1;
     return copies.stream()
         .filter(copy -> hasOneHistory || copy.historyId().equals(historyId))
         .map(Entry::commitEnd)
         .max(Comparator.naturalOrder())
-        .orElse(CopyWatermarks.UNKNOWN);
+        .orElse(UNKNOWN);
   }
 
   private static long countHistories(List<Entry> entries) {
@@ -196,6 +223,7 @@ final class WatermarkFile implements Closeable {
         channel.force(false);
         PrivateFiles.syncDirectory(directory);
       }
+      historyFile.overwriteContent(describeHistory());
     } catch (IOException ignored) {
       // The commit is durable, and a full disk must not undo it. The next commit tries again.
     }
@@ -227,7 +255,11 @@ final class WatermarkFile implements Closeable {
     }
     copyWatermarks = CopyWatermarks.NONE;
     restored = false;
-    new HistoryFile(directory).writeHistoryId(identity + suffix);
+    historyFile.replaceContent(describeHistory());
+  }
+
+  private HistoryFile.Content describeHistory() {
+    return new HistoryFile.Content(identity + suffix, watermark.commitEnd());
   }
 
   @Override
@@ -242,9 +274,13 @@ final class WatermarkFile implements Closeable {
   }
 
   private String describeIdentity(Path candidate) throws IOException {
-    // Without birth times Java reports the modification time, which this turns into 0.
-    Files.setLastModifiedTime(candidate, FileTime.fromMillis(0));
-    long birthMicros = readBirthMicros(candidate);
+    // Without birth times Java reports the modification time. Setting it rules out a coincidence.
+    if (writable) {
+      Files.setLastModifiedTime(candidate, FileTime.fromMillis(0));
+    }
+    long modifiedMicros = Files.getLastModifiedTime(candidate).to(TimeUnit.MICROSECONDS);
+    long reportedMicros = readBirthMicros(candidate);
+    long birthMicros = reportedMicros == modifiedMicros ? 0 : reportedMicros;
     long directoryMicros = birthMicros == 0 ? 0 : readBirthMicros(directory);
     Object inode = Files.getAttribute(candidate, "unix:ino");
     return PREFIX + inode + "-" + birthMicros + "-" + directoryMicros + "-";

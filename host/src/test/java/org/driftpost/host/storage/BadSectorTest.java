@@ -237,7 +237,7 @@ class BadSectorTest {
 
   private static void writeArchiveWithReadErrors(FileStorage files, long end) throws IOException {
     try (FileStorage view = new FailingFileStorage(files, ".*", SECTOR_BYTES, end);
-        StoreSnapshot snapshot = new StoreSnapshot(view, view)) {
+        StoreSnapshot snapshot = new StoreSnapshot(view, view, false)) {
       snapshot.writeArchive(OutputStream.nullOutputStream());
     }
   }

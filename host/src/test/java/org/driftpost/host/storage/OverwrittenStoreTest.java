@@ -103,6 +103,92 @@ class OverwrittenStoreTest {
     }
   }
 
+  @CartesianTest
+  void repeatedBackupOverAnUnchangedNodeOpensWithItsLastState(
+      @CartesianTest.Enum CopyTool tool, @Values(booleans = {false, true}) boolean abandoned)
+      throws Exception {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      createStore(tool.ordinal() * SEED_COUNT + seed, false);
+      changeStore();
+      copyFiles(tool.script, "node", "first");
+      changeStore();
+      copyFiles(tool.script, "node", "backup");
+      if (abandoned) {
+        copyFiles(tool.script, "first", "node");
+      }
+      List<String> records = changeStore();
+      copyFiles(tool.script, "node", "backup");
+
+      copyFiles(tool.script, "backup", "node");
+      assertThat(readDamagedRegionCount("node")).isZero();
+      assertRecords("node", records);
+    }
+  }
+
+  @Test
+  void copyWithoutAHistoryFileReplacesTheStateThatItOverwrites() throws Exception {
+    createStore(0, false);
+    List<String> records = insertRecords(5);
+    copyFiles(CopyTool.CP_ARCHIVE.script + "; rm $2/.history", "node", "copy");
+    insertRecords(40);
+
+    copyFiles(CopyTool.CP_ARCHIVE.script, "copy", "node");
+
+    assertRecords("node", records);
+  }
+
+  @Test
+  void checkedBackupOpensWithALaterIncrementalCopy() throws Exception {
+    createStore(0, false);
+    insertRecords(5);
+    copyFiles(CopyTool.CP_ARCHIVE.script, "node", "backup");
+    runCommand("backup");
+    // The check is later than the node's files, and earlier than its next commit.
+    copyFiles("find $1 -exec touch -d @1 {} +; find $2 -exec touch -d @2 {} +", "node", "backup");
+    List<String> records;
+    try (StoreFiles files = openFiles("node")) {
+      RecordStore store = RecordStore.open(files.getStorage(), NodeListener.NONE);
+      store.remove(store.listIds(RecordType.INBOX)[0]);
+      store.eraseDeadRecords();
+      records = listRecords(store);
+    }
+
+    copyFiles("cp -au $1/. $2", "node", "backup");
+
+    copyFiles(REPLACE_SCRIPT, "backup", "restored");
+    assertRecords("restored", records);
+  }
+
+  @CartesianTest
+  void readOnlyBackupOpensAndExportsItsLastCopy(
+      @IntRangeSource(from = 0, to = SEED_COUNT) int seed,
+      @Values(booleans = {false, true}) boolean encrypted)
+      throws Exception {
+    createStore(seed, encrypted);
+    String script = CopyTool.CP_ARCHIVE.script;
+    changeStore();
+    copyFiles(script, "node", "first");
+    changeStore();
+    changeStore();
+    copyFiles(script, "node", "backup");
+    copyFiles(script, "first", "node");
+    List<String> records = changeStore();
+    copyFiles(script, "node", "backup");
+    Map<Path, Integer> hashes = hashFiles("backup");
+
+    try (StoreFiles files = StoreFiles.open(directory.resolve("backup"), wrapper, true);
+        StoreFiles restored = StoreFiles.create(directory.resolve("restored"), null)) {
+      assertThat(listRecords(RecordStore.open(files.getStorage(), NodeListener.NONE)))
+          .isEqualTo(records);
+      Backup backup = new Backup(Backup.createArchive(files));
+      assertThat(backup.isFromEncryptedStore()).isEqualTo(encrypted);
+      backup.extractFiles(restored.getStorage());
+    }
+
+    assertThat(hashFiles("backup")).isEqualTo(hashes);
+    assertRecords("restored", records);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void backupOfAnAbandonedHistoryIsReplaced(boolean encrypted) throws Exception {
@@ -300,8 +386,11 @@ class OverwrittenStoreTest {
     copyFiles("cp -al $1/. $2", "node", "snapshot");
     insertRecords(3);
 
+    copyFiles("cp -a --remove-destination $1/. $2", "snapshot", "node");
+
     assertThat(readDamagedRegionCount("snapshot")).isZero();
     assertRecords("snapshot", records);
+    assertRecords("node", records);
   }
 
   @Test
