@@ -35,6 +35,70 @@ class GroupLossTest extends GroupFixture {
     assertThat(alice.getMessenger().findSentMessage(messageId).refusedCount()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendKeepsWhichDeviceHasAcknowledged(boolean newDeviceHasIt) {
+    TestEndpoint absent = addContact("absent");
+    createGroup(false, "ben", "absent");
+    long messageId = alice.send("group", "once");
+    exchangeAll(newDeviceHasIt ? 0 : RECEIPT_HOURS, absent);
+    endpoints.remove(ben);
+    clock.advanceSeconds(HOUR_SECONDS);
+    TestEndpoint device = createEndpoint();
+    device.getMessenger().acceptInvitation("alice", alice.getMessenger().replaceContact("ben"));
+    MemoryStorage backup = device.storage.copy();
+    exchangeAll(3, absent);
+    acceptGroup(device);
+    exchangeAll(4 * 24, absent);
+    long resendId = alice.getMessenger().resendMessage(messageId);
+    exchangeAll(RECEIPT_HOURS);
+    alice.restart();
+
+    restore(device, backup);
+    exchangeAll(3 * RECEIPT_HOURS);
+
+    assertThat(alice.getMessenger().findSentMessage(resendId).refusedCount())
+        .isEqualTo(newDeviceHasIt ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendRemembersAMemberThatWasRemovedAfterTheExpiry(boolean announceOnly) {
+    TestEndpoint other = addContact("other");
+    createGroup(announceOnly, "ben", "other");
+    long messageId = alice.send("group", "for both");
+    exchangeAll(4 * 24, ben, other);
+    setMembers("other");
+    long resendId = alice.getMessenger().resendMessage(messageId);
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(listStates(alice, resendId)).containsExactly("ben UNCONFIRMED", "other DELIVERED");
+
+    setMembers("ben", "other");
+    exchangeAll(RECEIPT_HOURS);
+    alice.getMessenger().resendMessage(resendId);
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(ben.receiveTexts()).containsExactly("for both");
+    assertThat(other.receiveTexts()).containsExactly("for both");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberThatAnEarlierSendMayHaveReachedIsNotCancelled(boolean announceOnly) {
+    TestEndpoint other = addContact("other");
+    createGroup(announceOnly, "ben", "other");
+    long messageId = alice.send("group", "for both");
+    ben.fetch(alice.takeEnvelopes());
+    assertThat(ben.receiveTexts()).containsExactly("for both");
+    exchangeAll(4 * 24, ben, other);
+    long resendId = alice.getMessenger().resendMessage(messageId);
+    alice.restart();
+
+    setMembers("other");
+
+    assertThat(listStates(alice, resendId)).contains("ben UNCONFIRMED");
+  }
+
   @Test
   void mergedContactReportsALostTeamMessage() {
     TestEndpoint dispatcher = addContact("dispatcher");

@@ -76,10 +76,13 @@ public record GroupSender(
       return entry;
     }
     GroupProgress previous = original.getProgress();
-    GroupProgress progress = new GroupProgress();
+    GroupProgress progress = previous.createSuccessor(original.hasAnyFlag(OutboxEntry.LEFT));
     for (int index : previous.listRecipients()) {
       if (previous.isHeld(index) || entry.getProgress().isRecipient(index)) {
         progress.addRecipient(index);
+      } else {
+        // It went after the expiry or its refusal, and so was not dropped.
+        progress.dropRecipient(index);
       }
       if (previous.isHeld(index)) {
         progress.markAnswered(index, true);
@@ -89,16 +92,12 @@ public record GroupSender(
     for (int index : previous.listDropped()) {
       if (!progress.isRecipient(index)) {
         progress.dropRecipient(index);
-        if (previous.isSent(index)) {
-          progress.markSent(index);
-        }
       }
     }
     if (progress.listOutstanding().length == 0) {
       throw MessageComposer.createBlocked(
           channel, "each present member that it was for has the message");
     }
-    progress.orderKey = previous.orderKey;
     entry.setProgress(progress);
     entry.repeatMessage(original);
     return entry;

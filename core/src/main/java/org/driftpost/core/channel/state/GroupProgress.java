@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.wire.Fields;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ public final class GroupProgress {
   private static final int AWAITS_ROSTER = 1;
   private static final int HAS_EXTENSION = 2;
   private static final int HAS_LATER_DEVICES = 4;
+  private static final int HAS_EARLIER_SENDS = 8;
 
   /** The limit of a stored list. The losses of further devices are not reported. */
   private static final int MAX_LATER_DEVICE_COUNT = 255;
@@ -52,6 +54,22 @@ public final class GroupProgress {
   private final BitSet covered = new BitSet();
 
   private final BitSet dropped = new BitSet();
+
+  /** In a resend, those that an earlier send may have reached. */
+  private final BitSet sentEarlier = new BitSet();
+
+  /**
+   * Returns the progress of a resend, without recipients; {@code hasLeft} if an envelope of this
+   * send has left.
+   */
+  public GroupProgress createSuccessor(boolean hasLeft) {
+    GroupProgress successor = new GroupProgress();
+    successor.orderKey = orderKey;
+    successor.laterDeviceHashes = laterDeviceHashes;
+    Stream.of(sentEarlier, sent, delivered, refused, hasLeft ? covered : new BitSet())
+        .forEach(successor.sentEarlier::or);
+    return successor;
+  }
 
   public int[] listRecipients() {
     return recipients.stream().toArray();
@@ -149,6 +167,7 @@ public final class GroupProgress {
   public void dropRecipient(int index) {
     recipients.clear(index);
     dropped.set(index);
+    sent.set(index, sent.get(index) || sentEarlier.get(index));
   }
 
   /** Returns whether the message may have reached a member that is no longer a recipient. */
@@ -207,7 +226,7 @@ public final class GroupProgress {
   public int getMaxEncodedBytes() {
     int setBytes =
         Fields.MAX_VARINT_BYTES + Math.max(getIndexLimit(), sent.length()) / Byte.SIZE + 1;
-    return 8 + 1 + 6 * setBytes + 2 + (excludedIds.length + laterDeviceHashes.length) * Long.BYTES;
+    return 8 + 1 + 7 * setBytes + 2 + (excludedIds.length + laterDeviceHashes.length) * Long.BYTES;
   }
 
   void encode(ByteBuffer output) {
@@ -218,7 +237,8 @@ public final class GroupProgress {
             (byte)
                 ((awaitsRoster ? AWAITS_ROSTER : 0)
                     | (hasExtension ? HAS_EXTENSION : 0)
-                    | (laterDeviceHashes.length > 0 ? HAS_LATER_DEVICES : 0)));
+                    | (laterDeviceHashes.length > 0 ? HAS_LATER_DEVICES : 0)
+                    | (sentEarlier.isEmpty() ? 0 : HAS_EARLIER_SENDS)));
     for (BitSet set : getSets()) {
       encodeSet(output, set);
     }
@@ -228,6 +248,9 @@ public final class GroupProgress {
     }
     if (laterDeviceHashes.length > 0) {
       Fields.putLongList(output, laterDeviceHashes);
+    }
+    if (!sentEarlier.isEmpty()) {
+      encodeSet(output, sentEarlier);
     }
   }
 
@@ -251,6 +274,9 @@ public final class GroupProgress {
     }
     if ((flags & HAS_LATER_DEVICES) != 0) {
       progress.laterDeviceHashes = Fields.getLongList(input);
+    }
+    if ((flags & HAS_EARLIER_SENDS) != 0) {
+      progress.sentEarlier.or(decodeSet(input));
     }
     return progress;
   }

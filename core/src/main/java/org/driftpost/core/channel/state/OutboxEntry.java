@@ -144,9 +144,11 @@ public final class OutboxEntry extends MessageEntry {
 
   /** Returns whether the message went to the current device of {@code contact}, if to any. */
   public boolean isForCurrentDevice(Channel contact) {
+    // A resend to a group keeps the acknowledgments of the earlier sends.
+    long sentSeconds = progress == null ? createdSeconds : getWrittenSeconds();
     return (progress != null && progress.hasLaterDevice(contact.getDeviceHash()))
         || contact.deviceHistory.isCurrentDeviceAt(
-            Math.max(createdSeconds, redirectedSeconds), contact.getDeviceHash());
+            Math.max(sentSeconds, redirectedSeconds), contact.getDeviceHash());
   }
 
   public void copyPosition(OutboxEntry other) {
