@@ -58,6 +58,25 @@ public record ListSubscriber(
     return outcome;
   }
 
+  /**
+   * Gives {@code sender} the list if its owner is a removed contact with the same device, whose
+   * block an invitation has overridden. The scan saves the group.
+   */
+  void adoptList(Channel sender, long listId) {
+    byte[] key = sender.session.peerStaticKey;
+    for (Channel channel : groups().getAll()) {
+      Group list = channel.getGroup();
+      Channel owner = list.announceOnly && list.id == listId ? channels().find(list.ownerId) : null;
+      if (key != null && owner != null && owner.blocksDevice(key)) {
+        list.ownerId = sender.id;
+        getOwner(list).contactId = sender.id;
+        channels().markChanged(channel);
+        groups().requestScan();
+        return;
+      }
+    }
+  }
+
   /** Tells an owner that has restored a backup what it may have forgotten. */
   void markDueItems(Group list) {
     Channel owner = channels().find(list.ownerId);

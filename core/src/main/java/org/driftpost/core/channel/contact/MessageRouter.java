@@ -47,6 +47,9 @@ public record MessageRouter(
   @Override
   public Outcome handlePacket(ReceiveChain chain, Packet packet) {
     Channel sender = chain.channel;
+    if (getGroupId(packet) != 0 && findGroup(sender, packet) == null) {
+      subscriber.adoptList(sender, getGroupId(packet));
+    }
     Outcome outcome = route(sender, packet);
     Channel channel = findGroup(sender, packet);
     if (channel != null && channel.isTeam() && !channel.suspended && packet.group != null) {
