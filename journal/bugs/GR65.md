@@ -6,8 +6,8 @@
 
 **Cause.** An introduction lists the subject's replaced keys, and the recipient applies them to the contact that has one.
 
-**Fix.** Partial. If the introducer omitted a key that another of its contacts now has, a recipient that still has Bob at that key would go on writing to Dave. So the recipient decides: it ignores the key if its own name for that device is also the name in a team of the introducer, and is not the introduced name. Without such a team, nothing tells it that Dave is not its own name for Bob.
+**Fix.** The introduction marks each key that is now another contact's, with a hash of that contact's name. The recipient's contact is offered the new phone only if it has the introduced name. With the other name it is left alone, and with a third it is held by the report, so no confirmation sends messages to the wrong person. Omitting the key was rejected: a recipient that still has Bob at that key would go on writing to Dave. A first fix compared the names in a roster, and caused [GR77](GR77.md).
 
-**Cost.** The offer needs the owner's acceptance. A phone that is wiped before it is passed on has a new key.
+**Cost.** 14 bytes in such an introduction. A recipient that knows the reused phone can test guesses of the introducer's name for it. Under a third name, the owner declines the report, or removes the contact. Both ends need 0.4.0.
 
-**Test.** `StolenDeviceTest.introductionLeavesTheNextHolderOfAReplacedDeviceAlone` and `introductionReplacesAReusedDeviceThatIsStillItsFormerHoldersContact`. `introductionLeavesANextHolderOutsideTeamsAlone` shows the remainder, and is expected to fail.
+**Test.** `StolenDeviceTest`, `introduction_offers_bob_as_dave.py`.

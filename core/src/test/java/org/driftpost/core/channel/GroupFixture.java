@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
@@ -104,6 +105,11 @@ abstract class GroupFixture extends EndpointPairFixture {
 
   /** Returns the envelope for {@code recipient} as release 0.3.0 seals it. */
   static byte[] removeMergeTag(TestEndpoint recipient, byte[] envelope) {
+    return rewritePacket(recipient, envelope, packet -> packet.mergesContacts = false);
+  }
+
+  /** Returns the envelope sealed again after {@code editor}, if it is for {@code recipient}. */
+  static byte[] rewritePacket(TestEndpoint recipient, byte[] envelope, Consumer<Packet> editor) {
     recipient.fetch(List.of());
     AddressTable.Match match = recipient.endpoint.addresses.find(Envelope.getAddress(envelope, 0));
     if (match == null) {
@@ -115,7 +121,7 @@ abstract class GroupFixture extends EndpointPairFixture {
         Siv.open(key, header, Arrays.copyOfRange(envelope, header.length, envelope.length));
     long expirySeconds = Envelope.getExpirySeconds(envelope, 0);
     Packet packet = Packet.decode(ByteBuffer.wrap(plaintext), expirySeconds);
-    packet.mergesContacts = false;
+    editor.accept(packet);
     ByteBuffer output = ByteBuffer.allocate(plaintext.length);
     packet.encode(output, expirySeconds);
     return org.bouncycastle.util.Arrays.concatenate(header, Siv.seal(key, header, output.array()));

@@ -3,11 +3,16 @@ package org.driftpost.core.channel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Alice restores a backup that holds only her invitation to ben. */
 class HolderKeyTest extends GroupFixture {
@@ -106,6 +111,201 @@ class HolderKeyTest extends GroupFixture {
 
     assertThat(alice.getMessenger().listContacts()).isEmpty();
     assertThat(ben.receiveTexts()).isEmpty();
+  }
+
+  @Test
+  void holderCannotStateTheKeyOfAnotherContact() {
+    restore(alice, backup);
+    addContact("cai");
+    long caiId = alice.getContact("cai").id();
+    byte[] caiKey = alice.endpoint.channels.get("cai").session.peerStaticKey;
+
+    alice.fetch(
+        takeStatements(ben, packet -> System.arraycopy(caiKey, 0, packet.body, 0, caiKey.length)));
+
+    assertThat(alice.getContact("cai").id()).isEqualTo(caiId);
+    assertThat(alice.getContact("cai").problem()).isNull();
+    assertThat(alice.getContact("ben").state()).isEqualTo(Contact.State.INVITED);
+  }
+
+  @Test
+  void statementIsNotValidForAnotherInvitation() {
+    restore(alice, backup);
+    String secondInvitation = alice.getMessenger().createInvitation("cai");
+    MemoryStorage secondBackup = alice.storage.copy();
+    TestEndpoint cai = createEndpoint();
+    cai.getMessenger().acceptInvitation("alice", secondInvitation);
+    exchangeAll(5 * 24, ben);
+    restore(alice, secondBackup);
+    List<byte[]> bodies = new ArrayList<>();
+    takeStatements(cai, packet -> bodies.add(packet.body));
+
+    alice.fetch(takeStatements(ben, packet -> packet.body = bodies.get(0)));
+
+    assertThat(alice.getContact("ben").state()).isEqualTo(Contact.State.INVITED);
+  }
+
+  @Test
+  void blockedHolderStaysBlocked() {
+    restore(alice, backup);
+    TestEndpoint cai = addContact("cai");
+    connect(cai, "cai", ben, "ben");
+    cai.getMessenger().introduceContacts("alice", "ben");
+    exchangeAll(2);
+    long blockedId = alice.getContact("ben-2").id();
+    alice.getMessenger().removeContact("ben-2");
+
+    ben.send("alice", "from the blocked device");
+    exchangeAll(3 * RECEIPT_HOURS);
+
+    assertThat(alice.getContact("ben").state()).isEqualTo(Contact.State.INVITED);
+    assertThat(alice.getMessenger().listBlockedContacts())
+        .map(Contact::id)
+        .containsExactly(blockedId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondHolderDoesNotTakeTheContact(boolean getsRejection) {
+    TestEndpoint cai = createEndpoint();
+    long aliceId = cai.getMessenger().acceptInvitation("alice", invitation);
+    if (getsRejection) {
+      exchangeAll(4);
+      assertThat(cai.getContact("alice").problem()).isEqualTo(Contact.Problem.INVITATION_USED);
+      connectByTeam(cai, "cai");
+    } else {
+      cai.getMessenger().removeContact("alice");
+      cai.getMessenger().unblockContact(aliceId);
+    }
+    exchangeAll(5 * 24);
+    restore(alice, backup);
+
+    cai.send("alice", "from cai");
+    exchangeAll(3 * RECEIPT_HOURS);
+
+    assertThat(alice.getContact("ben").state()).isEqualTo(Contact.State.INVITED);
+    assertThat(alice.getContact("ben").problem()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7})
+  void holderThatATeamHasConnectedIsOfferedForItsInvitation(int delayDays) {
+    restore(alice, backup);
+    connectByTeam(ben, "ben");
+    exchangeAll(delayDays * 24);
+    ben.send("alice", "to the team's contact");
+    alice.send("ben", "private");
+    exchangeAll(RECEIPT_HOURS);
+    alice.restart();
+    assertThat(alice.getContact("ben").problem()).isEqualTo(Contact.Problem.RECONNECT_REQUESTED);
+    assertThat(ben.receiveTexts()).isEmpty();
+
+    alice.confirmContact("ben");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(ben.receiveTexts()).containsExactly("private");
+    assertThat(describeInbox(alice)).containsExactly("ben: to the team's contact");
+    assertThat(alice.getMessenger().findContact("ben-2")).isEqualTo(alice.getContact("ben"));
+    assertThat(alice.getContact("ben").problem()).isNull();
+  }
+
+  @Test
+  void declineOfAHolderThatIsAnotherContactKeepsBoth() {
+    restore(alice, backup);
+    connectByTeam(ben, "dawa");
+    alice.send("ben", "private");
+
+    alice.getMessenger().declineContact(alice.getContact("ben").id());
+    // The holder states its key after a day without an answer.
+    ben.send("alice", "from dawa");
+    exchangeAll(30, alice);
+    exchangeAll(2);
+    assertThat(alice.getContact("ben").problem()).isNull();
+    TestEndpoint device = replaceDevice("ben");
+    exchangeAll(4);
+
+    assertThat(describeInbox(alice)).containsExactly("dawa: from dawa");
+    assertThat(device.receiveTexts()).containsExactly("private");
+    assertThat(ben.receiveTexts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removedHolderIsBlockedAndStaysUnconfirmed(boolean declines) {
+    restoreAndReconnect();
+    long benId = alice.getContact("ben").id();
+    if (declines) {
+      alice.getMessenger().declineContact(benId);
+    } else {
+      alice.getMessenger().removeContact("ben");
+    }
+    alice.restart();
+    connectByTeam(ben, "ben");
+    ben.send("group", "from the blocked device");
+    alice.send("group", "to the team");
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(alice.receiveTexts()).isEmpty();
+    assertThat(ben.receiveTexts()).isEmpty();
+
+    alice.getMessenger().unblockContact(benId);
+    alice.send("ben", "private");
+    exchangeAll(4);
+    assertThat(ben.receiveTexts()).isEmpty();
+    alice.confirmContact("ben");
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(ben.receiveTexts()).containsExactly("private");
+  }
+
+  @Test
+  void firstInvitationIsRecoveredAfterASecond() {
+    connect(alice, "alice", ben, "ben 2");
+    exchangeAll(5 * 24);
+    ben.restart();
+
+    assertRestoreRecovers();
+  }
+
+  @Test
+  void secondInvitationIsRecoveredAfterTheRemovalOfTheFirstContact() {
+    alice.getMessenger().removeContact("ben");
+    String secondInvitation = alice.getMessenger().createInvitation("ben");
+    MemoryStorage secondBackup = alice.storage.copy();
+    ben.getMessenger().acceptInvitation("alice", secondInvitation);
+    exchangeAll(5 * 24);
+    restore(alice, secondBackup);
+    ben.send("alice", "after the restore");
+    exchangeAll(3 * RECEIPT_HOURS);
+
+    alice.confirmContact("ben");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(alice.receiveTexts()).containsExactly("after the restore");
+  }
+
+  /** Makes a new endpoint create a team of alice and {@code member}, which both accept. */
+  private void connectByTeam(TestEndpoint member, String memberName) {
+    TestEndpoint creator = createEndpoint();
+    connect(creator, "office", alice, "alice");
+    connect(creator, "office", member, memberName);
+    creator.getMessenger().createGroup("group", List.of("alice", memberName), false);
+    exchangeAll(2);
+    endpoints.forEach(GroupFixture::acceptGroup);
+    exchangeAll(RECEIPT_HOURS);
+  }
+
+  /** Returns the envelopes that {@code holder} sends after a day without an answer, edited. */
+  private List<byte[]> takeStatements(TestEndpoint holder, Consumer<Packet> editor) {
+    holder.send("alice", "unanswered");
+    holder.takeEnvelopes();
+    clock.advanceSeconds(DAY_SECONDS + HOUR_SECONDS);
+    alice.runDueTasks();
+    List<Packet> packets = new ArrayList<>();
+    List<byte[]> envelopes =
+        holder.takeEnvelopes().stream()
+            .map(envelope -> rewritePacket(alice, envelope, editor.andThen(packets::add)))
+            .toList();
+    assertThat(packets).hasSize(1);
+    return envelopes;
   }
 
   private void restoreAndReconnect() {

@@ -6,8 +6,8 @@ import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An earlier decision or another team must not undo what a node knows of a replaced device. */
 class StolenDeviceTest extends GroupFixture {
@@ -84,19 +84,198 @@ class StolenDeviceTest extends GroupFixture {
     assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"dawa, 0", "Dawa, 0", "dawa, 7"})
+  void introductionLeavesANextHolderOutsideTeamsAlone(String holderName, int delayDays) {
+    replaceDevice("ben");
+    connect(alice, "alice", ben, "dawa");
+    connect(ben, holderName, cai, "cai");
+
+    alice.getMessenger().introduceContacts("ben", "cai");
+    exchangeAll(delayDays * 24, cai);
+    exchangeAll(2);
+
+    assertThat(cai.getContact(holderName).problem()).isNull();
+    assertThat(cai.getContact("ben").state()).isEqualTo(Contact.State.INTRODUCED);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "without a roster, the recipient does not know that the introducer reuses the device",
-      withExceptions = AssertionError.class)
-  void introductionLeavesANextHolderOutsideTeamsAlone() {
+  void introductionOfARenamedMemberHoldsItsReplacedDevice() {
+    createGroup(false, "ben", "cai");
+    alice.getMessenger().leaveGroup(alice.getContact("group").id());
+    exchangeAll(RECEIPT_HOURS);
+    alice.getMessenger().renameContact(alice.getContact("ben").id(), "Ben Mollel");
+    replaceDevice("Ben Mollel");
+
+    alice.getMessenger().introduceContacts("Ben Mollel", "cai");
+    exchangeAll(2);
+
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thiefsReplacementOfAMemberGetsNothingOnceItIsAContact(boolean byTeam) {
+    TestEndpoint dawa = addContact("dawa");
+    createGroup(false, "ben", "cai", "dawa");
+    cai.getMessenger().replaceContact("alice");
+    TestEndpoint mallory = replaceDevice("ben");
+    connect(dawa, "dawa", mallory, "mallory");
+    exchangeAll(2);
+    acceptGroup(mallory);
+    dawa.send("group", "carries the new digest");
+    exchangeAll(2 * RECEIPT_HOURS);
+    cai.send("group", "waiting");
+    if (byTeam) {
+      dawa.getMessenger().createGroup("football", List.of("cai", "mallory"), false);
+      exchangeAll(2);
+      cai.confirmContact("football");
+      mallory.confirmContact("football");
+    } else {
+      connect(cai, "cai 2", mallory, "mallory");
+    }
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(cai.getContact("mallory").state()).isEqualTo(Contact.State.ESTABLISHED);
+    cai.restart();
+
+    cai.send("group", "confidential");
+    exchangeAll(2);
+
+    assertThat(dawa.receiveTexts()).contains("waiting", "confidential");
+    assertThat(mallory.receiveTexts()).containsExactly("carries the new digest");
+  }
+
+  @Test
+  void introductionLeavesABlockedNextHolderAlone() {
     replaceDevice("ben");
     connect(alice, "alice", ben, "dawa");
     connect(ben, "dawa", cai, "cai");
+    cai.getMessenger().removeContact("dawa");
 
     alice.getMessenger().introduceContacts("ben", "cai");
     exchangeAll(2);
 
-    assertThat(cai.getContact("dawa").problem()).isNull();
+    assertThat(cai.getMessenger().listContacts()).map(Contact::name).contains("ben");
+  }
+
+  @Test
+  void reusedDeviceUnderAThirdNameIsHeldWithoutAnOffer() {
+    replaceDevice("ben");
+    connect(alice, "alice", ben, "dawa");
+    connect(ben, "neighbor", cai, "cai");
+
+    alice.getMessenger().introduceContacts("ben", "cai");
+    exchangeAll(2);
+
+    assertThat(cai.getContact("neighbor").problem())
+        .isEqualTo(Contact.Problem.REPLACEMENT_REPORTED);
+    assertThat(cai.getContact("ben").state()).isEqualTo(Contact.State.INTRODUCED);
+  }
+
+  @Test
+  void introductionWithTheLongestNameAndThreeReusedDevicesIsRepeated() {
+    for (TestEndpoint device = ben; endpoints.size() < 6; ) {
+      TestEndpoint nextDevice = replaceDevice("ben");
+      connect(alice, "alice", device, "holder " + endpoints.size());
+      device = nextDevice;
+    }
+    connect(ben, "holder 4", cai, "cai");
+    String name = "क".repeat(64);
+    alice.getMessenger().renameContact(alice.getContact("ben").id(), name);
+
+    alice.getMessenger().introduceContacts(name, "cai");
+    exchangeAll(7 * 24, cai);
+    exchangeAll(2);
+
+    assertThat(cai.getMessenger().listContacts())
+        .hasSize(3)
+        .allMatch(contact -> contact.problem() == null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void introductionOffersANewDeviceThatIsAlreadyAContact(boolean isPending, boolean peerAccepts) {
+    connect(ben, "ben", cai, "cai");
+    TestEndpoint newPhone = replaceDevice("ben");
+    if (isPending) {
+      TestEndpoint introducer = createEndpoint();
+      connect(introducer, "eli", cai, "cai");
+      connect(introducer, "eli", newPhone, "ben new");
+      introducer.getMessenger().introduceContacts("ben new", "cai");
+      exchangeAll(2);
+    } else {
+      connect(newPhone, "ben new", cai, "cai");
+    }
+    alice.getMessenger().introduceContacts("ben", "cai");
+    exchangeAll(2);
+    if (isPending && peerAccepts) {
+      newPhone.confirmContact("cai");
+      exchangeAll(2);
+    }
+    cai.send("ben", "waiting");
+    cai.restart();
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
+
+    cai.confirmContact("ben");
+    if (isPending && !peerAccepts) {
+      newPhone.confirmContact("cai");
+    }
+    newPhone.send("cai", "from the new phone");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(cai.getMessenger().findContact("ben")).isEqualTo(cai.getContact("ben new"));
+    assertThat(newPhone.receiveTexts()).containsExactly("waiting");
+    assertThat(cai.receiveTexts()).containsExactly("from the new phone");
+    assertThat(ben.receiveTexts()).isEmpty();
+  }
+
+  @Test
+  void delayedOfferIsNotDroppedForTheDeclinedReportOfAnEarlierDevice() {
+    connect(ben, "ben", cai, "cai");
+    reportReplacement(alice, "ben", "cai");
+    exchangeAll(RECEIPT_HOURS);
+    declineReplacementOfBen();
+    replaceDevice("ben")
+        .getMessenger()
+        .acceptInvitation("cai", cai.getMessenger().replaceContact("ben"));
+    exchangeAll(4);
+    replaceDevice("ben");
+
+    alice.getMessenger().introduceContacts("ben", "cai");
+    exchangeAll(7 * 24, cai);
+    exchangeAll(2);
+
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void additionOfABlockedCreatorGetsNothingUntilTheUnblock(boolean isContact) {
+    TestEndpoint mallory = addContact("mallory");
+    if (isContact) {
+      connect(mallory, "mallory", cai, "cai");
+    }
+    createGroup(false, "ben", "cai");
+    long creatorId = cai.getContact("alice").id();
+    cai.getMessenger().removeContact("alice");
+    setMembers("ben", "cai", "mallory");
+    exchangeAll(2);
+    acceptGroup(mallory);
+    ben.send("group", "carries the new digest");
+    exchangeAll(2 * RECEIPT_HOURS);
+    assertThat(listMemberNames(cai)).contains("mallory");
+    cai.restart();
+
+    cai.send("group", "confidential");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(ben.receiveTexts()).contains("confidential");
+    assertThat(mallory.receiveTexts()).doesNotContain("confidential");
+
+    cai.getMessenger().unblockContact(creatorId);
+    cai.send("group", "after the unblock");
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(mallory.receiveTexts()).contains("after the unblock");
   }
 
   @Test
@@ -116,6 +295,29 @@ class StolenDeviceTest extends GroupFixture {
     exchangeAll(4 * 24);
 
     assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_REPORTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportAfterAnUnblockHoldsTheDeviceIfItFollowsTheDecline(boolean reportsAgain) {
+    connect(ben, "ben", cai, "cai");
+    reportReplacement(alice, "ben", "cai");
+    exchangeAll(RECEIPT_HOURS);
+    declineReplacementOfBen();
+    exchangeAll(1);
+    long caiId = alice.getContact("cai").id();
+    if (reportsAgain) {
+      alice.getMessenger().reportReplacement(alice.getContact("ben").id(), caiId);
+    }
+
+    alice.getMessenger().removeContact("cai");
+    alice.restart();
+    exchangeAll(1);
+    alice.getMessenger().unblockContact(caiId);
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(cai.getContact("ben").problem())
+        .isEqualTo(reportsAgain ? Contact.Problem.REPLACEMENT_REPORTED : null);
   }
 
   @Test

@@ -117,6 +117,20 @@ public record ContactDevices(
     return new Referral(sourceId, notice.encode());
   }
 
+  /**
+   * Asks the owner whether a blocked device, or another contact's, is that of the invited {@code
+   * contact}. A merge cannot be undone, and the owner may have replaced that device after the
+   * backup.
+   */
+  void offerHolder(Channel contact, byte[] staticKey, int zone) {
+    if (contact.referral == null
+        && !channels().reports.isOfferDeclined(staticKey)
+        && channels().reports.findReporterId(staticKey) == 0) {
+      contact.setReferral(createOffer(0, staticKey, zone));
+      holdContact(contact);
+    }
+  }
+
   /** Stores a report, and holds every contact with that device. The caller has reserved space. */
   void reportDevice(long keyHash, long reporterId) {
     channels().reports.addReport(keyHash, reporterId);

@@ -193,7 +193,10 @@ public record ContactManager(
           isDeviceInUse(confirmed.staticKey(), channel) ? new byte[0] : confirmed.staticKey();
       block = new DeviceRestriction(Kind.BLOCKED, block.sourceId(), key, confirmed.zone());
     }
-    boolean hasDevice = block.staticKey().length > 0 || channel.replacedKeyHashes.length > 0;
+    boolean hasDevice =
+        block.staticKey().length > 0
+            || channel.replacedKeyHashes.length > 0
+            || channel.hasRestriction(Kind.UNCONFIRMED);
     channels().remove(channel, hasDevice ? block : null, hasDevice ? offer : null);
   }
 
@@ -386,7 +389,12 @@ public record ContactManager(
       channel.setIntroducer(introducer.id, introducer.name);
     }
     channel.zones.startWithZones(zones().getOwnZones());
+    String name = channel.name;
     boolean isContact = mergeContactsOf(invitation.staticKey(), channel);
+    if (referral.introducerId() == 0 && !name.equals(channel.name)) {
+      // The device has used this contact's invitation, and so takes that name.
+      channels().renameKeepingName(channel, name);
+    }
     boolean mayHaveMoved = introducer != null && mayHaveNamedFormerZone(introducer, invitation);
     // A device that still has a channel ignores its half of the introduction.
     // After three days, it may hold a later introduction whose copy for this node has expired.
@@ -488,7 +496,9 @@ public record ContactManager(
       throw createRefusal("contact_blocked", subject, "cannot be introduced" + reason);
     }
     Invitation invitation = createInvitation(key, secret, zone, handshaker.getFirstEpoch());
-    return new Notice(type, invitation, subject.name, ContactDevices.listReplacedKeys(subject));
+    long[] keyHashes = ContactDevices.listReplacedKeys(subject);
+    return new Notice(type, invitation, subject.name, keyHashes)
+        .copyWithHolderTags(new ReusedDevices(context).listHolderTags(keyHashes));
   }
 
   private Invitation createOwnInvitation(Channel channel, byte[] secret, int firstEpoch) {
@@ -551,7 +561,7 @@ public record ContactManager(
         "nothing_pending",
         "the device of '"
             + channel.name
-            + "' is reported as replaced, but nobody has introduced the new one yet");
+            + "' is reported as replaced, and no new one is offered for this contact");
   }
 
   static RefusedException createNothingPending(Channel channel) {

@@ -185,12 +185,12 @@ public record ContactViews(ChannelContext context) implements ChannelService {
 
   private Contact.@Nullable Problem findProblem(Channel channel) {
     Session session = channel.session;
-    if (channel.isReplacementPending()) {
-      return !channel.isIntroduced() && Referrals.findInvitation(channel) != null
-          ? Contact.Problem.REPLACEMENT_OFFERED
-          : Contact.Problem.REPLACEMENT_REPORTED;
+    if (channel.isReplacementPending()
+        && (channel.isIntroduced() || Referrals.findInvitation(channel) == null)) {
+      return Contact.Problem.REPLACEMENT_REPORTED;
     }
-    if (channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)) {
+    if (channel.isReplacementPending()
+        || channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)) {
       // Without a source, the device itself has stated its key to a restored inviter.
       return getReplacementSourceId(channel) == 0
           ? Contact.Problem.RECONNECT_REQUESTED

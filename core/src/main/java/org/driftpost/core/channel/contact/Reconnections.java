@@ -11,7 +11,6 @@ import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.Referral;
 import org.driftpost.core.channel.state.Session;
-import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Zones;
 
@@ -34,7 +33,7 @@ public record Reconnections(
   public Outcome handlePacket(ReceiveChain chain, Packet packet) {
     Channel channel = chain.channel;
     if (chain.kind == ReceiveChain.Kind.HOLDER_KEY) {
-      return connectHolder(channel, packet);
+      return connectHolder(chain, packet);
     }
     Session session = channel.session;
     boolean wasInvited = session.state == Session.State.INVITED;
@@ -55,17 +54,29 @@ public record Reconnections(
   }
 
   /** Connects to the device that used the contact's invitation before this node's restore. */
-  private Outcome connectHolder(Channel contact, Packet packet) {
-    byte[] key = packet.body;
+  private Outcome connectHolder(ReceiveChain chain, Packet packet) {
+    Channel contact = chain.channel;
+    byte[] key = new HolderKeys(context, merger.transmitter()).verifyStatement(chain, packet.body);
     int zone = Zones.getHome(packet.senderZones);
     if (contact.session.state != Session.State.INVITED
-        || key.length != Fields.KEY_BYTES
+        || key == null
         || !PairHandshakes.isValid(key, zone)
         || Arrays.equals(key, identity().getPublicKey())
         || (contact.session.peerStaticKey != null && !contact.hasDevice(key))) {
       return Outcome.REFUSED;
     }
+    Channel known = new DeviceIndex(channels()).find(key);
+    DeviceRestriction block = known != null && known.removed ? known.restriction : null;
+    if (block != null && block.sourceId() == identity().restoreSeconds) {
+      // Unlike a block in the backup, the invitation cannot have overridden it.
+      return Outcome.REFUSED;
+    }
     boolean isUnknownDevice = contact.session.peerStaticKey == null;
+    if (isUnknownDevice && known != null && (known.removed || known.hasDevice(key))) {
+      devices.offerHolder(contact, key, zone);
+      // The packet's zones are not the contact's before the owner accepts.
+      return Outcome.REFUSED;
+    }
     contact.session.setPeerStaticKey(key);
     contacts.releaseUnconfirmedDevice(contact);
     pairs.connect(contact, key, zone);

@@ -8,6 +8,7 @@ import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
+import org.driftpost.core.channel.protocol.LossCheck;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupMember;
@@ -17,7 +18,6 @@ import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Notice;
-import org.driftpost.core.channel.wire.RosterEntry;
 import org.driftpost.core.channel.wire.Zones;
 import org.jspecify.annotations.Nullable;
 
@@ -32,12 +32,17 @@ public record Referrals(ChannelContext context, ContactDevices devices, PairHand
 
   /** Returns false if the notice is invalid. */
   boolean applyNotice(Channel sender, byte[] body) {
+    if (LossCheck.isInvitationUse(body)) {
+      applyInvitationUse(sender, body);
+      return true;
+    }
     Notice decoded = Notice.decode(body);
     Invitation invitation = decoded == null ? null : decoded.invitation();
     if (decoded == null || (invitation != null && !isValid(invitation, decoded.name()))) {
       return false;
     }
-    Notice notice = invitation == null ? decoded : removeReusedDevices(sender, decoded);
+    Notice notice =
+        invitation == null ? decoded : new ReusedDevices(context).removeKeysOfOtherPeople(decoded);
     // An offer that the owner has not seen is no repeat of what the owner has declined.
     boolean isRepeat =
         notice.isRepeat()
@@ -80,41 +85,22 @@ public record Referrals(ChannelContext context, ContactDevices devices, PairHand
     }
   }
 
-  /** Returns {@code introduction} without the replaced keys that are now another person's. */
-  private Notice removeReusedDevices(Channel sender, Notice introduction) {
-    DeviceIndex index = new DeviceIndex(channels());
-    return introduction.copyWithKeys(
-        Arrays.stream(introduction.replacedKeyHashes())
-            .filter(hash -> !isOtherPerson(index.find(hash), sender, introduction.name()))
-            .toArray());
-  }
-
-  /**
-   * Returns whether this node and a team of {@code sender} have the same name for the device of
-   * {@code contact}, and it is not {@code subjectName}. If they differ, the contact may still stand
-   * for the device's former holder.
-   */
-  private boolean isOtherPerson(@Nullable Channel contact, Channel sender, String subjectName) {
-    if (contact == null) {
-      return false;
+  /** Offers the device of {@code sender} for the invitation that a restore has reopened, if any. */
+  private void applyInvitationUse(Channel sender, byte[] body) {
+    byte[] key = sender.session.peerStaticKey;
+    int zone = Zones.getHome(sender.zones.peer);
+    for (Channel contact : channels().listContacts()) {
+      byte[] secret = contact.session.invitationSecret;
+      if (key != null
+          && zone != Zones.NONE
+          && secret != null
+          && ContactManager.hasInvitation(contact)
+          && contact.session.recovery.isUnconfirmed()
+          && Arrays.equals(
+              body, LossCheck.createInvitationUse(Invitation.createHolderKeyChain(secret)))) {
+        devices.offerHolder(contact, key, zone);
+      }
     }
-    String nameKey = ContactNames.getKey(contact.name);
-    return !nameKey.equals(computeRosterNameKey(subjectName))
-        && groups().getAll().stream()
-            .filter(group -> group.isTeam() && TeamContacts.isAccepted(group))
-            .filter(team -> sender.hasDevice(team.getGroup().creatorKey))
-            .flatMap(team -> team.getGroup().members.stream())
-            .map(GroupMember::getEntry)
-            .anyMatch(
-                entry ->
-                    entry != null
-                        && entry.isActive()
-                        && contact.hasDevice(entry.staticKey())
-                        && nameKey.equals(ContactNames.getKey(entry.name())));
-  }
-
-  private static String computeRosterNameKey(String name) {
-    return ContactNames.getKey(ContactNames.truncate(name, RosterEntry.MAX_NAME_BYTES));
   }
 
   private void applyReport(Channel sender, long keyHash) {
@@ -129,7 +115,11 @@ public record Referrals(ChannelContext context, ContactDevices devices, PairHand
   private void applyIntroduction(Channel sender, Notice notice, Invitation invitation) {
     byte[] key = invitation.staticKey();
     Channel known = new DeviceIndex(channels()).find(key);
-    Channel subject = known != null ? known : findReplaced(sender, notice.replacedKeyHashes());
+    Channel replaced = findReplaced(sender, new ReusedDevices(context).listSubjectKeys(notice));
+    if (known != null && replaced != null && mayOfferContact(sender, replaced, known, key)) {
+      offerDevice(sender, replaced, notice, invitation);
+    }
+    Channel subject = known != null ? known : replaced;
     if (subject == null
         || (known == null && subject.isIntroduced() && subject.introducerId != sender.id)) {
       addIntroduced(sender, sender.id, notice);
@@ -150,10 +140,25 @@ public record Referrals(ChannelContext context, ContactDevices devices, PairHand
         ContactDevices.addReplacedKey(subject, previousKey);
         subject.session.setPeerStaticKey(key);
       }
-      subject.setReferral(
-          new Referral(sender.id, encodeOffer(notice, invitation, subject.referral)));
-      devices.holdContact(subject);
+      offerDevice(sender, subject, notice, invitation);
     }
+  }
+
+  private void offerDevice(Channel sender, Channel subject, Notice notice, Invitation invitation) {
+    subject.setReferral(new Referral(sender.id, encodeOffer(notice, invitation, subject.referral)));
+    devices.holdContact(subject);
+  }
+
+  /**
+   * Returns whether the device of {@code known} may be offered, whose acceptance merges the two.
+   */
+  private boolean mayOfferContact(Channel sender, Channel replaced, Channel known, byte[] key) {
+    return known.hasDevice(key)
+        && !known.equals(sender)
+        && !replaced.removed
+        && !replaced.isIntroduced()
+        && !replaced.hasDevice(key)
+        && mayOffer(sender, replaced, key);
   }
 
   /** The owner must not confirm an offer other than the one shown, or a reported device. */

@@ -3,9 +3,9 @@ package org.driftpost.core.channel.contact;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.stream.LongStream;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.MessageComposer;
@@ -28,9 +28,9 @@ public final class SentReports implements ChannelService {
   /**
    * @param sessionMark identifies the state of the contact's node that got the reports; 0 if
    *     unknown
-   * @param keyHashes the latest first
+   * @param secondsByKeyHash when the owner last reported each key, the latest first
    */
-  private record Reports(int recordId, int sessionMark, long[] keyHashes) {}
+  private record Reports(int recordId, int sessionMark, Map<Long, Long> secondsByKeyHash) {}
 
   private final ChannelContext context;
   private final MessageComposer composer;
@@ -49,21 +49,31 @@ public final class SentReports implements ChannelService {
 
   private void loadReports(ByteBuffer input, int recordId) {
     Fields.getVersion(input, VERSION);
-    byContactId.put(
-        input.getLong(), new Reports(recordId, input.getInt(), Fields.getLongList(input)));
+    long contactId = input.getLong();
+    int sessionMark = input.getInt();
+    Map<Long, Long> secondsByKeyHash = new LinkedHashMap<>();
+    while (input.hasRemaining()) {
+      secondsByKeyHash.put(input.getLong(), Fields.getSeconds(input));
+    }
+    byContactId.put(contactId, new Reports(recordId, sessionMark, secondsByKeyHash));
   }
 
   /** Reports {@code keyHashes} to {@code recipient}, or refuses before any change. */
   void sendReport(Channel recipient, long[] keyHashes) {
-    sendNotices(recipient, keyHashes, false);
+    composer.sendNotices(new Channel[] {recipient}, createReport(keyHashes));
     Reports earlier = byContactId.get(recipient.id);
-    long[] merged =
-        LongStream.concat(
-                Arrays.stream(keyHashes),
-                Arrays.stream(earlier == null ? Fields.NO_LONGS : earlier.keyHashes()))
-            .distinct()
-            .limit(MAX_KEY_COUNT)
-            .toArray();
+    Map<Long, Long> merged = new LinkedHashMap<>();
+    Arrays.stream(keyHashes).forEach(hash -> merged.put(hash, clock().getNowSeconds()));
+    if (earlier != null) {
+      earlier
+          .secondsByKeyHash()
+          .forEach(
+              (hash, seconds) -> {
+                if (merged.size() < MAX_KEY_COUNT) {
+                  merged.putIfAbsent(hash, seconds);
+                }
+              });
+    }
     int sessionMark = earlier == null ? recipient.session.computeDataMark() : earlier.sessionMark();
     saveReports(recipient, sessionMark, merged);
   }
@@ -87,12 +97,13 @@ public final class SentReports implements ChannelService {
       return;
     }
     DeviceIndex devices = new DeviceIndex(channels());
-    long[] keyHashes =
-        Arrays.stream(reports.keyHashes()).filter(hash -> !isInUse(hash, devices)).toArray();
+    Map<Long, Long> secondsByKeyHash = new LinkedHashMap<>(reports.secondsByKeyHash());
+    secondsByKeyHash.keySet().removeIf(hash -> isInUse(hash, devices));
     store().commitIfStagingIsFull();
     try {
-      sendNotices(recipient, reports.sessionMark() == 0 ? Fields.NO_LONGS : keyHashes, true);
-      saveReports(recipient, sessionMark, keyHashes);
+      sendRepeats(
+          recipient, reports.sessionMark() == 0 ? Collections.emptyMap() : secondsByKeyHash);
+      saveReports(recipient, sessionMark, secondsByKeyHash);
     } catch (RefusedException heldOrFull) {
       // The mark still differs, so the next scan tries again.
     }
@@ -105,35 +116,32 @@ public final class SentReports implements ChannelService {
     return contact != null && key != null && Fields.hash64(key) == keyHash && contact.isOpen();
   }
 
-  private void sendNotices(Channel recipient, long[] keyHashes, boolean isRepeat) {
-    int step = Notice.MAX_REPLACED_KEYS;
-    Notice[] notices = new Notice[(keyHashes.length + step - 1) / step];
-    for (int index = 0; index < notices.length; index++) {
-      int end = Math.min(keyHashes.length, (index + 1) * step);
-      notices[index] =
-          new Notice(
-              Notice.Type.REPLACEMENT,
-              null,
-              "",
-              Arrays.copyOfRange(keyHashes, index * step, end),
-              isRepeat,
-              0);
-    }
+  private static Notice createReport(long... keyHashes) {
+    return new Notice(Notice.Type.REPLACEMENT, null, "", keyHashes);
+  }
+
+  /** Each repeat states the time of its report, because only a later decline answers it. */
+  private void sendRepeats(Channel recipient, Map<Long, Long> secondsByKeyHash) {
+    Notice[] notices =
+        secondsByKeyHash.entrySet().stream()
+            .map(report -> createReport(report.getKey()).copyAsRepeat(report.getValue()))
+            .toArray(Notice[]::new);
     Channel[] recipients = new Channel[notices.length];
     Arrays.fill(recipients, recipient);
     composer.sendNotices(recipients, notices);
   }
 
-  private void saveReports(Channel recipient, int sessionMark, long[] keyHashes) {
+  private void saveReports(Channel recipient, int sessionMark, Map<Long, Long> secondsByKeyHash) {
     Reports earlier = byContactId.get(recipient.id);
     byte[] body =
         Fields.encode(
-            output ->
-                Fields.putLongList(
-                    output.put((byte) VERSION).putLong(recipient.id).putInt(sessionMark),
-                    keyHashes));
+            output -> {
+              output.put((byte) VERSION).putLong(recipient.id).putInt(sessionMark);
+              secondsByKeyHash.forEach(
+                  (hash, seconds) -> output.putLong(hash).putInt(seconds.intValue()));
+            });
     int recordId =
         store().put(earlier == null ? -1 : earlier.recordId(), RecordType.SENT_REPORTS, body, 0);
-    byContactId.put(recipient.id, new Reports(recordId, sessionMark, keyHashes));
+    byContactId.put(recipient.id, new Reports(recordId, sessionMark, secondsByKeyHash));
   }
 }

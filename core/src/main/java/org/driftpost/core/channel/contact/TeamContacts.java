@@ -79,14 +79,14 @@ public record TeamContacts(
     }
   }
 
-  /** Returns false if the creator's device is reported or replaced, so that a thief may sign. */
+  /** Returns false if a thief may sign: the creator's device is reported, replaced or blocked. */
   static boolean isCreatorTrusted(Channels channels, Group team, DeviceIndex index) {
     Channel creator = index.find(team.creatorKey);
     return team.isOwned()
         || (channels.reports.findReporterId(team.creatorKey) == 0
             && (creator == null
                 || creator.hasDevice(team.creatorKey)
-                || !ContactDevices.wasReplaced(creator, team.creatorKey)));
+                || !(creator.removed || ContactDevices.wasReplaced(creator, team.creatorKey))));
   }
 
   /** Declines the contacts that only this team has offered. */
@@ -165,6 +165,13 @@ public record TeamContacts(
       index.addCurrent(contact);
     }
     if (contact != null) {
+      // The owner has accepted that contact for its own sake, and not as this member's new device.
+      member.untrusted |=
+          previous != null
+              && !previous.equals(contact)
+              && !contact.isIntroduced()
+              && member.deviceHash != hashKey(entry.staticKey())
+              && !isCreatorTrusted(channels(), team, index);
       member.deviceHash = member.matches(contact) ? hashKey(entry.staticKey()) : member.deviceHash;
       if (member.contactId != contact.id) {
         member.contactId = contact.id;

@@ -9,9 +9,12 @@ import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.mailbox.Outbox;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.OutboxEntry;
+import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.Origin;
 import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.envelope.Envelope;
 
 /**
@@ -22,6 +25,7 @@ public record LossCheck(ChannelContext context, Transmitter transmitter) impleme
   private static final byte QUERY = 8;
   private static final byte REPORT = 9;
   private static final byte QUERY_REQUEST = 10;
+  private static final byte INVITATION_USE = 11;
 
   /** The low 32 bits of a message's first ID, and of the ID of its latest send. */
   private static final int ITEM_BYTES = 2 * Integer.BYTES;
@@ -68,7 +72,7 @@ public record LossCheck(ChannelContext context, Transmitter transmitter) impleme
           held.subList(Math.max(firstIndex, end - MAX_NOTICE_ITEM_COUNT), end)) {
         body.putInt((int) entry.getFirstId()).putInt((int) entry.messageId);
       }
-      sendNotice(contact, body);
+      sendNotice(contact, Fields.toArray(body));
     }
   }
 
@@ -82,13 +86,29 @@ public record LossCheck(ChannelContext context, Transmitter transmitter) impleme
         && restoreSeconds + Origin.MAX_RESEND_AGE_SECONDS > clock().getNowSeconds()) {
       sendNotice(
           contact,
-          ByteBuffer.allocate(1 + Integer.BYTES).put(QUERY_REQUEST).putInt((int) restoreSeconds));
+          ByteBuffer.allocate(1 + Integer.BYTES)
+              .put(QUERY_REQUEST)
+              .putInt((int) restoreSeconds)
+              .array());
     }
   }
 
-  /** Returns whether {@code body} is a query, its answer or a request for one. */
+  /** Returns whether {@code body} is a query, a request for one, or an answer to either. */
   public static boolean isLossNotice(byte[] body) {
-    return body.length > 0 && body[0] >= QUERY && body[0] <= QUERY_REQUEST;
+    return body.length > 0 && body[0] >= QUERY && body[0] <= INVITATION_USE;
+  }
+
+  public static boolean isInvitationUse(byte[] body) {
+    return body.length > 0 && body[0] == INVITATION_USE;
+  }
+
+  /** Returns the notice that its sender has used the invitation with {@code holderKeyChain}. */
+  public static byte[] createInvitationUse(KeyChain holderKeyChain) {
+    byte[] digest = Kdf.derive(holderKeyChain.deriveEpochKey(0), "driftpost invitation use");
+    return ByteBuffer.allocate(1 + Long.BYTES)
+        .put(INVITATION_USE)
+        .put(digest, 0, Long.BYTES)
+        .array();
   }
 
   /** Returns false if {@code body} is another kind of notice. */
@@ -103,7 +123,7 @@ public record LossCheck(ChannelContext context, Transmitter transmitter) impleme
     while (code == REPORT && input.remaining() >= Integer.BYTES) {
       outbox().handleLoss(sender, input.getInt());
     }
-    return isLossNotice(body);
+    return isLossNotice(body) && !isInvitationUse(body);
   }
 
   /** The owner is not told of a restore from before the first message in either direction. */
@@ -121,6 +141,10 @@ public record LossCheck(ChannelContext context, Transmitter transmitter) impleme
       channels().markChanged(sender);
     }
     sendQueries(sender);
+    for (SendChain chain : sender.session.listHolderKeyChains()) {
+      // The backup may hold the invitation, beside the contact that this session belongs to.
+      sendNotice(sender, createInvitationUse(chain.keys));
+    }
   }
 
   private void answerQuery(Channel author, ByteBuffer input) {
@@ -137,16 +161,15 @@ public record LossCheck(ChannelContext context, Transmitter transmitter) impleme
     }
     if (!lostIds.isEmpty() && store().reserveSpace(Messenger.MAX_MESSAGE_BYTES)) {
       inbox().lost.addBatch(author.getDeviceHash(), lostIds.toArray(), clock().getNowSeconds());
-      sendNotice(author, body);
+      sendNotice(author, Fields.toArray(body));
     }
   }
 
   /** It takes no space from the outbox's history, which is what it asks about. */
-  private void sendNotice(Channel contact, ByteBuffer body) {
+  private void sendNotice(Channel contact, byte[] body) {
     if (store().records.canStage(4 * Envelope.MAX_BYTES)
         && store().reserveSpace(4 * Envelope.MAX_BYTES)) {
-      transmitter.submit(
-          OutboxEntry.createNotice(contact), Fields.toArray(body), Envelope.MAX_TTL_SECONDS);
+      transmitter.submit(OutboxEntry.createNotice(contact), body, Envelope.MAX_TTL_SECONDS);
     }
   }
 }

@@ -180,9 +180,7 @@ public final class Channel {
 
   /** Replaces this channel's ended session by that of {@code source}, which keeps none. */
   public void takeSession(Channel source) {
-    if (source.session.holderKeyChain == null) {
-      source.session.holderKeyChain = session.holderKeyChain;
-    }
+    source.session.inheritHolderKeyChains(session);
     session = source.session;
     session.moveTo(this);
     zones = source.zones;
@@ -285,9 +283,9 @@ public final class Channel {
 
   /** As {@link #forgetDevice}, but keeps what reaches the device's backups with an invitation. */
   public void forgetSession() {
-    SendChain holderKeyChain = session.holderKeyChain;
+    Session earlier = session;
     forgetDevice();
-    session.holderKeyChain = holderKeyChain;
+    session.inheritHolderKeyChains(earlier);
   }
 
   /** Records a send, unless an earlier one is still unanswered. */

@@ -3,8 +3,11 @@ package org.driftpost.core.channel.state;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
@@ -65,7 +68,10 @@ public final class Session {
 
   private static final int HAS_KEY_UPDATE = 1;
   private static final int HAS_USED_INVITATION = 2;
-  private static final int HAS_HOLDER_KEY_CHAIN = 4;
+  private static final int HOLDER_KEY_CHAIN_COUNT_SHIFT = 2;
+
+  /** Each chain costs an envelope for each day without an answer. */
+  private static final int MAX_HOLDER_KEY_CHAIN_COUNT = 3;
 
   public Channel channel;
   public State state = State.NONE;
@@ -86,8 +92,11 @@ public final class Session {
   /** The hash of the accepted invitation's secret, to refuse a second use. */
   public long acceptedInvitationHash;
 
-  /** Reaches an inviter that has restored a backup with nothing but the accepted invitation. */
-  public @Nullable SendChain holderKeyChain;
+  /**
+   * Each reaches an inviter that has restored a backup with nothing but one of the accepted
+   * invitations, of which the latest is first.
+   */
+  private List<SendChain> holderKeyChains = Collections.emptyList();
 
   /** Fixed by the first handshake, so that every backup of the channel holds it. */
   public byte @Nullable [] rootKey;
@@ -132,6 +141,28 @@ public final class Session {
         : (Arrays.hashCode(rootKey) + recovery.peerInstance) * 2 + 1;
   }
 
+  /** Omits the chain of an invitation that another holder has, or may have, used first. */
+  public List<SendChain> listHolderKeyChains() {
+    PendingHandshake initiation = findHandshake(ReceiveChain.Kind.INVITATION);
+    boolean isUnconfirmed =
+        state == State.REJECTED || (initiation != null && initiation.chain.keys.isRatcheted());
+    return isUnconfirmed && !holderKeyChains.isEmpty()
+        ? holderKeyChains.subList(1, holderKeyChains.size())
+        : holderKeyChains;
+  }
+
+  /** Appends the chains of {@code earlier}, a session with the same device. */
+  void inheritHolderKeyChains(Session earlier) {
+    setHolderKeyChains(holderKeyChains, earlier.listHolderKeyChains());
+  }
+
+  private void setHolderKeyChains(List<SendChain> latest, List<SendChain> earlier) {
+    holderKeyChains =
+        Stream.concat(latest.stream(), earlier.stream())
+            .limit(MAX_HOLDER_KEY_CHAIN_COUNT)
+            .collect(Collectors.toList());
+  }
+
   /** Returns whether the session has ended until the owner acts. */
   public boolean isStopped() {
     return state == State.SUPERSEDED || state == State.REJECTED;
@@ -172,7 +203,8 @@ public final class Session {
     peerStaticKey = invitation.staticKey();
     acceptedInvitationHash = Fields.hash64(invitation.secret());
     if (invitation.firstEpoch() != Invitation.PERMANENT) {
-      holderKeyChain = new SendChain(Invitation.createHolderKeyChain(invitation.secret()));
+      SendChain chain = new SendChain(Invitation.createHolderKeyChain(invitation.secret()));
+      setHolderKeyChains(Collections.singletonList(chain), holderKeyChains);
     }
     channel.zones.setPeerZones(Zones.pack(invitation.zone(), -1));
     addReceiveChain(
@@ -383,9 +415,7 @@ public final class Session {
     if (recoverySendChain != null) {
       recoverySendChain.eraseBefore(epoch);
     }
-    if (holderKeyChain != null) {
-      holderKeyChain.eraseBefore(epoch);
-    }
+    holderKeyChains.forEach(chain -> chain.eraseBefore(epoch));
     if (findReceiveChain(ReceiveChain.Kind.INVITATION, 0) == null) {
       usedInvitation = null;
     }
@@ -401,7 +431,7 @@ public final class Session {
     int flags =
         (keyUpdate != null ? HAS_KEY_UPDATE : 0)
             | (usedInvitation != null ? HAS_USED_INVITATION : 0)
-            | (holderKeyChain != null ? HAS_HOLDER_KEY_CHAIN : 0);
+            | (holderKeyChains.size() << HOLDER_KEY_CHAIN_COUNT_SHIFT);
     Fields.putVarints(output, state.ordinal(), flags, updateCount, invitationEpoch);
     output.putInt((int) keyUpdateDueSeconds);
     recoveryKeys.encode(output);
@@ -412,9 +442,7 @@ public final class Session {
     if (usedInvitation != null) {
       usedInvitation.rejectionChain().encode(output.putLong(usedInvitation.sessionId()));
     }
-    if (holderKeyChain != null) {
-      holderKeyChain.encode(output);
-    }
+    holderKeyChains.forEach(chain -> chain.encode(output));
   }
 
   void decodeExtension(ByteBuffer input, int version) {
@@ -435,8 +463,8 @@ public final class Session {
     if ((flags & HAS_USED_INVITATION) != 0) {
       usedInvitation = new UsedInvitation(input.getLong(), SendChain.decode(input));
     }
-    if ((flags & HAS_HOLDER_KEY_CHAIN) != 0) {
-      holderKeyChain = SendChain.decode(input);
+    for (int remaining = flags >>> HOLDER_KEY_CHAIN_COUNT_SHIFT; remaining > 0; remaining--) {
+      setHolderKeyChains(holderKeyChains, Collections.singletonList(SendChain.decode(input)));
     }
   }
 
