@@ -6,8 +6,9 @@
 
 **Cause.** A packet names the recipient's zones by one byte, which those two share.
 
-**Fix.** While an unconfirmed former home has the present digest, only an envelope that comes to the new home, and is no search, confirms the move. A former home with a second zone is compared only until the move is announced.
+**Fix.** The channel keeps its superseded pairs of home and second zone until a confirmation. While one has the present digest, only an envelope that comes to a zone outside that pair, and is no search, confirms the change.
+Comparing only the former homes missed trips: home 1 has the same digest with and without a trip to zone 3.
 
-**Cost.** In such a move, a direct exchange does not end the updates.
+**Cost.** In such a move, a direct exchange does not end the updates. A byte in each channel record, and 4 for each of up to 8 unconfirmed changes.
 
 **Test.** `ZoneDigestTest`.

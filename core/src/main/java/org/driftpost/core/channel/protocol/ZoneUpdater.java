@@ -98,7 +98,7 @@ public record ZoneUpdater(ChannelContext context, Transmitter transmitter, Conta
     if (state.searchStartSeconds != 0) {
       state.postponeSearch(nowSeconds);
     }
-    if (knowsOwnZones(packet) && !state.hasFormerHomeWithDigestOf(zones().getOwnZones())) {
+    if (knowsOwnZones(packet) && !state.hasAmbiguousDigest(zones().getOwnZones())) {
       confirmZones(state, packet);
     }
   }
@@ -125,8 +125,8 @@ public record ZoneUpdater(ChannelContext context, Transmitter transmitter, Conta
       receipts().requestReply(channel);
     } else if (packet.sealedSeconds >= state.peerSeconds
         && !packet.replyRequested
-        && destinationZone == Zones.getHome(zones().getOwnZones())) {
-      // It is no search, so its destination confirms a digest that a former home shares.
+        && state.isProofOfZones(destinationZone, zones().getOwnZones())) {
+      // It is no search, so its destination confirms a digest that former zones share.
       confirmZones(state, packet);
     }
   }

@@ -58,6 +58,9 @@ public final class ZoneState {
   /** For each zone that this node has left, the last address space that the contact may use. */
   int[] formerSpaces = Packet.NO_IDS;
 
+  /** The earlier values of {@link #announced} since the last confirmation, oldest first. */
+  private int[] supersededZones = Packet.NO_IDS;
+
   /** The last epoch in which the contact may know an earlier home of this node, or 0. */
   private int formerHomeEpoch;
 
@@ -84,6 +87,14 @@ public final class ZoneState {
       spaces.removeAt(selectDroppedIndex(spaces));
     }
     formerSpaces = spaces.toArray();
+    IntArrayList superseded = IntArrayList.from(supersededZones);
+    if (!superseded.contains(announced)) {
+      superseded.add(announced);
+    }
+    if (superseded.size() > MAX_FORMER_COUNT) {
+      superseded.removeAt(1);
+    }
+    supersededZones = superseded.toArray();
     announced = ownZones;
   }
 
@@ -105,6 +116,7 @@ public final class ZoneState {
       return;
     }
     cancelUpdate();
+    supersededZones = Packet.NO_IDS;
     formerHomeEpoch = Math.min(formerHomeEpoch, Epochs.getEpoch(sealedSeconds));
     for (int index = 0; index < formerSpaces.length; index++) {
       int space = formerSpaces[index];
@@ -136,17 +148,23 @@ public final class ZoneState {
     return formerHomeEpoch > epoch;
   }
 
-  /** Returns whether a contact that has missed a move states the digest of {@code ownZones} too. */
-  public boolean hasFormerHomeWithDigestOf(int ownZones) {
-    return IntStream.concat(
-            IntStream.of(announced),
-            Arrays.stream(formerSpaces)
-                .filter(space -> AddressSpace.getEpoch(space) == UNLIMITED_EPOCH)
-                .map(space -> Zones.pack(AddressSpace.getZone(space), Zones.NONE)))
-        .anyMatch(
-            zones ->
-                Zones.getHome(zones) != Zones.getHome(ownZones)
-                    && Zones.getDigest(zones) == Zones.getDigest(ownZones));
+  /** Returns whether a contact that misses one of {@code ownZones} may state their digest too. */
+  public boolean hasAmbiguousDigest(int ownZones) {
+    return selectWithDigestOf(ownZones).findAny().isPresent();
+  }
+
+  /**
+   * Returns whether only a contact that knows {@code ownZones} sends their digest to {@code zone}.
+   */
+  public boolean isProofOfZones(int zone, int ownZones) {
+    return Zones.covers(ownZones, zone)
+        && selectWithDigestOf(ownZones).noneMatch(zones -> Zones.covers(zones, zone));
+  }
+
+  private IntStream selectWithDigestOf(int ownZones) {
+    return IntStream.concat(IntStream.of(announced), Arrays.stream(supersededZones))
+        .filter(zones -> Zones.getDigest(zones) == Zones.getDigest(ownZones))
+        .filter(zones -> !Zones.coversAll(zones, ownZones));
   }
 
   public boolean isUpdatePending() {
@@ -183,6 +201,7 @@ public final class ZoneState {
     int flags = (isHomeUnconfirmed ? HOME_UNCONFIRMED : 0) | (isPeerOutdated ? PEER_OUTDATED : 0);
     Fields.putVarints(
         output, flags, settledSeconds, searchStartSeconds, searchCount, formerHomeEpoch);
+    Fields.putIntList(output, supersededZones);
   }
 
   void decodeExtension(ByteBuffer input) {
@@ -193,6 +212,7 @@ public final class ZoneState {
     searchStartSeconds = Fields.getLongVarint(input);
     searchCount = Fields.getVarint(input);
     formerHomeEpoch = Fields.getVarint(input);
+    supersededZones = Fields.getIntList(input);
   }
 
   /**
@@ -202,6 +222,10 @@ public final class ZoneState {
     Arrays.setAll(
         formerSpaces,
         index -> AddressSpace.pack(UNLIMITED_EPOCH, AddressSpace.getZone(formerSpaces[index])));
+    supersededZones =
+        Arrays.stream(formerSpaces)
+            .map(space -> Zones.pack(AddressSpace.getZone(space), Zones.NONE))
+            .toArray();
     formerHomeEpoch = formerSpaces.length > 0 ? UNLIMITED_EPOCH : 0;
     if (updateCount >= VERSION_3_UPDATE_COUNT && !isUpdatePending()) {
       startUpdate(0, true);
