@@ -6,8 +6,8 @@
 
 **Cause.** The inviter replied to the invitation, switched to the pair handshake, and probed, all in one second. The contact takes a packet that is no later than the session's last for stale.
 
-**Fix.** Such a probe is repeated a second later, as a pair handshake already is.
+**Fix.** Such a probe is repeated a second later, as a pair handshake already is. So are the handshakes of two phones that unblock each other in one second, each of which the other takes for stale (seed 2000000702450).
 
 **Cost.** Two envelopes in that case.
 
-**Test.** `PairProbeTest.probeInTheSecondOfAnAbandonedReplyIsRepeatedAtOnce`.
+**Test.** `PairProbeTest.probeInTheSecondOfAnAbandonedReplyIsRepeatedAtOnce`, `unblocksInTheSameSecondConnectWithoutATimeout`.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.List;
+import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Role;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,22 @@ class PairProbeTest extends GroupFixture {
     }
 
     assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void unblocksInTheSameSecondConnectWithoutATimeout() {
+    bob = addContact("bob");
+    clock.advanceSeconds(HOUR_SECONDS);
+    blockAndUnblock(alice, "bob");
+    blockAndUnblock(bob, "alice");
+
+    for (int roundTrip = 0; roundTrip < MAX_ROUND_TRIPS; roundTrip++) {
+      bob.fetch(alice.takeEnvelopes());
+      alice.fetch(bob.takeEnvelopes());
+      clock.advanceSeconds(60);
+    }
+
+    assertThat(alice.getContact("bob").state()).isEqualTo(Contact.State.ESTABLISHED);
   }
 
   private static void blockAndUnblock(TestEndpoint endpoint, String name) {

@@ -272,6 +272,11 @@ public record PairHandshakes(
       handshaker.queueHandshake(session, reply);
     } else if (packet.sealedSeconds <= staleSeconds
         || session.findReceiveChain(Kind.EARLY, sessionId) != null) {
+      if (own != null && isConnecting(channel) && packet.sealedSeconds == staleSeconds) {
+        // If both have unblocked in that second, the device takes this node's for stale too.
+        handshaker.queueHandshake(session, own);
+        delayHandshake(session);
+      }
       // The device has used this channel since, by its own clock.
       return Outcome.REFUSED;
     } else if (own != null
