@@ -242,6 +242,9 @@ public record GroupManager(
     contacts.sentReports().runDueTasks();
     done &= !notices.takeBacklog();
     int intervalSeconds = done ? Durations.HOUR_SECONDS : Scheduler.RETRY_SECONDS;
+    for (Channel channel : groups().getAll()) {
+      intervalSeconds = channel.getGroup().limitToCatchUpTimeout(intervalSeconds, nowSeconds);
+    }
     groups().finishScan(channels().keyVersion, nowSeconds, intervalSeconds);
   }
 

@@ -254,6 +254,19 @@ public final class Group {
     }
   }
 
+  /**
+   * Returns the time until the next timeout of {@link #updateCatchUp}, at most {@code maxSeconds}.
+   */
+  public int limitToCatchUpTimeout(int maxSeconds, long nowSeconds) {
+    long elapsedSeconds = nowSeconds - catchUpSeconds;
+    long remainingSeconds =
+        (elapsedSeconds < CATCH_UP_SECONDS ? CATCH_UP_SECONDS : MAX_CATCH_UP_SECONDS)
+            - elapsedSeconds;
+    return isCatchingUp() && remainingSeconds > 0
+        ? (int) Math.min(maxSeconds, remainingSeconds)
+        : maxSeconds;
+  }
+
   /** Returns an upper bound for the record, with {@code addedCount} further members. */
   public int getMaxEncodedBytes(int addedCount) {
     return MAX_FIXED_BYTES
