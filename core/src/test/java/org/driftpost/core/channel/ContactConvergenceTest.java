@@ -23,7 +23,6 @@ import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Random invitations, introductions, teams, replacements, blocks and restores on a lossy network.
@@ -73,9 +72,6 @@ class ContactConvergenceTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a merge renumbers a pending message",
-      withExceptions = AssertionError.class)
   void mergesOfRepeatedInvitationsKeepTheOrder() {
     contactsKeepTheirIdentityAndConnect(25719);
   }

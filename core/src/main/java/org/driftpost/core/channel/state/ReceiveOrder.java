@@ -146,10 +146,11 @@ public final class ReceiveOrder {
     while (index < formerStreams.size() && formerStreams.get(index).id() < id) {
       index++;
     }
-    if (index == formerStreams.size() || formerStreams.size() == MAX_STREAM_COUNT) {
+    boolean isLast = index == formerStreams.size();
+    if ((isLast && !precedesResumedStream(id)) || formerStreams.size() == MAX_STREAM_COUNT) {
       return false;
     }
-    long highRank = formerStreams.get(index).rank();
+    long highRank = (isLast ? streams.get(0) : formerStreams.get(index)).rank();
     long lowRank =
         Math.max(highRank - MAX_STREAM_COUNT, index == 0 ? 0 : formerStreams.get(index - 1).rank());
     if (highRank - lowRank < 2) {
@@ -157,6 +158,14 @@ public final class ReceiveOrder {
     }
     formerStreams.add(index, new Stream(id, (lowRank + highRank) / 2, UNTRACKED));
     return true;
+  }
+
+  /** A session starts with stream 0, unless it has resumed another or has forgotten its first. */
+  private boolean precedesResumedStream(long id) {
+    int index = indexOf(streams, id);
+    return id < streams.get(0).id()
+        && streams.size() < MAX_STREAM_COUNT
+        && (index < 0 || streams.get(index).lastSequence() == 0);
   }
 
   /** Returns the key of a message. The caller saves the channel. */
