@@ -122,24 +122,27 @@ public final class HttpApiServer implements Closeable {
     LifeCycle.start(server);
   }
 
-  /** Answers a request that is not valid HTTP. Jetty has set the status code. */
+  /** Answers a request that is not valid HTTP, or is aborted. Jetty has set the status code. */
   private boolean handleProtocolError(Request request, Response response, Callback callback) {
-    int statusCode = response.getStatus();
-    ApiError error =
-        switch (statusCode) {
-          case HttpStatus.URI_TOO_LONG_414, HttpStatus.REQUEST_HEADER_FIELDS_TOO_LARGE_431 ->
-              new ApiError(
-                  statusCode,
-                  "too_large",
-                  "the URL and the headers exceed %s bytes or %s fields"
-                      .formatted(MAX_HEADER_BYTES, FieldLimitingConnectionFactory.MAX_FIELD_COUNT));
-          case HttpStatus.INTERNAL_SERVER_ERROR_500, HttpStatus.SERVICE_UNAVAILABLE_503 ->
-              new ApiError(statusCode, "unavailable", "the request was aborted");
-          default ->
-              new ApiError(statusCode, "malformed", "the URL or a header is not valid HTTP/1.1");
-        };
-    new ApiExchange(request, response, callback, executor).sendError(error);
+    new ApiExchange(request, response, callback, executor)
+        .sendError(convertJettyStatus(response.getStatus()));
     return true;
+  }
+
+  static ApiError convertJettyStatus(int statusCode) {
+    return switch (statusCode) {
+      case HttpStatus.URI_TOO_LONG_414, HttpStatus.REQUEST_HEADER_FIELDS_TOO_LARGE_431 ->
+          new ApiError(
+              statusCode,
+              "too_large",
+              "the URL and the headers exceed %s bytes or %s fields"
+                  .formatted(MAX_HEADER_BYTES, FieldLimitingConnectionFactory.MAX_FIELD_COUNT));
+      // A stopping server aborts requests with 500, which in this API says that nothing changed.
+      case HttpStatus.INTERNAL_SERVER_ERROR_500, HttpStatus.SERVICE_UNAVAILABLE_503 ->
+          new ApiError(
+              HttpStatus.SERVICE_UNAVAILABLE_503, "unavailable", "the request was aborted");
+      default -> new ApiError(statusCode, "malformed", "the URL or a header is not valid HTTP/1.1");
+    };
   }
 
   /** Runs a part of an exchange, and ends the exchange if that part fails. */
