@@ -18,6 +18,7 @@ PROBE_TIMEOUT_SECONDS = 0.05
 HANDSHAKE_TIMEOUT_SECONDS = 30
 REQUEST_ACKNOWLEDGMENT = 0x80
 BITMAP_BYTES_BY_CODE = [0, 1, 2, 4]
+CLOSE_PLAINTEXT = b"\xc0"
 VERSION = b"\3"
 
 
@@ -152,7 +153,11 @@ class Link:
         number = lowest + (low_byte - lowest) % 256
         if number in self._accepted_packets:
             return
-        reader = Reader(ChaChaPolyCipher().decrypt(self._receive_key, number, b"", frame[1:]))
+        plaintext = ChaChaPolyCipher().decrypt(self._receive_key, number, b"", frame[1:])
+        if plaintext == CLOSE_PLAINTEXT:
+            # Each test ends its own link, so the daemon's close needs no action.
+            return
+        reader = Reader(plaintext)
         self._accepted_packets.add(number)
         is_newest = number > self._largest_packet
         self._largest_packet = max(number, self._largest_packet)

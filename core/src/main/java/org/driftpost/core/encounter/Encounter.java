@@ -32,6 +32,14 @@ public interface Encounter {
     return null;
   }
 
+  /**
+   * Returns a last frame if the node has ended all its encounters, or null. A host on a channel
+   * that reports no close sends it, so that the peer can link again before its timeout.
+   */
+  default byte @Nullable [] getCloseFrame() {
+    return null;
+  }
+
   /** Releases the encounter's reservations. The host calls it when the link is gone. */
   void close();
 }

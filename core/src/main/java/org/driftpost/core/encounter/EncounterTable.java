@@ -91,7 +91,7 @@ public final class EncounterTable {
       dials.remove(0).close();
     }
     while (!entries.isEmpty()) {
-      entries.remove(0).encounter().close();
+      entries.remove(0).encounter().closeAndNotifyPeer();
     }
   }
 

@@ -25,6 +25,7 @@ public final class LinkEncounter implements Encounter {
   private final boolean dialer;
 
   private boolean closed;
+  private byte @Nullable [] closeFrame;
 
   /** Set while the encounter has no slot in the node's table. */
   private @Nullable BooleanSupplier slotRequest;
@@ -175,6 +176,18 @@ public final class LinkEncounter implements Encounter {
     if (wasOpen) {
       exchange.close(link.listUnacknowledgedRecords());
     }
+  }
+
+  void closeAndNotifyPeer() {
+    if (!isClosed()) {
+      closeFrame = link.createCloseFrame();
+    }
+    close();
+  }
+
+  @Override
+  public byte @Nullable [] getCloseFrame() {
+    return closeFrame;
   }
 
   private RuntimeException closeAfter(RuntimeException failure) {

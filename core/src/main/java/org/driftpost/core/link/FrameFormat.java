@@ -10,6 +10,9 @@ final class FrameFormat {
 
   static final int ACK_MASK = (1 << ACK_BITS) - 1;
 
+  /** The whole plaintext of a close frame: an extension code without its extension. */
+  static final byte CLOSE = (byte) (3 << ACK_BITS);
+
   /** The byte before a segment: this flag, and the low bits of the sequence number. */
   static final int ACK_REQUEST = 0x80;
 

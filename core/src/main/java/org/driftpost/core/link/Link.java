@@ -137,7 +137,23 @@ public final class Link {
         : timers.getKeepaliveDeadlineMillis(handshake.isInitiator());
   }
 
-  /** Detects sooner that the peer has closed the link, which no frame announces. */
+  /**
+   * Closes the link, and returns a frame that closes the peer's side; null if the link is closed or
+   * has no keys. The frame is a truncated acknowledgment, so it acknowledges nothing.
+   */
+  public byte @Nullable [] createCloseFrame() {
+    FrameCipher cipher = closed ? null : handshake.getCipher();
+    closed = true;
+    if (cipher == null) {
+      return null;
+    }
+    byte[] frame = new byte[1 + FrameCipher.OVERHEAD_BYTES];
+    frame[0] = FrameFormat.CLOSE;
+    cipher.seal(frame, 1);
+    return frame;
+  }
+
+  /** Detects sooner that the peer has closed the link without a close frame. */
   public void expectPeerClose() {
     timers.shortenTimeout(clock.getMonotonicMillis());
   }

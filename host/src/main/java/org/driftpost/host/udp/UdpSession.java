@@ -33,6 +33,18 @@ final class UdpSession {
     encounter.handleFrame(frame, length);
   }
 
+  void close(DatagramChannel channel) {
+    encounter.close();
+    byte[] frame = encounter.getCloseFrame();
+    try {
+      if (frame != null) {
+        channel.send(ByteBuffer.wrap(frame), peer);
+      }
+    } catch (IOException unreachable) {
+      // The peer times out, as it does if the frame is lost.
+    }
+  }
+
   /** Handles a due timeout and sends frames. Returns the time at which to call again. */
   long transmit(DatagramChannel channel, byte[] frame, long nowMillis) throws IOException {
     if (encounter.getDeadlineMillis() <= nowMillis) {

@@ -186,7 +186,7 @@ final class UdpSocket implements Closeable {
     UdpSession session = sessions.remove(peer);
     try {
       if (session != null) {
-        session.encounter.close();
+        session.close(channel);
       }
     } catch (RuntimeException e) {
       loop.reportFailure(e);

@@ -15,6 +15,8 @@ import org.driftpost.host.loop.EventLoop;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StaticPeerTest {
   private static final long TIMEOUT_NANOS = 20_000_000_000L;
@@ -31,6 +33,38 @@ class StaticPeerTest {
   @EnabledOnOs(OS.LINUX)
   void wildcardListenerMayAnswerFromAnotherAddress() throws IOException {
     assertEncounter("0.0.0.0", "127.0.0.2");
+  }
+
+  /** The clock stands still, so no timeout can end the encounter. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void peerLearnsThatANewStayHasEndedTheEncounter(boolean isDialerMoving) throws IOException {
+    Node dialingNode = network.addPhone(0).node;
+    Node listeningNode = network.addPhone(0).node;
+    DaemonLog log = new DaemonLog(new PrintWriter(Writer.nullWriter()));
+    InetSocketAddress loopback = SocketAddresses.parse("127.0.0.1:0");
+    try (EventLoop loop = new EventLoop(dialingNode, network.clock, log);
+        UdpTransport listener = new UdpTransport(loop, loopback, 0);
+        UdpTransport dialer = new UdpTransport(loop, loopback, 0)) {
+      dialer.setStaticPeers(List.of(listener.getLocalAddress()));
+      long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
+      while ((listeningNode.getCounters().get(Counter.ENCOUNTERS) == 0
+              || dialer.getGauges().get("udp_idle_dialed_encounters") == 0)
+          && System.nanoTime() < deadlineNanos) {
+        dialer.poll(dialingNode, 0);
+        listener.poll(listeningNode, 0);
+      }
+      UdpTransport peer = isDialerMoving ? listener : dialer;
+      assertThat(peer.getGauges()).containsEntry("udp_encounters", 1L);
+
+      (isDialerMoving ? dialingNode : listeningNode).setPosition(TestNetwork.getPosition(1));
+      while (peer.getGauges().get("udp_encounters") > 0 && System.nanoTime() < deadlineNanos) {
+        dialer.poll(dialingNode, 0);
+        listener.poll(listeningNode, 0);
+      }
+
+      assertThat(peer.getGauges()).containsEntry("udp_encounters", 0L);
+    }
   }
 
   private void assertEncounter(String listenHost, String dialedHost) throws IOException {
