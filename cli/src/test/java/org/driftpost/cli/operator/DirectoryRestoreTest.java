@@ -345,6 +345,60 @@ class DirectoryRestoreTest {
     assertThat(operator.installUpdate(seized)).isEqualTo("revoked Bridge");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mergeKeepsTheZonesOfTheCopyWhoseRowsItKeeps(boolean retiresZone) throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    signSettingUpdates(4);
+    byte[] laterFile = restoreOldCopy(backup);
+    String farm = "Farm,-3.42,36.68,150\n";
+    String rows = ROWS + "Hill,-3.24,36.6,170\n";
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS + farm));
+    operator.run("network", "update", operator.writeSpreadsheet(rows + farm));
+    List<Village> separateVillages = operator.readNetwork().getVillages();
+    if (retiresZone) {
+      String smallFarm = farm.replace("150", "10");
+      operator.run("network", "update", operator.writeSpreadsheet(rows + smallFarm), "--yes");
+    }
+    List<Village> expectedVillages = operator.readNetwork().getVillages();
+
+    assertThat(supplyFile(laterFile)).contains("repeats").doesNotContain("zone");
+
+    assertThat(operator.readNetwork().getVillages()).isEqualTo(expectedVillages);
+    operator.run("network", "update", operator.writeSpreadsheet(rows + farm), "--yes");
+    assertThat(operator.readNetwork().getVillages()).isEqualTo(separateVillages);
+  }
+
+  @Test
+  void mergeKeepsTheKeysAndTheHomeOfACourierWhoseRouteHasChanged() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    signSettingUpdates(3);
+    byte[] laterFile = restoreOldCopy(backup);
+    TestNode courier = createCourierPhone("bus", "phone");
+    operator.enrollCourier("bus", "Market");
+
+    supplyFile(laterFile);
+
+    assertThat(operator.installUpdate(courier)).isEqualTo("enrolled Market");
+    courier.run("position", "set", "3.37 S,36.68 E");
+    assertThat(courier.runJson("status").get(0).findValuesAsText("code"))
+        .doesNotContain("zone_key_missing");
+  }
+
+  @Test
+  void relayEditionOfAMergeSupersedesThatOfTheDiscardedRows() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS + "Mill,-3.345,36.8,150\n"));
+    operator.enrollCourier("bus", "Ford");
+    byte[] laterFile = restoreOldCopy(backup);
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS.replace("260", "270")));
+    NetworkFile discardedEdition = operator.readNetwork().getRelayEdition(0);
+
+    supplyFile(laterFile);
+
+    assertThat(discardedEdition.isSupersededBy(operator.readNetwork().getRelayEdition(0))).isTrue();
+  }
+
   @Test
   void villageThatOneCopyRenamesAndTheOtherMovesKeepsItsRelay() throws IOException {
     byte[] backup = Files.readAllBytes(getStateFile());
@@ -827,6 +881,12 @@ class DirectoryRestoreTest {
     PrivateFiles.deleteTree(operator.getDirectory());
     Files.createDirectory(operator.getDirectory());
     Files.write(getStateFile(), backup);
+  }
+
+  private void signSettingUpdates(int updateCount) {
+    for (int index = 1; index <= updateCount; index++) {
+      operator.run("network", "update", "--set=night_hour_utc=" + index);
+    }
   }
 
   private List<Long> listKeyGenerationStarts() throws IOException {

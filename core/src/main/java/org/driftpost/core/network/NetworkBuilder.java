@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -29,6 +30,11 @@ public final class NetworkBuilder {
   private final SortedMap<String, Double> settings = new TreeMap<>();
   private final SortedSet<Integer> revokedCertificates = new TreeSet<>();
   private @Nullable NetworkFile previous;
+  private @Nullable MergedFile mergedFile;
+
+  /** The map whose zone and site IDs the next file continues. */
+  private @Nullable ZoneMap previousMap;
+
   private byte[] keySection;
   private Design design = Design.ZONED;
   private Projection projection = new Projection(0, 0);
@@ -60,7 +66,7 @@ public final class NetworkBuilder {
 
     NetworkBuilder builder = new NetworkBuilder(signingKey, previous.getNetworkKeys(0).get(0));
     builder.previous = previous;
-    builder.zones.addAll(Zone.createZones(previous.getZoneMap().getZoneCount()));
+    builder.continueZones(previous.getZoneMap());
     builder.keySection = previous.sections.open(Sections.KEYS).readRemaining();
     builder.keySchedule = previous.getKeySchedule();
     builder.design = previous.getDesign();
@@ -68,6 +74,22 @@ public final class NetworkBuilder {
     builder.settings.putAll(previous.settings);
     builder.revokedCertificates.addAll(previous.revokedCertificates);
     return builder;
+  }
+
+  /**
+   * States that nodes may have {@code file}, which another copy of the operator's directory has
+   * signed for {@code holders}. Its serial number must not exceed that of the previous file.
+   */
+  public NetworkBuilder setMergedFile(NetworkFile file, List<KeyHolder> holders) {
+    mergedFile = new MergedFile(file, holders);
+    return this;
+  }
+
+  /** Continues the IDs of {@code map}, which has each previous zone ID. Precedes every relay. */
+  public NetworkBuilder continueZones(ZoneMap map) {
+    previousMap = map;
+    zones.addAll(Zone.createZones(map.getZoneCount() - zones.size()));
+    return this;
   }
 
   /** Returns the lowest zone ID that neither the previous file nor an added relay has. */
@@ -183,21 +205,30 @@ public final class NetworkBuilder {
     zoneMap.encode(sections);
     long delaySeconds = Math.round(getSetting(Setting.PRIVACY_DELAY_SECONDS));
     boolean derived = NetworkFile.areKeysDerived(design, delaySeconds);
+    Set<Integer> outdatedNumbers =
+        mergedFile == null
+            ? Set.of()
+            : mergedFile.findOutdatedHolders(keyHolders.keySet(), zoneMap);
     KeySchedule schedule = keySchedule;
     if (!derived || !schedule.isEmpty()) {
       schedule =
-          new OperatorSecrets(signingKey).issueSchedule(schedule, previous, zoneMap, keyHolders);
+          new OperatorSecrets(signingKey)
+              .issueSchedule(schedule, previous, zoneMap, keyHolders, outdatedNumbers);
     }
     FieldWriter generations = new FieldWriter();
     schedule.generations().forEach(generation -> generation.encode(generations));
     sections.put(Sections.KEY_SCHEDULE, generations);
     if (previous != null) {
-      MovedHomes homes = new OperatorSecrets(signingKey).issueHomes(previous, zoneMap, keyHolders);
+      MovedHomes homes =
+          new OperatorSecrets(signingKey)
+              .issueHomes(previous, zoneMap, keyHolders, outdatedNumbers);
       sections.put(Sections.MOVED_HOMES, homes.encode());
     }
     int serialNumber = previous == null ? 1 : previous.getSerialNumber() + 1;
     if (!derived) {
-      RelayEditions.addEntries(signingKey, serialNumber, sections, schedule, previous);
+      // A relay can have an edition of the merged file, under a previous edition's serial number.
+      RelayEditions.addEntries(
+          signingKey, serialNumber, sections, schedule, mergedFile == null ? previous : null);
     }
     byte[] signature = NetworkFile.signContent(signingKey, serialNumber, sections);
     return NetworkFile.assemble(
@@ -207,9 +238,7 @@ public final class NetworkBuilder {
   /** Returns the previous map if no relay was added, and otherwise retires the zones left empty. */
   public ZoneMap buildZoneMap() {
     if (relays.isEmpty()) {
-      return previous == null
-          ? new ZoneMap(Zone.createZones(1), SiteIds.EMPTY)
-          : previous.getZoneMap();
+      return previousMap == null ? new ZoneMap(Zone.createZones(1), SiteIds.EMPTY) : previousMap;
     }
     List<Position> sites = new ArrayList<>();
     for (Zone zone : zones) {
@@ -222,20 +251,18 @@ public final class NetworkBuilder {
       zone.sites.add(sites.get(relay));
       zone.siteNames.add(relays.get(relay).name());
     }
-    if (previous != null) {
+    if (previousMap != null) {
       SiteTree siteTree = new SiteTree(sites);
-      for (int id = 0; id < previous.getZoneMap().getZoneCount(); id++) {
+      for (int id = 0; id < previousMap.getZoneCount(); id++) {
         if (zones.get(id).sites.isEmpty() && zones.get(id).dailyTripsByNeighbor.isEmpty()) {
-          int successor = siteTree.findIndex(previous.getZoneMap().getFirstSite(id));
+          int successor = siteTree.findIndex(previousMap.getFirstSite(id));
           Zone.connectZones(zones, id, relayZones.get(successor), 1);
         }
       }
     }
     return new ZoneMap(
         zones,
-        previous == null
-            ? SiteIds.EMPTY
-            : SiteIds.inheritIds(previous.getZoneMap(), relays, sites));
+        previousMap == null ? SiteIds.EMPTY : SiteIds.inheritIds(previousMap, relays, sites));
   }
 
   private Sections encodeSections() {

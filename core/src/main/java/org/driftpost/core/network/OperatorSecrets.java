@@ -3,6 +3,7 @@ package org.driftpost.core.network;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.bouncycastle.util.Pack;
@@ -39,13 +40,14 @@ public final class OperatorSecrets {
   /**
    * Returns {@code schedule} with the public keys of {@code map} and the records of {@code
    * holders}, which maps each to its previous form. A revoked holder keeps the records that it has,
-   * which expire with their generation.
+   * which expire with their generation. Each holder in {@code outdatedNumbers} gets a record.
    */
   KeySchedule issueSchedule(
       KeySchedule schedule,
       @Nullable NetworkFile previous,
       ZoneMap map,
-      Map<KeyHolder, KeyHolder> holders) {
+      Map<KeyHolder, KeyHolder> holders,
+      Set<Integer> outdatedNumbers) {
     ZoneMap previousMap = previous == null ? map : previous.getZoneMap();
     // Codes that release 0.3.0 issued while keys were derived have no key set.
     boolean codesLackKeys =
@@ -70,6 +72,7 @@ public final class OperatorSecrets {
         if (generation.number() > 0
             || records.containsKey(holder.number())
             || codesLackKeys
+            || outdatedNumbers.contains(holder.number())
             || !entry.getValue().findZones(previousMap).equals(holder.findZones(map))) {
           byte[] keys = deriveKeySet(holder, generation, map).encode();
           records.put(holder.number(), KeyGeneration.sealRecord(deriveHolderKey(holder), keys));
@@ -87,8 +90,15 @@ public final class OperatorSecrets {
     return new KeySchedule(generations);
   }
 
-  /** Returns the homes of those {@code holders} whose site this or an earlier update has moved. */
-  MovedHomes issueHomes(NetworkFile previous, ZoneMap map, Map<KeyHolder, KeyHolder> holders) {
+  /**
+   * Returns the homes of those {@code holders} whose site this or an earlier update has moved, and
+   * of those in {@code outdatedNumbers}.
+   */
+  MovedHomes issueHomes(
+      NetworkFile previous,
+      ZoneMap map,
+      Map<KeyHolder, KeyHolder> holders,
+      Set<Integer> outdatedNumbers) {
     MovedHomes previousHomes = new MovedHomes(previous);
     MovedHomes homes = new MovedHomes(null);
     holders.forEach(
@@ -99,7 +109,9 @@ public final class OperatorSecrets {
           // The sites of release 0.1.0, which had no codes, were not rounded.
           boolean moved = !home.equals(previousHome) && !previous.getVillages().isEmpty();
           if (holder.kind() != KeyHolder.Kind.RELAY
-              && (moved || previousHomes.containsHolder(holder))) {
+              && (moved
+                  || previousHomes.containsHolder(holder)
+                  || outdatedNumbers.contains(holder.number()))) {
             homes.putHome(holder, deriveHolderKey(holder), home);
           }
         });

@@ -206,7 +206,7 @@ public final class NetworkDirectory implements Closeable {
       return null;
     }
     StateMerger merger = StateMerger.createForMissedFile(earlier, state);
-    return merger.hasUnknownUpdates() || merger.hasLostChanges() ? merger : null;
+    return merger.hasLostChanges() ? merger : null;
   }
 
   private OperatorState repeatChanges(StateMerger merger, String signerDescription)

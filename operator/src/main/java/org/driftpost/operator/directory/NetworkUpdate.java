@@ -23,6 +23,7 @@ import org.driftpost.operator.directory.RelayEntry.Provision;
 import org.driftpost.operator.plan.NameList;
 import org.driftpost.operator.plan.RelayRow;
 import org.driftpost.operator.plan.ZoneHistory;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the changes of the next network file. Nothing is written until it is published. */
 public final class NetworkUpdate {
@@ -47,6 +48,9 @@ public final class NetworkUpdate {
   private boolean mapChanged;
 
   private boolean officeChosen;
+
+  /** The state of another copy with the same rows, whose zones apply without planning. */
+  private @Nullable OperatorState zoneSource;
 
   /** {@code now} is the time of the operator's node, which {@code clock set} may have corrected. */
   NetworkUpdate(
@@ -149,8 +153,16 @@ public final class NetworkUpdate {
     addRevocation(Revocation.create(KeyHolder.Kind.RELAY, relay.name()));
   }
 
-  void addMergedUpdates(UpdateHistory other) {
-    history = history.addMergedUpdates(other);
+  /** Makes this update follow that of {@code other} too, which another copy has signed. */
+  void addMergedUpdates(OperatorState other) throws IOException {
+    history = history.addMergedUpdates(other.readHistory());
+    builder.setMergedFile(other.network(), other.listKeyHolders());
+  }
+
+  /** Takes the zones of {@code other}, which has the same rows and each previous zone ID. */
+  void keepZones(OperatorState other) {
+    zoneSource = other;
+    builder.continueZones(other.network().getZoneMap());
   }
 
   void addRevocation(Revocation revocation) {
@@ -297,11 +309,13 @@ public final class NetworkUpdate {
     Setting minimum = Setting.MIN_ZONE_POPULATION;
     boolean minimumChanged = builder.getSetting(minimum) != previous.network().get(minimum);
     boolean replan = rowsReplaced || minimumChanged;
-    if (!replan && !mapChanged) {
+    if (!replan && !mapChanged && zoneSource == null) {
       return;
     }
 
-    if (replan) {
+    if (zoneSource != null) {
+      state.createLayout().keepZones(builder, zoneSource.network().getZoneMap());
+    } else if (replan) {
       Set<Integer> changedZones = findChangedZones(minimumChanged);
       state.createLayout().planZones(builder, name -> getHistory(name, changedZones));
     } else {
@@ -352,6 +366,9 @@ public final class NetworkUpdate {
   }
 
   private RelayEntry recordRetiredZone(RelayEntry relay) {
+    if (zoneSource != null) {
+      return relay.withRetiredZone(zoneSource.getRelay(relay.name()).retiredZone());
+    }
     RelayEntry old = previousEntries.get(relay.name());
     if (old == null || isRetired(state, old.retiredZone())) {
       return relay;

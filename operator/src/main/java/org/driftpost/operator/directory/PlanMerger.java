@@ -1,7 +1,7 @@
 package org.driftpost.operator.directory;
 
 import java.io.IOException;
-import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.driftpost.core.network.Setting;
@@ -52,18 +52,14 @@ final class PlanMerger {
     return isUnknownLater(item) && ownHistory.containsChange(laterHistory, item);
   }
 
-  boolean hasLostChanges() {
-    return keepsOwnRows()
-        || isChangedOnlyByOwn(UpdateHistory.OFFICE_ITEM)
-        || isChangedOnlyByOwn(UpdateHistory.DESIGN_ITEM)
-        || Arrays.stream(Setting.values()).map(Setting::getName).anyMatch(this::isChangedOnlyByOwn);
-  }
-
   /** {@code mergedNames} has the name in {@link #getRowSource} of each village of {@code own}. */
-  void repeatChanges(NetworkUpdate update, Map<String, String> mergedNames) {
-    update.addMergedUpdates(ownHistory);
+  void repeatChanges(NetworkUpdate update, Map<String, String> mergedNames) throws IOException {
+    update.addMergedUpdates(own);
     if (keepsOwnRows()) {
       update.replaceRows(own.listRows(), matchCurrentEntries(update));
+    }
+    if (keepsOwnZones()) {
+      update.keepZones(own);
     }
     String office = mergedNames.get(own.office());
     if (office != null && isChangedOnlyByOwn(UpdateHistory.OFFICE_ITEM)) {
@@ -88,8 +84,27 @@ final class PlanMerger {
   }
 
   private boolean hasUnknownRows() {
-    return isUnknownLater(UpdateHistory.ROWS_ITEM)
-        && !Set.copyOf(own.listRows()).equals(Set.copyOf(later.listRows()));
+    return isUnknownLater(UpdateHistory.ROWS_ITEM) && !hasSameRows();
+  }
+
+  private boolean hasSameRows() {
+    return Set.copyOf(own.listRows()).equals(Set.copyOf(later.listRows()));
+  }
+
+  /**
+   * Returns whether only {@code own} has planned zones. Their IDs depend on the order of its
+   * changes, so planning them again can give others.
+   */
+  private boolean keepsOwnZones() {
+    Setting minimum = Setting.MIN_ZONE_POPULATION;
+    List<String> items = List.of(UpdateHistory.ROWS_ITEM, minimum.getName());
+    return (keepsOwnRows() || hasSameRows())
+        && items.stream().anyMatch(this::isUnknownLater)
+        && items.stream().allMatch(item -> ownHistory.containsChange(laterHistory, item))
+        // An update without a snapshot can have planned zones, and is in neither history.
+        && (isUnknownLater(minimum.getName())
+            || own.network().get(minimum) == later.network().get(minimum))
+        && own.network().getZoneMap().getZoneCount() >= later.network().getZoneMap().getZoneCount();
   }
 
   private boolean keepsOwnRows() {

@@ -162,18 +162,16 @@ final class StateMerger {
         .toList();
   }
 
-  /** Returns whether the backup has signed an update on which the later state does not build. */
-  boolean hasUnknownUpdates() {
-    return planMerger.hasUnknownUpdates();
-  }
-
-  /** Returns whether the backup has signed a change that must be repeated. */
+  /**
+   * Returns whether the backup has signed a change that must be repeated, or superseded: relays may
+   * have the edition of a change that the merge discards.
+   */
   boolean hasLostChanges() {
     return hasLostRevocations()
         || !listRemovedNumbers().isEmpty()
         || hasLostRotation()
         || !mergeCouriers(later.couriers(), laterNames).equals(later.couriers())
-        || planMerger.hasLostChanges();
+        || planMerger.hasUnknownUpdates();
   }
 
   private boolean hasLostRevocations() {
@@ -182,7 +180,7 @@ final class StateMerger {
   }
 
   /** Adds the lost changes to {@code update}, which starts from {@link #getMergedState}. */
-  void repeatChanges(NetworkUpdate update, Instant now) {
+  void repeatChanges(NetworkUpdate update, Instant now) throws IOException {
     own.network().getRevokedNumbers().forEach(update.getBuilder()::revokeCertificate);
     listOverriddenHolders().forEach(update.getBuilder()::revokeCertificate);
     listRemovedNumbers().forEach(update.getBuilder()::revokeCertificate);
