@@ -114,13 +114,13 @@ final class WatermarkFile implements Closeable {
             && !changeTimeMarker.isIntact();
     restored |= hasCopiedMarker || (!birthTimeRecorded && !changeTimeMarker.isIntact());
     HistoryFile.Content history = historyFile.readContent();
-    long lastCopyEnd = findLastCopyEnd(history.historyId());
+    long lastCopyEnd = findLastCopyEnd(history);
     long ownEnd = findOwnEnd(entries, history);
     if (restored) {
       // A tool lists the names before it copies the log, so the name's commit end is a lower bound.
       // The response to the restore covers any lost protected entry.
       long commitEnd = ownEnd == UNKNOWN ? lastCopyEnd : Math.min(ownEnd, lastCopyEnd);
-      watermark = commitEnd == UNKNOWN ? Watermark.NONE : new Watermark(commitEnd, 0);
+      watermark = commitEnd < 0 ? Watermark.NONE : new Watermark(commitEnd, 0);
       file = null;
     }
     List<Long> commitEnds = entries.stream().map(Entry::commitEnd).collect(Collectors.toList());
@@ -151,14 +151,20 @@ final class WatermarkFile implements Closeable {
     return ownEnd;
   }
 
-  /** The history file's end cannot rank copies, since a tool can skip that file. */
-  private long findLastCopyEnd(String historyId) {
+  /**
+   * The history file's end only contradicts a ranking: it is stale if a tool has skipped that file.
+   */
+  private long findLastCopyEnd(HistoryFile.Content history) {
     boolean hasOneHistory = countHistories(copies) == 1;
-    return copies.stream()
-        .filter(copy -> hasOneHistory || copy.historyId().equals(historyId))
-        .map(Entry::commitEnd)
-        .max(Comparator.naturalOrder())
-        .orElse(UNKNOWN);
+    long highestEnd =
+        copies.stream()
+            .filter(copy -> hasOneHistory || copy.historyId().equals(history.historyId()))
+            .map(Entry::commitEnd)
+            .max(Comparator.naturalOrder())
+            .orElse(UNKNOWN);
+    return !hasOneHistory && history.commitEnd() < highestEnd
+        ? CopyWatermarks.CONTRADICTED
+        : highestEnd;
   }
 
   private static long countHistories(List<Entry> entries) {

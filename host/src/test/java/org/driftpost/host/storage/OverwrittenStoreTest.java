@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 import org.junitpioneer.jupiter.params.IntRangeSource;
@@ -399,9 +398,6 @@ class OverwrittenStoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ST29: no entry tells the segments of two histories apart",
-      withExceptions = AssertionError.class)
   void backupWithTwoHistoriesOverANewerUnopenedCopyIsRefused() throws Exception {
     randomCopiesOpenWithTheExpectedStateOrAreRefused(57, false);
   }
