@@ -10,4 +10,4 @@
 
 **Cost.** 2 bytes of memory for each copy, and one more read of each cache file after a start.
 
-**Test.** `StoreWatermarkTest.anyFlippedBitIsCorrectedAndReported`; `CopyLoaderTest.payloadThatIsDamagedWhileTheNodeRunsIsNotPassedOn`, `payloadThatIsDamagedBehindItsHeaderFileIsNotPassedOn`
+**Test.** `StoreWatermarkTest.anyFlippedBitIsCorrectedAndReported`, and `damageWithTheChecksumOfOneFlippedBitYieldsNoWrongRecord`, which is expected to fail; `CopyLoaderTest.payloadThatIsDamagedWhileTheNodeRunsIsNotPassedOn`, `payloadThatIsDamagedBehindItsHeaderFileIsNotPassedOn`

@@ -10,4 +10,4 @@
 
 **Cost.** Such a resend is `refused` even if its message never arrived.
 
-**Test.** `MessageIdentityTest.teamResendIsRefusedIfAnEarlierReleaseMayHaveDroppedItsRecord`. Only `resend_repeats_deleted_message.py` covers the entry without a team.
+**Test.** `MessageIdentityTest.teamResendIsRefusedIfAnEarlierReleaseMayHaveDroppedItsRecord`. `teamResendIsNotShownIfAnEarlierReleaseDeletedItsMessageWithoutTheTeam` covers the entry without a team.

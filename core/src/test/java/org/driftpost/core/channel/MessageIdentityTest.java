@@ -3,12 +3,14 @@ package org.driftpost.core.channel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.store.RecordType;
 import org.driftpost.core.testing.MemoryStorage;
@@ -400,6 +402,43 @@ class MessageIdentityTest extends GroupFixture {
     meet();
 
     assertThat(getState(alice, resendId)).isEqualTo(mayBeDropped ? State.REFUSED : State.DELIVERED);
+  }
+
+  @Test
+  void teamResendIsNotShownIfAnEarlierReleaseDeletedItsMessageWithoutTheTeam() {
+    createGroup(false, "bob");
+    long id = deliverWithoutReceipt("group", "once");
+    bob.getMessenger().deleteConversation(bob.getContact("group").id());
+    bob.store.forEach(
+        RecordType.INBOX,
+        (recordId, buffer, offset, length) ->
+            bob.store.replace(
+                recordId, encodeVersion2Tombstone(ByteBuffer.wrap(buffer, offset, length))));
+    bob.store.commit();
+    bob.restart();
+
+    long resendId = alice.getMessenger().resendMessage(id);
+    meet();
+
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(getState(alice, resendId)).isEqualTo(State.DELIVERED);
+  }
+
+  /** Returns the inbox record {@code input} as release 0.2.0 stored a deleted team message. */
+  private static byte[] encodeVersion2Tombstone(ByteBuffer input) {
+    // This counter has the offset 1, like the first message of a team.
+    long lamportKey = 255L << Short.SIZE;
+    input.get();
+    return Fields.encode(
+        output -> {
+          // The author's channel, an ID for this member's copy, and three times.
+          output.put((byte) 2).putLong(input.getLong()).putLong(input.getLong() + 1);
+          output.put(Fields.getBytes(input, 3 * Integer.BYTES));
+          Fields.putString(output, "");
+          Fields.putOptional(output, null);
+          Fields.putVarints(output, 0, lamportKey);
+          Fields.putLongList(output, Fields.NO_LONGS);
+        });
   }
 
   @Test

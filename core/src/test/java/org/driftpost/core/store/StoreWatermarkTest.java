@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import org.driftpost.core.platform.NodeListener;
@@ -12,6 +13,7 @@ import org.driftpost.core.platform.Watermark;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.SeededRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage to a log whose host keeps its watermark. */
 class StoreWatermarkTest {
@@ -40,6 +42,24 @@ class StoreWatermarkTest {
         assertThat(reopened.getDamagedRegionCount()).isEqualTo(1);
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K33: the checksum cannot tell this damage from one flipped bit",
+      withExceptions = AssertionError.class)
+  void damageWithTheChecksumOfOneFlippedBitYieldsNoWrongRecord() throws IOException {
+    commitRecord(RecordType.INBOX);
+    List<String> expected = listRecords(store);
+    String name = files.listFiles().get(0);
+    int bodyBit = EntryFormat.BODY_OFFSET * Byte.SIZE;
+    // Adding the CRC-32 polynomial, in its reflected form, leaves the checksum unchanged.
+    long errorBits = 0x1db710641L | 1L << 40;
+    for (int bit : BitSet.valueOf(new long[] {errorBits}).stream().toArray()) {
+      flipBit(files, name, bodyBit + bit);
+    }
+
+    assertThat(expected).containsAll(listRecords(openStore(storage)));
   }
 
   @Test
