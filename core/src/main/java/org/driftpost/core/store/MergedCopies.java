@@ -36,6 +36,9 @@ final class MergedCopies {
     boolean hasEndMarker;
     boolean damaged;
 
+    /** Whether invalid bytes follow the last entry, as after a bad sector or a torn write. */
+    boolean hasInvalidTail;
+
     Summary(Segment segment) {
       this.segment = segment;
     }
@@ -70,10 +73,32 @@ final class MergedCopies {
   void keepOneState() throws IOException {
     List<Summary> heads = listHeads();
     Summary head = heads.isEmpty() ? null : selectHead(heads);
-    if (head == null) {
+    List<Summary> members = head == null ? findDamagedLastCopy(heads) : listMembers(head);
+    if (members == null) {
       throw new StorageException(describeRefusal(heads), null);
     }
-    deleteOtherSegments(listMembers(head));
+    deleteOtherSegments(members);
+  }
+
+  /** Returns the last copy's segments, if that is whole but for end markers in bad sectors. */
+  private @Nullable List<Summary> findDamagedLastCopy(List<Summary> heads) {
+    for (Summary head : heads) {
+      if (head.watermarkEnds.contains(copies.lastCopyEnd()) && !head.hasEndMarker) {
+        List<Summary> members = listMembers(head, true);
+        if (!isBeyondWatermarks(heads)
+            && isWhole(members, true)
+            && supersedesLaterHeads(head, heads)) {
+          return members;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Only its watermark proves that a later state was written before the last copy. */
+  private static boolean supersedesLaterHeads(Summary lastCopy, List<Summary> heads) {
+    return heads.subList(heads.indexOf(lastCopy) + 1, heads.size()).stream()
+        .allMatch(head -> head.hasWatermark() || head.hasEndMarker);
   }
 
   /** Keeps the newest state if it is whole and undamaged. Returns whether that deleted a file. */
@@ -91,22 +116,18 @@ final class MergedCopies {
 
   private @Nullable Summary selectHead(List<Summary> heads) throws IOException {
     Summary newest = heads.get(heads.size() - 1);
-    long highestSequence = Collections.max(copies.commitEnds()) >> RecordIndex.OFFSET_BITS;
-    // A copy of a running node can miss the watermark file, which each commit renames.
-    boolean isBeyondWatermarks = newest.segment.sequence > highestSequence;
+    boolean isBeyondWatermarks = isBeyondWatermarks(heads);
     for (long commitEnd : List.of(copies.ownEnd(), copies.lastCopyEnd())) {
       Summary lastCopy = findHead(heads, commitEnd);
       if (lastCopy != null
           && !isBeyondWatermarks
           && isWhole(listMembers(lastCopy), !lastCopy.hasEndMarker)
-          // Only its watermark proves that a later state was written before the last copy.
-          && heads.subList(heads.indexOf(lastCopy) + 1, heads.size()).stream()
-              .allMatch(head -> head.hasWatermark() || head.hasEndMarker)) {
+          && supersedesLaterHeads(lastCopy, heads)) {
         return lastCopy;
       }
     }
     boolean endsLog = !newest.hasEndMarker && newest.segment == segments.getHead();
-    if (newest.segment.sequence < highestSequence && !endsLog) {
+    if (newest.segment.sequence < getHighestSequence() && !endsLog) {
       // A later state has existed, and its segments are missing or unreadable.
       return null;
     }
@@ -122,6 +143,15 @@ final class MergedCopies {
     }
     // An interrupted copy can join segments of two histories, which no entry reveals.
     return isBeyondWatermarks ? newest : null;
+  }
+
+  /** A copy of a running node can miss the watermark file, which each commit renames. */
+  private boolean isBeyondWatermarks(List<Summary> heads) {
+    return heads.get(heads.size() - 1).segment.sequence > getHighestSequence();
+  }
+
+  private long getHighestSequence() {
+    return Collections.max(copies.commitEnds()) >> RecordIndex.OFFSET_BITS;
   }
 
   /** If the node ran during the copy, its log continues after the watermark. */
@@ -196,10 +226,10 @@ final class MergedCopies {
     }
     return "The store holds several copies, and the last one is incomplete or cannot be identified;"
         + " copy it again, into an empty directory. If its source is lost, duplicate this directory,"
-        + " and in the duplicate delete store/.watermark-*"
+        + " and in the duplicate delete store/.watermark-* to open the remaining records as a damaged store"
         + (wholeHeadNames.isEmpty()
-            ? " to open the remaining records as a damaged store"
-            : " and each segment after the last one of the state to open: "
+            ? ""
+            : ". For a whole state, which can be much older, also delete each segment after its last one: "
                 + String.join(" or ", wholeHeadNames));
   }
 
@@ -223,11 +253,18 @@ final class MergedCopies {
    * copy has shortened. Only the retire entries of its own segments apply to a state.
    */
   private List<Summary> listMembers(Summary head) {
+    return listMembers(head, false);
+  }
+
+  private List<Summary> listMembers(Summary head, boolean allowsInvalidTails) {
     List<Summary> members = new ArrayList<>(List.of(head));
     List<RetiredRange> retired = new ArrayList<>(head.getCommittedRanges());
     for (int i = summaries.indexOf(head) - 1; i >= 0; i--) {
       Summary summary = summaries.get(i);
-      if (summary.hasEndMarker
+      // A segment without any commit can be under the key of another state.
+      boolean mayHaveEnded =
+          allowsInvalidTails && summary.hasInvalidTail && summary.segmentCount > 0;
+      if ((summary.hasEndMarker || mayHaveEnded)
           && retired.stream().noneMatch(range -> range.contains(summary.segment))) {
         members.add(summary);
         retired.addAll(summary.retiredRanges);
@@ -271,6 +308,7 @@ final class MergedCopies {
         default -> {}
       }
     }
+    summary.hasInvalidTail = scanner.getDamageEnd() == segment.sizeBytes;
     summary.damaged = scanner.getDamagedRegionCount() > 0;
     return summary;
   }

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 import org.junitpioneer.jupiter.params.IntRangeSource;
@@ -376,6 +377,44 @@ class OverwrittenStoreTest {
     assertThat(readDamagedRegionCount("backup")).isPositive();
     assertThat(runCommand("backup")).hasSize(3 * copyCount - 1);
     assertThat(readDamagedRegionCount("backup")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostEndMarkerInARepeatedBackupCostsOnlyItsRecords(boolean encrypted) throws Exception {
+    createStore(0, encrypted);
+    List<String> records = List.of();
+    for (int copyIndex = 0; copyIndex < 3; copyIndex++) {
+      records = insertRecords(30);
+      copyFiles(CopyTool.CP_ARCHIVE.script, "node", "backup");
+    }
+    Path segment = Collections.min(PrivateFiles.listFiles(directory.resolve("backup"), "v1-*"));
+    byte[] content = Files.readAllBytes(segment);
+    Arrays.fill(content, content.length - 100, content.length, (byte) 0);
+    Files.write(segment, content);
+
+    assertThat(readDamagedRegionCount("backup")).isPositive();
+    assertThat(readRecords("backup")).isSubsetOf(records).hasSize(records.size() - 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ST35: the files equal those of a backup with a stale history file",
+      withExceptions = AssertionError.class)
+  void copyOfAnUnopenedRestoreOpensWithTheRestoredState() throws Exception {
+    createStore(0, false);
+    List<String> records = insertRecords(5);
+    copyFiles(CopyTool.CP_ARCHIVE.script, "node", "early");
+    try (StoreFiles files = openFiles("node")) {
+      RecordStore store = RecordStore.open(files.getStorage(), NodeListener.NONE);
+      store.remove(store.listIds(RecordType.INBOX)[0]);
+      store.eraseDeadRecords();
+    }
+    copyFiles(CopyTool.CP_ARCHIVE.script, "early", "node");
+
+    copyFiles(REPLACE_SCRIPT, "node", "backup");
+
+    assertRecords("backup", records);
   }
 
   @Test

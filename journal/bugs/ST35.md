@@ -1,0 +1,8 @@
+# ST35: a copy of an unopened restore opens the state that the restore replaced (open)
+
+- **Found by:** an independent test of the store, by a model.
+- **Symptom:** An older copy was written over a node. The node opened with 10 messages, but a copy that was taken before that opened with 30.
+- **Cause:** Only the watermark file's identity tells the node's own state from the one put back. In the next copy both are of one history, and the higher wins.
+- **Fix:** None. The end in `.history` would select the older state. But `rsync` skips that file within one second, and power loss can leave it at an earlier commit. A repeated backup then has the same files, and would lose its confirmed messages. The newer state contains all but what was deleted since.
+- **Cost:** Run one command on a node between a restore and its next copy.
+- **Test:** `OverwrittenStoreTest.copyOfAnUnopenedRestoreOpensWithTheRestoredState` is expected to fail
