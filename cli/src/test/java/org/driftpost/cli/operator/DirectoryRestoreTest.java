@@ -380,9 +380,41 @@ class DirectoryRestoreTest {
     supplyFile(laterFile);
 
     assertThat(operator.installUpdate(courier)).isEqualTo("enrolled Market");
-    courier.run("position", "set", "3.37 S,36.68 E");
+    courier.run("position", "set", "-3.37,36.68");
     assertThat(courier.runJson("status").get(0).findValuesAsText("code"))
         .doesNotContain("zone_key_missing");
+  }
+
+  @Test
+  void correctedPositionDoesNotConflictWithARouteOrTheOffice() throws IOException {
+    operator.enrollCourier("bus", "Ford");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    String rows = moveFord(ROWS).replace("36.68", "36.681");
+    operator.run("network", "update", operator.writeSpreadsheet(rows), "--yes");
+    signSettingUpdates(2);
+    byte[] laterFile = restoreOldCopy(backup);
+    operator.enrollCourier("bus", "Market");
+    operator.run("network", "update", "--office=Ford");
+
+    supplyFile(laterFile);
+
+    assertThat(readState().findCourier("bus").orElseThrow().stops()).containsExactly("Market");
+    assertThat(readState().office()).isEqualTo("Ford");
+  }
+
+  @Test
+  void missedFileWhoseRowsPrecedeItsHistoryIsReportedAsAConflict() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    String spreadsheet = operator.writeSpreadsheet(ROWS + "Mill,-3.345,36.8,150\n");
+    operator.run("network", "update", spreadsheet);
+    OperatorState state = readState();
+    NetworkFile legacy = NetworkBuilder.startUpdate(state.signingKey(), state.network()).build();
+    Files.write(operator.getNetworkPath(), legacy.encode());
+    operator.run("network", "update", spreadsheet, "--yes");
+    byte[] missedFile = restoreOldCopy(backup);
+    signSettingUpdates(4);
+
+    assertThat(supplyFile(missedFile)).contains("Removed Mill", "conflicts");
   }
 
   @Test
@@ -636,26 +668,44 @@ class DirectoryRestoreTest {
     operator.run("relay", "provision", "Mill");
   }
 
-  /** Both copies derive the same certificate number for the replacement. */
-  @Test
-  void mergeRevokesBothReplacementsOfOneRelay() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "4, false", "4, true"})
+  void mergeKeepsTheRestoredCopysReplacementOfARelay(int extraUpdateCount, boolean isSigned)
+      throws IOException {
     operator.run("relay", "provision", "Ford");
     byte[] backup = Files.readAllBytes(getStateFile());
+    signSettingUpdates(1);
     operator.run("relay", "revoke", "Ford");
-    // Only their times distinguish the two provisions.
-    operator.getNode().run("clock", "set", Instant.now().plusSeconds(600).toString());
     operator.installRelay("ford");
-    Path seizedDirectory = Files.move(root.resolve("ford"), root.resolve("seized"));
-    operator.enrollCourier("bus", "Ford");
+    TestNode seized = new TestNode(Files.move(root.resolve("ford"), root.resolve("seized")));
+    if (isSigned) {
+      operator.enrollCourier("bus", "Ford");
+    }
     byte[] missedFile = restoreOldCopy(backup);
     operator.run("relay", "revoke", "Ford");
     TestNode replacement = operator.installRelay("ford");
-    operator.enrollCourier("truck", "Ford");
-    operator.enrollCourier("van", "Ford");
+    // The missed file then has a higher or a lower serial number.
+    signSettingUpdates(extraUpdateCount);
 
     supplyFile(missedFile);
 
-    assertThat(operator.installUpdate(new TestNode(seizedDirectory))).isEqualTo("revoked Ford");
+    assertThat(operator.installUpdate(seized)).isEqualTo("revoked Ford");
+    assertThat(operator.installUpdate(replacement)).isEqualTo("enrolled Ford");
+    assertThat(supplyFile(missedFile)).doesNotContain("repeats");
+    operator.run("relay", "revoke", "Ford");
+    assertThat(operator.installUpdate(replacement)).isEqualTo("revoked Ford");
+  }
+
+  @Test
+  void oldStateRecognizesTheReplacementOfARelay() throws IOException {
+    operator.run("relay", "provision", "Ford");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("relay", "revoke", "Ford");
+    TestNode replacement = operator.installRelay("ford");
+    Files.write(getStateFile(), backup);
+
+    operator.run("relay", "revoke", "Ford");
+
     assertThat(operator.installUpdate(replacement)).isEqualTo("revoked Ford");
   }
 
@@ -764,6 +814,59 @@ class DirectoryRestoreTest {
     assertThat(operator.readNetwork().getKeySchedule().getNewestNumber())
         .isGreaterThan(laterNumber);
     assertThat(operator.installUpdate(phone)).startsWith("revoked");
+  }
+
+  @Test
+  void revocationOfAVillageThatTheLaterFileHasRemovedKeepsItsRotation() throws IOException {
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS + "Mill,-3.345,36.8,150\n"));
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("network", "update", "--rotate-key");
+    operator.run("network", "update", "--rotate-key");
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS), "--remove-missing");
+    int laterNumber = operator.readNetwork().getKeySchedule().getNewestNumber();
+    byte[] laterFile = restoreOldCopy(backup);
+    operator.run("network", "revoke", "Mill");
+
+    supplyFile(laterFile);
+
+    assertThat(operator.readNetwork().getKeySchedule().getNewestNumber())
+        .isGreaterThan(laterNumber);
+  }
+
+  @Test
+  void completedKeySwitchPrecedesAPendingOneWithAHigherNumber() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    for (int index = 0; index < 3; index++) {
+      operator.run("network", "update", "--rotate-key");
+    }
+    byte[] laterFile = restoreOldCopy(backup);
+    operator.enrollCourier("bus", "Ford");
+    operator.run("network", "revoke", "bus", "--overlap=0s");
+
+    supplyFile(laterFile);
+
+    long nextHourSeconds = Instant.now().plusSeconds(3600).getEpochSecond();
+    KeySchedule merged = operator.readNetwork().getKeySchedule();
+    assertThat(merged.getCurrentGeneration(nextHourSeconds).number()).isPositive();
+    assertThat(supplyFile(laterFile)).doesNotContain("repeats");
+  }
+
+  @Test
+  void revokedVillageThatTheOtherCopyMovesAndRenamesKeepsItsRelay() throws IOException {
+    TestNode relay = operator.installRelay("ford");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("network", "revoke", "Ford");
+    TestNode replacement = operator.createPhone("replacement", "Ford");
+    signSettingUpdates(2);
+    byte[] laterFile = restoreOldCopy(backup);
+    for (String rows : List.of(moveFord(ROWS), moveFord(ROWS).replace("Ford", "Bridge"))) {
+      operator.run("network", "update", operator.writeSpreadsheet(rows), "--yes");
+    }
+
+    supplyFile(laterFile);
+
+    assertThat(operator.installUpdate(relay)).isEqualTo("enrolled Bridge");
+    assertThat(operator.installUpdate(replacement)).isEqualTo("enrolled Bridge");
   }
 
   @Test

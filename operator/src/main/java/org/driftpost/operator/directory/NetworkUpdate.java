@@ -89,8 +89,7 @@ public final class NetworkUpdate {
     OperatorState old = state;
     previousEntries.clear();
     previousEntries.putAll(matches);
-    Map<String, String> newNames = new HashMap<>();
-    previousEntries.forEach((name, entry) -> newNames.put(entry.name(), name));
+    Map<String, String> newNames = collectNewNames();
     revocations.replaceAll(revocation -> revocation.renameVillage(newNames));
     state =
         old.withRelays(rows.stream().map(this::createEntry).toList())
@@ -108,6 +107,13 @@ public final class NetworkUpdate {
     }
     missingNames.removeAll(newNames.keySet());
     return List.copyOf(missingNames);
+  }
+
+  /** Returns the name of each village that is not new, by its previous name. */
+  private Map<String, String> collectNewNames() {
+    Map<String, String> newNames = new HashMap<>();
+    previousEntries.forEach((name, entry) -> newNames.put(entry.name(), name));
+    return newNames;
   }
 
   private void checkNotCourier(RelayRow row) {
@@ -284,7 +290,7 @@ public final class NetworkUpdate {
             state.mapRelays(this::recordRetiredZone),
             editionNeededSeconds,
             revocations,
-            history.addUpdate(previous, state),
+            history.addUpdate(previous, state, collectNewNames()),
             now);
     return new NetworkChange(
         previous, state, previousEntries, misplacedNames, officeChosen, fromOldBackup);

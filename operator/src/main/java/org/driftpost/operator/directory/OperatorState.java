@@ -202,10 +202,19 @@ public record OperatorState(
 
   /**
    * Returns the number of the relay's next certificate, and adds it to {@code usedNumbers}. It is
-   * derived, so that an old backup recognizes the certificates that were issued since.
+   * derived, so that an old backup recognizes the certificates that were issued since. The relay's
+   * last entry in {@code revocations} separates the replacements that two copies issue.
    */
-  int deriveCertificateNumber(RelayEntry relay, Set<Integer> usedNumbers) {
-    byte[] name = RelayRow.toNameKey(relay.name()).getBytes(UTF_8);
+  int deriveCertificateNumber(
+      RelayEntry relay, List<Revocation> revocations, Set<Integer> usedNumbers) {
+    String suffix = "";
+    for (Revocation revocation : revocations) {
+      if (revocation.kind() == KeyHolder.Kind.RELAY
+          && RelayRow.isSameName(revocation.name(), relay.name())) {
+        suffix = "\0" + revocation.id();
+      }
+    }
+    byte[] name = (RelayRow.toNameKey(relay.name()) + suffix).getBytes(UTF_8);
     for (int index = 0; ; index++) {
       byte[] hash = Kdf.derive(signingKey, "certificate number", Pack.intToBigEndian(index), name);
       int number = Math.floorMod(Pack.bigEndianToInt(hash, 0), Integer.MAX_VALUE);
@@ -241,7 +250,7 @@ public record OperatorState(
         relay.provision().certificateNumber(), KeyHolder.Kind.RELAY, List.of(getPosition(relay)));
   }
 
-  KeyHolder toCourierHolder(Courier courier) {
+  private KeyHolder toCourierHolder(Courier courier) {
     List<Position> stops = courier.stops().stream().map(s -> getPosition(getRelay(s))).toList();
     return new KeyHolder(courier.holderNumber(), KeyHolder.Kind.COURIER, stops);
   }

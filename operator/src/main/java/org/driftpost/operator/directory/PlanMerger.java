@@ -31,7 +31,8 @@ final class PlanMerger {
 
   /** Returns whether {@code own} has signed a change of the rows that the merge discards. */
   boolean hasRowConflict() {
-    return hasUnknownRows() && !keepsOwnRows();
+    boolean mayHaveEarlierChange = hasUnknownUpdates() && !hasSameInitialRows() && !hasSameRows();
+    return (hasUnknownRows() || mayHaveEarlierChange) && !keepsOwnRows();
   }
 
   /** Returns whether {@code own} has signed an update on which the later state does not build. */
@@ -87,6 +88,11 @@ final class PlanMerger {
     return isUnknownLater(UpdateHistory.ROWS_ITEM) && !hasSameRows();
   }
 
+  /** An update without a snapshot can have changed the rows, and is in neither history. */
+  private boolean hasSameInitialRows() {
+    return ownHistory.initialRowsDigest().equals(laterHistory.initialRowsDigest());
+  }
+
   private boolean hasSameRows() {
     return Set.copyOf(own.listRows()).equals(Set.copyOf(later.listRows()));
   }
@@ -110,8 +116,7 @@ final class PlanMerger {
   private boolean keepsOwnRows() {
     return hasUnknownRows()
         && isChangedOnlyByOwn(UpdateHistory.ROWS_ITEM)
-        // An update without a snapshot can have changed the rows, and is in neither history.
-        && ownHistory.initialRowsDigest().equals(laterHistory.initialRowsDigest())
+        && hasSameInitialRows()
         && own.listRows().stream().noneMatch(row -> later.isOnlyCourierName(row.name()));
   }
 }

@@ -101,6 +101,7 @@ public final class Provisioner {
   private List<RelayEntry> startProvisions(List<RelayEntry> relays) throws IOException {
     OperatorState state = directory.getState();
     Set<Integer> usedNumbers = state.collectHolderNumbers();
+    List<Revocation> revocations = state.readRevocations();
     long nowSeconds = directory.getNode().readTime().getEpochSecond();
     List<RelayEntry> started = new ArrayList<>();
     for (RelayEntry relay : relays) {
@@ -109,7 +110,9 @@ public final class Provisioner {
               ? relay
               : relay.withProvision(
                   Provision.create(
-                      state.deriveCertificateNumber(relay, usedNumbers), nowSeconds, relay.row())));
+                      state.deriveCertificateNumber(relay, revocations, usedNumbers),
+                      nowSeconds,
+                      relay.row())));
     }
     return started;
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.network.Projection;
@@ -35,19 +36,26 @@ final class RowMatcher {
 
   /**
    * Returns the entry of {@code state} for each village of {@code other}, by its name there. A
-   * holder number identifies a village even if both its name and its position differ.
+   * holder number, its own or its relay's, identifies a village even if both its name and its
+   * position differ.
    */
   static Map<String, RelayEntry> matchVillages(OperatorState state, OperatorState other) {
     RowMatcher matcher = new RowMatcher(state.relays(), other.listRows());
-    Map<Integer, RelayEntry> entriesByHolder = new HashMap<>();
-    state.relays().forEach(entry -> entriesByHolder.put(entry.villageHolder(), entry));
-    for (RelayEntry village : other.relays()) {
-      RelayEntry entry = entriesByHolder.get(village.villageHolder());
-      if (village.villageHolder() >= 0 && matcher.unmatched.remove(entry)) {
-        matcher.matches.put(village.name(), entry);
+    matcher.matchByNumber(other.relays(), RelayEntry::villageHolder);
+    matcher.matchByNumber(other.relays(), entry -> entry.provision().certificateNumber());
+    return matcher.matchRemainingRows(state.network().getProjection());
+  }
+
+  private void matchByNumber(List<RelayEntry> villages, ToIntFunction<RelayEntry> getNumber) {
+    Map<Integer, RelayEntry> entriesByNumber = new HashMap<>();
+    unmatched.forEach(entry -> entriesByNumber.put(getNumber.applyAsInt(entry), entry));
+    for (RelayEntry village : villages) {
+      int number = getNumber.applyAsInt(village);
+      RelayEntry entry = entriesByNumber.get(number);
+      if (number >= 0 && !matches.containsKey(village.name()) && unmatched.remove(entry)) {
+        matches.put(village.name(), entry);
       }
     }
-    return matcher.matchRemainingRows(state.network().getProjection());
   }
 
   private Map<String, RelayEntry> matchRemainingRows(Projection projection) {

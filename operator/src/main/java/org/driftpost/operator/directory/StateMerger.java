@@ -70,16 +70,11 @@ final class StateMerger {
 
   /**
    * Merges a missed file that has a lower serial number than {@code current}. If both have revoked
-   * a village or courier, {@code current} keeps its holder, and that of {@code missed} is revoked.
+   * one name, {@code current} keeps its holder, and that of {@code missed} is revoked.
    */
   static StateMerger createForMissedFile(OperatorState missed, OperatorState current)
       throws IOException {
-    List<Revocation> overriding =
-        new StateMerger(current, missed)
-            .lostRevocations.stream()
-                .filter(revocation -> revocation.kind() != Kind.RELAY)
-                .toList();
-    return new StateMerger(missed, current, overriding);
+    return new StateMerger(missed, current, new StateMerger(current, missed).lostRevocations);
   }
 
   /** Returns the revocations of {@code state} that {@code other} lacks. */
@@ -183,6 +178,7 @@ final class StateMerger {
   void repeatChanges(NetworkUpdate update, Instant now) throws IOException {
     own.network().getRevokedNumbers().forEach(update.getBuilder()::revokeCertificate);
     listOverriddenHolders().forEach(update.getBuilder()::revokeCertificate);
+    listDiscardedReplacements().forEach(update.getBuilder()::revokeCertificate);
     listRemovedNumbers().forEach(update.getBuilder()::revokeCertificate);
     lostRevocations.forEach(update::addRevocation);
     update.replaceHolders(getMergedState().relays().stream().map(this::repeatRevocations).toList());
@@ -196,7 +192,7 @@ final class StateMerger {
             .toList());
     update.replaceCouriers(mergeCouriers(update.getCouriers(), mergedNames));
     if (hasLostRotation()) {
-      long remainingSeconds = getNewestStart(own) - now.getEpochSecond();
+      long remainingSeconds = getNewestGeneration(own).startSeconds() - now.getEpochSecond();
       // A generation with the number and start of one of the backup's would have its keys.
       int skippedCount =
           Math.max(
@@ -244,6 +240,34 @@ final class StateMerger {
     return numbers.stream().filter(this::isUnknownLater).toList();
   }
 
+  /**
+   * Returns the certificate number of the discarded replacement of each relay that both copies have
+   * revoked. A provision signs no file, so that number may have to be derived.
+   */
+  private List<Integer> listDiscardedReplacements() throws IOException {
+    List<Integer> numbers = new ArrayList<>();
+    for (RelayEntry relay : later.relays()) {
+      RelayEntry old = ownEntries.get(relay.name());
+      if (old != null
+          && containsRevocation(lostRevocations, Kind.RELAY, relay.name())
+          && containsRevocation(missedRevocations, Kind.RELAY, relay.name())) {
+        numbers.add(
+            isRevokedByName(Kind.RELAY, relay.name())
+                ? findCertificateNumber(later, relay)
+                : findCertificateNumber(own, old));
+      }
+    }
+    return numbers;
+  }
+
+  private static int findCertificateNumber(OperatorState state, RelayEntry relay)
+      throws IOException {
+    return relay.hasProvision()
+        ? relay.provision().certificateNumber()
+        : state.deriveCertificateNumber(
+            relay, state.readRevocations(), state.collectHolderNumbers());
+  }
+
   /** Returns the villages of {@code own} that the merged state lacks. */
   private List<RelayEntry> listRemovedVillages() {
     Set<RelayEntry> kept =
@@ -281,7 +305,9 @@ final class StateMerger {
 
   private RelayEntry restoreProvision(RelayEntry relay) {
     RelayEntry old = ownEntries.get(relay.name());
-    return old != null && isUnknownLater(old.provision().certificateNumber())
+    return old != null
+            && isUnknownLater(old.provision().certificateNumber())
+            && !containsRevocation(overridingRevocations, Kind.RELAY, relay.name())
         ? relay.withProvision(old.provision())
         : relay;
   }
@@ -313,23 +339,25 @@ final class StateMerger {
   }
 
   private boolean hasLostRotation() {
-    int ownNumber = own.network().getKeySchedule().getNewestNumber();
-    int laterNumber = later.network().getKeySchedule().getNewestNumber();
-    boolean dropsHolder =
-        !listOverriddenHolders().isEmpty()
-            || later.relays().stream().anyMatch(this::hasLostRevocation)
-            || later.couriers().stream().anyMatch(this::isRevokedByBackup);
+    KeyGeneration ownNewest = getNewestGeneration(own);
+    KeyGeneration laterNewest = getNewestGeneration(later);
+    String item = UpdateHistory.getItemName(ownNewest);
     // Removing a row also revokes holder numbers, but rotates no key.
-    boolean hasKeyRevocation = lostRevocations.stream().anyMatch(lost -> lost.kind() != Kind.RELAY);
-    return ownNumber > laterNumber
-        || (ownNumber == laterNumber && getNewestStart(own) != getNewestStart(later))
-        || (dropsHolder && (hasKeyRevocation || mayHaveUnknownGeneration()));
-  }
-
-  /** Without one, the backup has excluded nobody from a key, and its holders have no later keys. */
-  private boolean mayHaveUnknownGeneration() {
-    KeyGeneration newest = getNewestGeneration(own);
-    return newest.number() > 0 && planMerger.mayBeUnknownLater(UpdateHistory.getItemName(newest));
+    if (ownNewest.number() == 0) {
+      return false;
+    }
+    if (planMerger.isUnknownLater(item)
+        || lostRevocations.stream().anyMatch(lost -> lost.kind() != Kind.RELAY)) {
+      return true;
+    }
+    // A rotation by release 0.3.0 is in no history, which leaves only its effects to compare.
+    return ownNewest.number() > laterNewest.number()
+        || (ownNewest.number() == laterNewest.number()
+            && ownNewest.startSeconds() != laterNewest.startSeconds())
+        || (planMerger.mayBeUnknownLater(item)
+            && (!listOverriddenHolders().isEmpty()
+                || later.relays().stream().anyMatch(this::hasLostRevocation)
+                || later.couriers().stream().anyMatch(this::isRevokedByBackup)));
   }
 
   /** {@code villageNames} maps the backup's names to those that {@code laterCouriers} use. */
@@ -376,10 +404,6 @@ final class StateMerger {
 
   private boolean isUnknownLater(int number) {
     return number >= 0 && !laterNumbers.contains(number) && !later.network().isRevoked(number);
-  }
-
-  private static long getNewestStart(OperatorState state) {
-    return getNewestGeneration(state).startSeconds();
   }
 
   private static KeyGeneration getNewestGeneration(OperatorState state) {

@@ -61,12 +61,21 @@ record UpdateHistory(
     return "courier " + courier.holderNumber();
   }
 
-  /** Returns the history of {@code next}, which follows {@code previous}. */
-  UpdateHistory addUpdate(OperatorState previous, OperatorState next) {
+  /**
+   * Returns the history of {@code next}, which follows {@code previous}. {@code newNames} has the
+   * name in {@code next} of each village that it keeps, by its previous name.
+   */
+  UpdateHistory addUpdate(
+      OperatorState previous, OperatorState next, Map<String, String> newNames) {
     long id =
         (long) next.network().getSerialNumber() << Integer.SIZE
             | Integer.toUnsignedLong(new SecureRandom().nextInt());
-    Map<String, Object> previousValues = collectValues(previous);
+    // Renaming or moving a village changes neither the office nor a route.
+    Map<String, Object> previousValues =
+        collectValues(
+            previous
+                .withOffice(newNames.getOrDefault(previous.office(), ""))
+                .withCouriers(NetworkUpdate.renameStops(previous.couriers(), newNames)));
     Map<String, Object> nextValues = collectValues(next);
     Map<String, Long> idsByItem = new TreeMap<>(updateIdsByItem);
     Stream.concat(previousValues.keySet().stream(), nextValues.keySet().stream())
@@ -105,12 +114,9 @@ record UpdateHistory(
     NetworkFile file = state.network();
     Map<String, Object> values = new TreeMap<>();
     values.put(DESIGN_ITEM, file.getDesign());
-    // Positions, so that renaming a village changes neither the office nor a route.
-    values.put(OFFICE_ITEM, state.getOfficePosition());
+    values.put(OFFICE_ITEM, state.office());
     for (Courier courier : state.couriers()) {
-      values.put(
-          getItemName(courier),
-          List.of(state.toCourierHolder(courier).positions(), courier.gateway()));
+      values.put(getItemName(courier), List.of(courier.stops(), courier.gateway()));
     }
     values.put(ROWS_ITEM, Set.copyOf(state.listRows()));
     for (Setting setting : Setting.values()) {
