@@ -56,6 +56,8 @@ class GroupChecker:
         if message is None or entry["text"] != message.request["text"] or message.is_refused():
             self._add_violation("altered", f"{history.name} shows {entry}, which nobody sent")
             return
+        # The response with the ID may have been lost.
+        message.ids.add(entry["id"])
         author = entry["author"] or self._group["creator"]
         if author != message.sender or history.name not in self._names - {author}:
             self._add_violation("misdirected", f"{history.name} shows {message} from {author}")

@@ -392,6 +392,19 @@ class GroupTest(CheckerTestCase):
     def test_delivery_passes(self):
         self.assert_violations()
 
+    def lose_send_response(self):
+        next(each for each in self.alice.events if each["kind"] == "response")["status"] = None
+
+    def test_vaccine_after_delivery_of_unacknowledged_send_passes(self):
+        self.lose_send_response()
+        self.alice.add_audit_logs("sealed e 1\ncommit\nremoved VACCINATED e 21000\n")
+        self.assert_violations()
+
+    def test_vaccine_before_delivery_of_unacknowledged_send_fails(self):
+        self.lose_send_response()
+        self.alice.add_audit_logs("sealed e 1\ncommit\nremoved VACCINATED e 19000\n")
+        self.assert_violations("false_vaccine")
+
     def test_team_message_in_private_conversation_fails(self):
         self.received["from"] = "alice"
         self.assert_violations("altered", "false_receipt", "undelivered")
