@@ -6,8 +6,8 @@
 
 **Cause.** The count left out former members, and the state did not.
 
-**Fix.** Both leave them out, and so does `recipient_count` of a delivered message. A message that expired before the removal stays `unconfirmed`.
+**Fix.** Both leave them out, and so does `recipient_count` of a delivered message. The same holds for a message that expired before its only missing member was removed.
 
-**Cost.** The message is `refused` again if that member returns, and can then be resent.
+**Cost.** The message is `refused` or `unconfirmed` again if that member returns, and can then be resent.
 
-**Test.** `GroupLossTest.refusalOfAFormerMemberDoesNotCount`, `removed_member_keeps_message_refused.py`. `messageThatExpiredOnlyForAFormerMemberIsDelivered` is expected to fail.
+**Test.** `GroupLossTest.refusalOfAFormerMemberDoesNotCount`, `messageThatExpiredOnlyForAFormerMemberIsDelivered`, `removed_member_keeps_message_refused.py`.

@@ -7,7 +7,6 @@ import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the author of a group message learns of a member's restore. */
 class GroupLossTest extends GroupFixture {
@@ -126,7 +125,6 @@ class GroupLossTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "an ended message drops no member", withExceptions = AssertionError.class)
   void messageThatExpiredOnlyForAFormerMemberIsDelivered() {
     addContact("cai");
     createGroup(false, "ben", "cai");

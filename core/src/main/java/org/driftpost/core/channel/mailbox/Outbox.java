@@ -590,22 +590,33 @@ public final class Outbox {
         || (entry.isListed() && entry.isRefused() && entry.expirySeconds > seconds);
   }
 
-  /** Returns the state that the owner sees, for which a former member's refusal does not count. */
+  /** Returns the state that the owner sees, for which former members do not count. */
   public SentMessage.State getState(OutboxEntry entry) {
     SentMessage.State state = entry.getState(clock.getWallSeconds());
-    return state == SentMessage.State.REFUSED && isRefusedOnlyByFormerMembers(entry)
-        ? SentMessage.State.DELIVERED
-        : state;
+    boolean hasFailed =
+        state == SentMessage.State.REFUSED || state == SentMessage.State.UNCONFIRMED;
+    return hasFailed && isMissedOnlyByFormerMembers(entry) ? SentMessage.State.DELIVERED : state;
   }
 
-  private boolean isRefusedOnlyByFormerMembers(OutboxEntry entry) {
+  private boolean isMissedOnlyByFormerMembers(OutboxEntry entry) {
     GroupProgress progress = entry.progress;
+    Group group = entry.channel.group;
     return progress != null
-        && entry.channel.group != null
-        && entry.channel.group.isActive()
+        && group != null
+        && group.isActive()
         && progress.getDeliveredCount() > 0
-        && progress.listOutstanding().length == 0
+        && !progress.awaitsRoster
+        && countPresentMembers(group, progress.listOutstanding()) == 0
         && countRefusals(entry) == 0;
+  }
+
+  private int countPresentMembers(Group group, int[] indexes) {
+    return (int)
+        Arrays.stream(indexes)
+            .filter(
+                index ->
+                    index < group.members.size() && group.members.get(index).isRecipient(channels))
+            .count();
   }
 
   public SentMessage readMessage(OutboxEntry entry) {
@@ -642,14 +653,7 @@ public final class Outbox {
       return entry.hasAnyFlag(OutboxEntry.REFUSED) ? 1 : 0;
     }
     Group group = entry.channel.group;
-    return (int)
-        Arrays.stream(entry.progress.listRefused())
-            .filter(
-                index ->
-                    group != null
-                        && index < group.members.size()
-                        && group.members.get(index).isRecipient(channels))
-            .count();
+    return group == null ? 0 : countPresentMembers(group, entry.progress.listRefused());
   }
 
   /**
