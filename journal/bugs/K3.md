@@ -6,8 +6,10 @@
 
 **Cause.** Nobody answers a node that has left, so the catch-up never ended.
 
-**Fix.** They end as `cancelled` at the leave. One from the backup may have left, and ends as `unconfirmed` ([GR70](GR70.md)). Sending them at once could reach a removed member, and signing the leave after the catch-up would keep the node a member for up to three days against its owner's decision.
+**Fix.** The leave takes effect on the node at once, but is signed only when no message waits for the catch-up. The members therefore answer, also those of release 0.3.0, and the messages go to the present ones. A first fix cancelled the messages; sending them at once could reach a removed member.
 
-**Cost.** The messages are reported, not delivered.
+A node that had signed its leave before the restore still cannot catch up. What it writes afterwards is `cancelled`, as no member would accept it, and a message from the backup ends as `unconfirmed` ([GR70](GR70.md)).
 
-**Test.** `MemberStateTest`.
+**Cost.** The members learn of such a leave a round trip later, or after the catch-up's timeout ([K39](K39.md)). Until then they address messages to the node, which neither shows nor acknowledges them.
+
+**Test.** `DeferredLeaveTest`, `MemberStateTest`.

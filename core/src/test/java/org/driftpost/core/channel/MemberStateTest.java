@@ -165,19 +165,21 @@ class MemberStateTest extends GroupFixture {
   }
 
   @Test
-  void leaveDuringACatchUpCancelsTheMessagesThatWaitForIt() {
+  void messageIsCancelledIfTheCatchUpReturnsTheLeaveOfItsAuthor() {
     MemoryStorage backup = bob.storage.copy();
+    bob.getMessenger().leaveGroup(bob.getContact("group").id());
+    exchangeAll(RECEIPT_HOURS);
     restore(bob, backup);
     long id = bob.send("group", "hello");
 
-    bob.getMessenger().leaveGroup(bob.getContact("group").id());
+    exchangeAll(RECEIPT_HOURS);
 
     assertThat(getState(bob, id)).isEqualTo(State.CANCELLED);
     assertThat(listStates(bob, id)).containsExactlyInAnyOrder("alice CANCELLED", "carol CANCELLED");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"before the backup", "on the lost disk", "after the restore"})
+  @ValueSource(strings = {"before the backup", "on the lost disk"})
   void messageFromTheBackupOfAFormerMemberIsUnconfirmed(String leaveTime) {
     long id = bob.send("group", "hello");
     long groupId = bob.getContact("group").id();
@@ -191,9 +193,6 @@ class MemberStateTest extends GroupFixture {
       alice.fetch(bob.takeEnvelopes());
     }
     restore(bob, backup);
-    if (leaveTime.equals("after the restore")) {
-      bob.getMessenger().leaveGroup(groupId);
-    }
     exchangeAll(RECEIPT_HOURS);
     bob.restart();
 

@@ -172,6 +172,9 @@ public record GroupManager(
   void remove(Channel channel) {
     Group group = channel.getGroup();
     endMembership(channel);
+    if (group.isLeaveDeferred()) {
+      rosters.applyOwnEntry(group, true);
+    }
     for (GroupMember member : group.members) {
       if (channel.isTeam() && !member.isSelf()) {
         member.setEntry(null);
@@ -283,6 +286,9 @@ public record GroupManager(
       }
       rosters.followContacts(team);
     }
+    if (team.isLeaveDeferred()) {
+      rosters.updateMembership(channel, true);
+    }
     if (!channel.removed) {
       teamContacts.updateContacts(channel, devices);
     }
@@ -331,8 +337,8 @@ public record GroupManager(
     channels().markRekeyed(channel);
     if (channel.isTeam()) {
       group.leavePending |= wasActive;
-      rosters.updateMembership(group, false);
-      if (group.leavePending) {
+      rosters.updateMembership(channel, false);
+      if (group.leavePending && !group.isLeaveDeferred()) {
         // This asks for the entry that the leave must sign.
         group.members.get(0).addDueItem(GroupNotices.INVENTORY);
       }

@@ -141,8 +141,7 @@ public record GroupSender(
       return;
     }
     if (channel.isTeam()
-        && (isRemoved(group)
-            || (group.isCatchingUp() && group.membership == Contact.Membership.LEFT))) {
+        && (isRemoved(group) || (group.isCatchingUp() && !group.followsRoster()))) {
       stopMessage(entry);
       return;
     }

@@ -328,10 +328,21 @@ public record TeamRosters(ChannelContext context, ContactDevices devices)
 
   /**
    * Signs a pending leave if this node's entry is known, and returns the resulting membership.
+   * Messages that wait for a catch-up defer the leave, because nobody answers a former member.
    *
    * @param hadOwnEntry whether this node had an entry before the latest merge
    */
-  Membership updateMembership(Group team, boolean hadOwnEntry) {
+  Membership updateMembership(Channel channel, boolean hadOwnEntry) {
+    Group team = channel.getGroup();
+    boolean defersLeave =
+        team.isLeaveDeferred()
+            && team.isCatchingUp()
+            && channel.pendingMessages.stream().anyMatch(outbox()::isPending);
+    return defersLeave ? Membership.LEFT : applyOwnEntry(team, hadOwnEntry);
+  }
+
+  /** As {@link #updateMembership}, but defers no leave. */
+  Membership applyOwnEntry(Group team, boolean hadOwnEntry) {
     GroupMember own = team.findMember(GroupMember::isSelf);
     RosterEntry entry = own == null ? null : own.getEntry();
     if (own == null || entry == null) {

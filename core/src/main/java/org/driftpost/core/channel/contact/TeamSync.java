@@ -171,7 +171,8 @@ public record TeamSync(
       expectFurtherEntry(team, sender);
     }
     GroupMember subject = rosters.merge(channel, entry);
-    referrals.setMembership(channel, rosters.updateMembership(team, hadOwnEntry), sender, "team");
+    referrals.setMembership(
+        channel, rosters.updateMembership(channel, hadOwnEntry), sender, "team");
     if (subject != null
         && subject.getEntryHash() != entry.computeHash()
         && (findPeer(team, sender) != null || subject.matches(sender) || isOwn)) {
@@ -272,7 +273,7 @@ public record TeamSync(
   /** Returns the sender's member if both it and this node are in the team, or null. */
   private static @Nullable GroupMember findPeer(Group team, Channel sender) {
     GroupMember member = team.findByDevice(sender);
-    return team.isActive() && member != null && member.isActive() ? member : null;
+    return team.followsRoster() && member != null && member.isActive() ? member : null;
   }
 
   static boolean mayBecomePeer(Group team, Channel sender) {

@@ -115,6 +115,17 @@ public final class Group {
     return membership == Contact.Membership.ACTIVE;
   }
 
+  /** Returns whether this node has left a team, and has an active entry that it has yet to end. */
+  public boolean isLeaveDeferred() {
+    GroupMember own = leavePending ? findMember(GroupMember::isSelf) : null;
+    return own != null && own.isActive() && own.getEntry() != null;
+  }
+
+  /** Returns whether this node exchanges entries with the members. */
+  public boolean followsRoster() {
+    return isActive() || isLeaveDeferred();
+  }
+
   /** Returns the index of the contact's member, preferably an active one, or -1. */
   public int findIndex(long contactId) {
     int found = -1;
@@ -225,7 +236,7 @@ public final class Group {
   public boolean takeQuestion(GroupMember member, int item, long nowSeconds) {
     boolean due =
         isCatchingUp()
-            && isActive()
+            && followsRoster()
             && member.isPeer()
             && !member.answered
             && (member.askedSeconds == 0

@@ -1,0 +1,137 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.driftpost.core.channel.api.Contact.Membership;
+import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A restored node leaves a team while its messages wait for the catch-up. */
+class DeferredLeaveTest extends GroupFixture {
+  private TestEndpoint carol;
+  private TestEndpoint dana;
+
+  @BeforeEach
+  void createTeam() {
+    bob = addContact("bob");
+    carol = addContact("carol");
+    dana = addContact("dana");
+    createGroup(false, "bob", "carol", "dana");
+    exchangeAll(RECEIPT_HOURS);
+  }
+
+  private static void leaveGroup(TestEndpoint endpoint) {
+    endpoint.getMessenger().leaveGroup(endpoint.getContact("group").id());
+  }
+
+  @Test
+  void messagesReachOnlyThePresentMembersAndTheLeaveFollows() {
+    bob.send("group", "from the backup");
+    MemoryStorage backup = bob.storage.copy();
+    bob.takeEnvelopes();
+    setMembers("bob", "carol");
+    exchangeAll(RECEIPT_HOURS);
+    inFlight.clear();
+    restore(bob, backup);
+    long id = bob.send("group", "goodbye");
+
+    leaveGroup(bob);
+    bob.restart();
+    alice.send("group", "after the leave");
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(carol.receiveTexts()).contains("from the backup", "goodbye");
+    assertThat(dana.receiveTexts()).doesNotContain("goodbye");
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(getState(bob, id)).isEqualTo(State.DELIVERED);
+    assertThat(getMembership(bob)).isEqualTo(Membership.LEFT);
+    assertThat(listMemberNames(alice)).containsExactly("carol");
+  }
+
+  @Test
+  void creatorsMessageIsDeliveredBeforeItsLeave() {
+    restore(alice, alice.storage.copy());
+    alice.send("group", "goodbye");
+
+    leaveGroup(alice);
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(carol.receiveTexts()).containsExactly("goodbye");
+    assertThat(listMemberNames(carol)).containsExactlyInAnyOrder("bob", "dana");
+  }
+
+  @Test
+  void removalOfTheGroupSignsTheLeaveAtOnce() {
+    restore(bob, bob.storage.copy());
+    bob.send("group", "goodbye");
+    leaveGroup(bob);
+
+    bob.getMessenger().removeContact("group");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(carol.receiveTexts()).isEmpty();
+    assertThat(listMemberNames(alice)).containsExactlyInAnyOrder("carol", "dana");
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("driftpost.seedCount", 20));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void leaveAndMessageTakeEffectInAnyOrderOfEvents(int seed) {
+    Random random = new Random(seed * 0x9e3779b97f4a7c15L);
+    MemoryStorage backup = bob.storage.copy();
+    setMembers("bob", "carol");
+    exchangeAll(RECEIPT_HOURS);
+    restore(bob, backup);
+    long id = bob.send("group", "goodbye");
+    int leaveStep = random.nextInt(3);
+    boolean isRemoved = false;
+    for (int step = 0; step < 8; step++) {
+      if (step == leaveStep) {
+        leaveGroup(bob);
+      }
+      switch (random.nextInt(8)) {
+        case 0 -> bob.restart();
+        case 1 -> inFlight.clear();
+        case 2 -> TestEndpoint.exchangeDirectly(bob, endpoints.get(random.nextInt(2) * 2));
+        case 3 -> {
+          if (step >= leaveStep) {
+            carol.send("group", "after the leave");
+          }
+        }
+        case 4 -> {
+          if (random.nextInt(4) == 0) {
+            isRemoved = true;
+            setMembers("carol");
+          }
+        }
+        default -> {
+          List<TestEndpoint> offline = new ArrayList<>(endpoints);
+          offline.removeIf(endpoint -> random.nextInt(3) > 0);
+          exchangeAll(1, offline.toArray(TestEndpoint[]::new));
+        }
+      }
+    }
+    exchangeAll(60);
+
+    assertThat(getMembership(bob)).isEqualTo(Membership.LEFT);
+    assertThat(listMemberNames(alice)).containsExactly("carol");
+    assertThat(listMemberNames(carol)).containsExactly("alice");
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(dana.receiveTexts()).isEmpty();
+    if (!isRemoved || getState(bob, id) != State.REFUSED) {
+      assertThat(getState(bob, id)).isEqualTo(State.DELIVERED);
+      assertThat(carol.receiveTexts()).containsExactly("goodbye");
+    }
+  }
+}
