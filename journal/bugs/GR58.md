@@ -4,15 +4,12 @@
 
 **Symptom.** Ben writes and leaves. Cai, whose backup lacks the contact, does not get the message, and Ben's copy ends `unconfirmed`.
 
-**Cause.** A node connects only to active members, and Ben writes on a session that Cai has lost.
+**Cause.** A node connected only to active members, and Ben writes on a session that Cai has lost.
 
-**Fix.** None; the bug is open. Two designs were worked out, and neither was built:
+**Fix.** For 72 h after it learns of the leave, a restored node also connects to a member that was in the team with it. A message from after the restore is then delivered, and an earlier one is `refused`, as any other would be.
 
-- Connecting to members that have left: a leave has no time, so a restored node cannot tell them from those that left before it joined. It would list strangers as contacts that never connect.
-- Listening for their pair handshakes without a contact: it needs a new kind of channel, and tested addresses for each former member.
+A leave has no time, so the node needs evidence that both were members at once: its backup has the offer of that contact, or that member was added with or after it. The bug remains if the backup predates the node's own addition, and the leaver was added over 15 minutes earlier. Connecting to all who have left would list strangers as contacts that never connect. Listening for their handshakes without a contact needs a new kind of channel.
 
-Either would only turn a message from before the restore into `refused`, which a former member cannot resend.
+**Cost.** A member that declined the team can become a contact that never connects, as it can without a restore.
 
-**Cost.** The author sees `unconfirmed`, never `delivered`.
-
-**Test.** `OpenContactBugTest.memberRestoredWithoutAContactGetsWhatItWroteBeforeLeaving` (expected to fail).
+**Test.** `FormerMemberChannelTest`. `OpenContactBugTest.memberRestoredWithoutTheTeamGetsWhatAnEarlierMemberWroteBeforeLeaving` is expected to fail.

@@ -30,11 +30,15 @@ class OpenContactBugTest extends GroupFixture {
 
   @Test
   @ExpectedToFail(
-      value = "a node connects only to active members",
+      value = "a leave has no time, so ben may have left before cai was added",
       withExceptions = AssertionError.class)
-  void memberRestoredWithoutAContactGetsWhatItWroteBeforeLeaving() {
+  void memberRestoredWithoutTheTeamGetsWhatAnEarlierMemberWroteBeforeLeaving() {
     MemoryStorage backup = cai.storage.copy();
-    createGroup(false, "ben", "cai");
+    createGroup(false, "ben");
+    setMembers("ben", "cai");
+    exchangeAll(2);
+    acceptGroup(cai);
+    exchangeAll(RECEIPT_HOURS);
     restore(cai, backup);
     ben.send("group", "goodbye");
     ben.getMessenger().leaveGroup(ben.getContact("group").id());

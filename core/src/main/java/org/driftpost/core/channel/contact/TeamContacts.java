@@ -14,7 +14,9 @@ import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Notice;
+import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.RosterEntry;
+import org.driftpost.core.envelope.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each member of a team a contact, and connects those of an accepted team. */
@@ -42,13 +44,38 @@ public record TeamContacts(
         updateContact(channel, member, entry, index);
       }
       Channel contact = channels().find(member.contactId);
-      if (contact != null && mayConnect && member.isActive()) {
+      if (contact != null && mayConnect && needsChannel(team, member)) {
         if (contact.isIntroduced()) {
           excludeFromUntrustedTeams(contact, index);
         }
         connectMember(team, contact, entry);
       }
     }
+  }
+
+  /**
+   * Returns whether the member is active, or has left and may still write on a channel that this
+   * node's restore has lost. A leave has no time, so only an offered contact or an addition after
+   * this node's own shows that both were members at once.
+   */
+  private boolean needsChannel(Group team, GroupMember member) {
+    RosterEntry entry = member.getEntry();
+    if (entry == null || !entry.isLeave()) {
+      return member.isActive();
+    }
+    GroupMember own = team.findMember(GroupMember::isSelf);
+    RosterEntry ownEntry = own == null ? null : own.getEntry();
+    if (ownEntry == null) {
+      return false;
+    }
+    long ownSeconds = Group.getVersionSeconds(ownEntry.version());
+    long addedSeconds = Group.getVersionSeconds(entry.version());
+    long restoreSeconds = identity().restoreSeconds;
+    return Math.max(ownSeconds, addedSeconds) <= restoreSeconds + Packet.MAX_LEAD_SECONDS
+        && member.term >= restoreSeconds
+        && clock().getNowSeconds() < member.term + Envelope.MAX_TTL_SECONDS
+        && (channels().find(member.contactId) != null
+            || addedSeconds + Packet.MAX_LEAD_SECONDS >= ownSeconds);
   }
 
   /** One team's connection is not the owner's acceptance that a team of a thief waits for. */
@@ -124,10 +151,11 @@ public record TeamContacts(
   private void updateContact(
       Channel channel, GroupMember member, RosterEntry entry, DeviceIndex index) {
     Channel previous = channels().find(member.contactId);
-    if (!entry.isActive() || (previous != null && !member.matches(previous))) {
+    Group team = channel.getGroup();
+    boolean needsChannel = needsChannel(team, member);
+    if (!needsChannel || (previous != null && !member.matches(previous))) {
       discardOffered(channel, previous);
     }
-    Group team = channel.getGroup();
     Channel contact = findHolder(entry, previous, index);
     Channel formerHolder = isReusedDevice(team, member, contact, index) ? contact : null;
     boolean isNewDevice = contact == null || formerHolder != null;
@@ -149,9 +177,7 @@ public record TeamContacts(
     if (contact == null) {
       boolean declined = member.deviceHash == hashKey(entry.staticKey()) && !isAccepted(channel);
       contact =
-          entry.isActive() && team.isActive() && !declined
-              ? offer(channel, entry, name, index)
-              : null;
+          needsChannel && team.isActive() && !declined ? offer(channel, entry, name, index) : null;
     } else if (entry.isActive() && contact.removed) {
       if (isNewDevice || contact.name.isEmpty()) {
         store().requireSpace(0);
