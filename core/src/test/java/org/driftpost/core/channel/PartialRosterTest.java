@@ -33,4 +33,30 @@ class PartialRosterTest extends GroupFixture {
 
     assertThat(cai.receiveTexts()).containsExactly("hello");
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void messageWaitsForALostEntryAfterAllKnownMembersHaveAnswered(int lostIndex) {
+    TestEndpoint ben = addContact("ben");
+    TestEndpoint cai = addContact("cai");
+    addContact("dawa");
+    exchangeAll(RECEIPT_HOURS);
+    inFlight.clear();
+    alice.getMessenger().createGroup("group", List.of("ben", "cai"), false);
+    inFlight.addAll(alice.takeEnvelopes());
+    cai.fetch(inFlight);
+    acceptGroup(cai);
+    inFlight.remove(lostIndex);
+    clock.advanceSeconds(HOUR_SECONDS);
+    setMembers("ben", "cai", "dawa");
+    setMembers("ben", "cai");
+    inFlight.addAll(alice.takeEnvelopes());
+    ben.fetch(inFlight);
+    acceptGroup(ben);
+    ben.send("group", "hello");
+
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(cai.receiveTexts()).containsExactly("hello");
+  }
 }
