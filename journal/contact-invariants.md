@@ -28,7 +28,8 @@ At first, 18 of 400 seeds failed. `CrossedHandshakeTest` has the shortest cases.
 
 ## Still open
 
-Of the seeds 20000-26999, 24612 and 25719 failed. The second was [GR92](bugs/GR92.md).
+Of the seeds 20000-26999, 24612 and 25719 failed. The second was [GR92](bugs/GR92.md), and not, as first thought, a merge.
+A stream's ID is unique only within one contact, so two merged contacts can both have numbered stream 0, and one of them must be renumbered; see also [GR32](bugs/GR32.md).
 Three rules for choosing that contact left 4 of 5,000, 4 of 7,000 and 2 of 7,000 seeds failing. A unique first stream would cost 8 bytes in every message.
 
 ## Left as it is
