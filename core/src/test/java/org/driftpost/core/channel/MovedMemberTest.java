@@ -6,6 +6,8 @@ import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MovedMemberTest extends GroupFixture {
   @Test
@@ -96,5 +98,28 @@ class MovedMemberTest extends GroupFixture {
     exchangeAll(MAX_ROUND_TRIPS + 1);
 
     assertThat(ben.getContact("cai").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void messageFollowsTheZoneOfACrossedHandshakeAtOnce(boolean isBenMoving) {
+    TestEndpoint ben = addContact("ben");
+    TestEndpoint cai = addContact("cai");
+    TestEndpoint moved = isBenMoving ? ben : cai;
+    TestEndpoint author = isBenMoving ? cai : ben;
+    alice.getMessenger().createGroup("group", List.of("ben", "cai"), false);
+    exchangeAll(2);
+    moved.homeZone = 2;
+    acceptGroup(ben);
+    acceptGroup(cai);
+    author.send("group", "hello");
+    author.takeEnvelopes();
+    clock.advanceSeconds(2 * HOUR_SECONDS);
+    author.takeEnvelopes();
+
+    author.fetch(moved.takeEnvelopes());
+    moved.fetch(author.takeEnvelopes());
+
+    assertThat(moved.receiveTexts()).containsExactly("hello");
   }
 }

@@ -191,10 +191,8 @@ public record PairHandshakes(
   void queueProbe(Session session) {
     byte[] key = Objects.requireNonNull(session.peerStaticKey);
     SendChain chain = new SendChain(createInvitation(key, 0).createKeyChain());
-    PendingHandshake probe =
-        new PendingHandshake(Kind.PAIR, 0, chain, createProbe(session), new byte[0]);
-    handshaker.queueHandshake(session, probe);
-    markIfAmbiguous(session.channel, probe);
+    handshaker.queueHandshake(
+        session, new PendingHandshake(Kind.PAIR, 0, chain, createProbe(session), new byte[0]));
     ReceiveChain pairChain = session.findReceiveChain(Kind.PAIR, 0);
     if (pairChain != null) {
       // A probe makes the contact's pair handshake likely.
@@ -283,7 +281,9 @@ public record PairHandshakes(
         && isConnecting(channel)
         && (isProbe || StaticKeys.isLower(identity().getPublicKey(), key))) {
       // Of two crossed handshakes, that of the lower key goes on.
-      channel.zones.setPeerZones(packet.senderZones);
+      if (channel.zones.setPeerZones(packet.senderZones)) {
+        channels().requestResendScan(channel);
+      }
       handshaker.queueHandshake(session, own);
       if (isProbe) {
         delayHandshake(session);
@@ -375,6 +375,7 @@ public record PairHandshakes(
     if (outcome == Outcome.APPLIED && followsInvitation) {
       // The device may have given this handshake up for that of the invitation.
       queueProbe(session);
+      markIfAmbiguous(channel, Objects.requireNonNull(session.findHandshake(Kind.PAIR)));
     }
     listen(channel);
     if (outcome == Outcome.APPLIED) {
