@@ -146,6 +146,9 @@ public final class Endpoint {
     unsentResets = new UnsentResets(context);
     transmitter = new Transmitter(context, packets, unsentResets);
     transmitter.reloadEnvelopes();
+    // The time of each channel's last packet is not stored, and may be this second.
+    channels.getAll().forEach(channel -> channel.markSealed(clock.getNowSeconds()));
+    channels.getRemoved().forEach(channel -> channel.markSealed(clock.getNowSeconds()));
     ZoneUpdater zoneUpdater =
         new ZoneUpdater(context, transmitter, new ContactSearch(context, transmitter));
 

@@ -81,6 +81,22 @@ class PairProbeTest extends GroupFixture {
     assertThat(alice.getContact("bob").state()).isEqualTo(Contact.State.ESTABLISHED);
   }
 
+  @Test
+  void unblockAfterARestartInTheSecondOfTheLastPacketConnectsWithoutATimeout() {
+    bob = addContact("bob");
+    clock.advanceSeconds(HOUR_SECONDS);
+    alice.send("bob", "last");
+    bob.fetch(alice.takeEnvelopes());
+    alice.restart();
+    blockAndUnblock(alice, "bob");
+
+    clock.advanceSeconds(1);
+    bob.fetch(alice.takeEnvelopes());
+    alice.fetch(bob.takeEnvelopes());
+
+    assertThat(alice.getContact("bob").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+
   private static void blockAndUnblock(TestEndpoint endpoint, String name) {
     long id = endpoint.getContact(name).id();
     endpoint.getMessenger().removeContact(name);

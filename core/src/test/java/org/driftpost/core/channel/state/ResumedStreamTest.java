@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.driftpost.core.channel.wire.Packet;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResumedStreamTest {
   private static final long DEVICE_HASH = 7;
@@ -22,6 +23,17 @@ class ResumedStreamTest {
 
     assertThat(new long[] {firstKey, secondKey, laterKey}).isSorted().doesNotHaveDuplicates();
     assertThat(deliverMessage(LATER_STREAM, 2, false)).isEqualTo(laterKey + 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a session whose handshake arrives last ranks its streams last",
+      withExceptions = AssertionError.class)
+  void messageOfAnOvertakenSessionPrecedesThatOfItsSuccessor() {
+    long laterKey = deliverMessage(LATER_STREAM, 1, false);
+    order.startSession(DEVICE_HASH);
+
+    assertThat(deliverMessage(LATER_STREAM / 2, 1, false)).isLessThan(laterKey);
   }
 
   /** Returns the message's order key. */
