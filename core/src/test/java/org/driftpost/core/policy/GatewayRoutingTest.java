@@ -141,10 +141,8 @@ class GatewayRoutingTest {
 
     link.runFor(86_400, false);
 
-    Counters counters = nearGateway.node.getCounters();
     assertThat(nearGateway.node.getStatus().encounterCount()).isOne();
-    assertThat(counters.get(Counter.FRAME_BYTES_SENT) + counters.get(Counter.FRAME_BYTES_RECEIVED))
-        .isLessThan(capBytes / 5);
+    assertThat(countFrameBytes(nearGateway)).isLessThan(capBytes / 5);
   }
 
   @Test
@@ -180,6 +178,23 @@ class GatewayRoutingTest {
     linkGateways(REMOTE);
 
     assertThat(farGateway.getCounts()).containsOnlyKeys(TestNetwork.getAddresses(envelopes));
+  }
+
+  @Test
+  void backlogCrossesLinksThatEachBreakAfter12Kilobytes() {
+    List<byte[]> envelopes = network.createEnvelopes(400, 7, network.getZone(FAR_SITE));
+    network.createPeer(0, 0).sendCopies(envelopes, 1).visit(nearGateway);
+    LinkProperties properties = new LinkProperties(LinkKind.GATEWAY, 4096, 125_000);
+
+    for (int attempt = 0; attempt < 120; attempt++) {
+      long limitBytes = countFrameBytes(farGateway) + 12_000 - properties.mtuBytes();
+      TestLink link = new TestLink(nearGateway, farGateway, properties);
+      while (countFrameBytes(farGateway) <= limitBytes && link.step()) {}
+      link.close();
+      network.clock.advanceSeconds(60);
+    }
+
+    assertThat(farGateway.getCounts()).hasSameSizeAs(envelopes);
   }
 
   @Test
@@ -224,6 +239,11 @@ class GatewayRoutingTest {
     linkGateways(TestLink.WIFI);
 
     assertThat(farGateway.getCounts()).isEmpty();
+  }
+
+  private static long countFrameBytes(TestDevice gateway) {
+    Counters counters = gateway.node.getCounters();
+    return counters.get(Counter.FRAME_BYTES_SENT) + counters.get(Counter.FRAME_BYTES_RECEIVED);
   }
 
   private TestDevice addGateway(int site) {
