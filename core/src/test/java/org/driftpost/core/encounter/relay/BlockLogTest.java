@@ -60,6 +60,24 @@ class BlockLogTest {
     assertThat(phone.getCounts().size()).isGreaterThan(4000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {200_000, 1_000_000})
+  void uploadOfOverAQuarterOfAFullLogKeepsItsFirstBlocks(int capacityBytes) {
+    TestDevice smallRelay = network.addDevice(Role.RELAY, 0, capacityBytes, NodeListener.NONE);
+    TestDevice carrier = network.addPhone(0);
+    for (int hour = 0; hour < 5; hour++) {
+      network.meet(carrier, smallRelay);
+      network.clock.advanceSeconds(3600);
+    }
+    network.createPeer(0, 0).sendCopies(network.sealMessages(phone, 1, 1), 4).visit(carrier);
+
+    network.meet(carrier, smallRelay);
+    network.meet(phone, smallRelay);
+
+    assertThat(phone.receiveTexts()).hasSize(1);
+    assertThat(smallRelay.storage.getPeakBytes()).isLessThanOrEqualTo(capacityBytes);
+  }
+
   @Test
   void tornWriteCostsOnlyItsBlock() throws IOException {
     uploadMessages();
