@@ -4,5 +4,8 @@
 - **Symptom:** 8 of 16,000 messages stayed `queued` through 12 visits of a relay, although the uploads were padding.
 - **Cause:** An index has 3 bytes of each address, and a false match repeats at each visit.
 - **Fix:** An own envelope that has never left cannot be at the relay, so it counts as not listed. Salting the index would not be readable by 0.3.0.
-- **Cost:** None. A carried copy with a false match, 0.36% at a full relay, is still not uploaded there. Its author's next re-send has another address.
-- **Test:** `LongRelayLinkTest.unsentEnvelopeIsUploadedAlthoughTheRelayListsItsAddressPrefix`
+  A listed copy also replaces padding ([CA29](CA29.md)), and an entry of the same upload excludes only its own address.
+- **Cost:** None. A carried copy with a false match, 0.36% at a full relay, still waits if other copies fill the upload, and a slow link cannot request it. That lasts until the other block leaves the stream.
+  Only the stream could show the phone that a match is false, and it follows the upload.
+- **Test:** `LongRelayLinkTest.unsentEnvelopeIsUploadedAlthoughTheRelayListsItsAddressPrefix` and `carriedEnvelopeReachesItsRecipientDespiteAPrefixCollision`;
+  `heaviestCopyOfAFullUploadIsUploadedDespiteAPrefixCollision` is expected to fail.

@@ -20,6 +20,9 @@ public final class RelayVisit {
     HELD
   }
 
+  /** The copies for an upload, and those that the relay holds, which replace its padding. */
+  public record UploadSelection(Selection missing, Selection held) {}
+
   public static final float REPORT_WEIGHT = 0.25f;
 
   /** The part of its weight that a copy gives the relay, once in a stay. */
@@ -82,11 +85,12 @@ public final class RelayVisit {
   }
 
   /**
-   * Returns the best {@code maxCount} copies that the relay does not hold. The work is bounded, so
-   * that its duration does not measure a large store.
+   * Returns the best {@code maxCount} copies of each kind. The work is bounded, so that its
+   * duration does not measure a large store.
    */
-  public Selection selectUploads(LongFunction<Listing> listings, int maxCount) {
-    Selection.Builder builder = new Selection.Builder(copies);
+  public UploadSelection selectUploads(LongFunction<Listing> listings, int maxCount) {
+    Selection.Builder missing = new Selection.Builder(copies);
+    Selection.Builder held = new Selection.Builder(copies);
     int[] minWeightCodes = new int[valuation.getZoneCount()];
     Arrays.fill(minWeightCodes, Weight.encode(MIN_UPLOADED_WEIGHT));
     remainingUrgentCount = Math.max(1, maxCount / URGENT_DIVISOR);
@@ -94,7 +98,10 @@ public final class RelayVisit {
       CopyIndex index = copies.getCopies(label);
       IntArrayList slots = index.findHeavier(minWeightCodes, EXAMINED_COUNT, random.nextLong());
       IntConsumer adder =
-          slot -> addUpload(builder, index, slot, findListing(listings, index, slot));
+          slot -> {
+            Listing listing = findListing(listings, index, slot);
+            addUpload(listing == Listing.HELD ? held : missing, index, slot, listing);
+          };
       index.forEachAuthored(adder);
       index.forEachUrgent(
           slot -> {
@@ -108,7 +115,7 @@ public final class RelayVisit {
         }
       }
     }
-    return builder.build(maxCount);
+    return new UploadSelection(missing.build(maxCount), held.build(maxCount));
   }
 
   /** An index has only address prefixes, so its match with an unsent envelope is a false one. */
@@ -128,7 +135,7 @@ public final class RelayVisit {
     boolean local = valuation.isLocal(index.getZone(slot));
     boolean authored = index.hasFlag(slot, CopyIndex.AUTHORED);
     // On a slow link the recipient may request the block, and the relay would know both ends.
-    if (listing == Listing.HELD || remainingHours <= 0 || (authored && local && !uploadsAuthored)) {
+    if (remainingHours <= 0 || (authored && local && !uploadsAuthored)) {
       return;
     }
     float value =
@@ -136,7 +143,9 @@ public final class RelayVisit {
             * Valuation.getTimeFactor(remainingHours)
             * (local ? THIS_ZONE_FACTOR : Valuation.getAgeFactor(remainingHours))
             * (index.hasFlag(slot, CopyIndex.AT_RELAY) ? REPEAT_FACTOR : 1);
-    if (index.hasFlag(slot, CopyIndex.URGENT) && remainingUrgentCount-- > 0) {
+    if (listing != Listing.HELD
+        && index.hasFlag(slot, CopyIndex.URGENT)
+        && remainingUrgentCount-- > 0) {
       value += URGENT_VALUE;
     } else if (copies.isUnsent(index, slot)
         || (authored && !index.hasFlag(slot, CopyIndex.CONTROL))) {

@@ -108,7 +108,7 @@ class RelayLinkTest {
   }
 
   @Test
-  void phoneOmitsWhatTheIndexesList() {
+  void copiesThatTheIndexesListComeLastAndGetNoEntry() {
     giveCopies(phone, 0);
     TestDevice relay = network.addDevice(Role.RELAY, 0, 1_000_000, log);
     ScriptedUploader.upload(network, 0, relay, envelopes.subList(0, 15));
@@ -116,8 +116,11 @@ class RelayLinkTest {
 
     network.meet(phone, relay);
 
+    List<byte[]> indexed = log.listIndexedEnvelopes(network.createCipher(0));
+    assertThat(indexed).containsExactlyInAnyOrderElementsOf(envelopes.subList(15, 20));
     assertThat(log.listUploadedEnvelopes(network.createCipher(0)))
-        .containsExactlyInAnyOrderElementsOf(envelopes.subList(15, 20));
+        .startsWith(indexed.toArray(new byte[0][]))
+        .containsExactlyInAnyOrderElementsOf(envelopes);
   }
 
   @Test
@@ -170,10 +173,10 @@ class RelayLinkTest {
     phone.send("friend", "hello");
     TestDevice relay = network.addDevice(Role.RELAY, 0, 1_000_000, log);
     network.meet(phone, relay);
-    byte[] envelope = log.listUploadedEnvelopes(network.createCipher(0)).get(0);
+    byte[] envelope = log.listIndexedEnvelopes(network.createCipher(0)).get(0);
     log.clear();
     network.meet(phone, relay);
-    assertThat(log.listUploadedEnvelopes(network.createCipher(0))).doesNotContain(envelope);
+    assertThat(log.listIndexedEnvelopes(network.createCipher(0))).doesNotContain(envelope);
 
     for (int hour = 0; hour < 10; hour++) {
       network.clock.advanceSeconds(HOUR_SECONDS);
@@ -182,7 +185,7 @@ class RelayLinkTest {
     log.clear();
     network.meet(phone, relay);
 
-    assertThat(log.listUploadedEnvelopes(network.createCipher(0))).contains(envelope);
+    assertThat(log.listIndexedEnvelopes(network.createCipher(0))).contains(envelope);
   }
 
   @Test

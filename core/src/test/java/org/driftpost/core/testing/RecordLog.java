@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.encounter.relay.BlockCipher;
 import org.driftpost.core.encounter.relay.BlockContent;
@@ -48,19 +49,42 @@ public final class RecordLog implements NodeListener {
     return listUploadedItems(cipher).stream().filter(item -> item.length == Vaccine.BYTES).toList();
   }
 
-  private List<byte[]> listUploadedItems(BlockCipher cipher) {
-    List<byte[]> items = new ArrayList<>();
+  /** Returns those of {@link #listUploadedEnvelopes} that their block's index lists. */
+  public List<byte[]> listIndexedEnvelopes(BlockCipher cipher) {
+    List<byte[]> envelopes = new ArrayList<>();
     for (ByteBuffer body : listBodies(RecordKind.UPLOAD)) {
-      byte[] content = cipher.openBlock(body.array(), 1 + BlockFormat.INDEX_BYTES);
-      if (content != null) {
-        BlockContent.forEachItem(
-            content,
-            (start, weight, urgent) ->
-                items.add(
-                    Arrays.copyOfRange(
-                        content, start, start + CacheItem.getLength(content[start]))),
-            start -> items.add(Arrays.copyOfRange(content, start, start + Vaccine.BYTES)));
+      byte[] index = cipher.openIndex(body.array(), 1);
+      for (byte[] item : listItems(cipher, body)) {
+        if (item.length > Vaccine.BYTES && hasEntry(index, item)) {
+          envelopes.add(item);
+        }
       }
+    }
+    return envelopes;
+  }
+
+  private static boolean hasEntry(byte[] index, byte[] envelope) {
+    int length = BlockFormat.ENTRY_BYTES;
+    return IntStream.range(0, BlockFormat.ENTRY_COUNT)
+        .anyMatch(i -> Arrays.equals(index, i * length, (i + 1) * length, envelope, 1, 1 + length));
+  }
+
+  private List<byte[]> listUploadedItems(BlockCipher cipher) {
+    return listBodies(RecordKind.UPLOAD).stream()
+        .flatMap(body -> listItems(cipher, body).stream())
+        .toList();
+  }
+
+  private static List<byte[]> listItems(BlockCipher cipher, ByteBuffer upload) {
+    List<byte[]> items = new ArrayList<>();
+    byte[] content = cipher.openBlock(upload.array(), 1 + BlockFormat.INDEX_BYTES);
+    if (content != null) {
+      BlockContent.forEachItem(
+          content,
+          (start, weight, urgent) ->
+              items.add(
+                  Arrays.copyOfRange(content, start, start + CacheItem.getLength(content[start]))),
+          start -> items.add(Arrays.copyOfRange(content, start, start + Vaccine.BYTES)));
     }
     return items;
   }

@@ -36,10 +36,15 @@ public final class BlockContent {
 
   /** Adds the envelope at the start of {@code buffer}, with a coarse {@code weightCode}. */
   public void addEnvelope(byte[] buffer, int weightCode, boolean urgent) {
-    content.put((byte) (ENVELOPE_BIT | (urgent ? URGENT_BIT : 0) | weightCode));
-    content.put(buffer, 0, Envelope.getLength(buffer[0]));
+    addUnlistedEnvelope(buffer, weightCode, urgent);
     int entry = BlockFormat.toEntry(Envelope.getAddress(buffer, 0));
     index.put((byte) (entry >>> Short.SIZE)).putShort((short) entry);
+  }
+
+  /** As {@link #addEnvelope}, without an entry in the index. */
+  void addUnlistedEnvelope(byte[] buffer, int weightCode, boolean urgent) {
+    content.put((byte) (ENVELOPE_BIT | (urgent ? URGENT_BIT : 0) | weightCode));
+    content.put(buffer, 0, Envelope.getLength(buffer[0]));
   }
 
   public void addVaccine(byte[] buffer, int offset) {

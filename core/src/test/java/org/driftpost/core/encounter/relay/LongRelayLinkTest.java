@@ -3,6 +3,7 @@ package org.driftpost.core.encounter.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
@@ -54,7 +55,7 @@ class LongRelayLinkTest {
 
     new TestLink(phone, relay, UDP).runAndClose(Integer.MAX_VALUE);
 
-    assertThat(log.listUploadedEnvelopes(network.createCipher(0))).contains(envelopes.get(0));
+    assertThat(log.listIndexedEnvelopes(network.createCipher(0))).contains(envelopes.get(0));
   }
 
   @Test
@@ -63,7 +64,7 @@ class LongRelayLinkTest {
     phone.send("friend", "hello");
     network.meet(new TestDevice(phone, 1), network.addDevice(Role.RELAY, 0, 1_000_000, log));
     List<Long> addresses =
-        TestNetwork.getAddresses(log.listUploadedEnvelopes(network.createCipher(0)));
+        TestNetwork.getAddresses(log.listIndexedEnvelopes(network.createCipher(0)));
     long expirySeconds = network.clock.getWallMillis() / 1000 / 3600 * 3600 + 7200;
     ScriptedUploader.upload(
         network,
@@ -76,8 +77,63 @@ class LongRelayLinkTest {
 
     network.meet(phone, relay);
 
-    assertThat(TestNetwork.getAddresses(log.listUploadedEnvelopes(network.createCipher(0))))
+    assertThat(TestNetwork.getAddresses(log.listIndexedEnvelopes(network.createCipher(0))))
         .containsAnyElementsOf(addresses);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void carriedEnvelopeReachesItsRecipientDespiteAPrefixCollision(boolean inSameUpload) {
+    List<byte[]> envelopes = network.sealMessages(phone, 1, 1);
+    byte[] colliding = createCollision(envelopes.get(0));
+    TestDevice carrier = network.addPhone(0);
+    network.createPeer(0, 0).sendCopies(envelopes, 1).visit(carrier);
+    if (inSameUpload) {
+      network.createPeer(0, 0).sendCopies(List.of(colliding), 4).visit(carrier);
+    } else {
+      ScriptedUploader.upload(network, 0, relay, List.of(colliding));
+    }
+
+    network.meet(carrier, relay);
+    network.meet(phone, relay);
+
+    assertThat(phone.receiveTexts()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void heaviestCopyOfAFullUploadIsUploadedDespiteAPrefixCollision() {
+    List<byte[]> envelopes = network.createEnvelopes(1, 2, 0);
+    network
+        .createPeer(0, 0)
+        .sendCopies(envelopes, 4)
+        .sendCopies(network.createEnvelopes(1000, 7, 0), 0.1f)
+        .visit(phone);
+    ScriptedUploader.upload(network, 0, relay, List.of(createCollision(envelopes.get(0))));
+    log.clear();
+
+    network.meet(phone, relay);
+
+    assertThat(log.listUploadedEnvelopes(network.createCipher(0))).contains(envelopes.get(0));
+  }
+
+  /** The log holds 6 uploads, and each visitor gets what it lacks only after its own upload. */
+  @Test
+  void messageSurvivesThePaddingOfPhonesThatVisitInAFixedOrder() {
+    TestDevice smallRelay = network.addDevice(Role.RELAY, 0, 2_000_000, log);
+    List<TestDevice> visitors = Stream.generate(() -> network.addPhone(0)).limit(9).toList();
+    List<byte[]> envelopes = network.sealMessages(phone, 1, 1);
+    network.createPeer(0, 0).sendCopies(envelopes, 4).visit(visitors.get(0));
+
+    for (int cycle = 0; cycle < 3; cycle++) {
+      for (TestDevice visitor : visitors) {
+        network.meet(visitor, smallRelay);
+        network.clock.advanceSeconds(3600);
+      }
+      network.meet(phone, smallRelay);
+    }
+
+    assertThat(phone.receiveTexts()).hasSize(1);
   }
 
   @Test
@@ -157,10 +213,10 @@ class LongRelayLinkTest {
       network.meet(phone, smallRelay);
     }
     TestLink link = new TestLink(phone, smallRelay, UDP).runFor(5, false);
-    byte[] envelope = log.listUploadedEnvelopes(network.createCipher(0)).get(0);
+    byte[] envelope = log.listIndexedEnvelopes(network.createCipher(0)).get(0);
     log.clear();
     link.runFor(400, false);
-    assertThat(log.listUploadedEnvelopes(network.createCipher(0))).isEmpty();
+    assertThat(log.listIndexedEnvelopes(network.createCipher(0))).isEmpty();
 
     for (int i = 0; i < 6; i++) {
       ScriptedUploader.upload(network, 0, smallRelay, network.createEnvelopes(600, 7, 0));
@@ -169,7 +225,7 @@ class LongRelayLinkTest {
     log.clear();
     link.runFor(400, false);
 
-    assertThat(log.listUploadedEnvelopes(network.createCipher(0))).contains(envelope);
+    assertThat(log.listIndexedEnvelopes(network.createCipher(0))).contains(envelope);
   }
 
   @Test
@@ -196,7 +252,14 @@ class LongRelayLinkTest {
 
     link.runFor(660, false);
 
-    assertThat(log.listUploadedEnvelopes(network.createCipher(0))).hasSameSizeAs(envelopes);
+    assertThat(log.listIndexedEnvelopes(network.createCipher(0))).hasSameSizeAs(envelopes);
+  }
+
+  /** Returns an envelope with another address, and the index entry of {@code envelope}. */
+  private static byte[] createCollision(byte[] envelope) {
+    byte[] colliding = envelope.clone();
+    colliding[1 + BlockFormat.ENTRY_BYTES] ^= 1;
+    return colliding;
   }
 
   /** A block has space for 6 envelopes of the largest size. */
