@@ -86,7 +86,8 @@ final class PhoneRound implements Round {
       peerClass = LinkClass.RESIDENT;
     }
     if (session.link().isGateway()) {
-      byte[] routes = session.node().policy().encodeGatewayRoutes();
+      byte[] routes =
+          session.node().policy().encodeGatewayRoutes(session.node().keyring().getHolderNumber());
       records.add(RecordKind.createRecord(RecordKind.ROUTES, routes));
     }
     if (number == 0 && isPeerTrusted() && session.node().hidesClock()) {
@@ -108,7 +109,11 @@ final class PhoneRound implements Round {
         && session
             .node()
             .policy()
-            .applyGatewayRoutes(session.link(), peerClaim, ByteBuffer.wrap(peerRoutes))) {
+            .applyGatewayRoutes(
+                session.link(),
+                session.node().keyring().getHolderNumber(),
+                peerClaim,
+                ByteBuffer.wrap(peerRoutes))) {
       // The other gateways may hold copies for the new zone.
       session.node().receiver().handleChange();
     }

@@ -175,6 +175,11 @@ public final class Keyring {
     return enrollment != null && Arrays.equals(enrollment.holderKey(), other.holderKey());
   }
 
+  /** Returns the operator's number for the holder of this node's code, or 0 without a code. */
+  public int getHolderNumber() {
+    return enrollment == null ? 0 : enrollment.holderNumber();
+  }
+
   public boolean isCourier() {
     return enrollment != null && enrollment.kind() == KeyHolder.Kind.COURIER;
   }

@@ -53,8 +53,7 @@ final class OfferSelector {
     for (int zone = 0; zone < utilities.length; zone++) {
       // A gateway's bytes are capped, so it gets only what no other gateway is nearer to.
       boolean offRoute =
-          onwardCosts != null
-              && onwardCosts[zone] >= valuation.getCost(zone) - MIN_GATEWAY_PROGRESS;
+          onwardCosts != null && !isNearer(onwardCosts, zone) && !isPeerAtLastGatewayZone(zone);
       if (onwardCosts != null && !offRoute) {
         // A hub's own zone is no nearer, so its heading gives it no utility.
         utilities[zone] = Math.max(utilities[zone], Valuation.HEADING_UTILITY);
@@ -62,6 +61,18 @@ final class OfferSelector {
       int minCode = Weight.encode(getPrice(zone) / (utilities[zone] + hubUtility)) - 1;
       minWeightCodes[zone] = offRoute ? Weight.CODE_LIMIT : minCode;
     }
+  }
+
+  private boolean isNearer(float[] costs, int destination) {
+    return costs[destination] < valuation.getCost(destination) - MIN_GATEWAY_PROGRESS;
+  }
+
+  /** Where a copy leaves the gateways, any of that zone may be the one that meets the phones. */
+  private boolean isPeerAtLastGatewayZone(int destination) {
+    float[] gatewayCosts = round.gatewayCosts();
+    return round.remoteCosts() == null
+        && gatewayCosts != null
+        && !isNearer(gatewayCosts, destination);
   }
 
   OfferQueue select(boolean whole) {

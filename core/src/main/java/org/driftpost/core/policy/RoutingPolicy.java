@@ -15,12 +15,13 @@ public interface RoutingPolicy {
   Forwarding createForwarding(LinkProperties link, LinkClass peerClass, Claim own, Claim peer);
 
   /** Returns the zones that this node reaches over gateway links, for a peer on such a link. */
-  default byte[] encodeGatewayRoutes() {
+  default byte[] encodeGatewayRoutes(int ownHolderNumber) {
     return new byte[0];
   }
 
   /** Applies a gateway's routes before its round starts, and returns whether a zone is new. */
-  default boolean applyGatewayRoutes(LinkProperties link, Claim peer, ByteBuffer routes) {
+  default boolean applyGatewayRoutes(
+      LinkProperties link, int ownHolderNumber, Claim peer, ByteBuffer routes) {
     return false;
   }
 

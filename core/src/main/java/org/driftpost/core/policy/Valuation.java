@@ -63,8 +63,12 @@ final class Valuation {
     this.nowHour = nowHour;
     costs = zone == NO_ZONE ? new float[routes.getZoneCount()] : routes.getCosts(zone);
     hints = new int[costs.length];
-    // Steps widen with the cost, so that one byte resolves both villages and districts.
-    Arrays.setAll(hints, i -> (int) (HINT_STEPS_PER_ROOT_COST * Math.sqrt(costs[i])));
+    Arrays.setAll(hints, i -> computeHint(costs[i]));
+  }
+
+  /** Steps widen with the cost, so that one byte resolves both villages and districts. */
+  static int computeHint(float cost) {
+    return Math.min(CopyIndex.NO_HINT - 1, (int) (HINT_STEPS_PER_ROOT_COST * Math.sqrt(cost)));
   }
 
   /** Returns the utility of the node that makes {@code claim}, by destination. */
@@ -122,7 +126,7 @@ final class Valuation {
 
   /** Returns the hint of a copy for {@code destination} that is here. */
   int getHintHere(int destination) {
-    return Math.min(CopyIndex.NO_HINT - 1, hints[destination]);
+    return hints[destination];
   }
 
   boolean isAhead(CopyIndex index, int slot) {

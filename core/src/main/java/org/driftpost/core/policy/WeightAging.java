@@ -43,18 +43,18 @@ final class WeightAging {
   static void renewPrivate(CopyStore copies, float[] costsBefore, Valuation here) {
     CopyIndex index = copies.getCopies(Label.PRIVATE);
     for (int slot = 0; slot < index.getSize(); slot++) {
-      renewCopy(index, slot, costsBefore[index.getZone(slot)], here);
+      int destination = index.getZone(slot);
+      renewCopy(index, slot, costsBefore[destination], here.getCost(destination));
     }
   }
 
   /**
-   * Applies a move of one copy from where its route cost was {@code costBefore}. A detour keeps the
-   * weight, since most travellers come back.
+   * Applies a move of one copy between two route costs. A detour keeps the weight, since most
+   * travellers come back.
    */
-  static void renewCopy(CopyIndex index, int slot, float costBefore, Valuation here) {
-    int destination = index.getZone(slot);
-    float progress = costBefore - here.getCost(destination);
-    if (progress > 0 && here.getHintHere(destination) < index.getHint(slot)) {
+  static void renewCopy(CopyIndex index, int slot, float costBefore, float costAfter) {
+    float progress = costBefore - costAfter;
+    if (progress > 0 && Valuation.computeHint(costAfter) < index.getHint(slot)) {
       float exponent = Math.max(0, RENEWAL_EXPONENT - progress / FULL_RENEWAL);
       index.setWeight(slot, Weight.raise(index.getWeight(slot), exponent));
     }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Weighted replication between two phones: offer while a copy's value exceeds the link's price.
  *
  * @param remoteCosts the peer's route costs if it is in another zone
- * @param onwardCosts the least of those and of the costs of the gateways behind that peer
+ * @param onwardCosts on a gateway link, the least costs from the peer or a gateway behind it
+ * @param gatewayCosts on a gateway link, the least costs from here or any gateway
  * @param disclosedAddresses the own envelopes that peers without the zone key took in this stay
  */
 record WeightedForwarding(
@@ -27,6 +28,7 @@ record WeightedForwarding(
     Claim peer,
     float @Nullable [] remoteCosts,
     float @Nullable [] onwardCosts,
+    float @Nullable [] gatewayCosts,
     LongHashSet disclosedAddresses,
     boolean linkClasses,
     long seed)
@@ -175,8 +177,11 @@ record WeightedForwarding(
   public void handleReceived(CopyIndex index, int slot, Share share, int hint) {
     index.setHint(slot, Math.min(hint, index.getHint(slot)));
     takeShare(index, slot, share);
-    if (remoteCosts != null) {
-      WeightAging.renewCopy(index, slot, remoteCosts[index.getZone(slot)], valuation);
+    if (gatewayCosts != null) {
+      int zone = index.getZone(slot);
+      float costBefore = remoteCosts == null ? valuation.getCost(zone) : remoteCosts[zone];
+      // A hub's own zone is no nearer, but half of the weight may be below its next link's price.
+      WeightAging.renewCopy(index, slot, costBefore, gatewayCosts[zone]);
     }
   }
 

@@ -73,7 +73,7 @@ final class ZonedPolicy implements RoutingPolicy {
     CopyRules.NewCopy control = new CopyRules.NewCopy(1, /* adjusted= */ true, CONTROL_WEIGHT);
     rules = new CopyRules(/* caching= */ true, message, control, 2 * count, delaySeconds);
     cacheBudget = new CacheBudget(copies, movement, this::createValuation, getCountedLimitBytes());
-    gatewayRoutes = new GatewayRoutes(platform.clock(), network.getZoneMap().getZoneCount());
+    gatewayRoutes = new GatewayRoutes(platform.clock(), network.getZoneMap());
     quarantine = new Quarantine(copies, network, platform);
     stayZone = movement.getCurrentZone();
     blindRelay = Policies.isBlindRelay(network, role);
@@ -135,14 +135,14 @@ final class ZonedPolicy implements RoutingPolicy {
       history.recordLink(peerClass, peer.relayAffinity() > 0);
     }
     int peerZone = peer.heading().zone();
-    float[] remoteCosts =
-        link.isGateway()
-                && peerZone != NO_ZONE
-                && valuation.zone != NO_ZONE
-                && peerZone != valuation.zone
-            ? movement.getRoutes().getCosts(peerZone)
-            : null;
-    float[] onwardCosts = remoteCosts == null ? null : computeOnwardCosts(peerZone, remoteCosts);
+    float[] remoteCosts = null;
+    float[] onwardCosts = null;
+    float[] gatewayCosts = null;
+    if (link.isGateway() && peerZone != NO_ZONE && valuation.zone != NO_ZONE) {
+      remoteCosts = peerZone == valuation.zone ? null : movement.getRoutes().getCosts(peerZone);
+      onwardCosts = computeLeastCosts(peerZone, gatewayRoutes.listZonesBehind(peerZone));
+      gatewayCosts = computeLeastCosts(valuation.zone, network.getZoneMap().getGatewayZones());
+    }
     // The lengths of a round's lists would show this node's throttle.
     int ownThrottle = disclosure.carriedCopies() ? usage.getThrottle(link, peerClass) : 0;
     int throttle = Math.max(ownThrottle, peer.throttle());
@@ -157,33 +157,37 @@ final class ZonedPolicy implements RoutingPolicy {
         peer,
         remoteCosts,
         onwardCosts,
+        gatewayCosts,
         // Without a fix, the next link may be in another zone.
         getZone() == NO_ZONE ? new LongHashSet(0) : disclosedAddresses,
         linkClasses,
         seed);
   }
 
-  /** Returns the least costs from the gateway of {@code peerZone}, or from one behind it. */
-  private float[] computeOnwardCosts(int peerZone, float[] peerCosts) {
-    float[] onwardCosts = peerCosts.clone();
-    for (int zone : gatewayRoutes.listZonesBehind(peerZone)) {
+  /** Returns the least cost to each destination from {@code origin} or {@code otherOrigins}. */
+  private float[] computeLeastCosts(int origin, int[] otherOrigins) {
+    float[] leastCosts = movement.getRoutes().getCosts(origin).clone();
+    for (int zone : otherOrigins) {
       float[] costs = movement.getRoutes().getCosts(zone);
       for (int destination = 0; destination < costs.length; destination++) {
-        onwardCosts[destination] = Math.min(onwardCosts[destination], costs[destination]);
+        leastCosts[destination] = Math.min(leastCosts[destination], costs[destination]);
       }
     }
-    return onwardCosts;
+    return leastCosts;
   }
 
   @Override
-  public byte[] encodeGatewayRoutes() {
-    return gatewayRoutes.encodeRoutes();
+  public byte[] encodeGatewayRoutes(int ownHolderNumber) {
+    return gatewayRoutes.encodeRoutes(ownHolderNumber, movement.getCurrentZone());
   }
 
   @Override
-  public boolean applyGatewayRoutes(LinkProperties link, Claim peer, ByteBuffer routes) {
+  public boolean applyGatewayRoutes(
+      LinkProperties link, int ownHolderNumber, Claim peer, ByteBuffer routes) {
     int peerZone = peer.heading().zone();
-    return peerZone != NO_ZONE && gatewayRoutes.applyRoutes(link, peerZone, routes);
+    return peerZone != NO_ZONE
+        && gatewayRoutes.applyRoutes(
+            link, ownHolderNumber, movement.getCurrentZone(), peerZone, routes);
   }
 
   @Override
