@@ -11,8 +11,10 @@ public final class RelayReports {
 
   private RelayReports() {}
 
-  /** Returns up to {@code maxCount} private copies for one phone, and lowers their weights. */
-  public static Selection take(CopyStore copies, int maxCount) {
+  /**
+   * Returns up to {@code maxCount} private copies for one phone: the least sent, and the newest.
+   */
+  public static Selection selectReports(CopyStore copies, int maxCount) {
     CopyIndex index = copies.getCopies(Label.PRIVATE);
     Selection.Builder builder = new Selection.Builder(copies);
     int handshakeSlot = findLatestHandshake(copies, index);
@@ -20,15 +22,25 @@ public final class RelayReports {
       if (slot == handshakeSlot) {
         builder.addAtRank(index, slot, 0);
       } else if (isEligible(copies, index, slot)) {
-        builder.add(index, slot, index.getWeight(slot));
+        int remainingHours = index.getExpiryHour(slot) - copies.getNowHour();
+        builder.add(index, slot, index.getWeight(slot) * Valuation.getAgeFactor(remainingHours));
       }
     }
-    Selection selection = builder.build(maxCount);
-    for (int position = 0; position < selection.getSize(); position++) {
-      int slot = selection.findSlot(position);
-      index.setWeight(slot, index.getWeight(slot) * DECAY);
+    return builder.build(maxCount);
+  }
+
+  /**
+   * Counts a phone with the zone key. Any other cannot put a report into the log, and may be one
+   * neighbor that stays in range.
+   */
+  public static void lowerWeights(Selection reports) {
+    for (int position = 0; position < reports.getSize(); position++) {
+      CopyIndex index = reports.getIndex(position);
+      int slot = reports.findSlot(position);
+      if (slot != CopyIndex.ABSENT) {
+        index.setWeight(slot, index.getWeight(slot) * DECAY);
+      }
     }
-    return selection;
   }
 
   /** No report is readable without the handshake, which is a relay's only control envelope. */

@@ -120,11 +120,7 @@ class OperatedNetworkTest {
   @ValueSource(ints = {2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
   void firstVisitorOfARelayCarriesTheLatestReportAndItsHandshake(int dayCount) {
     TestDevice operator = network.addPhone(0);
-    TestDevice relay = network.addRelay(1);
-    relay
-        .node
-        .getMessenger()
-        .acceptInvitation("operator", operator.node.getMessenger().createInvitation("relay"));
+    TestDevice relay = addReportingRelay(operator, 1);
     TestDevice courier = network.addPhone(0);
     for (int day = 1; day <= dayCount; day++) {
       byte[] report = ("report " + day).getBytes(UTF_8);
@@ -146,6 +142,83 @@ class OperatedNetworkTest {
     assertThat(operator.receiveTexts()).contains("report " + dayCount);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6})
+  void neighborWithoutAFixLeavesTheLatestReportToACourier(int reportCount) {
+    TestDevice operator = network.addPhone(0);
+    TestDevice relay = addReportingRelay(operator, 1);
+    TestDevice neighbor = network.addPhoneWithoutFix(1);
+    for (int number = 1; number <= reportCount; number++) {
+      byte[] report = ("report " + number).getBytes(UTF_8);
+      relay.node.getMessenger().send("operator", report, Envelope.MAX_TTL_SECONDS, null);
+      for (int visit = 0; visit < 36; visit++) {
+        network.clock.advanceSeconds(600);
+        relay.node.runDueTasks();
+        network.meet(neighbor, relay);
+      }
+    }
+
+    TestDevice courier = network.addPhone(1);
+    network.meet(courier, relay);
+    courier.moveTo(0);
+    network.meet(courier, operator);
+    network.meet(courier, operator);
+
+    assertThat(operator.receiveTexts()).contains("report " + reportCount);
+  }
+
+  @Test
+  void relayStopsSendingAReportOnceManyEnrolledVisitorsHaveIt() {
+    TestDevice relay = addReportingRelay(network.addPhone(0), 1);
+    relay.send("operator", "report");
+    TestDevice neighbor = network.addPhone(1);
+    for (int visit = 0; visit < 30; visit++) {
+      network.meet(neighbor, relay);
+    }
+    TestDevice visitor = network.addPhone(1);
+
+    network.meet(visitor, relay);
+
+    assertThat(visitor.getCounts()).isEmpty();
+  }
+
+  /** The query names only the handshake, and a second query would identify the recipient. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void quarantinedFirstReportArrivesInOneRound() {
+    TestDevice operator = network.addPhone(0);
+    TestDevice relay = addReportingRelay(operator, 0);
+    relay.send("operator", "report");
+    TestDevice courier = network.addPhone(0);
+    network.meet(courier, relay);
+
+    new TestLink(courier, operator, new LinkProperties(LinkKind.BLE, 490, 22_000))
+        .runAndClose(Integer.MAX_VALUE);
+
+    assertThat(operator.receiveTexts()).containsExactly("report");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void otherDialerSoonDetectsThatAnInstallationHasClosedItsLink() {
+    TestDevice receiver = network.addPhone(0);
+    TestDevice dialer = network.addPhone(0);
+    TestLink link = new TestLink(dialer, receiver, TestLink.WIFI).runFor(1, true);
+    network.meet(addUpdatedPhone(), receiver);
+    receiver.node.applyNetworkUpdate();
+
+    link.runFor(2, false);
+
+    assertThat(dialer.node.getStatus().encounterCount()).isZero();
+  }
+
+  private TestDevice addReportingRelay(TestDevice operator, int site) {
+    TestDevice relay = network.addRelay(site);
+    String invitation = operator.node.getMessenger().createInvitation("relay");
+    relay.node.getMessenger().acceptInvitation("operator", invitation);
+    return relay;
+  }
+
   private TestDevice addUpdatedPhone() {
     NetworkBuilder builder = NetworkBuilder.startUpdate(SIGNING_KEY, network.file);
     SITES.forEach(site -> builder.addRelay(site, SITES.indexOf(site)));
@@ -160,11 +233,7 @@ class OperatedNetworkTest {
       withExceptions = AssertionError.class)
   void reportIsAddressedToTheZoneOfAMovedOffice() {
     TestDevice operator = network.addPhone(0);
-    TestDevice relay = network.addRelay(1);
-    relay
-        .node
-        .getMessenger()
-        .acceptInvitation("operator", operator.node.getMessenger().createInvitation("relay"));
+    TestDevice relay = addReportingRelay(operator, 1);
     operator.node.setPosition(TestNetwork.getPosition(1));
     for (int day = 0; day < 10; day++) {
       relay.send("operator", "report " + day);

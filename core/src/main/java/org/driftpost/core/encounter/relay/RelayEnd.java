@@ -78,6 +78,7 @@ final class RelayEnd implements RelaySession {
   private final List<Entry> listedEntries = new ArrayList<>();
 
   private @Nullable LinkProof proof;
+  private @Nullable Selection uncountedReports;
   private boolean signed;
   private boolean peerEnded;
   private long reportMillis = Long.MIN_VALUE;
@@ -134,13 +135,22 @@ final class RelayEnd implements RelaySession {
 
   /** Queues the relay's own envelopes, which it has no key to put in a block. */
   private void addReports() {
-    Selection reports = RelayReports.take(node.copies(), BlockFormat.MAX_REPORT_COUNT);
+    Selection reports = RelayReports.selectReports(node.copies(), BlockFormat.MAX_REPORT_COUNT);
     for (int i = 0; i < reports.getSize(); i++) {
       byte[] record =
           node.createCopyRecord(RecordKind.REPORT, reports.getIndex(i), reports.findSlot(i));
       if (record != null) {
         urgentRecords.add(record);
       }
+    }
+    uncountedReports = reports;
+    countReportsIfSigned();
+  }
+
+  private void countReportsIfSigned() {
+    if (signed && uncountedReports != null) {
+      RelayReports.lowerWeights(uncountedReports);
+      uncountedReports = null;
     }
   }
 
@@ -197,6 +207,7 @@ final class RelayEnd implements RelaySession {
       signed = proof.verifySignature(RecordKind.readBytes(body, ZoneKey.SIGNATURE_BYTES));
       // One verification a round bounds the work that an outsider can cause.
       proof = null;
+      countReportsIfSigned();
       if (signed) {
         startStream();
       }
