@@ -7,6 +7,12 @@ final class LinkTimers {
   /** A satellite link may be far slower than its nominal rate: two frames at 2,400 bit/s. */
   private static final long MIN_GATEWAY_TIMEOUT_MILLIS = 30_000;
 
+  /** Exceeds the pause of a radio that has used up its hour's airtime. */
+  private static final long HOURLY_PAUSE_TIMEOUT_MILLIS = 75 * 60_000;
+
+  /** An hour with fewer bytes may end before a link's first records and a relay's block. */
+  private static final int MIN_HOURLY_BYTES = 4096;
+
   /** A sender on a half-duplex channel hears nothing during its burst, nor during other links'. */
   private static final int TIMEOUT_FRAMES = 96;
 
@@ -39,7 +45,7 @@ final class LinkTimers {
         Math.max(TIMEOUT_FRAMES, ALLOWANCE_FRAMES / properties.getBoundedDutyCycle());
     timeoutMillis =
         Math.max(
-            properties.isGateway() ? MIN_GATEWAY_TIMEOUT_MILLIS : 0,
+            getMinTimeoutMillis(properties),
             BASE_TIMEOUT_MILLIS + (long) (timeoutFrames * frameMillis));
     maxProbeMillis = timeoutMillis / PROBES_PER_TIMEOUT;
     // TCP loses no frame, and each early probe costs metered headers.
@@ -48,6 +54,14 @@ final class LinkTimers {
     probeIntervalMillis = firstProbeMillis;
     lastReceiveMillis = nowMillis;
     lastTransmitMillis = nowMillis;
+  }
+
+  private static long getMinTimeoutMillis(LinkProperties properties) {
+    if (properties.isGateway()) {
+      return MIN_GATEWAY_TIMEOUT_MILLIS;
+    }
+    double hourlyBytes = 3600 * properties.dutyCycle() * properties.bytesPerSecond();
+    return hourlyBytes < MIN_HOURLY_BYTES ? HOURLY_PAUSE_TIMEOUT_MILLIS : 0;
   }
 
   /** Call for each authentic frame. */

@@ -123,6 +123,11 @@ public final class TestLink {
     long deadlineMillis =
         Math.min(limitMillis, Math.min(sides[0].getDeadlineMillis(), sides[1].getDeadlineMillis()));
     clock.advanceMillis(Math.max(1, deadlineMillis - clock.getMonotonicMillis()));
+    handleTimeouts();
+  }
+
+  /** Fires both sides' due timers, without moving a frame. */
+  public void handleTimeouts() {
     sides[0].handleTimeout();
     sides[1].handleTimeout();
   }

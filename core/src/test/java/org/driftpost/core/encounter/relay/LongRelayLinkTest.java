@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
@@ -175,6 +176,36 @@ class LongRelayLinkTest {
     new TestLink(phone, relay, LORA).runFor(150, false);
 
     assertThat(phone.receiveTexts()).hasSize(42);
+  }
+
+  @Test
+  void phoneRequestsABlockAgainAfterItsRadioLinkHasBroken() {
+    ScriptedUploader.upload(network, 0, relay, network.sealMessages(phone, 1, 1));
+    network.clock.advanceSeconds(3600);
+    uploadOtherBlocks(60);
+    TestLink link = new TestLink(phone, relay, TestLink.RADIO);
+    while (!log.listKinds().contains(RecordKind.BLOCK_REQUEST) && link.step()) {}
+    link.close();
+    assertThat(phone.receiveTexts()).isEmpty();
+
+    network.meet(phone, network.addPhone(0));
+    new TestLink(phone, relay, TestLink.RADIO).runFor(30, false);
+
+    assertThat(phone.receiveTexts()).hasSize(1);
+  }
+
+  /** SF11 at 1% allows 7 frames an hour, and an upload takes 9. */
+  @Test
+  void uploadContinuesAfterThePauseOfAnHourlyAirtimeLimit() {
+    TestLink link = new TestLink(phone, relay, new LinkProperties(LinkKind.RADIO, 251, 50, 0.01));
+    while (phone.node.getCounters().get(Counter.WRAPPED_BYTES) == 0 && link.step()) {}
+    assertThat(relay.node.getStatus().envelopeCount()).isZero();
+
+    network.clock.advanceSeconds(62 * 60);
+    link.handleTimeouts();
+    link.runFor(300, false);
+
+    assertThat(relay.node.getStatus().envelopeCount()).isPositive();
   }
 
   @Test
