@@ -9,6 +9,9 @@
 **Fix:** It now also has those of the zone. The other two parts cannot be fixed without a leak: if the limit bound relay links, or outlasted a zone, a
 relay or a peer could drain a phone and then recognize it by its silence. Relay visits do count against links with phones.
 
+A trial build did not sign its visit at the limit, as a phone without a fix does not. That kept the limit, and `RelayLinkInvariantTest` failed on both link types: a relay
+told the phone with a low limit from the others by its first records. It would also stop all delivery to a phone that meets only a relay.
+
 **Cost:** 12 bytes of saved state.
 
-**Test:** `UsageLimitsTest.restartsBetweenStaysInOneZoneDoNotResetTheLimits`.
+**Test:** `UsageLimitsTest.restartsBetweenStaysInOneZoneDoNotResetTheLimits`; `airtimeLimitBindsRelayVisits` is expected to fail.

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command reads a table whole or refuses it, and an export loses no invitation. */
 class SpreadsheetInputTest {
@@ -148,6 +149,23 @@ class SpreadsheetInputTest {
 
     assertThat(node.tryRun(arguments).err().lines()).hasSize(2);
     assertThat(Files.readString(outputFile)).doesNotContain(otherUri).hasLineCount(1 + 118);
+  }
+
+  /** The node's contacts are then those of a batch that has taken effect. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void repeatOfAFailedExportOmitsLaterInvitationsOfAllNamesInItsLastBatch() throws Exception {
+    Files.writeString(namesFile, "name\ntaken\nworker");
+    node.run("invite", "create", "taken");
+    String[] arguments = {"invite", "export", "" + namesFile, "--out=" + outputFile};
+    runUntilRefusal("taken", arguments);
+    node.run("contact", "rename", "worker", "driver");
+    String otherUri = node.run("invite", "create", "worker");
+
+    node.tryRun(arguments);
+
+    assertThat(Files.exists(outputFile) ? Files.readString(outputFile) : "")
+        .doesNotContain(otherUri);
   }
 
   /** Returns the arguments of an export of {@code rowCount} rows, in which "worker 7" is taken. */

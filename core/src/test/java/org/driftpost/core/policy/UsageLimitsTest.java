@@ -15,6 +15,7 @@ import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A phone meets a peer with new, rare copies every half hour for two days. */
 class UsageLimitsTest {
@@ -138,6 +139,24 @@ class UsageLimitsTest {
             });
 
     assertThat(actual.storedCount()).isCloseTo(expected.storedCount(), withinPercentage(10));
+  }
+
+  /** A relay would recognize the phone that it has drained, or one with a lower limit. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void airtimeLimitBindsRelayVisits() {
+    TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+    TestDevice phone = network.addPhone(0);
+    TestDevice relay = network.addRelay(0);
+    int limitSeconds = 2;
+    phone.node.setUsageLimits(
+        new UsageLimits(3600, limitSeconds, UsageLimits.DEFAULT.flashBytes()));
+
+    for (int visit = 0; visit < 6; visit++) {
+      network.meet(phone, relay);
+    }
+
+    assertThat(getFrameBytes(phone) / TestLink.WIFI.bytesPerSecond()).isLessThan(2 * limitSeconds);
   }
 
   private static double getFrameBytes(TestDevice phone) {
