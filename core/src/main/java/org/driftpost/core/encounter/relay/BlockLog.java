@@ -137,10 +137,6 @@ final class BlockLog {
   private @Nullable Segment head;
   private long nextSegmentNumber;
   private long lastSequence;
-
-  /** The last sequence before the upload that is being appended. */
-  private long uploadStartSequence;
-
   private int blockCount;
   private int indexCount;
 
@@ -276,10 +272,9 @@ final class BlockLog {
     List<Entry> entries = new ArrayList<>();
     // Another program may take all the space that is freed, so an upload displaces only its size.
     int displaceableCount = uploads.size();
-    uploadStartSequence = lastSequence;
     for (byte[] upload : uploads) {
       Entry entry = tryAppend(upload, entries.size(), linkNumber);
-      while (entry == null && displaceableCount > 0 && canEvictSegment()) {
+      while (entry == null && displaceableCount > 0 && blockCount > 0) {
         displaceableCount -= evictSegment();
         entry = tryAppend(upload, entries.size(), linkNumber);
       }
@@ -358,22 +353,13 @@ final class BlockLog {
       if (!droppedSegments.isEmpty()
           && (blockCount == 0 || droppedBytes > limitBytes / DROPPED_DIVISOR)) {
         removeSegment(droppedSegments.getFirst());
-      } else if (canEvictSegment()) {
+      } else if (blockCount > 0) {
         evictSegment();
       } else {
         return false;
       }
     }
     return true;
-  }
-
-  /** An upload starts with its best blocks, which its later ones must not displace. */
-  private boolean canEvictSegment() {
-    if (blockCount == 0) {
-      return false;
-    }
-    List<Entry> entries = findVictim().entries;
-    return entries.get(entries.size() - 1).sequence <= uploadStartSequence;
   }
 
   /** Drops the blocks of one segment, and returns their number. The log must have a block. */
