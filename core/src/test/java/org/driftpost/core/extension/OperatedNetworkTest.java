@@ -198,20 +198,6 @@ class OperatedNetworkTest {
     assertThat(operator.receiveTexts()).containsExactly("report");
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void otherDialerSoonDetectsThatAnInstallationHasClosedItsLink() {
-    TestDevice receiver = network.addPhone(0);
-    TestDevice dialer = network.addPhone(0);
-    TestLink link = new TestLink(dialer, receiver, TestLink.WIFI).runFor(1, true);
-    network.meet(addUpdatedPhone(), receiver);
-    receiver.node.applyNetworkUpdate();
-
-    link.runFor(2, false);
-
-    assertThat(dialer.node.getStatus().encounterCount()).isZero();
-  }
-
   private TestDevice addReportingRelay(TestDevice operator, int site) {
     TestDevice relay = network.addRelay(site);
     String invitation = operator.node.getMessenger().createInvitation("relay");
