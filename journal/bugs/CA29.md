@@ -17,4 +17,6 @@
   Each row is one run of real nodes in one process, in which 12 of the phones write to each other.
 - **Cost:** No airtime. A phone reads up to an upload's size from its disk, and a downloader may take a repeat's weight in place of the original's. A holder of the zone key sees these copies without having to list nothing.
   A message still advances by only one log's length in each cycle of visits.
+  Three days of `highlands` at scale 0.02 (one run each) delivered 69.6% before and 69.8% after within 24 h, and 95.3% within the TTL in both. In the scenario of `DeliveryRegressionTest` with
+  relays of 8 MB (means of 8 seeds), delivery between districts went from 79.7% to 79.0%, and within a district from 92.3% to 92.6%.
 - **Test:** `LongRelayLinkTest.messageSurvivesThePaddingOfPhonesThatVisitInAFixedOrder`, `RelayLinkTest.copiesThatTheIndexesListComeLastAndGetNoEntry`
