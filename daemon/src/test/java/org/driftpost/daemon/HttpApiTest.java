@@ -276,6 +276,40 @@ class HttpApiTest {
         .isEqualTo(listKeys(schemas.at("/SentMessage/properties")));
   }
 
+  @Test
+  void bodyOfADeleteHoldsParametersToo() throws IOException {
+    send("POST /v1/invitations", "{\"name\":\"Ram\"}");
+    send("POST /v1/messages", "{\"to\":\"Ram\",\"text\":\"secret\"}");
+
+    assertThat(send("DELETE /v1/contacts?name=Ram", "{\"unknown\":1}").statusCode()).isEqualTo(400);
+    assertThat(send("DELETE /v1/contacts?name=Ram", "{\"delete_messages\":true}").statusCode())
+        .isEqualTo(200);
+    assertThat(listOutboxTexts("")).doesNotContain("secret");
+  }
+
+  @Test
+  void invalidChunkedBodyGetsAnErrorResponse() throws IOException {
+    for (String path : List.of("/v1/messages", "/v1/sessions")) {
+      assertThat(sendChunked(path, "zz\r\n")).startsWith("HTTP/1.1 400").contains("malformed");
+      assertThat(sendChunked(path, "0\r\n" + "a: b\r\n".repeat(120) + "\r\n"))
+          .startsWith("HTTP/1.1 400");
+    }
+  }
+
+  private String sendChunked(String path, String chunks) throws IOException {
+    String head =
+        String.join(
+            "\r\n",
+            "POST " + path + " HTTP/1.1",
+            hostHeader,
+            tokenHeader,
+            "Transfer-Encoding: chunked");
+    try (Socket socket = new Socket(address.getHost(), address.getPort())) {
+      socket.getOutputStream().write((head + "\r\n\r\n" + chunks).getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
   private static List<String> listKeys(JsonNode object) {
     return object.properties().stream().map(property -> property.getKey()).toList();
   }

@@ -87,6 +87,18 @@ class PageBridgeTest {
   }
 
   @Test
+  void sendDeletesItsDraftInTheSameCommit() throws IOException {
+    String request = contact + ",'text':'hello','idempotency_key':'k'";
+    send("PUT /v1/drafts", request);
+    long commitCount = host.getNode().getCommitCount();
+
+    send("POST /v1/messages", request);
+
+    assertThat(host.getNode().getCommitCount()).isEqualTo(commitCount + 1);
+    assertThat(send("GET /v1/conversation", contact).at("/draft/text").asText()).isEmpty();
+  }
+
+  @Test
   void keyThatAReleasedNodeStoredStillRepeatsItsMessage() throws IOException {
     host.getNode().getMessenger().send("a", "hello".getBytes(UTF_8), 3600, "a\0k\0hello");
     send("POST /v1/messages", contact + ",'text':'hello','idempotency_key':'k'");

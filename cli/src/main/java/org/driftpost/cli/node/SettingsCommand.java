@@ -62,7 +62,11 @@ public final class SettingsCommand implements Runnable {
             .put("radio_seconds_per_day", radioSeconds)
             .put("wifi_seconds_per_day", wifiSeconds)
             .put("flash_bytes_per_day", flashBytes);
-    JsonNode settings = node.execute(Route.UPDATE_SETTINGS, changes);
+    // Only a GET works on a read-only disk.
+    JsonNode settings =
+        changes.valueStream().allMatch(JsonNode::isNull)
+            ? node.execute(Route.GET_STATUS, createObject()).path("settings")
+            : node.execute(Route.UPDATE_SETTINGS, changes);
     if (node.json) {
       node.printLine(settings.toString());
       return;

@@ -173,7 +173,7 @@ class ApiOverloadTest {
       socket.getOutputStream().write((requestStart + "a:b\r\n".repeat(200)).getBytes(UTF_8));
 
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
-          .matches("(?s)|HTTP/1.1 431.*too_large.*");
+          .matches("(?s)|HTTP/1.1 431.*too_large.*|HTTP/1.1 400.*malformed.*");
     }
   }
 

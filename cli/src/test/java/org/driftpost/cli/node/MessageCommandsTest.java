@@ -204,6 +204,18 @@ class MessageCommandsTest {
     assertThat(a.listField("retention_days", "settings")).containsExactly("7");
   }
 
+  @Test
+  void settingsAreListedOnAReadOnlyDisk() throws Exception {
+    a.run("settings", "--retention-days=7");
+    // As on a read-only disk, opening this file for writing fails.
+    Path probedFile = a.directory().resolve("api-address");
+    Files.deleteIfExists(probedFile);
+    Files.createDirectory(probedFile);
+
+    assertThat(a.listField("retention_days", "settings")).containsExactly("7");
+    a.checkFailure(1, "read-only", "settings", "--retention-days=8");
+  }
+
   private void advanceClocks(Duration lead) {
     String time = Instant.now().plus(lead).toString();
     a.run("clock", "set", time);

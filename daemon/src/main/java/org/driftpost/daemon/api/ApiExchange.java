@@ -24,6 +24,7 @@ import org.driftpost.host.api.Json;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.api.Scope;
 import org.driftpost.host.api.WebResource;
+import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
 import org.eclipse.jetty.http.HttpVersion;
@@ -153,7 +154,7 @@ record ApiExchange(Request http, Response response, Callback callback, ExchangeE
   private void readAvailableChunks(ByteArrayOutputStream body, Consumer<byte[]> consumer) {
     for (Content.Chunk chunk; (chunk = http.read()) != null; ) {
       if (Content.Chunk.isFailure(chunk)) {
-        abortConnection(chunk.getFailure());
+        handleIoFailure(chunk.getFailure());
         return;
       }
       body.writeBytes(BufferUtil.toArray(chunk.getByteBuffer()));
@@ -219,6 +220,17 @@ record ApiExchange(Request http, Response response, Callback callback, ExchangeE
       response.getHeaders().remove(HttpHeader.TRANSFER_ENCODING);
       sendJsonAsync(error.getStatusCode(), error.toJson());
     }
+  }
+
+  /** Ends the exchange, with an error response if the body was not valid HTTP. Does not block. */
+  void handleIoFailure(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof HttpException invalid) {
+        sendError(HttpApiServer.convertJettyStatus(invalid.getCode()));
+        return;
+      }
+    }
+    abortConnection(failure);
   }
 
   /** Ends the exchange. Ending the response instead would make a partial one look complete. */

@@ -141,7 +141,7 @@ public final class HttpApiServer implements Closeable {
       case HttpStatus.INTERNAL_SERVER_ERROR_500, HttpStatus.SERVICE_UNAVAILABLE_503 ->
           new ApiError(
               HttpStatus.SERVICE_UNAVAILABLE_503, "unavailable", "the request was aborted");
-      default -> new ApiError(statusCode, "malformed", "the URL or a header is not valid HTTP/1.1");
+      default -> new ApiError(statusCode, "malformed", "the request is not valid HTTP/1.1");
     };
   }
 
@@ -150,7 +150,7 @@ public final class HttpApiServer implements Closeable {
     try {
       step.run();
     } catch (IOException e) {
-      exchange.abortConnection(e);
+      exchange.handleIoFailure(e);
     } catch (RuntimeException e) {
       ApiError error = ApiError.convertException(e);
       if (!error.isRefusal() && !(e instanceof ApiError)) {

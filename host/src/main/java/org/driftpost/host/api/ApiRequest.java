@@ -33,11 +33,10 @@ public record ApiRequest(Route route, ObjectNode parameters) {
                   .build())
           .build();
 
-  /** Merges the parameters of {@code body}, if the route has one, and of {@code rawQuery}. */
+  /** Merges the parameters of {@code body} and of {@code rawQuery}. */
   public static ApiRequest parse(Route route, @Nullable String rawQuery, Reader body)
       throws IOException {
-    ApiRequest request =
-        new ApiRequest(route, route.hasBody() ? parseBody(body) : Json.createObject());
+    ApiRequest request = new ApiRequest(route, parseBody(body));
     if (rawQuery != null && !rawQuery.isEmpty()) {
       for (String pair : rawQuery.split("&", -1)) {
         String[] parts = pair.split("=", 2);

@@ -73,15 +73,21 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
           messenger.send(contact.name(), bytes, ttlSeconds, null, urgent), contact.name());
     }
     SentMessage stored = findKeyedMessage(messenger, contact, key, text);
-    long id =
-        stored != null
-            ? stored.id()
-            : messenger.send(
-                contact.name(), bytes, ttlSeconds, scopeKey(contact.id(), key, text), urgent);
-    if (Draft.decode(messenger.getDraft(contact.id())).idempotencyKey().equals(key)) {
-      messenger.setDraft(contact.id(), new byte[0]);
-    }
-    return describeSend(id, contact.name());
+    ObjectNode result = Json.createObject();
+    // One commit: after a crash between two, the draft would give its used key to a later message.
+    messenger.runBatch(
+        () -> {
+          long id =
+              stored != null
+                  ? stored.id()
+                  : messenger.send(
+                      contact.name(), bytes, ttlSeconds, scopeKey(contact.id(), key, text), urgent);
+          if (Draft.decode(messenger.getDraft(contact.id())).idempotencyKey().equals(key)) {
+            messenger.setDraft(contact.id(), new byte[0]);
+          }
+          result.setAll(describeSend(id, contact.name()));
+        });
+    return result;
   }
 
   JsonNode measureText() {
