@@ -77,6 +77,26 @@ class MixedReleaseReconnectionTest extends GroupFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "only a new handshake merges two contacts of one device",
+      withExceptions = AssertionError.class)
+  void contactWhoseSessionThePeerHasLostWorksAfterTheUpgrade() {
+    TestEndpoint device = addContact("bob");
+    exchangeAll(5 * 24);
+    device.getMessenger().acceptInvitation("alice 2", alice.getMessenger().replaceContact("bob"));
+    alice.fetch(device.takeEnvelopes());
+    // Without the tag, the device keeps both contacts, as release 0.3.0 does.
+    device.fetch(
+        alice.takeEnvelopes().stream().map(envelope -> removeMergeTag(device, envelope)).toList());
+    exchangeAll(RECEIPT_HOURS);
+
+    device.send("alice", "to the first");
+    exchangeAll(3 * 24);
+
+    assertThat(alice.receiveTexts()).containsExactly("to the first");
+  }
+
+  @Test
   void deviceThatIsUpgradedDuringTheHandshakeKeepsTheFirstSession() {
     TestEndpoint device = addContact("bob");
     device

@@ -187,6 +187,25 @@ class RestoreRepeatTest extends GroupFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "after one new message, both cursors are the same number",
+      withExceptions = AssertionError.class)
+  void newCursorBesideOneOfTheLostDiskReturnsAResend() {
+    MemoryStorage backup = bob.storage.copy();
+    long lostCursor = deliverAndPage("lost", 0);
+    long lostId = alice.getMessenger().listOutbox("bob", 1).get(0).id();
+    restore(bob, backup);
+    exchangeAll(4);
+    listAfter(lostCursor);
+    long newCursor = deliverAndPage("new", 0);
+
+    alice.getMessenger().resendMessage(lostId);
+    exchangeAll(2);
+
+    assertThat(listTextsAfter(newCursor)).containsExactly("lost");
+  }
+
+  @Test
   void restoredInboxCanBePagedOnADiskThatRefusesWrites() {
     MemoryStorage backup = bob.storage.copy();
     long cursor = deliverAndPage("lost", 0);

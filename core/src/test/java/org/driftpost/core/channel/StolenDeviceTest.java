@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.wire.Notice;
+import org.driftpost.core.channel.wire.Packet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An earlier decision or another team must not undo what a node knows of a replaced device. */
 class StolenDeviceTest extends GroupFixture {
@@ -364,6 +367,69 @@ class StolenDeviceTest extends GroupFixture {
     exchangeAll(2 * RECEIPT_HOURS);
     assertThat(newPhone.receiveTexts()).containsExactlyInAnyOrder("for ben", "for all");
     assertThat(ben.receiveTexts()).containsExactlyInAnyOrder("for dawa", "for all");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "release 0.3.0 reads no repeat mark, and forgets a notice at its expiry",
+      withExceptions = AssertionError.class)
+  void renewedReportStaysDeclinedAtARecipientThatIgnoresTheRepeatMark() {
+    connect(ben, "ben", cai, "cai");
+    reportReplacement(alice, "ben", "cai");
+    exchangeAll(1);
+    declineReplacementOfBen();
+    exchangeAll(8 * 24, cai);
+
+    cai.fetch(
+        inFlight.stream()
+            .map(envelope -> rewritePacket(cai, envelope, StolenDeviceTest::removeRepeatMark))
+            .toList());
+
+    assertThat(cai.getContact("ben").problem()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a member without the report cannot tell the thief from the creator",
+      withExceptions = AssertionError.class)
+  void thiefsAdditionGetsNothingFromAMemberWithoutTheReport() {
+    TestEndpoint mallory = addContact("mallory");
+    createGroup(false, "ben", "cai");
+    cai.getMessenger().replaceContact("alice");
+    setMembers("ben", "cai", "mallory");
+    exchangeAll(2);
+    acceptGroup(mallory);
+
+    ben.send("group", "confidential");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(mallory.receiveTexts()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a removal may be a true one from before the theft",
+      withExceptions = AssertionError.class)
+  void memberThatKnowsOfTheTheftIgnoresTheThiefsRemoval() {
+    addContact("dawa");
+    createGroup(false, "ben", "cai", "dawa");
+    cai.getMessenger().replaceContact("alice");
+    setMembers("ben", "cai");
+    exchangeAll(2);
+
+    ben.send("group", "carries the new digest");
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(listMemberNames(cai)).contains("dawa");
+  }
+
+  private static void removeRepeatMark(Packet packet) {
+    Notice notice = packet.kind == Packet.Kind.NOTICE ? Notice.decode(packet.body) : null;
+    if (notice != null) {
+      packet.body =
+          new Notice(notice.type(), notice.invitation(), notice.name(), notice.replacedKeyHashes())
+              .encode();
+    }
   }
 
   private void declineReplacementOfBen() {
