@@ -10,4 +10,4 @@
 
 **Cost.** The owner declines again, or upgrades.
 
-**Test.** None in the suite, since the behavior is that of 0.3.0.
+**Test.** `StolenDeviceTest.renewedReportStaysDeclinedAtARecipientThatIgnoresTheRepeatMark` is expected to fail. `renewed_report_overrides_decline_on_0_3_0.py` runs the real release.

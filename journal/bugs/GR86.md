@@ -6,8 +6,8 @@
 
 **Cause.** A block was kept only with a confirmed or a replaced device, and such a contact ([GR60](GR60.md)) has neither.
 
-**Fix.** An unconfirmed device also keeps the block. After an unblock it is still only offered.
+**Fix.** An unconfirmed device also keeps the block. After an unblock it is still only offered. A decline also took that missing key for the one of any other block without a key, and invited the contact again.
 
 **Cost.** None.
 
-**Test.** `HolderKeyTest.removedHolderIsBlockedAndStaysUnconfirmed`, `removed_holder_is_not_blocked.py`.
+**Test.** `HolderKeyTest.removedHolderIsBlockedAndStaysUnconfirmed` and `declineRemovesTheContactBesideABlockWithoutAConfirmedDevice`, `removed_holder_is_not_blocked.py`.

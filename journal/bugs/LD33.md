@@ -12,4 +12,4 @@ If a cursor has passed the skipped numbers, and none came from the lost disk, th
 **Cost.** Two flags, which a kill loses until the next commit. My first version committed them at once, and so failed a listing on a read-only disk. With both kinds in use, the new cursor still misses the resend. One from the lost disk repeats it,
 if it is first used after both another client's listing and the resend.
 
-**Test.** `RestoreRepeatTest.cursorThatPredatesALostMessageReturnsItsResend` and `cursorOfTheLostDiskSkipsAResendThatFollowsANewMessage`.
+**Test.** `RestoreRepeatTest.cursorThatPredatesALostMessageReturnsItsResend` and `cursorOfTheLostDiskSkipsAResendThatFollowsANewMessage`. `newCursorBesideOneOfTheLostDiskReturnsAResend` is expected to fail.

@@ -257,6 +257,18 @@ class HolderKeyTest extends GroupFixture {
   }
 
   @Test
+  void declineRemovesTheContactBesideABlockWithoutAConfirmedDevice() {
+    restoreAndReconnect();
+    addContact("cai");
+    alice.getMessenger().replaceContact("cai");
+    alice.getMessenger().removeContact("cai");
+
+    alice.getMessenger().declineContact(alice.getContact("ben").id());
+
+    assertThat(alice.getMessenger().listContacts()).isEmpty();
+  }
+
+  @Test
   void firstInvitationIsRecoveredAfterASecond() {
     connect(alice, "alice", ben, "ben 2");
     exchangeAll(5 * 24);

@@ -232,6 +232,50 @@ class StolenDeviceTest extends GroupFixture {
     assertThat(ben.receiveTexts()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void teamOffersANewDeviceThatIsAlreadyAContact(boolean joinsLater, boolean accepts) {
+    connect(ben, "ben", cai, "cai");
+    createGroup(false, joinsLater ? new String[] {"ben"} : new String[] {"ben", "cai"});
+    TestEndpoint newPhone = replaceDevice("ben");
+    connect(newPhone, "ben new", cai, "cai");
+    setMembers("ben", "cai");
+    exchangeAll(2);
+    endpoints.forEach(GroupFixture::acceptGroup);
+    cai.send("ben", "private");
+    cai.send("group", "to the team");
+    exchangeAll(RECEIPT_HOURS);
+    cai.restart();
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
+    assertThat(ben.receiveTexts()).isEmpty();
+    assertThat(newPhone.receiveTexts()).containsExactly("to the team");
+
+    if (accepts) {
+      cai.confirmContact("ben");
+    } else {
+      declineReplacementOfBen();
+    }
+    cai.send("group", "to the team again");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat((accepts ? newPhone : ben).receiveTexts()).contains("private");
+    assertThat((accepts ? ben : newPhone).receiveTexts())
+        .isEqualTo(accepts ? List.of() : List.of("to the team again"));
+    assertThat(cai.getMessenger().listContacts()).allMatch(contact -> contact.problem() == null);
+  }
+
+  @Test
+  void teamHoldsAMemberWhoseNewDeviceIsBlocked() {
+    createGroup(false, "ben", "cai");
+    TestEndpoint newPhone = replaceDevice("ben");
+    connect(newPhone, "ben new", cai, "cai");
+    cai.getMessenger().removeContact("ben new");
+
+    exchangeAll(2);
+
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_REPORTED);
+  }
+
   @Test
   void delayedOfferIsNotDroppedForTheDeclinedReportOfAnEarlierDevice() {
     connect(ben, "ben", cai, "cai");

@@ -118,15 +118,15 @@ public record ContactDevices(
   }
 
   /**
-   * Asks the owner whether a blocked device, or another contact's, is that of the invited {@code
-   * contact}. A merge cannot be undone, and the owner may have replaced that device after the
-   * backup.
+   * Asks the owner whether a blocked device, or another contact's, is that of {@code contact},
+   * because a merge cannot be undone. {@code sourceId} is the team that says so, or 0 for the
+   * device itself.
    */
-  void offerHolder(Channel contact, byte[] staticKey, int zone) {
+  void offerKnownDevice(Channel contact, long sourceId, byte[] staticKey, int zone) {
     if (contact.referral == null
         && !channels().reports.isOfferDeclined(staticKey)
         && channels().reports.findReporterId(staticKey) == 0) {
-      contact.setReferral(createOffer(0, staticKey, zone));
+      contact.setReferral(createOffer(sourceId, staticKey, zone));
       holdContact(contact);
     }
   }

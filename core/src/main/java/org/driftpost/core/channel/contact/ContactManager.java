@@ -463,9 +463,10 @@ public record ContactManager(
 
   /** Returns whether the device has since become another contact's, or is blocked as such. */
   private boolean isDeviceInUse(byte[] staticKey, Channel formerHolder) {
-    return Stream.concat(channels().listContacts().stream(), channels().getRemoved().stream())
-        .filter(other -> !other.equals(formerHolder))
-        .anyMatch(other -> other.hasDevice(staticKey) || other.blocksDevice(staticKey));
+    return staticKey.length > 0
+        && Stream.concat(channels().listContacts().stream(), channels().getRemoved().stream())
+            .filter(other -> !other.equals(formerHolder))
+            .anyMatch(other -> other.hasDevice(staticKey) || other.blocksDevice(staticKey));
   }
 
   /**

@@ -73,7 +73,7 @@ public record Reconnections(
     }
     boolean isUnknownDevice = contact.session.peerStaticKey == null;
     if (isUnknownDevice && known != null && (known.removed || known.hasDevice(key))) {
-      devices.offerHolder(contact, key, zone);
+      devices.offerKnownDevice(contact, 0, key, zone);
       // The packet's zones are not the contact's before the owner accepts.
       return Outcome.REFUSED;
     }

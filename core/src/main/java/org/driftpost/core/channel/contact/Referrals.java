@@ -98,7 +98,7 @@ public record Referrals(ChannelContext context, ContactDevices devices, PairHand
           && contact.session.recovery.isUnconfirmed()
           && Arrays.equals(
               body, LossCheck.createInvitationUse(Invitation.createHolderKeyChain(secret)))) {
-        devices.offerHolder(contact, key, zone);
+        devices.offerKnownDevice(contact, 0, key, zone);
       }
     }
   }

@@ -191,6 +191,12 @@ public record TeamContacts(
       index.addCurrent(contact);
     }
     if (contact != null) {
+      if (member.contactId != contact.id
+          && entry.isActive()
+          && team.isActive()
+          && isCreatorTrusted(channels(), team, index)) {
+        holdFormerContact(channel, member, contact, index);
+      }
       // The owner has accepted that contact for its own sake, and not as this member's new device.
       member.untrusted |=
           previous != null
@@ -203,6 +209,30 @@ public record TeamContacts(
         member.contactId = contact.id;
         channels().markChanged(channel);
       }
+    }
+  }
+
+  /** Holds the contact with the member's replaced device, if the new one is {@code holder}'s. */
+  private void holdFormerContact(
+      Channel channel, GroupMember member, Channel holder, DeviceIndex index) {
+    RosterEntry entry = Objects.requireNonNull(member.getEntry());
+    Channel previous = channels().find(member.contactId);
+    Channel former = previous != null ? previous : index.find(entry.memberId());
+    byte[] key = former == null ? null : former.session.peerStaticKey;
+    if (former == null
+        || key == null
+        || former.equals(holder)
+        || former.isIntroduced()
+        || (member.deviceHash != hashKey(key) && entry.memberId() != Fields.hash64(key))
+        || channel.getGroup().members.stream()
+            .anyMatch(other -> other.isActive() && other.matches(former))) {
+      return;
+    }
+    store().requireSpace(0);
+    if (member.matches(holder) && PairHandshakes.isValid(entry.staticKey(), entry.zone())) {
+      devices.offerKnownDevice(former, channel.id, entry.staticKey(), entry.zone());
+    } else if (holder.removed) {
+      devices.reportDevice(Fields.hash64(key), channel.id);
     }
   }
 
