@@ -292,6 +292,7 @@ public final class Endpoint {
       markers.forgetMarkers(channel);
       if (!channel.session.handshakes.isEmpty() || channel.zones.isUpdatePending()) {
         channel.session.scheduleHandshakes(0);
+        channel.zones.setFirstSearchErased(channel.zones.searchCount == 1);
         channel.zones.scheduleUpdate(channel.zones.isUpdatePending() ? 0 : Epochs.NEVER);
         context.store().commitIfStagingIsFull();
         if (context.store().reserveSpace(0)) {

@@ -69,6 +69,24 @@ class ContactSearchTest extends GroupFixture {
   }
 
   @Test
+  void firstSearchIsRepeatedAfterAnErasureAtABorder() {
+    bob = addContact("bob");
+    MemoryStorage backup = alice.storage.copy();
+    bob.homeZone = 2;
+    exchangeAll(5 * 24);
+    restore(alice, backup);
+    alice.runDueTasks();
+    clock.advanceSeconds(1);
+    alice.runDueTasks();
+
+    alice.eraseEnvelopes();
+    alice.endpoint.resealPending();
+    exchangeAll(MAX_ROUND_TRIPS);
+
+    assertThat(alice.getContact("bob").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+
+  @Test
   void endedTripStartsNoHandshakeOrSearchOfAnIntroducedResponder() {
     addContact("ben");
     TestEndpoint cai = addContact("cai");

@@ -33,7 +33,9 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
     if (!awaitsAnswer(channel)) {
       return state.searchStartSeconds == 0 ? Epochs.NEVER : 0;
     }
-    return state.searchStartSeconds == 0 || state.searchStartSeconds > clock().getNowSeconds()
+    return state.isFirstSearchErased
+            || state.searchStartSeconds == 0
+            || state.searchStartSeconds > clock().getNowSeconds()
         ? 0
         : state.searchStartSeconds + getIntervalSeconds(channel);
   }
@@ -48,6 +50,10 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
     } else if (state.searchStartSeconds == 0
         || state.searchStartSeconds > clock().getNowSeconds()) {
       state.postponeSearch(clock().getNowSeconds());
+    } else if (state.isFirstSearchErased) {
+      // It is not counted, or a phone that crosses a border daily would never search further.
+      state.setFirstSearchErased(false);
+      transmitter.sendSearch(channel, selectDestinations(channel, false, 0));
     } else {
       sendSearch(channel, true);
     }
@@ -63,13 +69,22 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
 
   private void sendSearch(Channel channel, boolean includesHome) {
     ZoneState state = channel.zones;
+    if (transmitter.sendSearch(
+        channel, selectDestinations(channel, includesHome, state.searchCount))) {
+      state.countSearch();
+    }
+    state.postponeSearch(clock().getNowSeconds());
+  }
+
+  private int[] selectDestinations(Channel channel, boolean includesHome, int searchIndex) {
+    ZoneState state = channel.zones;
     int[] byDistance = zones().listByDistance(Zones.getHome(state.peer));
     int nearbyEnd = Math.min(byDistance.length, 1 + NEARBY_ZONE_COUNT);
     IntStream selected = IntStream.range(includesHome ? 0 : 1, nearbyEnd);
     int distantCount = byDistance.length - nearbyEnd;
-    if (state.searchCount > 0 && distantCount > 0) {
+    if (searchIndex > 0 && distantCount > 0) {
       int pageCount = (distantCount + DISTANT_ZONE_COUNT - 1) / DISTANT_ZONE_COUNT;
-      int start = nearbyEnd + (state.searchCount - 1) % pageCount * DISTANT_ZONE_COUNT;
+      int start = nearbyEnd + (searchIndex - 1) % pageCount * DISTANT_ZONE_COUNT;
       int end = Math.min(byDistance.length, start + DISTANT_ZONE_COUNT);
       selected = IntStream.concat(selected, IntStream.range(start, end));
     }
@@ -79,10 +94,7 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
       destinations =
           Arrays.stream(destinations).filter(zone -> !Zones.covers(state.peer, zone)).toArray();
     }
-    if (transmitter.sendSearch(channel, destinations)) {
-      state.countSearch();
-    }
-    state.postponeSearch(clock().getNowSeconds());
+    return destinations;
   }
 
   private boolean awaitsAnswer(Channel channel) {

@@ -55,6 +55,9 @@ public final class ZoneState {
 
   public int searchCount;
 
+  /** Whether the envelopes of the only search so far may have been erased unsent. Not stored. */
+  public boolean isFirstSearchErased;
+
   /** For each zone that this node has left, the last address space that the contact may use. */
   int[] formerSpaces = Packet.NO_IDS;
 
@@ -268,12 +271,17 @@ public final class ZoneState {
     searchStartSeconds = nowSeconds;
   }
 
+  public void setFirstSearchErased(boolean isErased) {
+    isFirstSearchErased = isErased;
+  }
+
   public void countSearch() {
     searchCount++;
   }
 
   public void endSearch(boolean isAnswered) {
     searchStartSeconds = 0;
+    isFirstSearchErased = false;
     searchCount = isAnswered ? 0 : searchCount;
   }
 
