@@ -12,6 +12,7 @@
 | Two members have left the roster's zones; also if they accept each other before the team, or their second zones become their homes during the handshake | 500093 |
 | The inviter has moved since the invitation | 101354, 501135, 601358 |
 | A backup names a contact's former home, or lacks the channel to a member that has moved | 600380, 600278 |
+| Two moved contacts were introduced twice, so their offers have no date | 800350 |
 | Both have moved, and their first searches have expired | 401142 |
 
 **Fix.** The first search is immediate wherever something suggests a move: after an unblock; for a member whose own entry names a former home or precedes its restore; for an invitation of an earlier day; after a move during a handshake;

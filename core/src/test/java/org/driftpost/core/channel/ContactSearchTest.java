@@ -102,6 +102,25 @@ class ContactSearchTest extends GroupFixture {
     assertThat(listDestinations(cai)).isEmpty();
   }
 
+  @Test
+  void movedContactsThatAreIntroducedTwiceConnectWithoutATimeout() {
+    TestEndpoint ben = addContact("ben");
+    TestEndpoint cai = addContact("cai");
+    alice.getMessenger().introduceContacts("ben", "cai");
+    exchangeAll(2);
+    alice.getMessenger().introduceContacts("cai", "ben");
+    exchangeAll(2);
+    ben.homeZone = 2;
+    cai.homeZone = 3;
+    exchangeAll(RECEIPT_HOURS + 2);
+
+    ben.confirmContact("cai");
+    cai.confirmContact("ben");
+    exchangeAll(MAX_ROUND_TRIPS);
+
+    assertThat(ben.getContact("cai").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+
   private static List<Integer> listDestinations(TestEndpoint endpoint) {
     return endpoint.takeEnvelopes().stream()
         .map(envelope -> Envelope.getZone(envelope, 0))

@@ -43,6 +43,9 @@ public record ContactManager(
     implements ChannelService {
   private static final int MIN_SECRET_BYTES = 16;
 
+  /** How long an offer without a date is taken to have waited for the owner. */
+  private static final int ASSUMED_OFFER_AGE_EPOCHS = 30;
+
   String createInvitation(String name) {
     prepareHandshake();
     return inviteDevice(channels().create(name));
@@ -424,10 +427,13 @@ public record ContactManager(
    * Returns whether the other half of {@code invitation} may name a zone that this node has left.
    */
   private boolean mayHaveNamedFormerZone(Channel introducer, Invitation invitation) {
-    // The first epoch precedes that of the introduction.
+    // The first epoch precedes that of the introduction. A repeated one has none.
+    int introductionEpoch =
+        invitation.firstEpoch() == Invitation.PERMANENT
+            ? Math.max(0, Epochs.getEpoch(clock().getNowSeconds()) - ASSUMED_OFFER_AGE_EPOCHS)
+            : invitation.firstEpoch();
     return Zones.getHome(introducer.zones.announced) != Zones.getHome(zones().getOwnZones())
-        || (invitation.firstEpoch() != Invitation.PERMANENT
-            && introducer.zones.hasFormerHomeAfter(invitation.firstEpoch()));
+        || introducer.zones.hasFormerHomeAfter(introductionEpoch);
   }
 
   /**
