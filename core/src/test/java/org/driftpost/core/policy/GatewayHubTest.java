@@ -178,6 +178,19 @@ class GatewayHubTest {
     assertThat(gateways.get(LAST).getCounts()).hasSameSizeAs(hub.getCounts());
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void copiesForAGatewayThatNeverConnectsGoToTheGatewayBesideIt() {
+    List<Long> addresses = depositCopies();
+
+    for (int hour = 0; hour < 48; hour += 6) {
+      network.clock.advanceSeconds(6 * 3600);
+      linkGateways(0, LAST - 1);
+    }
+
+    assertThat(gateways.get(LAST - 1).getCounts()).containsOnlyKeys(addresses);
+  }
+
   private List<Long> depositCopies() {
     List<byte[]> envelopes = network.createEnvelopes(5, 2, network.getZone(LAST));
     network.createPeer(0, 0).sendCopies(envelopes, 1).visit(gateways.get(0));

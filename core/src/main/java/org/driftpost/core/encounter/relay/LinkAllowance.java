@@ -11,6 +11,9 @@ final class LinkAllowance {
   /** A link that stays up earns a block in this time, for the messages that the owner writes. */
   private static final long RENEWAL_MILLIS = 5 * 60_000;
 
+  /** Those blocks take at most this fraction of a duty cycle, which other encounters need. */
+  private static final int RENEWAL_AIRTIME_DIVISOR = 5;
+
   /**
    * The airtime for blocks beyond each round's new ones. A renewal adds it, times the duty cycle.
    */
@@ -24,6 +27,7 @@ final class LinkAllowance {
   private final double bytesPerSecond;
   private final double dutyCycle;
   private final long backlogStartMillis;
+  private final long uploadRenewalMillis;
   private int usedCount;
   private double backlogBlockCount;
   private long backlogRenewalCount;
@@ -33,6 +37,9 @@ final class LinkAllowance {
     startMillis = clock.getMonotonicMillis();
     bytesPerSecond = link.getBudgetedBytesPerSecond();
     dutyCycle = link.dutyCycle();
+    double blockMillis = 1000.0 * BlockFormat.BLOCK_BYTES / link.bytesPerSecond();
+    uploadRenewalMillis =
+        Math.max(RENEWAL_MILLIS, (long) (RENEWAL_AIRTIME_DIVISOR * blockMillis / dutyCycle));
     backlogStartMillis = startMillis + (link.isFast() ? 0 : SLOW_BACKLOG_DELAY_MILLIS);
     backlogBlockCount = countItems(BACKLOG_SECONDS, BlockFormat.BLOCK_BYTES);
   }
@@ -49,7 +56,8 @@ final class LinkAllowance {
 
   /** Takes up to {@code maxCount} of the blocks that may be uploaded now; returns their number. */
   int takeUploads(int maxCount) {
-    int count = Math.min(maxCount, getVisitCount() + (int) countRenewals() - usedCount);
+    int count =
+        Math.min(maxCount, getVisitCount() + (int) countRenewals(uploadRenewalMillis) - usedCount);
     usedCount += count;
     return count;
   }
@@ -57,7 +65,7 @@ final class LinkAllowance {
   /** Returns whether the link may send a block of its {@link Backlog} now. */
   boolean canSendBacklog() {
     int maxCount = countItems(BACKLOG_SECONDS, BlockFormat.BLOCK_BYTES);
-    long renewalCount = countRenewals();
+    long renewalCount = countRenewals(RENEWAL_MILLIS);
     double earnedCount = (renewalCount - backlogRenewalCount) * maxCount * dutyCycle;
     backlogBlockCount = Math.min(maxCount, backlogBlockCount + earnedCount);
     backlogRenewalCount = renewalCount;
@@ -68,7 +76,7 @@ final class LinkAllowance {
     backlogBlockCount -= blockCount;
   }
 
-  private long countRenewals() {
-    return (clock.getMonotonicMillis() - startMillis) / RENEWAL_MILLIS;
+  private long countRenewals(long intervalMillis) {
+    return (clock.getMonotonicMillis() - startMillis) / intervalMillis;
   }
 }

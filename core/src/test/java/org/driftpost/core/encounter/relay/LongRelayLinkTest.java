@@ -209,6 +209,18 @@ class LongRelayLinkTest {
   }
 
   @Test
+  void idlePhoneAtARelayKeepsMostOfADutyCycleOfOnePercent() {
+    LinkProperties properties = new LinkProperties(LinkKind.RADIO, 251, 590, 0.01);
+    int durationSeconds = 4 * 3600;
+
+    new TestLink(phone, relay, properties).runFor(durationSeconds, false);
+
+    assertThat((double) phone.node.getCounters().get(Counter.FRAME_BYTES_SENT))
+        .isLessThan(durationSeconds * properties.bytesPerSecond() * properties.dutyCycle() / 2);
+    assertThat(log.listBodies(RecordKind.UPLOAD)).hasSizeGreaterThan(4);
+  }
+
+  @Test
   void passingPhoneSpendsNoRadioAirtimeOnTheBacklog() {
     uploadOtherBlocks(40);
     long initialBytes = getStreamedBytes();

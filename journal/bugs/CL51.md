@@ -1,0 +1,8 @@
+# CL51: an idle phone beside a relay spends its whole duty cycle on padding
+
+- **Found by:** an independent test of the gateways and the radio, by a model.
+- **Symptom:** At SF7 and 1%, the phone had used its hour's airtime after 45 minutes, and missed 3 of a contact's 4 visits.
+- **Cause:** A link earned an upload every 5 minutes whatever its duty cycle: 44 s an hour, against a limit of 36 s.
+- **Fix:** The interval grows until these uploads take a fifth of the duty cycle. It still depends only on the link's type.
+- **Cost:** At SF7 and 1%, a message that is written on an open relay link waits up to 30 minutes for its upload.
+- **Test:** `LongRelayLinkTest.idlePhoneAtARelayKeepsMostOfADutyCycleOfOnePercent`
