@@ -5,4 +5,5 @@
 - **Cause:** A link earned an upload every 5 minutes whatever its duty cycle: 44 s an hour, against a limit of 36 s.
 - **Fix:** The interval grows until these uploads take a fifth of the duty cycle. It still depends only on the link's type.
 - **Cost:** At SF7 and 1%, a message that is written on an open relay link waits up to 30 minutes for its upload.
+  The phone now uses 18 s in its first hour, against 17 s beside an idle phone. The script still fails: the contact's visits add to that, and the fourth finds the phone above 4/5 of its limit.
 - **Test:** `LongRelayLinkTest.idlePhoneAtARelayKeepsMostOfADutyCycleOfOnePercent`
