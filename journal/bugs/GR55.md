@@ -18,7 +18,7 @@
 **Fix.** The first search is immediate wherever something suggests a move: after an unblock; for a member whose own entry names a former home or precedes its restore; for an invitation of an earlier day; after a move during a handshake;
 and after a restore, for each contact that the backup has not heard for a day. Any other unanswered handshake or move is searched for after the reply timeout, and twice more within 3 days each.
 
-Three cases still wait for that timeout, or half of it with a pending message. Nothing suggests that an inviter has moved on the day of its invitation, or a contact during a handshake (seed 2000000901873). And a restored node with over 128 channels would fill its store with searches before it had sealed every reset.
+Three cases still wait for that timeout, or half of it with a pending message. Nothing suggests that an inviter has moved on the day of its invitation, or a contact during a handshake (seeds 2000000901873 and 2000001001896; probably also 2000001002662, where the first search precedes the probe that the contact needs). And a restored node with over 128 channels would fill its store with searches before it had sealed every reset.
 A search with every first handshake would cost 48,000 envelopes in a team of 64, and was not built.
 
 **Cost.** 12 small envelopes for each of those events, and up to 96 more if the contact stays silent. An inviter that is often switched off dates its invitations earlier, so they all count as old. One flag in the channel record.
