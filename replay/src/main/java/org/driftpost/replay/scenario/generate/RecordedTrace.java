@@ -26,7 +26,7 @@ import org.driftpost.replay.scenario.LinkType;
  * from 0, and each pair's overlapping contacts merged.
  */
 final class RecordedTrace {
-  private static final int SOCIOPATTERNS_INTERVAL_SECONDS = 20;
+  static final int SOCIOPATTERNS_INTERVAL_SECONDS = 20;
   private static final int MAX_DAYS = 1_000;
   private static final Pattern INTEGER = Pattern.compile("0*(\\d+)(?:[.,]0{1,2})?");
 
@@ -34,7 +34,8 @@ final class RecordedTrace {
    * A missing value or a rounded number would merge several devices into one. Na and Nan are names.
    */
   private static final Pattern NOT_AN_ID =
-      Pattern.compile("(?!Nan?$)(?i)nan?|n/a|null|none|-1|#.*|\\d(?:[.,]\\d+)?e\\+\\d+");
+      Pattern.compile(
+          "(?!Nan?$)(?i)nan?|n/a|null|none|-\\d+(?:[.,]0+)?|#.*|\\d(?:[.,]\\d+)?e\\+\\d+");
 
   /** Orders integers by value. */
   private static final Comparator<String> ID_ORDER =

@@ -3,6 +3,7 @@ package org.driftpost.replay.scenario.generate;
 import static org.driftpost.operator.table.TableReader.quote;
 
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -21,6 +22,7 @@ record TraceHeaderCheck(Path file, TraceFormat format, List<String> names) {
       "t|ts|time.*|date.*|when|start.*|begin.*|end|ended|stop.*|finish.*|last|since|until";
   private static final String DEVICE_WORDS = "node|host|device|user|peer|mac|observe[rd]|src|dst";
   private static final String DURATION_WORDS = "dur|duration.*|len|length.*|elapsed";
+  private static final String MILLISECOND_WORDS = ".*(ms|msecs?|millis|millisec.*)";
   private static final String OTHER_UNIT_WORDS =
       "mins?|minutes?|h|hrs?|hours?|days?|us|usec|micros|microseconds|ns|nanos|nanoseconds";
 
@@ -64,6 +66,20 @@ record TraceHeaderCheck(Path file, TraceFormat format, List<String> names) {
         && unnamed.stream().anyMatch(format::isTimeColumn)) {
       throw createAmbiguityError();
     }
+  }
+
+  BitSet findMillisecondColumns() {
+    BitSet columns = new BitSet();
+    for (int column = 0; column < names.size(); column++) {
+      columns.set(column, hasWord(names.get(column), MILLISECOND_WORDS));
+    }
+    return columns;
+  }
+
+  boolean areAllTimesInMilliseconds() {
+    return IntStream.range(0, names.size())
+        .filter(format::isTimeColumn)
+        .allMatch(findMillisecondColumns()::get);
   }
 
   private MalformedDataException createAmbiguityError() {

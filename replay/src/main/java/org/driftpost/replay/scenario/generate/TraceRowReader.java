@@ -22,6 +22,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
@@ -36,7 +37,12 @@ import org.driftpost.operator.table.TextFiles;
  */
 final class TraceRowReader {
   private static final int MAX_TITLE_LINES = 20;
-  private static final Pattern WHITESPACE = Pattern.compile("\\s+");
+
+  /** A quote inside is doubled, or escaped by a backslash as R does. */
+  private static final Pattern QUOTED_TEXT = Pattern.compile("\"(?:[^\"\\\\]|\\\\.|\"\")*+\"");
+
+  private static final Pattern SPACE_SEPARATED_FIELD =
+      Pattern.compile(QUOTED_TEXT.pattern() + "|[^\\s\"]+");
   private static final Pattern DIGIT = Pattern.compile("\\d");
   private static final Pattern NUMBER =
       Pattern.compile("[+-]?(\\d+[.,]?\\d*|[.,]\\d+)([eE][+-]?\\d{1,2})?");
@@ -50,6 +56,13 @@ final class TraceRowReader {
   /** As Unix seconds this is the year 5138, so a larger time is in milliseconds. */
   private static final double MIN_EPOCH_MILLIS = 1e11;
 
+  /** As Unix milliseconds this is the year 2286. */
+  private static final double MAX_EPOCH_MILLIS = 1e13;
+
+  /** yyyyMMddHHmm[ss], which as Unix milliseconds would be in 1976 or after 2500. */
+  private static final Pattern COMPACT_TIME =
+      Pattern.compile("((?:19|20)\\d\\d)(\\d\\d)(\\d\\d)T?(\\d\\d)(\\d\\d)(\\d\\d)?");
+
   /** This many consecutive integers in the first column are row numbers. */
   private static final int MIN_NUMBERED_ROWS = 4;
 
@@ -60,9 +73,6 @@ final class TraceRowReader {
   /** The comment sign before a header, and a label such as "columns:". */
   private static final Pattern HEADER_PREFIX =
       Pattern.compile("^\\s*([#%/][#%/\\s]*([\\p{L} ]+:\\s*)?)?");
-
-  private static final Pattern MILLISECOND_NAME =
-      Pattern.compile("(?i).*(\\P{L}|time|stamp)(ms|msec|millis|milliseconds)\\W*");
 
   /** ISO 8601 allows this for the next day's midnight. */
   private static final Pattern END_OF_DAY = Pattern.compile("T24:00(:00(\\.0+)?)?(?![:.\\d])");
@@ -143,14 +153,23 @@ final class TraceRowReader {
     if (semicolonSeparated && POINT_THOUSANDS.matcher(text).matches()) {
       throw createSeparatorError("point", text, "save the file with commas between its fields");
     }
-    if (NUMBER.matcher(text).matches()) {
+    Matcher compact = COMPACT_TIME.matcher(text);
+    boolean isCompact = compact.matches() && !millisecondColumns.get(column);
+    if (!isCompact && NUMBER.matcher(text).matches()) {
       double value = Double.parseDouble(text.replace(',', '.'));
+      if (value >= MAX_EPOCH_MILLIS) {
+        throw createError(quote(text) + " is not a time in seconds or milliseconds");
+      }
       return value >= MIN_EPOCH_MILLIS || millisecondColumns.get(column)
           ? value / 1000
           : value * unitSeconds;
     }
     try {
-      String iso = text.replaceFirst("(?<=^\\S{10}) ", "T").replace(" ", "");
+      String iso =
+          isCompact
+              ? compact.replaceFirst(
+                  compact.group(6) == null ? "$1-$2-$3T$4:$5" : "$1-$2-$3T$4:$5:$6")
+              : text.replaceFirst("(?<=^\\S{10}) ", "T").replace(" ", "");
       String normalized = END_OF_DAY.matcher(iso).replaceFirst("T00:00");
       OffsetDateTime time = OffsetDateTime.parse(normalized, ISO_TIME);
       return time.plusDays(normalized.equals(iso) ? 0 : 1).toInstant().toEpochMilli() / 1000.0;
@@ -227,10 +246,18 @@ final class TraceRowReader {
       }
     }
     // The line above the rows may be a header without any known name.
-    if (count > 0 && fieldCount >= fieldIndexes.length && !isComment(head.get(count - 1))) {
-      List<String> names = splitLine(head.get(count - 1));
+    if (count > 0 && fieldCount >= fieldIndexes.length) {
+      String text = head.get(count - 1);
+      List<String> names = splitLine(HEADER_PREFIX.matcher(text).replaceFirst(""));
       if (names.size() == fieldCount) {
-        createHeaderCheck(names).checkColumns(unitSeconds);
+        TraceHeaderCheck check = createHeaderCheck(names);
+        if (!isComment(text)) {
+          check.checkColumns(unitSeconds);
+        }
+        // A comment may be a sentence, unless each time column has the unit.
+        if (!isComment(text) || check.areAllTimesInMilliseconds()) {
+          millisecondColumns.or(check.findMillisecondColumns());
+        }
       }
     }
     return count;
@@ -264,7 +291,33 @@ final class TraceRowReader {
               + ": the first column may hold row numbers or device IDs; add a header that names "
               + format.layout);
     }
+    if (header.isEmpty()) {
+      List<String> times = rows.stream().map(row -> row.size() > 1 ? row.get(1) : "").toList();
+      if (times.stream().noneMatch(TraceRowReader::isTime)) {
+        return;
+      }
+      if (format == TraceFormat.SOCIOPATTERNS && mayBeDeviceIds(times)) {
+        throw new MalformedDataException(
+            file
+                + ": the first column may hold row numbers or times; add a header that names every"
+                + " column, with "
+                + format.layout);
+      }
+    }
     Arrays.setAll(fieldIndexes, column -> fieldIndexes[column] + 1);
+  }
+
+  /** Small integers pass for SocioPatterns times only if they differ by whole steps of 20 s. */
+  private static boolean mayBeDeviceIds(List<String> values) {
+    return values.stream().allMatch(value -> value.matches("\\d{1,8}"))
+        && (values.stream().distinct().count() == 1
+            || values.stream()
+                    .map(
+                        value ->
+                            Integer.parseInt(value) % RecordedTrace.SOCIOPATTERNS_INTERVAL_SECONDS)
+                    .distinct()
+                    .count()
+                > 1);
   }
 
   /** R writes a distinct name before each row, by default in quotes, and no label for it. */
@@ -348,10 +401,7 @@ final class TraceRowReader {
     Arrays.setAll(
         fieldIndexes, column -> indexes[column] >= 0 ? indexes[column] : unclaimed.remove(0));
     header = names;
-    for (int column = 0; column < fieldIndexes.length; column++) {
-      String name = names.get(fieldIndexes[column]);
-      millisecondColumns.set(column, MILLISECOND_NAME.matcher(name).matches());
-    }
+    millisecondColumns.or(createHeaderCheck(names).findMillisecondColumns());
     if (isAmbiguous) {
       throw new MalformedDataException(
           "%s: the header %s has extra columns, so it must name the needed ones: %s"
@@ -388,8 +438,9 @@ final class TraceRowReader {
   }
 
   private List<String> splitLine(String line) {
+    String unquoted = line.indexOf('"') < 0 ? line : QUOTED_TEXT.matcher(line).replaceAll("");
     for (char separator : new char[] {'\t', ';', '|', ','}) {
-      if (line.indexOf(separator) >= 0) {
+      if (unquoted.indexOf(separator) >= 0) {
         List<String> parts =
             line.indexOf('"') < 0
                 ? Arrays.asList(line.split(separator == '|' ? "\\|" : "" + separator, -1))
@@ -401,6 +452,14 @@ final class TraceRowReader {
         }
       }
     }
-    return Arrays.asList(WHITESPACE.split(line.replace('"', ' ').strip(), -1));
+    // A spreadsheet with the whole row in one cell quotes it.
+    String text = QUOTED_TEXT.matcher(line.strip()).matches() ? line.replace('"', ' ') : line;
+    List<String> parts =
+        SPACE_SEPARATED_FIELD
+            .matcher(text.strip())
+            .results()
+            .map(field -> field.group().replace('"', ' ').strip())
+            .toList();
+    return parts.isEmpty() ? List.of("") : parts;
   }
 }
