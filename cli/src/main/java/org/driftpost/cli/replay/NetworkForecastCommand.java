@@ -15,6 +15,7 @@ import org.driftpost.cli.operator.DirectoryOptions;
 import org.driftpost.operator.directory.Courier;
 import org.driftpost.operator.directory.OperatorState;
 import org.driftpost.operator.plan.RelayLayout;
+import org.driftpost.operator.plan.RelayRow;
 import org.driftpost.operator.plan.RelaySpreadsheet;
 import org.driftpost.replay.engine.LocalReplay;
 import org.driftpost.replay.forecast.Assumptions;
@@ -122,7 +123,7 @@ public final class NetworkForecastCommand implements Callable<Integer> {
     OperatorState state = directory.readState();
     Deployment current = new Deployment(state.createLayout(), state.network(), state.couriers(), 0);
     List<String> changes = describeChanges();
-    Deployment changed = changes.isEmpty() ? null : createVariant(current);
+    Deployment changed = changes.isEmpty() ? null : createVariant(state, current);
     long storageBytes =
         Objects.requireNonNullElse(
             phoneStorageBytes, Math.max(MIN_DEFAULT_STORAGE_BYTES, hardware.phoneStorageBytes));
@@ -156,8 +157,14 @@ public final class NetworkForecastCommand implements Callable<Integer> {
     return changes;
   }
 
-  private Deployment createVariant(Deployment current) {
+  private Deployment createVariant(OperatorState state, Deployment current) {
+    RelayLayout layout = current.layout();
     List<Courier> couriers = new ArrayList<>(current.couriers());
+    if (spreadsheet != null) {
+      List<RelayRow> rows = RelaySpreadsheet.readRows(spreadsheet);
+      layout = new RelayLayout(rows, current.network().getProjection());
+      couriers = new ArrayList<>(state.listCouriersAfterUpdate(rows));
+    }
     for (String route : addedCouriers) {
       List<String> stops =
           Arrays.stream(route.split(";", -1)).filter(stop -> !stop.isBlank()).toList();
@@ -169,16 +176,15 @@ public final class NetworkForecastCommand implements Callable<Integer> {
       }
       couriers.add(new Courier(route, 0, stops, false));
     }
-    addedGateways.forEach(village -> couriers.add(new Courier(village, 0, List.of(village), true)));
-    if (!addedGateways.isEmpty() && couriers.stream().filter(Courier::gateway).count() < 2) {
-      throw new ParameterException(
-          spec.commandLine(), "a gateway needs another to link to; give --add-gateway twice");
+    for (String village : addedGateways) {
+      couriers.add(new Courier(village, 0, List.of(village), true));
     }
-    RelayLayout layout =
-        spreadsheet == null
-            ? current.layout()
-            : new RelayLayout(
-                RelaySpreadsheet.readRows(spreadsheet), current.network().getProjection());
-    return new Deployment(layout, current.network(), couriers, courierShare);
+    Deployment variant = new Deployment(layout, current.network(), couriers, courierShare);
+    if (!addedGateways.isEmpty() && variant.listGatewayVillages().size() < 2) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "a gateway needs another to link to; give --add-gateway for two villages");
+    }
+    return variant;
   }
 }

@@ -91,7 +91,41 @@ class NetworkForecastCommandTest {
     assertThat(output.toString()).contains("no village called \"Mill\"");
     assertThat(runForecast("--add-courier=Market")).isEqualTo(2);
     assertThat(runForecast("--add-gateway=Market")).isEqualTo(2);
+    assertThat(runForecast("--add-gateway=Market", "--add-gateway=market")).isEqualTo(2);
     assertThat(directory.resolve("out")).doesNotExist();
+  }
+
+  @Test
+  void spreadsheetMayRemoveAndRenameTheStopsOfACourier() throws IOException {
+    assertThat(
+            execute(
+                "network",
+                "enroll",
+                "--courier=bus",
+                "--network-dir=" + directory.resolve("net"),
+                "--out=" + directory.resolve("bus.code"),
+                "--route",
+                "Market",
+                "<Ridge>",
+                "Ford"))
+        .as(output::toString)
+        .isZero();
+    Path variant =
+        Files.writeString(
+            directory.resolve("variant.csv"),
+            """
+        name,latitude,longitude,workers,adjoining
+        Market,-3.370,36.680,6,Bridge (12)
+        Bridge,-3.350,36.700,6,
+        """);
+
+    assertThat(runForecast("--daily-messages=1", "--relays=" + variant))
+        .as(output::toString)
+        .isZero();
+
+    JsonNode report = new ObjectMapper().readTree(directory.resolve("out/report.json").toFile());
+    assertThat(report.at("/what_if/delivery_by_village").findValuesAsText("village"))
+        .containsExactlyInAnyOrder("Market", "Bridge");
   }
 
   @Test

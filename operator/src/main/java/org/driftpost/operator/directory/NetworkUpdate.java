@@ -111,8 +111,12 @@ public final class NetworkUpdate {
 
   /** Returns the name of each village that is not new, by its previous name. */
   private Map<String, String> collectNewNames() {
+    return collectNewNames(previousEntries);
+  }
+
+  static Map<String, String> collectNewNames(Map<String, RelayEntry> matches) {
     Map<String, String> newNames = new HashMap<>();
-    previousEntries.forEach((name, entry) -> newNames.put(entry.name(), name));
+    matches.forEach((name, entry) -> newNames.put(entry.name(), name));
     return newNames;
   }
 

@@ -105,6 +105,12 @@ public record OperatorState(
     return relays.stream().map(RelayEntry::row).toList();
   }
 
+  /** Returns the couriers as an update to {@code rows} would leave them. */
+  public List<Courier> listCouriersAfterUpdate(List<RelayRow> rows) {
+    return NetworkUpdate.renameStops(
+        couriers, NetworkUpdate.collectNewNames(RowMatcher.matchRows(this, rows)));
+  }
+
   public RelayLayout createLayout() {
     return new RelayLayout(listRows(), network.getProjection());
   }

@@ -53,7 +53,7 @@ public record Deployment(
         .toList();
   }
 
-  List<Integer> listGatewayVillages() {
+  public List<Integer> listGatewayVillages() {
     return couriers.stream()
         .filter(Courier::gateway)
         .map(courier -> findVillage(layout, courier.stops().get(0)))

@@ -42,6 +42,13 @@ record Estimate(double share, int offeredCount, double[] residuals) {
     return sumOfSquares * RUN_COUNT / (RUN_COUNT - 1);
   }
 
+  /** Returns the variance of independent messages (Agresti and Coull), which is never 0. */
+  double computeBinomialVariance() {
+    double adjustedCount = offeredCount + 4.0;
+    double adjustedShare = (share * offeredCount + 2) / adjustedCount;
+    return adjustedShare * (1 - adjustedShare) / adjustedCount;
+  }
+
   /** Adds the share as {@code key}, and its 95% interval; both are null without messages. */
   void writeTo(ObjectNode target, String key, double variance, double minShare) {
     if (Double.isNaN(share + variance)) {

@@ -102,7 +102,7 @@ final class PooledRuns {
                 estimate.computeVariance(),
                 messageVariances[SHARE_KEYS.indexOf(key)] / estimate.offeredCount());
           };
-      double margin = namingQuantile * Math.sqrt(scaleVariance(variances.applyAsDouble(TTL_KEY)));
+      double margin = namingQuantile * Math.sqrt(estimateVariance(pointer, TTL_KEY, variances));
       rows.add(
           poolGroup(pointer, variances)
               .put("village", village.name())
@@ -134,13 +134,17 @@ final class PooledRuns {
       group.put(key, findGroups(pointer).mapToInt(run -> run.path(key).asInt()).sum());
     }
     for (String key : SHARE_KEYS) {
-      pool(pointer, key).writeTo(group, key, scaleVariance(varianceByKey.applyAsDouble(key)), 0);
+      pool(pointer, key).writeTo(group, key, estimateVariance(pointer, key, varianceByKey), 0);
     }
     return group;
   }
 
-  private double scaleVariance(double replicatesVariance) {
-    return replicatesVariance * Estimate.RUN_COUNT / runs.size();
+  /** The replicates may agree by chance, as when all deliver 100%, so the count sets a minimum. */
+  private double estimateVariance(
+      String pointer, String key, ToDoubleFunction<String> replicatesVarianceByKey) {
+    return Math.max(
+        replicatesVarianceByKey.applyAsDouble(key) * Estimate.RUN_COUNT / runs.size(),
+        pool(pointer, key).computeBinomialVariance());
   }
 
   private Estimate pool(String pointer, String key) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -48,6 +49,25 @@ class PooledRunsTest {
     assertThat(rows.at("/0/clearly_worse").asBoolean()).isTrue();
     assertThat(rows.at("/99/village").asText()).isEqualTo("v/0");
     assertThat(rows.at("/99/within_ttl").isNull()).isTrue();
+  }
+
+  @Test
+  void intervalIsAtLeastBinomialIfAllRunsAgree() {
+    PooledRuns replicates =
+        new PooledRuns(villages, Collections.nCopies(Estimate.RUN_COUNT, createTotalRun(4, 4)));
+    String pointer = "/delivery/all/within_ttl_interval";
+
+    // The exact 95% bounds are 0.982 for 200 of 200, and 0.34 to 0.66 for 20 of 40.
+    assertThat(replicates.toJson().at(pointer + "/0").asDouble()).isBetween(0.95, 0.982);
+    JsonNode interval = new PooledRuns(createTotalRun(4, 2), replicates).toJson().at(pointer);
+    assertThat(interval.get(0).asDouble()).isBetween(0.25, 0.34);
+    assertThat(interval.get(1).asDouble()).isBetween(0.66, 0.75);
+  }
+
+  private static JsonNode createTotalRun(int burstCount, long deliveredCount) {
+    ObjectNode run = JsonNodeFactory.instance.objectNode();
+    run.putObject("delivery").set("all", createGroup(burstCount, deliveredCount));
+    return run;
   }
 
   private JsonNode poolRuns(double shareOfVillage1) {
