@@ -16,7 +16,6 @@ import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.wire.DirectRecords;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
-import org.driftpost.core.channel.wire.Zones;
 import org.jspecify.annotations.Nullable;
 
 /** The sending role of a {@link DirectExchange}. Every method only stages. */
@@ -141,10 +140,9 @@ final class DirectSender {
       selected.add(active.get(--olderCount));
     }
     int start = olderCount == 0 ? 0 : delivery.random().nextInt(olderCount);
-    int home = Zones.getHome(delivery.zones().getOwnZones());
     for (int i = 0; i < olderCount && selected.size() < ENTRY_COUNT * 3 / 4; i++) {
       Channel channel = active.get((start + i) % olderCount);
-      if (Zones.getHome(channel.zones.peer) == home) {
+      if (delivery.zones().hasSameHome(channel)) {
         selected.add(channel);
       }
     }

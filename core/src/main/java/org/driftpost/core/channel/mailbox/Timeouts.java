@@ -5,7 +5,6 @@ import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.Transmission;
 import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.Epochs;
-import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.model.Durations;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.policy.AddressingPolicy;
@@ -36,8 +35,7 @@ public record Timeouts(
     if (channel.delaySeconds != 0) {
       return channel.delaySeconds;
     }
-    boolean local = Zones.getHome(channel.zones.peer) == Zones.getHome(zones.getOwnZones());
-    return local ? LOCAL_DELAY_SECONDS : REMOTE_DELAY_SECONDS;
+    return zones.hasSameHome(channel) ? LOCAL_DELAY_SECONDS : REMOTE_DELAY_SECONDS;
   }
 
   /** Returns how long the reply to a handshake or a zone update may take. */

@@ -23,6 +23,11 @@ public record ZoneResolver(AddressingPolicy policy, ZoneMap map, Carrier carrier
     return zone < map.getZoneCount();
   }
 
+  /** Returns whether the contact's home zone, or its successor, is this node's home zone. */
+  public boolean hasSameHome(Channel channel) {
+    return resolveZone(Zones.getHome(channel.zones.peer)) == Zones.getHome(getOwnZones());
+  }
+
   /** Returns whether contacts tell each other when their zones change. */
   public boolean tracksContacts() {
     return policy.routesByZone() && policy.sendsReceipts();
@@ -37,12 +42,12 @@ public record ZoneResolver(AddressingPolicy policy, ZoneMap map, Carrier carrier
   public IntArrayList getReceivingZones(Channel channel, int epoch) {
     IntArrayList zones = new IntArrayList(3);
     for (int packed : new int[] {getOwnZones(), channel.zones.announced}) {
-      addSpaceZone(Zones.getHome(packed), zones);
-      addSpaceZone(Zones.getTrip(packed), zones);
+      addZoneAndSuccessor(Zones.getHome(packed), zones);
+      addZoneAndSuccessor(Zones.getTrip(packed), zones);
     }
     for (int space : channel.zones.formerSpaces) {
       if (epoch <= AddressSpace.getEpoch(space)) {
-        addSpaceZone(AddressSpace.getZone(space), zones);
+        addZoneAndSuccessor(AddressSpace.getZone(space), zones);
       }
     }
     return zones;
@@ -54,14 +59,23 @@ public record ZoneResolver(AddressingPolicy policy, ZoneMap map, Carrier carrier
   public IntArrayList getBackupZones(Channel channel, int epoch) {
     IntArrayList zones = new IntArrayList(0);
     int[] spaces = channel.zones.formerSpaces;
+    int formerCount = 0;
     for (int index = spaces.length - 1;
-        index >= 0 && zones.size() < MAX_BACKUP_ZONE_COUNT;
+        index >= 0 && formerCount < MAX_BACKUP_ZONE_COUNT;
         index--) {
       if (epoch > AddressSpace.getEpoch(spaces[index])) {
-        addSpaceZone(AddressSpace.getZone(spaces[index]), zones);
+        int previousSize = zones.size();
+        addZoneAndSuccessor(AddressSpace.getZone(spaces[index]), zones);
+        formerCount += zones.size() > previousSize ? 1 : 0;
       }
     }
     return zones;
+  }
+
+  /** A contact addresses a retired zone's successor once it has the network file that says so. */
+  private void addZoneAndSuccessor(int zone, IntArrayList zones) {
+    addSpaceZone(zone, zones);
+    addSpaceZone(resolveZone(zone), zones);
   }
 
   private void addSpaceZone(int zone, IntArrayList zones) {

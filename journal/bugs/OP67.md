@@ -1,0 +1,8 @@
+# OP67: relays fall silent when the office's former zone merges into another
+
+- **Found by:** an independent test of variants of earlier bugs, by a model.
+- **Symptom:** After the office had left zone X, an update merged X into Y. The office read no further report of any earlier relay.
+- **Cause:** A sender resolves a retired zone to its successor, but the recipient tested its former and announced zones unresolved. A worker's unconfirmed former home, an invitation's zone and a backup's zones had the same gap.
+- **Fix:** The recipient tests such a zone and its successor, since the sender may have either file. The reply timeout and the order of direct offers also resolve a contact's home. The other comparisons of unresolved zones can only repeat an envelope.
+- **Cost:** One more zone's addresses for each such channel. If Y then merges too, a sender with the file between the two merges is not read until it has the later one.
+- **Test:** `RetiredZoneTest`
