@@ -150,10 +150,20 @@ public final class NodeClock {
 
   /**
    * Returns the confirmed time and the unconfirmed downtime, but no jump of the clock while the
-   * node ran. Use it to judge silence, and to free space that is needed now.
+   * node ran. Use it to judge silence.
    */
   public long getEstimatedSeconds() {
     return Math.min((confirmedMillis + leads.getDowntimeMillis()) / 1000, getWallSeconds());
+  }
+
+  /**
+   * Returns the time by which a full mailbox frees space: the estimated time and the jumps before
+   * the last 72 hours of uptime. Even a wrong one ends no message early, since a message from
+   * before it is past its TTL, and a later one has the jump in its expiry.
+   */
+  public long getEvictionSeconds() {
+    long leadMillis = leads.getDowntimeMillis() + leads.getOldJumpMillis();
+    return Math.min((confirmedMillis + leadMillis) / 1000, getWallSeconds());
   }
 
   /** Returns the latest time that both uptime and the wall clock have reached. */

@@ -20,10 +20,13 @@ final class PendingLeads {
   /** A longer gap is more likely a wrong year than a device that was off. */
   private static final long MAX_DOWNTIME_MILLIS = 300 * 24 * HOUR_MILLIS;
 
-  private static final int PART_BYTES = Integer.BYTES + 1 + Long.BYTES;
+  private static final int PART_BYTES = 2 * Integer.BYTES + 1 + Long.BYTES;
 
-  /** {@code dueHour} is the uptime that confirms it. */
-  private record Part(int dueHour, boolean isDowntime, long leadMillis) {}
+  /**
+   * {@code dueHour} is the uptime that confirms it, and {@code expiryHour} the uptime by which
+   * every message that preceded it has expired.
+   */
+  private record Part(int dueHour, int expiryHour, boolean isDowntime, long leadMillis) {}
 
   /** By due hour. */
   private final List<Part> parts = new ArrayList<>(0);
@@ -41,6 +44,17 @@ final class PendingLeads {
     return downtimeMillis;
   }
 
+  /** Returns the part of the lead from jumps that are older than the longest message lifetime. */
+  long getOldJumpMillis() {
+    long jumpMillis = 0;
+    for (Part part : parts) {
+      if (!part.isDowntime && part.expiryHour * HOUR_MILLIS <= uptimeMillis) {
+        jumpMillis += part.leadMillis;
+      }
+    }
+    return jumpMillis;
+  }
+
   void addLead(long leadMillis, boolean afterGap) {
     boolean isDowntime = afterGap && leadMillis <= MAX_DOWNTIME_MILLIS;
     int dueHour = computeDueHour(isDowntime ? 0 : leadMillis);
@@ -51,7 +65,7 @@ final class PendingLeads {
         break;
       }
     }
-    addPart(new Part(dueHour, isDowntime, mergedMillis));
+    addPart(new Part(dueHour, computeDueHour(0), isDowntime, mergedMillis));
   }
 
   /**
@@ -60,7 +74,7 @@ final class PendingLeads {
    */
   void addUnclassifiedLead(long leadMillis) {
     int dueHour = computeDueHour(leadMillis <= MAX_DOWNTIME_MILLIS ? 0 : leadMillis);
-    addPart(new Part(dueHour, false, leadMillis));
+    addPart(new Part(dueHour, computeDueHour(0), false, leadMillis));
   }
 
   /** Follows a correction of the wall clock. The least confirmed parts go first. */
@@ -70,7 +84,7 @@ final class PendingLeads {
       if (totalMillis < maxMillis) {
         long restMillis = maxMillis - totalMillis;
         int dueHour = Math.min(part.dueHour, computeDueHour(restMillis));
-        addPart(new Part(dueHour, part.isDowntime, restMillis));
+        addPart(new Part(dueHour, part.expiryHour, part.isDowntime, restMillis));
       }
     }
     uptimeMillis = parts.isEmpty() ? 0 : uptimeMillis;
@@ -94,7 +108,8 @@ final class PendingLeads {
   void encode(ByteBuffer output) {
     output.putLong(uptimeMillis);
     for (Part part : parts) {
-      output.putInt(part.dueHour).put((byte) (part.isDowntime ? 1 : 0)).putLong(part.leadMillis);
+      output.putInt(part.dueHour).putInt(part.expiryHour);
+      output.put((byte) (part.isDowntime ? 1 : 0)).putLong(part.leadMillis);
     }
   }
 
@@ -102,7 +117,7 @@ final class PendingLeads {
   void decode(ByteBuffer input) {
     uptimeMillis = input.getLong();
     while (input.remaining() >= PART_BYTES) {
-      addPart(new Part(input.getInt(), input.get() != 0, input.getLong()));
+      addPart(new Part(input.getInt(), input.getInt(), input.get() != 0, input.getLong()));
     }
   }
 

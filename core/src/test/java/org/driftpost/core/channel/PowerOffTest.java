@@ -47,6 +47,41 @@ class PowerOffTest extends GroupFixture {
   }
 
   @Test
+  void messagesWrittenAfterAClockStepFreeTheOutboxAfterTheirTtl() {
+    alice = new TestEndpoint(clock, NETWORK, 1, SMALL_CAPACITY_BYTES);
+    importChannel();
+    stepClock(35);
+    for (int period = 0; period < 3; period++) {
+      alice.send("bob", TEXT);
+      sendUntilRefused();
+      clock.advanceSeconds(71 * HOUR_SECONDS);
+      alice.runDueTasks();
+      alice.restart();
+      assertThat(alice.getMessenger().getOutboxUsedShare()).isGreaterThan(0.9);
+      clock.advanceSeconds(2 * HOUR_SECONDS);
+      alice.runDueTasks();
+      assertThat(alice.getMessenger().getOutboxUsedShare()).isZero();
+    }
+  }
+
+  @Test
+  void secondClockStepEvictsNothingWithin72Hours() {
+    alice = new TestEndpoint(clock, NETWORK, 1, SMALL_CAPACITY_BYTES);
+    importChannel();
+    stepClock(35);
+    clock.advanceSeconds(4 * DAY_SECONDS);
+    sendUntilRefused();
+    List<SentMessage.State> expectedStates = alice.getOutboxStates();
+    // The two steps are confirmed in the same hour.
+    stepClock(26);
+    clock.advanceSeconds(71 * HOUR_SECONDS);
+
+    assertRefused("store_full", () -> alice.send("bob", TEXT));
+    stepClock(-61);
+    assertThat(alice.getOutboxStates()).isEqualTo(expectedStates);
+  }
+
+  @Test
   void messagesThatExpiredDuringAPowerOffDoNotFillTheInbox() {
     alice = new TestEndpoint(clock, NETWORK, 1, SMALL_CAPACITY_BYTES);
     importChannel();
@@ -102,6 +137,16 @@ class PowerOffTest extends GroupFixture {
   private void fillOutbox() {
     alice = new TestEndpoint(clock, NETWORK, 1, SMALL_CAPACITY_BYTES);
     importChannel();
+    sendUntilRefused();
+  }
+
+  private void stepClock(long dayCount) {
+    alice.runDueTasks();
+    clock.setWallMillis(clock.getWallMillis() + dayCount * DAY_SECONDS * 1000);
+    alice.runDueTasks();
+  }
+
+  private void sendUntilRefused() {
     assertRefused(
         "store_full",
         () -> {

@@ -322,7 +322,7 @@ public final class Inbox {
       if (!store.records.canStage(recordBytes)) {
         return;
       }
-      if (entry.expirySeconds > clock.getEstimatedSeconds()) {
+      if (entry.expirySeconds > clock.getEvictionSeconds()) {
         continue;
       }
       if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE) {
@@ -347,7 +347,7 @@ public final class Inbox {
     }
 
     void add(InboxEntry entry) {
-      if (entry.recordId < 0 || entry.expirySeconds > clock.getEstimatedSeconds()) {
+      if (entry.recordId < 0 || entry.expirySeconds > clock.getEvictionSeconds()) {
         return;
       }
       if (isObsolete(entry)) {

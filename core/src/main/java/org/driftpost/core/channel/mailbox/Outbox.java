@@ -580,7 +580,7 @@ public final class Outbox {
 
   /** Returns whether even a full outbox keeps the entry. */
   public boolean isRetained(OutboxEntry entry) {
-    return isRetainedAt(entry, clock.getEstimatedSeconds());
+    return isRetainedAt(entry, clock.getEvictionSeconds());
   }
 
   /** A refused message stays until it expires, because its entry is the only report of the loss. */
