@@ -57,6 +57,21 @@ class ChangedRowTest {
   }
 
   @Test
+  void correctionThatChangesARelaysBlockKeysNeedsConfirmation(@TempDir Path otherRoot)
+      throws IOException {
+    TestOperator other = new TestOperator(otherRoot);
+    other.createNetwork(ROWS + "Hamlet,-3.51,36.71,60\n");
+    other.run("relay", "provision", "--all");
+    other.run("network", "update", other.writeSpreadsheet(ROWS + "Hamlet,-3.50,36.71,60\n"));
+    String spreadsheet = other.writeSpreadsheet(ROWS + "Hamlet,-3.40,36.71,60\n");
+
+    assertRefused(other.tryRun("network", "update", spreadsheet), "new position of Hamlet");
+
+    assertThat(other.run("network", "update", spreadsheet, "--yes")).doesNotContain("zone from");
+    other.run("network", "update", spreadsheet);
+  }
+
+  @Test
   void phonesOfAMovedVillageKeepItsNameAndGetItsNeighborsKeys(@TempDir Path otherRoot)
       throws IOException {
     TestOperator other = new TestOperator(otherRoot);

@@ -8,9 +8,11 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.driftpost.core.model.Position;
 import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
+import org.driftpost.core.network.ZoneMap;
 import org.driftpost.operator.plan.NameList;
 import org.driftpost.operator.plan.RelayRow;
 
@@ -111,6 +113,16 @@ public record NetworkChange(
     return old != null && previous.findZone(old) != next.findZone(relay);
   }
 
+  /** Returns whether phones at the relay's next position derive other block keys than before. */
+  private boolean changesSiteId(RelayEntry relay) {
+    Position position = next.getPosition(relay);
+    ZoneMap before = previous.network().getZoneMap();
+    // The phones of a network with one zone use the ID 0, which every phone also tries.
+    return before.getZoneCount() > 1
+        && before.findStableSiteId(position)
+            != next.network().getZoneMap().findStableSiteId(position);
+  }
+
   /** Returns what the update can cost, for which the operator must confirm it; usually nothing. */
   public List<String> listRisks() {
     NetworkFile before = previous.network();
@@ -153,6 +165,12 @@ public record NetworkChange(
         risks.add(
             "the phones and the relay of %1$s now belong to %2$s, and %1$s is another village"
                 .formatted(old.name(), relay.name()));
+      }
+      if (old != null && relay.hasProvision() && !changesZone(relay) && changesSiteId(relay)) {
+        risks.add(
+            ("the new position of %s was nearer to another village: if its relay already stands"
+                    + " there, the messages that it holds may expire")
+                .formatted(relay.name()));
       }
     }
     for (String name : misplacedNames) {
