@@ -5,4 +5,4 @@
 - **Cause:** The node wrote `.history` only at a restore, so the backup's stayed newer, and `-u` never replaced it.
 - **Fix:** Each commit writes that file ([ST31](ST31.md)).
 - **Cost:** If the node has committed nothing since the check, `-u` still skips every file that the check has changed, and the directory opens with the checked state. The files do not show that another copy was attempted: they equal those of a checked state that was copied over an abandoned history.
-- **Test:** `OverwrittenStoreTest.checkedBackupOpensWithALaterIncrementalCopy`
+- **Test:** `OverwrittenStoreTest.checkedBackupOpensWithALaterIncrementalCopy`; `checkedBackupOpensWithAnIncrementalCopyOfCommitsBeforeTheCheck` is expected to fail

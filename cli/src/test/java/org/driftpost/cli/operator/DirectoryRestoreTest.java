@@ -404,6 +404,21 @@ class DirectoryRestoreTest {
 
   @Test
   void missedFileWhoseRowsPrecedeItsHistoryIsReportedAsAConflict() throws IOException {
+    assertThat(supplyMissedFileWithLegacyRow()).contains("Removed Mill", "conflicts");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "files of release 0.3.0 do not show which copy changed a row",
+      withExceptions = AssertionError.class)
+  void missedFileRestoresAVillageThatPrecedesItsHistory() throws IOException {
+    supplyMissedFileWithLegacyRow();
+
+    assertThat(operator.readNetwork().getVillages()).map(Village::name).contains("Mill");
+  }
+
+  /** Merges a file whose village Mill was added without a history entry. Returns the notices. */
+  private String supplyMissedFileWithLegacyRow() throws IOException {
     byte[] backup = Files.readAllBytes(getStateFile());
     String spreadsheet = operator.writeSpreadsheet(ROWS + "Mill,-3.345,36.8,150\n");
     operator.run("network", "update", spreadsheet);
@@ -413,8 +428,7 @@ class DirectoryRestoreTest {
     operator.run("network", "update", spreadsheet, "--yes");
     byte[] missedFile = restoreOldCopy(backup);
     signSettingUpdates(4);
-
-    assertThat(supplyFile(missedFile)).contains("Removed Mill", "conflicts");
+    return supplyFile(missedFile);
   }
 
   @Test

@@ -159,6 +159,25 @@ class OverwrittenStoreTest {
     assertRecords("restored", records);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "cp -u skips the files that the check has changed, and leaves no trace of the copy",
+      withExceptions = AssertionError.class)
+  void checkedBackupOpensWithAnIncrementalCopyOfCommitsBeforeTheCheck() throws Exception {
+    createStore(0, false);
+    insertRecords(5);
+    copyFiles(CopyTool.CP_ARCHIVE.script, "node", "backup");
+    List<String> records = insertRecords(1);
+    runCommand("backup");
+    // The check is later than the node's last commit.
+    copyFiles("find $1 -exec touch -d @1 {} +; find $2 -exec touch -d @2 {} +", "node", "backup");
+
+    copyFiles("cp -au $1/. $2", "node", "backup");
+
+    copyFiles(REPLACE_SCRIPT, "backup", "restored");
+    assertRecords("restored", records);
+  }
+
   @CartesianTest
   void readOnlyBackupOpensAndExportsItsLastCopy(
       @IntRangeSource(from = 0, to = SEED_COUNT) int seed,
