@@ -58,7 +58,10 @@ public abstract class CommandSupport {
     return answer == null ? null : answer.strip().toLowerCase(Locale.ROOT);
   }
 
-  public static boolean askForConfirmation(String question) {
+  /** Waits for the user, so the caller must have released its node. */
+  public final boolean askForConfirmation(String question) {
+    // Waits for queued output, which the question follows.
+    getCommandLine().getOut().checkError();
     String answer = readAnswer(TerminalText.escape(question) + " [y/N] ");
     return answer != null && answer.matches("y|yes");
   }

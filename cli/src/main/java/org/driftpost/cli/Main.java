@@ -33,6 +33,7 @@ import org.driftpost.cli.node.SettingsCommand;
 import org.driftpost.cli.node.StatusCommand;
 import org.driftpost.cli.node.TripCommand;
 import org.driftpost.cli.node.WipeCommand;
+import org.driftpost.cli.operator.DirectoryOptions;
 import org.driftpost.cli.operator.NetworkCommand;
 import org.driftpost.cli.operator.RelayCommand;
 import org.driftpost.core.model.StorageException;
@@ -41,6 +42,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExecutionException;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.RunLast;
 
@@ -154,10 +156,20 @@ public final class Main {
   /** Runs the subcommand, and then closes its {@link NodeSession} if it has one. */
   private static int runSubcommand(ParseResult parsed) {
     CommandLine command = getSubcommand(parsed);
-    try (NodeSession unused = NodeSession.findIn(command)) {
+    CommandLine root = parsed.commandSpec().commandLine();
+    try (QueuedOutput unusedOutput =
+            opensNode(command.getCommandSpec()) ? new QueuedOutput(root) : null;
+        NodeSession unused = NodeSession.findIn(command)) {
       return new RunLast().execute(parsed);
     } catch (IOException | StorageException e) {
       throw new ExecutionException(command, "cannot close the node", e);
     }
+  }
+
+  /** Returns whether {@code spec} has a mixin that opens a node for which no daemon runs. */
+  private static boolean opensNode(CommandSpec spec) {
+    return spec.userObject() instanceof NodeSession
+        || spec.userObject() instanceof DirectoryOptions
+        || spec.mixins().values().stream().anyMatch(Main::opensNode);
   }
 }

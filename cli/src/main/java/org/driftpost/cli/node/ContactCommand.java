@@ -80,7 +80,7 @@ public final class ContactCommand {
     String notice = name + " introduced " + String.join(", ", introduced) + ".";
     if (!withIntroduced && !introduced.isEmpty() && !node.json && NodeSession.isInteractive()) {
       node.getClient().releaseNode();
-      withIntroduced = NodeSession.askForConfirmation(notice + " Remove them too?");
+      withIntroduced = node.askForConfirmation(notice + " Remove them too?");
     }
     parameters.put("remove_introduced", withIntroduced).put("delete_messages", deleteMessages);
     JsonNode result = node.execute(Route.REMOVE_CONTACT, parameters);

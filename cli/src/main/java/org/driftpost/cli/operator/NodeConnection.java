@@ -60,6 +60,11 @@ final class NodeConnection implements OperatorNode {
   }
 
   @Override
+  public void releaseNode() throws IOException {
+    client.releaseNode();
+  }
+
+  @Override
   public void close() throws IOException {
     client.close();
   }

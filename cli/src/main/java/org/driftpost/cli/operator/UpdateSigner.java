@@ -68,8 +68,11 @@ final class UpdateSigner extends OperatorSupport {
         printLine("This was a dry run: nothing was written.");
         return false;
       }
-      if (!risks.isEmpty() && !confirmed && !askForConfirmation("Sign this update?")) {
-        throw new RefusedException("nothing was changed; to confirm this update, give --yes");
+      if (!risks.isEmpty() && !confirmed) {
+        directory.getNode().releaseNode();
+        if (!askForConfirmation("Sign this update?")) {
+          throw new RefusedException("nothing was changed; to confirm this update, give --yes");
+        }
       }
       directory.publishChange(change);
       printFiles(directory.getPath());

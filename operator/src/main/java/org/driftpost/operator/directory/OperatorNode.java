@@ -29,6 +29,9 @@ public interface OperatorNode extends Closeable {
     return execute(route, createObject());
   }
 
+  /** Lets a daemon or another command open the node. A later request acquires it again. */
+  default void releaseNode() throws IOException {}
+
   default NetworkFile readNetwork() throws IOException {
     return NetworkFile.decode(execute(Route.GET_NETWORK).path("file").binaryValue());
   }
