@@ -8,6 +8,6 @@
 
 **Fix.** `BackupDocument` gets the sealed backup, truncates an existing file, and syncs it. After a failure it puts the earlier content back, and deletes only a new file.
 
-**Cost.** Both backups are in memory during the write. A provider offers no atomic replacement, so a power loss during the write still costs the earlier file.
+**Cost.** None remains: [PL15](PL15.md) replaced the overwriting with a refusal, since a kill during the write still cost the earlier file.
 
 **Test.** `BackupDocumentTest`

@@ -26,6 +26,7 @@
   <string name="passphrase_wrong">La contraseña es incorrecta o el archivo está dañado.</string>
   <string name="backup_not_saved">La copia no se guardó. Guárdela de nuevo.</string>
   <string name="backup_too_large">Esa copia es demasiado grande para la memoria de este teléfono. Restáurela en otro teléfono o en una computadora.</string>
+  <string name="backup_of_relay">Esa copia es de un repetidor, no de un teléfono.</string>
   <string name="backup_invalid">Ese archivo no es una copia de Driftpost.</string>
 
   <string name="scan_title">Escanear un código</string>

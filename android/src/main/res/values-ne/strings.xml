@@ -26,6 +26,7 @@
   <string name="passphrase_wrong">पासवर्ड मिलेन, वा फाइल बिग्रिएको छ।</string>
   <string name="backup_not_saved">ब्याकअप सेभ भएन। फेरि सेभ गर्नुहोस्।</string>
   <string name="backup_too_large">त्यो ब्याकअप यो फोनको मेमोरीका लागि धेरै ठूलो छ। अर्को फोन वा कम्प्युटरमा फर्काउनुहोस्।</string>
+  <string name="backup_of_relay">त्यो ब्याकअप फोनको होइन, रिलेको हो।</string>
   <string name="backup_invalid">त्यो फाइल Driftpost को ब्याकअप होइन।</string>
 
   <string name="scan_title">कोड स्क्यान गर्नुहोस्</string>

@@ -26,6 +26,7 @@
   <string name="passphrase_wrong">The password is wrong, or the file is damaged.</string>
   <string name="backup_not_saved">The backup was not saved. Save it again.</string>
   <string name="backup_too_large">That backup is too large for the memory of this phone. Restore it on another phone or a computer.</string>
+  <string name="backup_of_relay">That backup is of a relay, not of a phone.</string>
   <string name="backup_invalid">That file is not a Driftpost backup.</string>
 
   <string name="scan_title">Scan a code</string>

@@ -27,6 +27,9 @@ public final class AppContext {
   /** Null unless the service is running. */
   public volatile @Nullable PositionTracker positionTracker;
 
+  /** The enrollment or restore whose result no screen has shown yet. Main thread only. */
+  public @Nullable SetupAttempt setupAttempt;
+
   private final KeystoreKeyWrapper keyWrapper;
 
   AppContext(

@@ -84,6 +84,14 @@ public final class Node implements AutoCloseable {
     return new Node(platform, storage, storage.openRecordStore(platform.listener()), false);
   }
 
+  /**
+   * Returns the name under which to copy the file {@code fileName} of a store, so that the copy has
+   * a capacity of at least {@code minStorageBytes}.
+   */
+  public static String getResizedFileName(String fileName, long minStorageBytes) {
+    return RecordStore.getResizedFileName(fileName, minStorageBytes);
+  }
+
   private void load(SharedStorage storage, RecordStore records, boolean create) {
     LoadedNode node = new LoadedNode(platform, storage, records, counters, create);
     loaded = node;
@@ -162,6 +170,20 @@ public final class Node implements AutoCloseable {
     LoadedNode node = refreshNode();
     if (!node.network.isPlaceholder()) {
       node.setStationary(stationary);
+    }
+  }
+
+  /**
+   * Reports a period that a motion sensor has observed. A {@linkplain #setStationary stationary}
+   * phone needs a new position once its travel exceeds its rest by 30 minutes. A host without a
+   * sensor must not call this.
+   */
+  public void recordSensedMotion(boolean travelling, long durationMillis) {
+    LoadedNode node = refreshNode();
+    if (node.movement.recordSensedMotion(travelling, durationMillis)) {
+      node.setStationary(false);
+      node.movement.expireFix();
+      node.updateStay();
     }
   }
 

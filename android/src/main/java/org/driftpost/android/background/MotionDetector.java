@@ -42,6 +42,10 @@ final class MotionDetector {
     return Math.min(rearmMillis, restMillis);
   }
 
+  boolean hasSensor() {
+    return !sensorMissing;
+  }
+
   /** A phone without the sensor always counts as moving. */
   boolean isMoving() {
     return moving || sensorMissing;

@@ -15,7 +15,7 @@ import org.driftpost.android.node.PhoneNode;
 import org.driftpost.host.api.Json;
 
 /** Posts the notifications. Running it updates the one for unread messages. Thread-safe. */
-final class Notifier implements Runnable {
+public final class Notifier implements Runnable {
   static final int SERVICE_ID = 1;
   static final int MESSAGES_ID = 2;
   static final int STOPPED_ID = 3;
@@ -61,6 +61,11 @@ final class Notifier implements Runnable {
         createBuilder(MESSAGES_CHANNEL).setContentTitle(getText(R.string.service_stopped)).build());
   }
 
+  /** Removes the notification of unread messages, after a change of what it may show. */
+  public static synchronized void cancelMessages(Context context) {
+    context.getSystemService(NotificationManager.class).cancel(MESSAGES_ID);
+  }
+
   void cancelStopped() {
     notifications.cancel(STOPPED_ID);
   }
@@ -78,7 +83,10 @@ final class Notifier implements Runnable {
     if (unreadCount < lastUnreadCount) {
       notifications.cancel(MESSAGES_ID);
     } else if (unreadCount > lastUnreadCount && !app.chatVisible) {
-      notifications.notify(MESSAGES_ID, createMessageNotification(unread.path("newest")));
+      // Or a text could be posted just after cancelMessages, under the previous settings.
+      synchronized (Notifier.class) {
+        notifications.notify(MESSAGES_ID, createMessageNotification(unread.path("newest")));
+      }
     }
     lastUnreadCount = unreadCount;
     return unreadCount;

@@ -31,6 +31,7 @@ public final class PositionTracker implements Transport {
 
   private boolean receiving;
   private boolean receiverUnavailable;
+  private long lastPollMillis = Long.MAX_VALUE;
   private long lastAttemptMillis;
   private long nextFixMillis = Long.MIN_VALUE;
   private long retryMillis = FIX_INTERVAL_MILLIS;
@@ -62,6 +63,13 @@ public final class PositionTracker implements Transport {
 
   @Override
   public long poll(Node node, long nowMillis) {
+    long previousPollMillis = lastPollMillis;
+    lastPollMillis = nowMillis;
+    // A phone with neither a sensor nor a fix can only rely on the village that its owner chose.
+    if (motion.hasSensor() && previousPollMillis < nowMillis) {
+      node.recordSensedMotion(
+          motion.isTravelling(previousPollMillis), nowMillis - previousPollMillis);
+    }
     if (motion.poll(nowMillis)) {
       handleMotion(nowMillis);
     }
@@ -128,6 +136,10 @@ public final class PositionTracker implements Transport {
       retryMillis = FIX_INTERVAL_MILLIS;
       node.setPosition(
           node.getNetwork().getProjection().toPosition(fix.latitude(), fix.longitude()));
+    }
+    if (node.getNetwork().isPlaceholder()) {
+      // The node discards a fix until it has a map, so it needs another then.
+      nextFixMillis = Long.MIN_VALUE;
     }
     completeRequests(fix != null);
   }

@@ -19,7 +19,6 @@ import org.driftpost.host.storage.Backup;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.DirectoryWiper;
 import org.driftpost.host.storage.KeyWrapper;
-import org.driftpost.host.storage.StoredNode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,7 +98,7 @@ public final class NodeController {
         () -> {
           try (InputStream input = backupSource.call()) {
             Backup backup = Backup.read(input, "the file", () -> secret);
-            StoredNode.restore(directory, wrapper, clock, backup);
+            PhoneNode.restore(directory, wrapper, clock, backup);
           }
           return openNode();
         });

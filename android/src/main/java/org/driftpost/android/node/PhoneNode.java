@@ -61,6 +61,25 @@ public final class PhoneNode implements Closeable {
         node -> node.enroll(code));
   }
 
+  /**
+   * Creates a node in {@code directory} from a phone's backup, with at least the app's capacity.
+   */
+  static void restore(Path directory, KeyWrapper wrapper, Clock clock, Backup backup)
+      throws IOException {
+    StoredNode.restore(
+        directory,
+        wrapper,
+        clock,
+        backup,
+        PhoneProfile.STORAGE_BYTES,
+        node -> {
+          if (node.getStatus().role() != Role.PHONE) {
+            throw new RefusedException(
+                "backup_of_relay", "the backup is of a relay, not of a phone");
+          }
+        });
+  }
+
   /** {@code changeListener} runs on the node's thread after each change that the page shows. */
   public static PhoneNode open(
       Path directory, KeyWrapper wrapper, Clock clock, DaemonLog log, Runnable changeListener)

@@ -119,7 +119,7 @@ final class AppRoutes {
               try {
                 ByteArrayOutputStream content = new ByteArrayOutputStream();
                 node.writeBackup(content, passphrase);
-                document.replaceContent(content.toByteArray());
+                document.saveContent(content.toByteArray());
               } catch (IOException e) {
                 throw ApiError.convertBackupFailure(e);
               } catch (OutOfMemoryError e) {

@@ -8,26 +8,23 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import org.driftpost.host.storage.Backup;
+import org.driftpost.core.model.RefusedException;
 
 /** The document that the owner has picked for a backup: new and empty, or an earlier backup. */
 record BackupDocument(Context context, Uri uri) {
 
-  /** Replaces the content. A provider has no atomic replacement, so a failure is undone. */
-  void replaceContent(byte[] content) throws IOException {
-    byte[] previous;
-    try (InputStream input = PickedFiles.openFile(context, uri)) {
-      previous = Backup.readArchive(input);
+  /**
+   * Fills an empty document. A provider has no atomic replacement, so a kill while overwriting an
+   * earlier backup would lose both.
+   */
+  void saveContent(byte[] content) throws IOException {
+    if (!isEmpty()) {
+      throw new RefusedException("backup_exists", "the backup file already exists; use a new name");
     }
     try {
-      // Not every provider can truncate, and from Android 10 the mode "w" does not.
-      writeContent(content, previous.length == 0 ? "w" : "rwt");
+      writeContent(content);
     } catch (IOException e) {
-      if (previous.length == 0) {
-        deleteDocument();
-      } else {
-        writeContent(previous, "rwt");
-      }
+      deleteDocument();
       throw e;
     }
   }
@@ -35,11 +32,7 @@ record BackupDocument(Context context, Uri uri) {
   /** Deletes a document that the picker has just created, since it would pass for a backup. */
   void deleteIfEmpty() {
     try {
-      boolean empty;
-      try (InputStream input = PickedFiles.openFile(context, uri)) {
-        empty = input.read() < 0;
-      }
-      if (empty) {
+      if (isEmpty()) {
         deleteDocument();
       }
     } catch (IOException | RuntimeException ignored) {
@@ -47,12 +40,18 @@ record BackupDocument(Context context, Uri uri) {
     }
   }
 
+  private boolean isEmpty() throws IOException {
+    try (InputStream input = PickedFiles.openFile(context, uri)) {
+      return input.read() < 0;
+    }
+  }
+
   private void deleteDocument() throws IOException {
     DocumentsContract.deleteDocument(context.getContentResolver(), uri);
   }
 
-  private void writeContent(byte[] content, String mode) throws IOException {
-    ParcelFileDescriptor descriptor = context.getContentResolver().openFileDescriptor(uri, mode);
+  private void writeContent(byte[] content) throws IOException {
+    ParcelFileDescriptor descriptor = context.getContentResolver().openFileDescriptor(uri, "w");
     if (descriptor == null) {
       throw new FileNotFoundException("the file's provider is unavailable");
     }

@@ -10,6 +10,7 @@ import org.driftpost.android.AppSettings.Flag;
 import org.driftpost.android.R;
 import org.driftpost.android.Requirement;
 import org.driftpost.android.background.NodeService;
+import org.driftpost.android.background.Notifier;
 import org.driftpost.android.background.RelayWifi;
 import org.driftpost.host.api.Json;
 import org.jspecify.annotations.Nullable;
@@ -46,13 +47,13 @@ public final class SettingsActivity extends LockableActivity {
     boolean secure = getSystemService(KeyguardManager.class).isDeviceSecure();
     layout
         .addSwitch(
-            R.string.lock_title, settings.isSet(Flag.LOCK), on -> settings.setFlag(Flag.LOCK, on))
+            R.string.lock_title, settings.isSet(Flag.LOCK), on -> setPrivacyFlag(Flag.LOCK, on))
         .setEnabled(secure || settings.isSet(Flag.LOCK));
     layout.addParagraph(secure ? R.string.lock_text : R.string.lock_unavailable);
     layout.addSwitch(
         R.string.preview_title,
         settings.isSet(Flag.NOTIFICATION_TEXT),
-        on -> settings.setFlag(Flag.NOTIFICATION_TEXT, on));
+        on -> setPrivacyFlag(Flag.NOTIFICATION_TEXT, on));
     layout.addParagraph(R.string.preview_text);
     if (RelayWifi.isSupported()) {
       addWifiSwitch(this, layout);
@@ -66,6 +67,11 @@ public final class SettingsActivity extends LockableActivity {
         () -> tryStartForResult(PickedFiles.createOpenIntent(), CODE_FILE_REQUEST));
     layout.addButton(R.string.wipe_open, () -> openScreen(WipeActivity.class));
     layout.addParagraph(R.string.wipe_hint);
+  }
+
+  private void setPrivacyFlag(Flag flag, boolean value) {
+    app.settings.setFlag(flag, value);
+    Notifier.cancelMessages(this);
   }
 
   private void shareApp(ApkProvider.Format format) {

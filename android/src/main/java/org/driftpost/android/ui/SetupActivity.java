@@ -2,6 +2,7 @@ package org.driftpost.android.ui;
 
 import static java.util.Objects.requireNonNull;
 
+import android.content.Context;
 import android.content.Intent;
 import android.net.Uri;
 import android.os.Bundle;
@@ -13,8 +14,8 @@ import android.widget.RadioGroup;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.driftpost.android.R;
+import org.driftpost.android.SetupAttempt;
 import org.driftpost.android.background.NodeService;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
@@ -28,12 +29,12 @@ public final class SetupActivity extends BaseActivity {
   private static final int BACKUP_FILE_REQUEST = 3;
   private static final int NO_ERROR = 0;
 
-  private boolean enrolledFromFile;
-
   @Override
   protected void onCreate(@Nullable Bundle state) {
     super.onCreate(state);
-    if (app.controller.hasNode()) {
+    if (app.setupAttempt != null) {
+      awaitNode(app.setupAttempt);
+    } else if (app.controller.hasNode()) {
       leaveSetup();
     } else {
       showWelcome(NO_ERROR);
@@ -49,14 +50,13 @@ public final class SetupActivity extends BaseActivity {
       showRestoreForm(requireNonNull(data.getData()), NO_ERROR);
       return;
     }
-    enrolledFromFile = requestCode == CODE_FILE_REQUEST;
-    awaitNode(
+    CompletableFuture<?> creation =
         app.controller.createNode(
             () ->
                 requestCode == SCAN_REQUEST
                     ? ScanActivity.getText(data)
-                    : PickedFiles.readEnrollmentCode(this, requireNonNull(data.getData()))),
-        failure -> showWelcome(describeCodeFailure(failure)));
+                    : PickedFiles.readEnrollmentCode(this, requireNonNull(data.getData())));
+    startAttempt(new SetupAttempt(creation, null, requestCode == CODE_FILE_REQUEST));
   }
 
   private static int describeCodeFailure(Throwable failure) {
@@ -132,40 +132,64 @@ public final class SetupActivity extends BaseActivity {
   }
 
   private void restoreBackup(Uri file, String passphrase) {
-    enrolledFromFile = false;
-    awaitNode(
-        app.controller.restoreNode(() -> PickedFiles.openFile(this, file), passphrase),
+    CompletableFuture<?> creation =
+        app.controller.restoreNode(() -> PickedFiles.openFile(this, file), passphrase);
+    startAttempt(new SetupAttempt(creation, file, false));
+  }
+
+  private void showRestoreFailure(Uri file, Throwable failure) {
+    if (failure instanceof OutOfMemoryError) {
+      showWelcome(R.string.backup_too_large);
+    } else if (failure instanceof RefusedException refusal) {
+      switch (refusal.getCode()) {
+        case "backup_too_large" -> showWelcome(R.string.backup_too_large);
+        case "backup_of_relay" -> showWelcome(R.string.backup_of_relay);
+        default -> showRestoreForm(file, R.string.passphrase_wrong);
+      }
+    } else {
+      showWelcome(
+          failure instanceof MalformedDataException
+              ? R.string.backup_invalid
+              : R.string.setup_failed);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // awaitNode handles the failure.
+  private void startAttempt(SetupAttempt attempt) {
+    app.setupAttempt = attempt;
+    // The owner may have closed the screen by then.
+    Context context = getApplicationContext();
+    attempt.creation().thenRun(() -> NodeService.startIfEnrolled(context));
+    awaitNode(attempt);
+  }
+
+  private void awaitNode(SetupAttempt attempt) {
+    new ScreenLayout(this, R.string.please_wait).addView(new ProgressBar(this));
+    awaitResult(
+        attempt.creation(),
+        node -> {
+          app.setupAttempt = null;
+          if (attempt.fromCodeFile()) {
+            showToast(R.string.enrolled);
+          }
+          leaveSetup();
+        },
         failure -> {
-          if (isTooLarge(failure)) {
-            showWelcome(R.string.backup_too_large);
-          } else if (failure instanceof RefusedException) {
-            showRestoreForm(file, R.string.passphrase_wrong);
+          app.setupAttempt = null;
+          if (app.controller.hasNode()) {
+            // Only the opening failed, which the chat screen reports and retries.
+            leaveSetup();
+          } else if (attempt.backupFile() == null) {
+            showWelcome(describeCodeFailure(failure));
           } else {
-            showWelcome(
-                failure instanceof MalformedDataException
-                    ? R.string.backup_invalid
-                    : R.string.setup_failed);
+            showRestoreFailure(attempt.backupFile(), failure);
           }
         });
-  }
-
-  private static boolean isTooLarge(Throwable failure) {
-    return failure instanceof OutOfMemoryError
-        || (failure instanceof RefusedException refusal
-            && refusal.getCode().equals("backup_too_large"));
-  }
-
-  private void awaitNode(CompletableFuture<?> creation, Consumer<Throwable> failureHandler) {
-    new ScreenLayout(this, R.string.please_wait).addView(new ProgressBar(this));
-    awaitResult(creation, node -> leaveSetup(), failureHandler);
   }
 
   private void leaveSetup() {
     // The colleague is waiting, and a permission that is granted later takes effect by itself.
     NodeService.startIfEnrolled(this);
-    if (enrolledFromFile) {
-      showToast(R.string.enrolled);
-    }
     openScreen(ChatActivity.class);
     finish();
   }

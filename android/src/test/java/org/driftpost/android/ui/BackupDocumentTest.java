@@ -114,25 +114,20 @@ public class BackupDocumentTest {
   }
 
   @Test
-  public void backupReplacesLongerFile() throws IOException {
-    Files.write(provider.file.toPath(), new byte[500_000]);
-
+  public void earlierBackupIsNeverOverwritten() throws IOException {
     assertThat(saveBackup()).isEqualTo(200);
     Backup backup = Backup.readFile(provider.file.toPath(), () -> PASSPHRASE.getBytes(UTF_8));
     assertThat(backup.isFromEncryptedStore()).isTrue();
+    byte[] earlier = Files.readAllBytes(provider.file.toPath());
+
+    assertThat(saveBackup()).isEqualTo(409);
+    assertThat(provider.file).hasBinaryContent(earlier);
   }
 
   @Test
-  public void failureKeepsEarlierBackupButNoNewFile() throws IOException {
-    assertThat(saveBackup()).isEqualTo(200);
-    byte[] earlier = Files.readAllBytes(provider.file.toPath());
+  public void failureLeavesNoNewFile() throws IOException {
     provider.failsNextWrite = true;
     assertThat(saveBackup()).isEqualTo(507);
-    assertThat(provider.file).hasBinaryContent(earlier);
-
-    provider.file = phones.newFile();
-    provider.failsNextWrite = true;
-    assertThat(saveBackup()).isNotEqualTo(200);
     assertThat(provider.file).doesNotExist();
   }
 

@@ -45,6 +45,9 @@ public final class MovementTracker {
   private long nearSiteMillis;
   private boolean stationary;
 
+  /** The sensed travel since the latest fix, less the rest that followed it. */
+  private long netTravelMillis;
+
   public MovementTracker(
       NetworkFile network, Role role, RecordStore store, NodeClock clock, Clock hostClock) {
     this.network = network;
@@ -75,6 +78,7 @@ public final class MovementTracker {
     site = findSite(fix);
     nearSite = fix.getDistanceMetres(site) <= NEAR_SITE_METRES;
     motion.reset(0);
+    netTravelMillis = 0;
     recordPresence(network.getZoneMap().findZone(site));
   }
 
@@ -125,6 +129,7 @@ public final class MovementTracker {
       }
     }
     motion = previous.motion;
+    netTravelMillis = previous.netTravelMillis;
   }
 
   /** Writes what the stay needs after a kill. It has the site, and never the fix. */
@@ -156,6 +161,25 @@ public final class MovementTracker {
   /** Records what the motion sensor reports. */
   public void setMoving(boolean moving) {
     motion.setMoving(moving);
+  }
+
+  /**
+   * Returns whether a stationary phone may have left its zone. Rest offsets travel, so that short
+   * walks inside a village do not accumulate.
+   */
+  public boolean recordSensedMotion(boolean travelling, long durationMillis) {
+    long changeMillis = travelling ? durationMillis : -durationMillis;
+    netTravelMillis = stationary ? Math.max(0, netTravelMillis + changeMillis) : 0;
+    if (netTravelMillis < STAY_FIX_MILLIS) {
+      return false;
+    }
+    netTravelMillis = 0;
+    return true;
+  }
+
+  /** Makes the zone uncertain until the next fix, unless the node is stationary. */
+  public void expireFix() {
+    motion.reset(STAY_FIX_MILLIS);
   }
 
   /** Returns the site of the stay's last own fix, or null if the zone is not certain. */

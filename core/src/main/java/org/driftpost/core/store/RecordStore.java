@@ -88,6 +88,11 @@ public final class RecordStore {
     return segments.isEmpty() ? Long.MAX_VALUE : segments.get(0).capacityBytes;
   }
 
+  /** Only the files' names hold the capacity, and each entry is valid in a larger store. */
+  public static String getResizedFileName(String fileName, long minCapacityBytes) {
+    return Segment.getResizedFileName(fileName, minCapacityBytes);
+  }
+
   /** Opens a store, or throws {@link StorageException} if {@code storage} holds none. */
   public static RecordStore open(Storage storage, NodeListener listener) {
     try {

@@ -15,6 +15,7 @@ final class Segment {
   private static final Pattern VERSIONED_NAME = Pattern.compile("v([0-9]{1,6})-(.*)\\.log");
   private static final Pattern NAME_FIELDS =
       Pattern.compile("([0-9]{1,15})-([0-9a-f]{8})-([0-9]{10,18})");
+  private static final Pattern CAPACITY_FIELD = Pattern.compile("(v[0-9]+-)([0-9]{1,15})-");
 
   final String name;
   final long capacityBytes;
@@ -48,6 +49,14 @@ final class Segment {
         String.format(
             Locale.ROOT, "v%d-%d-%08x-%010d.log", FORMAT_VERSION, capacityBytes, salt, sequence);
     return new Segment(name, capacityBytes, salt, sequence);
+  }
+
+  /** Raises the capacity in the name of a segment, or of a file that is named after one. */
+  static String getResizedFileName(String fileName, long minCapacityBytes) {
+    Matcher matcher = CAPACITY_FIELD.matcher(fileName);
+    return matcher.lookingAt() && Long.parseLong(matcher.group(2)) < minCapacityBytes
+        ? matcher.group(1) + minCapacityBytes + fileName.substring(matcher.end(2))
+        : fileName;
   }
 
   /** Returns null if {@code name} is not the name of a segment. */

@@ -14,6 +14,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.bouncycastle.util.io.StreamOverflowException;
 import org.bouncycastle.util.io.Streams;
+import org.driftpost.core.Node;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.Storage;
@@ -114,10 +115,15 @@ public record Backup(byte[] archive) {
 
   /** Writes and syncs the store's files in empty storage. */
   public void extractFiles(Storage storage) throws IOException {
+    extractFiles(storage, 0);
+  }
+
+  /** Also raises the store's capacity to {@code minStorageBytes}. */
+  void extractFiles(Storage storage, long minStorageBytes) throws IOException {
     byte[] buffer = new byte[COPY_BYTES];
     try (ZipInputStream zip = new ZipInputStream(new ByteArrayInputStream(archive))) {
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-        String name = entry.getName();
+        String name = Node.getResizedFileName(entry.getName(), minStorageBytes);
         if (name.equals(StoreSnapshot.ENCRYPTED_ENTRY)) {
           continue;
         }

@@ -75,12 +75,28 @@ public final class StoredNode implements Closeable {
   /** Creates a data directory from a backup, and tells the node that its state is old. */
   public static DataDirectory restore(
       Path path, @Nullable KeyWrapper wrapper, Clock clock, Backup backup) throws IOException {
+    return restore(path, wrapper, clock, backup, 0, node -> {});
+  }
+
+  /**
+   * Also raises the capacity to {@code minStorageBytes}. If {@code validator} throws, no node is
+   * left behind.
+   */
+  public static DataDirectory restore(
+      Path path,
+      @Nullable KeyWrapper wrapper,
+      Clock clock,
+      Backup backup,
+      long minStorageBytes,
+      Consumer<Node> validator)
+      throws IOException {
     return DataDirectory.create(
         path,
         wrapper,
         storage -> {
-          backup.extractFiles(storage);
+          backup.extractFiles(storage, minStorageBytes);
           try (Node node = Node.open(createPlatform(storage, clock, NodeListener.NONE))) {
+            validator.accept(node);
             node.handleRestore();
           }
         });

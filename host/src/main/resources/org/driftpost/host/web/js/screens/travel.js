@@ -59,7 +59,7 @@ function createBody({ trip, place, settings }) {
   return [
     createElement('div.menu', {}, menu),
     createSettingSwitch('private_travel', settings),
-    // The app has its own fixes, but a chosen village holds until the next one.
+    // The app has its own fixes, but a chosen village holds until the next one, or until sensed travel.
     (!IS_APP || settings.stationary) && createSettingSwitch('stationary', settings),
   ];
 }
