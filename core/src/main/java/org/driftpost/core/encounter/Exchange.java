@@ -18,6 +18,7 @@ import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.policy.LinkClass;
+import org.driftpost.core.policy.Policies;
 import org.jspecify.annotations.Nullable;
 
 /** The record protocol of one encounter: starts rounds, dispatches records, and orders its own. */
@@ -54,6 +55,7 @@ final class Exchange implements Link.Handler {
   private boolean drained;
   private boolean lapsed;
   private boolean peerMayClose;
+  private boolean mayAnnounceClose;
 
   Exchange(EncounterHost host, NodeParts node, Clock linkClock, LinkProperties link) {
     this.host = host;
@@ -133,6 +135,11 @@ final class Exchange implements Link.Handler {
    */
   boolean hasLapsed() {
     return lapsed || (relaySession != null && relaySession.hasLapsed());
+  }
+
+  /** Returns false if the peer may be a relay, to which a new stay must look like a departure. */
+  boolean mayAnnounceClose() {
+    return mayAnnounceClose;
   }
 
   /** Returns whether this node is a blind relay, and has had the upload of the peer's visit. */
@@ -220,6 +227,7 @@ final class Exchange implements Link.Handler {
             factory.create(getSession().handshakeHash(), getSession().initiator(), hello.role()));
       }
     }
+    mayAnnounceClose = !Policies.isBlindRelay(node.network(), hello.role());
     round = lapsed ? Round.EMPTY : createRound(proof, hello);
     pendingProof = null;
     endSent = false;

@@ -179,7 +179,7 @@ public final class LinkEncounter implements Encounter {
   }
 
   void closeAndNotifyPeer() {
-    if (!isClosed()) {
+    if (!isClosed() && exchange.mayAnnounceClose()) {
       closeFrame = link.createCloseFrame();
     }
     close();
