@@ -105,8 +105,7 @@ public final class Main {
     }
     String name = args.length > 0 ? args[0] : "";
     CommandLine commandLine = createCommandLine(name);
-    if (REPLAY_CLASSES_BY_COMMAND.containsKey(name)
-        && !commandLine.getSubcommands().containsKey(name)) {
+    if (isReplayPackageMissing(commandLine, name, args)) {
       err.println("driftpost: this command needs the driftpost-replay package");
       return ExitCode.SOFTWARE;
     }
@@ -124,6 +123,17 @@ public final class Main {
     }
     err.flush();
     return status;
+  }
+
+  private static boolean isReplayPackageMissing(CommandLine root, String name, String[] args) {
+    CommandLine command = root.getSubcommands().get(name);
+    if (command == null) {
+      return REPLAY_CLASSES_BY_COMMAND.containsKey(name);
+    }
+    return name.equals("network")
+        && args.length > 1
+        && args[1].equals("forecast")
+        && !command.getSubcommands().containsKey("forecast");
   }
 
   /** Reflecting on every subcommand would double the start-up time, so a named one is alone. */

@@ -22,6 +22,8 @@ class MainTest {
     assertThat(runMain(classPath, 0, "--help")).contains("invite").doesNotContain("replay");
     runMain(classPath, 0, "init", "--data-dir=" + root.resolve("node"));
     assertThat(runMain(classPath, 1, "replay")).contains("needs the driftpost-replay package");
+    assertThat(runMain(classPath, 1, "network", "forecast", "--out", "forecast"))
+        .contains("needs the driftpost-replay package");
     assertThat(TestNode.execute("--help").out()).contains("invite", "replay", "scenario");
   }
 
