@@ -1,6 +1,7 @@
 package org.driftpost.cli.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -10,13 +11,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.driftpost.cli.Main;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import picocli.CommandLine;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.RunLast;
 
 /** A command reads a table whole or refuses it, and an export loses no invitation. */
 class SpreadsheetInputTest {
@@ -178,8 +181,11 @@ class SpreadsheetInputTest {
     return arguments;
   }
 
-  /** The report of the refused row ends the command, after that row's batch. */
-  private void runUntilRefusal(String refusedName, String[] arguments) {
+  /**
+   * The report of the refused row ends the command, after that row's batch. {@code Main} would
+   * write the report on another thread, so the command runs without it.
+   */
+  private void runUntilRefusal(String refusedName, String[] arguments) throws IOException {
     PrintWriter failingWriter =
         new PrintWriter(new StringWriter()) {
           @Override
@@ -190,8 +196,13 @@ class SpreadsheetInputTest {
           }
         };
     String[] withDirectory =
-        Stream.concat(Stream.of(arguments), Stream.of("--data-dir=" + node.directory()))
+        Stream.concat(Stream.of(arguments).skip(1), Stream.of("--data-dir=" + node.directory()))
             .toArray(String[]::new);
-    assertThat(Main.execute(failingWriter, failingWriter, withDirectory)).isEqualTo(1);
+    CommandLine command = new CommandLine(new InviteCommand()).setErr(failingWriter);
+    ParseResult parsed = command.parseArgs(withDirectory);
+    try (NodeSession unused = NodeSession.findIn(parsed.subcommand().commandSpec().commandLine())) {
+      assertThatThrownBy(() -> new RunLast().execute(parsed))
+          .hasRootCauseMessage("ends the command");
+    }
   }
 }
