@@ -45,6 +45,8 @@ class Link:
         self.mtu_bytes = MTU_BYTES
         # Tests replace this to lose transport frames in both directions.
         self.should_drop_frame = lambda: False
+        # Tests set this before they make the daemon end its encounters.
+        self.allows_close_frame = False
         self.retransmission_count = 0
         self._socket = udp_socket
         self._send_stream = self._receive_stream = b""
@@ -155,7 +157,7 @@ class Link:
             return
         plaintext = ChaChaPolyCipher().decrypt(self._receive_key, number, b"", frame[1:])
         if plaintext == CLOSE_PLAINTEXT:
-            # Each test ends its own link, so the daemon's close needs no action.
+            assert self.allows_close_frame, "the daemon sent an unexpected close frame"
             return
         reader = Reader(plaintext)
         self._accepted_packets.add(number)

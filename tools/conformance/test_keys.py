@@ -96,6 +96,7 @@ class EnrolledPhoneTest(DaemonTestCase):
         for index in range(count_blocks(len(update.data)) + 8):
             seed = encode_integer(index, 4)
             encounter.send_record(TRANSFER, b"\3", encode_symbol(update.data, seed))
+        encounter.link.allows_close_frame = True
         encounter.run_until(lambda: self.call_api("GET", "status")["network_serial_number"] == 2)
 
         encounter = ExtensionPeer(self.open_link())

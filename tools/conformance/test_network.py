@@ -55,6 +55,7 @@ class NetworkFileTest(DaemonTestCase):
         for index in range(symbol_count):
             seed = encode_integer(index, 4)
             encounter.send_record(TRANSFER, b"\3", encode_symbol(update.data, seed))
+        encounter.link.allows_close_frame = True
         encounter.run_until(lambda: self.call_api("GET", "status")["network_serial_number"] == 2)
 
         encounter = ExtensionPeer(self.open_link(update.key))

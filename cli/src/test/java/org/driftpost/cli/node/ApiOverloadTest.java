@@ -160,20 +160,27 @@ class ApiOverloadTest {
         .contains("\"code\":\"too_large\"");
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "GET / HTTP/1.1\r\nHost: localhost\r\n",
-        "POST /v1/sessions HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n"
-      })
-  void incompleteRequestWithTooManyFieldsIsDisconnected(String requestStart) throws IOException {
+  @Test
+  void incompleteRequestWithTooManyHeaderFieldsIsDisconnected() throws IOException {
+    assertThat(sendTooManyFields("GET / HTTP/1.1\r\nHost: localhost\r\n"))
+        .matches("(?s)|HTTP/1.1 431.*too_large.*");
+  }
+
+  @Test
+  void incompleteRequestWithTooManyTrailerFieldsIsDisconnected() throws IOException {
+    String head = "POST /v1/sessions HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n";
+
+    assertThat(sendTooManyFields(head + "\r\n0\r\n")).matches("(?s)HTTP/1.1 400.*malformed.*");
+  }
+
+  /** Returns what the server sends before it closes the connection. */
+  private String sendTooManyFields(String requestStart) throws IOException {
     try (Socket socket = openSocket()) {
       // Shorter than the server's idle timeout.
       socket.setSoTimeout(15_000);
       socket.getOutputStream().write((requestStart + "a:b\r\n".repeat(200)).getBytes(UTF_8));
 
-      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
-          .matches("(?s)|HTTP/1.1 431.*too_large.*|HTTP/1.1 400.*malformed.*");
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
   }
 

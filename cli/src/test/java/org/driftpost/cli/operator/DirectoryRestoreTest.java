@@ -319,6 +319,7 @@ class DirectoryRestoreTest {
 
     OperatorState merged = readState();
     assertThat(merged.listRows()).extracting("name").contains("Mill");
+    assertThat(merged.network().get(Setting.NIGHT_HOUR_UTC)).isEqualTo(4);
     assertThat(merged.office()).isEqualTo("Mill");
     assertThat(merged.findCourier("bus").orElseThrow().stops()).containsExactly("Mill");
     assertThat(readEnrollment(operator.getNode())).isEqualTo("enrolled Mill");

@@ -26,7 +26,6 @@ class CrossedHandshakeTest extends GroupFixture {
     cai.send("ben", "after the restore");
     exchangeAll(3 * RECEIPT_HOURS);
     ben.confirmContact("cai");
-    exchangeAll(1);
 
     assertThat(ben.receiveTexts()).containsExactly("after the restore");
     assertConnected(ben, "cai", cai, "ben");

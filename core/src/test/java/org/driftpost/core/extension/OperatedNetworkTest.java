@@ -198,6 +198,24 @@ class OperatedNetworkTest {
     assertThat(operator.receiveTexts()).containsExactly("report");
   }
 
+  @Test
+  void closeFrameTellsAnotherDialerThatAnInstallationHasClosedItsLink() {
+    TestDevice receiver = network.addPhone(0);
+    TestDevice dialer = network.addPhone(0);
+    Encounter dialerSide = dialer.node.startEncounter(TestLink.WIFI);
+    Encounter receiverSide = receiver.node.startEncounter(TestLink.WIFI);
+    new TestLink(network.clock, TestLink.WIFI, dialerSide, receiverSide).runFor(1, true);
+    network.meet(addUpdatedPhone(), receiver);
+    receiver.node.applyNetworkUpdate();
+    assertThat(dialer.node.getStatus().encounterCount()).isOne();
+
+    byte[] frame = receiverSide.getCloseFrame();
+    assertThat(frame).isNotNull();
+    dialerSide.handleFrame(frame, frame.length);
+
+    assertThat(dialer.node.getStatus().encounterCount()).isZero();
+  }
+
   private TestDevice addReportingRelay(TestDevice operator, int site) {
     TestDevice relay = network.addRelay(site);
     String invitation = operator.node.getMessenger().createInvitation("relay");

@@ -239,8 +239,10 @@ class OverwrittenStoreTest {
       copyFiles(script, "node", "newer");
 
       copyFiles(script, "older", "newer");
+      boolean isNewerStateIntact = containsSameFiles("newer", "node");
       List<String> records = tryReadRecords("newer");
       if (records == null) {
+        assertThat(isNewerStateIntact).as("refused an intact state in %s", directory).isFalse();
         deleteFilesAfter("newer", refusalMessage.substring(refusalMessage.lastIndexOf(' ') + 1));
         records = readRecords("newer");
       }
@@ -497,6 +499,16 @@ class OverwrittenStoreTest {
         Files.delete(file);
       }
     }
+  }
+
+  /** Returns whether {@code name} has each segment and key file of {@code source} unchanged. */
+  private boolean containsSameFiles(String name, String source) throws IOException {
+    for (Path file : PrivateFiles.listFiles(directory.resolve(source), "{v1-*,.encryption-*}")) {
+      if (Files.mismatch(file, directory.resolve(name).resolve(file.getFileName())) >= 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private Map<Path, Integer> hashFiles(String name) throws IOException {

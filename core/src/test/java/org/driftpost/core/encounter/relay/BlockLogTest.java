@@ -64,7 +64,22 @@ class BlockLogTest {
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void uploadOfOverAQuarterOfAFullLogKeepsItsFirstBlocks() {
-    TestDevice smallRelay = network.addDevice(Role.RELAY, 0, 1_000_000, NodeListener.NONE);
+    relayMessageThroughFullLog(1_000_000);
+
+    assertThat(phone.receiveTexts()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200_000, 1_000_000})
+  void uploadOfOverAQuarterOfAFullLogStaysWithinTheCapacity(int capacityBytes) {
+    TestDevice smallRelay = relayMessageThroughFullLog(capacityBytes);
+
+    assertThat(smallRelay.storage.getPeakBytes()).isLessThanOrEqualTo(capacityBytes);
+  }
+
+  /** Returns the relay. */
+  private TestDevice relayMessageThroughFullLog(int capacityBytes) {
+    TestDevice smallRelay = network.addDevice(Role.RELAY, 0, capacityBytes, NodeListener.NONE);
     TestDevice carrier = network.addPhone(0);
     for (int hour = 0; hour < 5; hour++) {
       network.meet(carrier, smallRelay);
@@ -74,8 +89,7 @@ class BlockLogTest {
 
     network.meet(carrier, smallRelay);
     network.meet(phone, smallRelay);
-
-    assertThat(phone.receiveTexts()).hasSize(1);
+    return smallRelay;
   }
 
   @Test
