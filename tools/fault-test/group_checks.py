@@ -25,6 +25,8 @@ class GroupChecker:
             self._check_deliveries(history)
             check_order(history, self._messages, self._report)
         for key, message in self._messages.items():
+            if len(message.ids) > 1:
+                self._add_violation("duplicate", f"{message} has the IDs {message.ids}")
             self._check_exclusions(message, self._delivery_times[key])
             if message.get_acknowledgment():
                 self._check_outcome(message, self._delivery_times[key])

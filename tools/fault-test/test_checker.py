@@ -405,6 +405,12 @@ class GroupTest(CheckerTestCase):
         self.alice.add_audit_logs("sealed e 1\ncommit\nremoved VACCINATED e 19000\n")
         self.assert_violations("false_vaccine")
 
+    def test_delivery_under_the_id_of_another_message_fails(self):
+        self.received["id"] = "2"
+        self.alice.final_listings["outbox"].append({**self.received, "to": "team-0"})
+        self.alice.add_audit_logs("sealed e 2\ncommit\nremoved VACCINATED e 21000\n")
+        self.assert_violations("duplicate")
+
     def test_team_message_in_private_conversation_fails(self):
         self.received["from"] = "alice"
         self.assert_violations("altered", "false_receipt", "undelivered")
