@@ -42,6 +42,19 @@ class ChangedRowTest {
   }
 
   @Test
+  void relayEditionNamesTheOfficeZoneOnlyAfterAMove() throws IOException {
+    operator.run("network", "update", "--set=max_resends=8");
+    assertThat(operator.readNetwork().getOfficeZone()).isEqualTo(-1);
+
+    for (String office : new String[] {"Ford", "Market"}) {
+      operator.run("network", "update", "--office=" + office);
+      operator.run("network", "update", "--set=max_resends=4");
+      int expectedZone = operator.getNode().runJson("status").get(0).path("home_zone").asInt();
+      assertThat(operator.readNetwork().getRelayEdition(0).getOfficeZone()).isEqualTo(expectedZone);
+    }
+  }
+
+  @Test
   void certificateIsRevokedOnlyIfItsPositionIsInAnotherZone() throws IOException {
     operator.run("relay", "provision", "Ford");
     operator.run("network", "update", operator.writeSpreadsheet(ROWS.replace("36.74", "36.76")));

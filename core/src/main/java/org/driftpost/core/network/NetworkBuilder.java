@@ -162,6 +162,12 @@ public final class NetworkBuilder {
     return this;
   }
 
+  /** Sets {@link NetworkFile#getOfficeZone}. */
+  public NetworkBuilder setOfficeZone(int zone) {
+    settings.put(NetworkFile.OFFICE_ZONE_SETTING, (double) zone);
+    return this;
+  }
+
   public NetworkBuilder set(Setting setting, double value) {
     setting.checkValue(value);
     settings.put(setting.getName(), value);

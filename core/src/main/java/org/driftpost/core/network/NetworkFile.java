@@ -23,6 +23,14 @@ import org.driftpost.core.model.RefusedException;
 
 /** The operator's signed description of a network. Immutable, and shared between nodes. */
 public final class NetworkFile {
+  /** A relay's name for its channel to the operator. */
+  public static final String OPERATOR_CONTACT = "operator";
+
+  /**
+   * Not a {@link Setting}, since nobody tunes it. Release 0.3.0 passes no new section to relays.
+   */
+  static final String OFFICE_ZONE_SETTING = "office_zone";
+
   /** Bounds the memory that a file, or its transfer, can take on a node. */
   public static final int MAX_BYTES = 4 * 1024 * 1024;
 
@@ -262,6 +270,12 @@ public final class NetworkFile {
 
   public int getInt(Setting setting) {
     return (int) Math.round(get(setting));
+  }
+
+  /** Returns the zone to which relays send their reports since the office has moved, or -1. */
+  public int getOfficeZone() {
+    int zone = settings.getOrDefault(OFFICE_ZONE_SETTING, -1.0).intValue();
+    return zone >= 0 && zone < zoneMap.getZoneCount() ? zoneMap.resolveZone(zone) : -1;
   }
 
   public ZoneMap getZoneMap() {

@@ -133,6 +133,12 @@ final class OwnCopies implements Carrier {
   }
 
   @Override
+  public int getOwnOfficeZone() {
+    int zone = node.network.getOfficeZone();
+    return zone >= 0 && zone == node.keyring.getEnrolledZone() ? zone : -1;
+  }
+
+  @Override
   public int getHomeZone() {
     return node.movement.getHomeZone();
   }

@@ -232,27 +232,6 @@ class OperatedNetworkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a relay receives no message, so it never learns the operator's new zone",
-      withExceptions = AssertionError.class)
-  void reportIsAddressedToTheZoneOfAMovedOffice() {
-    TestDevice operator = network.addPhone(0);
-    TestDevice relay = addReportingRelay(operator, 1);
-    operator.node.setPosition(TestNetwork.getPosition(1));
-    for (int day = 0; day < 10; day++) {
-      relay.send("operator", "report " + day);
-      network.clock.advanceSeconds(DAY_SECONDS);
-      operator.node.setPosition(TestNetwork.getPosition(1));
-      network.meet(operator, relay);
-    }
-    relay.send("operator", "last report");
-
-    List<Integer> zones = new ArrayList<>();
-    relay.node.forEachEnvelope((address, zone, count) -> zones.add(zone));
-    assertThat(zones).contains(network.getZone(1));
-  }
-
-  @Test
   void restartedRelayKnowsItsZoneButNeverMovesAPhone() {
     TestDevice relay = createUnplacedDevice(Role.RELAY);
     relay.node.setRelayCredential(

@@ -16,6 +16,7 @@ import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.keys.EnrollmentStatus.State;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.host.health.HealthReport;
 import org.driftpost.host.loop.EventLoop;
@@ -26,7 +27,7 @@ import org.driftpost.host.loop.EventLoop;
  */
 public final class HealthReporter {
   /** The relay's name for its channel to the operator. A relay without it sends nothing. */
-  public static final String OPERATOR_CONTACT = "operator";
+  public static final String OPERATOR_CONTACT = NetworkFile.OPERATOR_CONTACT;
 
   /** Short, so that the visitors who cause a warning can take its report. */
   private static final Duration CHECK_PERIOD = Duration.ofSeconds(10);

@@ -280,6 +280,7 @@ public final class NetworkUpdate {
     }
     addRelays();
     ZoneMap map = builder.buildZoneMap();
+    recordOfficeZone(map);
     List<String> misplacedNames =
         state.relays().stream()
             .filter(relay -> state.hasMisplacedCertificate(relay, map))
@@ -298,6 +299,16 @@ public final class NetworkUpdate {
             now);
     return new NetworkChange(
         previous, state, previousEntries, misplacedNames, officeChosen, fromOldBackup);
+  }
+
+  /** Until the office moves, relays have its zone from their invitations, and the file omits it. */
+  private void recordOfficeZone(ZoneMap map) {
+    int zone = map.findZone(state.getOfficePosition());
+    if (officeChosen
+        || previous.network().getOfficeZone() >= 0
+        || zone != previous.network().getZoneMap().findZone(previous.getOfficePosition())) {
+      builder.setOfficeZone(zone);
+    }
   }
 
   private void addKeyHolders() {

@@ -47,6 +47,11 @@ public interface Carrier {
     return true;
   }
 
+  /** Returns the zone that relays address if this node is enrolled in it, and otherwise -1. */
+  default int getOwnOfficeZone() {
+    return -1;
+  }
+
   /** Returns the home zone, or -1 while it is unknown. */
   int getHomeZone();
 

@@ -45,6 +45,11 @@ public record ZoneResolver(AddressingPolicy policy, ZoneMap map, Carrier carrier
       addZoneAndSuccessor(Zones.getHome(packed), zones);
       addZoneAndSuccessor(Zones.getTrip(packed), zones);
     }
+    // Relays address the office also if the operator's node has its home elsewhere.
+    int officeZone = carrier.getOwnOfficeZone();
+    if (officeZone >= 0) {
+      addSpaceZone(officeZone, zones);
+    }
     for (int space : channel.zones.formerSpaces) {
       if (epoch <= AddressSpace.getEpoch(space)) {
         addZoneAndSuccessor(AddressSpace.getZone(space), zones);
