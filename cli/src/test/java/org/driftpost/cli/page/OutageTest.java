@@ -24,7 +24,8 @@ class OutageTest extends PageFixture {
     page.waitUntil("the read mark", () -> nurse.getUnreadCount() == 0);
     page.type("text", "We need");
     page.reload();
-    page.waitForTexts("[name=text]", "We need");
+    // The field is read-only until the draft's key has loaded, which needs the daemon.
+    page.waitForTexts("[name=text]:read-write", "We need");
 
     nurse.close();
     page.waitForText("#connection", "not running");

@@ -3,6 +3,7 @@ package org.driftpost.core.node;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
@@ -15,6 +16,7 @@ import org.driftpost.core.policy.CopyRules;
 import org.driftpost.core.policy.CountedEviction;
 import org.driftpost.core.policy.Policies;
 import org.driftpost.core.policy.RoutingPolicy;
+import org.driftpost.core.store.RecordStore;
 
 /** Carries the envelopes and vaccines that the node's channels create. */
 final class OwnCopies implements Carrier {
@@ -101,6 +103,14 @@ final class OwnCopies implements Carrier {
     CopyIndex index = copies.getCopies(Label.PRIVATE);
     int slot = index.find(address);
     return slot != CopyIndex.ABSENT && copies.isUnsent(index, slot);
+  }
+
+  @Override
+  public long computeOwnEnvelopeBytes() {
+    CopyIndex index = copies.getCopies(Label.PRIVATE);
+    LongAdder bytes = new LongAdder();
+    index.forEachAuthored(slot -> bytes.add(RecordStore.getRecordBytes(index.getLength(slot))));
+    return bytes.sum();
   }
 
   @Override

@@ -24,6 +24,25 @@ class ContactSearchTest extends GroupFixture {
   }
 
   @Test
+  void removalWithdrawsTheSearchesOfAnInvitation() {
+    bob = createEndpoint();
+    String invitation = bob.getMessenger().createInvitation("alice");
+    clock.advanceSeconds(DAY_SECONDS);
+    bob.homeZone = 2;
+    alice.getMessenger().acceptInvitation("bob", invitation);
+    for (int minute = 0; minute < 10; minute++) {
+      clock.advanceSeconds(60);
+      alice.runDueTasks();
+    }
+    assertThat(alice.envelopes).anyMatch(envelope -> Envelope.getZone(envelope, 0) == 2);
+
+    alice.getMessenger().removeContact("bob");
+    exchangeAll(MAX_ROUND_TRIPS);
+
+    assertThat(bob.getContact("alice").state()).isEqualTo(Contact.State.INVITED);
+  }
+
+  @Test
   void newInvitationStartsNoSearch() {
     acceptInvitation();
     clock.advanceSeconds(HOUR_SECONDS);

@@ -28,6 +28,9 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
   /** The searches after an unanswered handshake or move that need no pending message. */
   private static final int PROMPT_SEARCH_COUNT = 3;
 
+  /** No search starts while own envelopes fill this share, which the mailboxes leave free. */
+  private static final double MAX_STORE_SHARE = 0.25;
+
   long getDueSeconds(Channel channel) {
     ZoneState state = channel.zones;
     if (!awaitsAnswer(channel)) {
@@ -53,7 +56,9 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
     } else if (state.isFirstSearchErased) {
       // It is not counted, or a phone that crosses a border daily would never search further.
       state.setFirstSearchErased(false);
-      transmitter.sendSearch(channel, selectDestinations(channel, false, 0));
+      if (hasSearchSpace()) {
+        transmitter.sendSearch(channel, selectDestinations(channel, false, 0));
+      }
     } else {
       sendSearch(channel, true);
     }
@@ -69,11 +74,21 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
 
   private void sendSearch(Channel channel, boolean includesHome) {
     ZoneState state = channel.zones;
-    if (transmitter.sendSearch(
+    if (!hasSearchSpace()) {
+      // An immediate search would be due again in each second.
+      if (state.isPeerOutdated && state.searchCount == 0) {
+        state.countSearch();
+      }
+    } else if (transmitter.sendSearch(
         channel, selectDestinations(channel, includesHome, state.searchCount))) {
       state.countSearch();
     }
     state.postponeSearch(clock().getNowSeconds());
+  }
+
+  private boolean hasSearchSpace() {
+    return carrier().computeOwnEnvelopeBytes()
+        < store().records.getLiveLimitBytes() * MAX_STORE_SHARE;
   }
 
   private int[] selectDestinations(Channel channel, boolean includesHome, int searchIndex) {

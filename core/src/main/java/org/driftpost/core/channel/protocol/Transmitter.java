@@ -16,7 +16,6 @@ import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Transmission;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.CountMarker;
-import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Reset;
@@ -243,16 +242,11 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
       return;
     }
     SendChain chain = handshake.chain;
-    long nowSeconds = clock().getNowSeconds();
-    int firstEpoch = Math.max(chain.keys.getFirstEpoch(), Epochs.getOldestLiveEpoch(nowSeconds));
-    for (int epoch = firstEpoch; epoch <= chain.getEpoch(nowSeconds); epoch++) {
-      byte[] epochKey = chain.keys.deriveEpochKey(epoch);
-      for (int zone : zones().getDestinations(channel)) {
-        int space = AddressSpace.pack(epoch, zones().getSpaceZone(zone));
-        for (int index = 0; index < chain.getCount(space); index++) {
-          long secret = computeSecret(epochKey, space, index);
-          carrier().removeOwnEnvelope(AddressSpace.computeAddress(space, secret));
-        }
+    for (int space : chain.listLiveSpaces(clock().getNowSeconds())) {
+      byte[] epochKey = chain.keys.deriveEpochKey(AddressSpace.getEpoch(space));
+      for (int index = 0; index < chain.getCount(space); index++) {
+        long secret = computeSecret(epochKey, space, index);
+        carrier().removeOwnEnvelope(AddressSpace.computeAddress(space, secret));
       }
     }
   }

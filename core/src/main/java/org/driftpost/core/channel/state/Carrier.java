@@ -28,6 +28,11 @@ public interface Carrier {
     return false;
   }
 
+  /** Returns the store space that this node's own envelopes take. */
+  default long computeOwnEnvelopeBytes() {
+    return 0;
+  }
+
   /** Withdraws an envelope of this node. Does nothing if the node no longer holds it. */
   void removeOwnEnvelope(long address);
 
