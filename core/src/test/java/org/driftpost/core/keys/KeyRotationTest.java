@@ -26,6 +26,7 @@ import org.driftpost.core.network.RelayCredential;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.testing.RecordLog;
+import org.driftpost.core.testing.SettableClock;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
@@ -141,6 +142,30 @@ class KeyRotationTest {
     assertThat(log.listBodies(RecordKind.UPLOAD))
         .isNotEmpty()
         .allMatch(upload -> cipher.openIndex(upload.array(), 1) != null);
+  }
+
+  @Test
+  void phoneWhoseDateIsCorrectedSignsAgainOnTheSameRelayLink() {
+    publishRotation(startUpdate(), DAY_SECONDS);
+    SettableClock phoneClock = new SettableClock(network.clock.getWallMillis());
+    TestDevice phone =
+        new TestDevice(file, Role.PHONE, 8_000_000, phoneClock, 2, NodeListener.NONE);
+    phone.node.enroll(createAuthority(file).issueCode(VILLAGE));
+    phone.moveTo(0);
+    RecordLog log = new RecordLog();
+    TestDevice relay = new TestDevice(file, Role.RELAY, 8_000_000, network.clock, 1, log);
+    relay.moveTo(0);
+    network.clock.advanceSeconds(2 * DAY_SECONDS + 3600);
+    TestLink link = new TestLink(phone, relay, TestLink.WIFI).runFor(10, false);
+    assertThat(log.listKinds()).contains(RecordKind.VISIT).doesNotContain(RecordKind.UPLOAD);
+
+    phoneClock.setWallMillis(network.clock.getWallMillis());
+    link.runFor(100, false);
+
+    assertThat(log.listKinds()).contains(RecordKind.UPLOAD);
+    log.clear();
+    link.runFor(200, false);
+    assertThat(log.listKinds()).contains(RecordKind.HELLO).doesNotContain(RecordKind.VISIT);
   }
 
   @Test

@@ -54,6 +54,9 @@ final class PhoneEnd implements RelaySession {
 
   private boolean signed;
 
+  /** Set by the relay's first page. Until then, a wrong date may have made it reject the key. */
+  private boolean accepted;
+
   // The parts of one round that use the store. Each is created when first needed.
   private @Nullable RelayVisit visit;
   private @Nullable Downloader downloader;
@@ -83,7 +86,7 @@ final class PhoneEnd implements RelaySession {
     indexes.startRound();
     site = signed ? site : node.movement().getSite();
     List<ZoneKey> keys = node.movement().hasOneZone() || site != null ? getZoneKeys() : List.of();
-    if (!signed && !keys.isEmpty()) {
+    if (!accepted && !keys.isEmpty()) {
       byte[] signature = proof.createSignature();
       if (signature != null) {
         signed = true;
@@ -129,6 +132,7 @@ final class PhoneEnd implements RelaySession {
     } else if (cipher == null) {
       return;
     } else if (kind == RecordKind.INDEXES) {
+      accepted = true;
       handlePage(cipher, body);
     } else if (kind == RecordKind.UPLOAD_REQUEST) {
       uploadCount += allowance.takeUploads(body.get() & 0xff);
