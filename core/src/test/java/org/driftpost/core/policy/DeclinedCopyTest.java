@@ -14,6 +14,7 @@ import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A loaded carrier meets a phone that wants its rare copy, and cannot store or receive it. */
 class DeclinedCopyTest {
@@ -101,6 +102,26 @@ class DeclinedCopyTest {
     network.meet(carrier, bystander);
 
     assertThat(bystander.getCounts()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CA35: a second offer would identify the author",
+      withExceptions = AssertionError.class)
+  void authorWithoutAFixOffersADeclinedEnvelopeToTheNextPeer() {
+    TestDevice author = network.addPhoneWithoutFix(0);
+    network.connect(author, "author", network.addPhone(1), "contact");
+    network.clock.advanceSeconds(48 * 3600);
+    author.send("contact", "hello");
+    bystander.moveTo(0);
+    bystander.storage.setLimitBytes(bystander.storage.getTotalBytes() + 2000);
+    TestDevice traveller = network.addPhone(0);
+
+    network.meet(author, bystander);
+    network.meet(author, traveller);
+
+    assertThat(bystander.getCounts()).isEmpty();
+    assertThat(traveller.getCounts()).isNotEmpty();
   }
 
   /** For an hour, the bystander declines the envelope because four others share its prefix. */
