@@ -6,7 +6,7 @@
 
 **Cause.** A shared envelope reached a member only by replication, and its weight had fallen below the price.
 
-**Fix.** A member fills its spare offer entries with its lists' owners. An owner that recognizes one sends copies in direct delivery, and neither stores nor seals them. Offering every member from the owner's side was rejected: 12 entries cannot cover 4,000 members, and would displace direct messages.
+**Fix.** A member fills its spare offer entries with its lists' owners, and since [GR96](GR96.md) reserves some. An owner that recognizes one sends copies in direct delivery, and neither stores nor seals them. Offering every member from the owner's side was rejected: 12 entries cannot cover 4,000 members, and would displace direct messages.
 
 **Cost.** A member and an owner in range exchange an empty packet in each round, and may transfer a message twice. The member needs 0.4.0, unless the owner has something else for it.
 

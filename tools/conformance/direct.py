@@ -4,10 +4,14 @@ import os
 
 from channel import derive_channel_key, read_packet
 from encounter import DIRECT
+from filters import decode_rice_page, encode_rice_page
 from primitives import Reader, compute_prf, decrypt_siv, encode_integer, encrypt_siv
 
-OFFER, RECEIPTS, PACKETS = b"\0", b"\1", b"\2"
+OFFER, RECEIPTS, PACKETS, SUMMARY, REQUEST = b"\0", b"\1", b"\2", b"\3", b"\4"
 OFFER_ENTRY_COUNT = 12
+SUMMARY_VALUE_COUNT = 416
+SUMMARY_VALUE_BITS = 16
+REQUEST_ENTRY_COUNT = 25
 # Epoch, zone and index of an item whose packet is in no envelope.
 NO_ENVELOPE = bytes(4) + b"\xff" * 4
 
@@ -33,6 +37,30 @@ class DirectDelivery:
         match = self._own_entry_count - 1, key
         self.receive_receipts(match)
         return match
+
+    def send_summary(self, chain):
+        """Lists `chain`, and returns whether the peer requests it."""
+        epoch = chain.get_sending_epoch()
+        padding = [int.from_bytes(os.urandom(2), "big") for _ in range(SUMMARY_VALUE_COUNT - 1)]
+        values = [_compute_summary_value(chain, epoch, self._own_salt), *padding]
+        self._send_slot(SUMMARY + encode_rice_page(values, SUMMARY_VALUE_BITS))
+        reader = Reader(self._receive_record(REQUEST))
+        entries = [reader.read_bytes(4) for _ in range(REQUEST_ENTRY_COUNT)]
+        assert not reader.remaining
+        return _compute_entry(chain, epoch, self._peer_salt, "direct request") in entries
+
+    def send_request(self, chain):
+        """Requests `chain`, which the peer's summary must list."""
+        values = decode_rice_page(self._receive_record(SUMMARY), SUMMARY_VALUE_BITS)
+        assert len(values) == SUMMARY_VALUE_COUNT
+        entries = [
+            _compute_entry(chain, epoch, self._own_salt, "direct request")
+            for epoch in chain.list_receiving_epochs()
+            if _compute_summary_value(chain, epoch, self._peer_salt) in values
+        ]
+        assert entries
+        padding = os.urandom(4 * (REQUEST_ENTRY_COUNT - len(entries)))
+        self._send_slot(REQUEST + b"".join(entries) + padding)
 
     def send_packets(self, match, *packets):
         items = b"".join(NO_ENVELOPE + _frame(_encode_timed(packet)) for packet in packets)
@@ -71,11 +99,14 @@ class DirectDelivery:
 
     def _receive_sealed(self, record_type, match):
         index, key = match
-        prefix = record_type + encode_integer(index)
+        sealed = self._receive_record(record_type + encode_integer(index))
+        return Reader(decrypt_siv(key, record_type, sealed))
+
+    def _receive_record(self, prefix):
         while not (matches := [each for each in self._unread if each.startswith(prefix)]):
             self._read_slot()
         self._unread.remove(matches[0])
-        return Reader(decrypt_siv(key, record_type, matches[0].removeprefix(prefix)))
+        return matches[0].removeprefix(prefix)
 
     def _read_slot(self):
         reader = Reader(self._encounter.receive_record(DIRECT))
@@ -104,7 +135,13 @@ def _read_timed(reader):
     return read_packet(reader, reference_time)
 
 
-def _compute_entry(chain, epoch, offerer_salt):
-    direct_address = chain.compute_secret(epoch, 2**64 - 1)
-    value = compute_prf(derive_channel_key(offerer_salt, "direct offer"), direct_address)
-    return encode_integer(value % 2**32, 4)
+def _compute_entry(chain, epoch, salt, label="direct offer"):
+    return encode_integer(_hash_address(chain, epoch, salt, label) % 2**32, 4)
+
+
+def _compute_summary_value(chain, epoch, salt):
+    return _hash_address(chain, epoch, salt, "direct summary") >> 64 - SUMMARY_VALUE_BITS
+
+
+def _hash_address(chain, epoch, salt, label):
+    return compute_prf(derive_channel_key(salt, label), chain.compute_secret(epoch, 2**64 - 1))

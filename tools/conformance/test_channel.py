@@ -183,6 +183,14 @@ class ChannelTest(DaemonTestCase):
         self.assertEqual([each["text"] for each in self.list_records("inbox")], ["face to face"])
         self.assert_established()
 
+    def test_daemon_lists_and_requests_pending_chains(self):
+        self.connect_by_envelopes()
+        self.send_text("listed")
+        direct = DirectDelivery(self.start_encounter())
+        self.assertTrue(direct.send_summary(self.session.send_chain))
+        direct.send_request(self.session.receive_chain)
+        direct.find_offer(self.session.receive_chain)
+
     def test_daemon_delivers_directly(self):
         self.connect_by_envelopes()
         message_id = self.send_text("face to face")

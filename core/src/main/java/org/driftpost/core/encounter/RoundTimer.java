@@ -16,10 +16,10 @@ final class RoundTimer {
   private static final int BURST_ROUND_COUNT = 8;
 
   /** About what a round takes besides its announcements, in both directions. */
-  private static final int ROUND_OVERHEAD_BYTES = 500;
+  private static final int ROUND_OVERHEAD_BYTES = 1000;
 
   /** The same between gateways, with the direct slots and the TCP headers. */
-  private static final int GATEWAY_ROUND_OVERHEAD_BYTES = 5000;
+  private static final int GATEWAY_ROUND_OVERHEAD_BYTES = 6300;
 
   /**
    * Rounds after changes may take this fraction of a gateway's cap, and leave the rest to copies.

@@ -80,7 +80,7 @@ class DirectExchangeTest extends EndpointPairFixture {
     Set<Integer> entries = new HashSet<>();
     for (int i = 0; i < 20; i++) {
       byte[] offer = TestEndpoint.exchangeDirectly(alice, other).get(0);
-      for (int offset = 3; offset < offer.length; offset += 4) {
+      for (int offset = 3; offset < 2 + DirectRecords.OFFER_BYTES; offset += 4) {
         assertThat(entries.add(ByteBuffer.wrap(offer).getInt(offset))).isTrue();
       }
     }
@@ -88,7 +88,7 @@ class DirectExchangeTest extends EndpointPairFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"2700, 496", "25000, 1239", "1000000, 14451"})
+  @CsvSource({"2700, 1135", "25000, 1878", "1000000, 14936"})
   void recordLengthsDoNotShowWhetherTheTwoAreContacts(long bytesPerSecond, int bytesPerSide) {
     importChannel();
     TestEndpoint other = new TestEndpoint(clock, NETWORK, 3);
@@ -181,13 +181,15 @@ class DirectExchangeTest extends EndpointPairFixture {
     for (int i = 0; i < 1000; i++) {
       byte[] record = new byte[3 + random.nextInt(60)];
       random.nextBytes(record);
-      ByteBuffer.wrap(record).putShort((short) (record.length - 2)).put((byte) random.nextInt(4));
+      ByteBuffer.wrap(record).putShort((short) (record.length - 2)).put((byte) random.nextInt(5));
       records.add(record);
     }
     DirectExchange exchange = bob.endpoint.startDirectExchange(new byte[16], new byte[16], 2700);
     assertThat(exchange.pollRecord()).isNotNull();
     records.forEach(record -> exchange.handleRecord(record, 0, record.length));
-    assertThat(exchange.pollRecord()).containsOnly(0);
+    ByteBuffer slot = ByteBuffer.wrap(exchange.pollRecord());
+    assertThat(DirectRecords.getFramed(slot).get()).isEqualTo(DirectRecords.REQUEST);
+    assertThat(DirectRecords.getFramed(slot)).isNull();
     assertThat(bob.receiveTexts()).isEmpty();
   }
 }

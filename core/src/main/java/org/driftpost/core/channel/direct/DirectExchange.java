@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>A receiver that recognizes one answers with its receipts, which proves that it has the key.
  *   <li>The sender sends its pending packets, and the receiver acknowledges each record.
  * </ol>
+ *
+ * <p>An offer has few entries, so a summary of all pending chains follows it. The receiver requests
+ * those that may be its own, and the sender offers a requested chain together with its packets.
  */
 public final class DirectExchange {
   private final DirectDelivery delivery;
@@ -58,13 +61,17 @@ public final class DirectExchange {
     }
     boolean hasContent =
         maintenance.isReady() && (receiver.hasDueRecord() || sender.hasDueRecord());
-    if (sentCount > 0 && !hasContent && !slots.isPadded()) {
+    if (sentCount > 1 && !hasContent && !slots.isPadded()) {
       return null;
     }
     ByteBuffer slot = ByteBuffer.allocate(slots.getBytes(sentCount));
     if (sentCount == 0) {
       putRecord(slot, sender.createFirstOffer(maintenance.isReady()));
-    } else if (hasContent) {
+      putRecord(slot, sender.createSummary());
+    } else if (sentCount == 1) {
+      putRequest(slot);
+    }
+    if (sentCount > 0 && hasContent) {
       fillSlot(slot);
       // A record must not vouch for state that a crash could undo.
       delivery.store().commit();
@@ -82,12 +89,22 @@ public final class DirectExchange {
     maintenance.runDeferredTasks();
     ByteBuffer slot = ByteBuffer.wrap(buffer, offset, length);
     boolean changed = false;
-    for (ByteBuffer record;
-        maintenance.isReady() && (record = DirectRecords.getFramed(slot)) != null; ) {
+    for (ByteBuffer record; (record = DirectRecords.getFramed(slot)) != null; ) {
       changed |= record.remaining() > 1 && applyRecord(record);
     }
     if (changed) {
       delivery.store().commit();
+    }
+  }
+
+  private void putRequest(ByteBuffer slot) {
+    byte[] request = receiver.createRequest(maintenance.isReady());
+    if (request != null) {
+      putRecord(slot, request);
+      return;
+    }
+    for (int index = 0; index < DirectSlots.FALLBACK_OFFER_COUNT; index++) {
+      putRecord(slot, sender.createFallbackOffer());
     }
   }
 
@@ -108,9 +125,20 @@ public final class DirectExchange {
   /** Returns whether it staged a change. */
   private boolean applyRecord(ByteBuffer record) {
     byte type = record.get();
+    if (type == DirectRecords.SUMMARY) {
+      receiver.handleSummary(record);
+      return false;
+    }
+    if (!maintenance.isReady()) {
+      return false;
+    }
+    if (type == DirectRecords.REQUEST) {
+      sender.handleRequest(record);
+      return false;
+    }
     if (type == DirectRecords.OFFER) {
       receiver.handleOffer(record);
-      receiver.matches.values().forEach(window -> offerListMessages(window.chain.channel));
+      receiver.matches.values().forEach(window -> offerPending(window.chain.channel));
       return false;
     }
     int entry = Fields.getUnsignedByte(record);
@@ -120,8 +148,8 @@ public final class DirectExchange {
         : type == DirectRecords.PACKETS && receiver.handlePackets(entry, ciphertext);
   }
 
-  private void offerListMessages(Channel contact) {
-    if (!delivery.lists().createCopies(contact).isEmpty()) {
+  private void offerPending(Channel contact) {
+    if (contact.active || !delivery.lists().createCopies(contact).isEmpty()) {
       sender.requestOffer(contact);
       // A slow link has no slots for a second offer's packets, so the next round starts with it.
       delivery.channels().markActive(contact, Epochs.NEVER);

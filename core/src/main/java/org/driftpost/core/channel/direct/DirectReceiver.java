@@ -3,7 +3,11 @@ package org.driftpost.core.channel.direct;
 import com.carrotsearch.hppc.IntIntHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.driftpost.core.channel.address.AddressList;
@@ -12,6 +16,7 @@ import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.ReceiveWindow;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.wire.DirectRecords;
+import org.driftpost.core.channel.wire.DirectSummary;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +37,9 @@ final class DirectReceiver {
   private final IntIntHashMap peerEntries = new IntIntHashMap(DirectRecords.OFFER_ENTRY_COUNT);
 
   private int peerEntryCount;
+
+  /** The ascending values of the peer's summary. Release 0.3.0 sends none. */
+  private int @Nullable [] peerSummary;
 
   /** The receive window that matched each entry number. */
   final Map<Integer, ReceiveWindow> matches = new LinkedHashMap<>();
@@ -54,6 +62,36 @@ final class DirectReceiver {
       }
       findMatches();
     }
+  }
+
+  void handleSummary(ByteBuffer input) {
+    if (peerSummary == null) {
+      peerSummary = DirectSummary.decode(input);
+    }
+  }
+
+  /** Returns the request, which is only padding unless {@code ready}, or null without a summary. */
+  byte @Nullable [] createRequest(boolean ready) {
+    if (peerSummary == null) {
+      return null;
+    }
+    List<Long> addresses = new ArrayList<>();
+    if (ready) {
+      AddressList expected = delivery.addresses().getDirectAddresses();
+      int[] values = DirectSummary.computeValues(peerSalt, expected.addresses, expected.size);
+      for (int i = 0; i < values.length; i++) {
+        ReceiveWindow window = expected.windows[i];
+        if (Arrays.binarySearch(peerSummary, values[i]) >= 0
+            && window.isLive()
+            && canAnswer(window.chain)) {
+          addresses.add(expected.addresses[i]);
+        }
+      }
+    }
+    // Each match has the same chance if there are too many.
+    int start = delivery.random().nextInt(Math.max(1, addresses.size()));
+    Collections.rotate(addresses, start);
+    return DirectSummary.encodeRequest(ownSalt, addresses, delivery.random());
   }
 
   boolean hasDueRecord() {

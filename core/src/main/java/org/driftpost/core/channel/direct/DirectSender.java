@@ -3,7 +3,7 @@ package org.driftpost.core.channel.direct;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +14,8 @@ import org.driftpost.core.channel.state.PendingHandshake;
 import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.wire.DirectRecords;
+import org.driftpost.core.channel.wire.DirectSummary;
+import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,10 @@ final class DirectSender {
   private final ArrayDeque<DirectOffer> packetsDue = new ArrayDeque<>(0);
   private final ArrayDeque<Channel> offersDue = new ArrayDeque<>(0);
   private int offerCount;
+  private PendingChains pending;
+
+  /** The chains that the peer's request has named, or null before it. */
+  private @Nullable Map<SendChain, Channel> requestedChains;
 
   /** For each offer that the peer has answered, the messages still to send. */
   private final Map<DirectOffer, ArrayDeque<OutboxEntry>> unsentMessages = new HashMap<>();
@@ -39,11 +45,53 @@ final class DirectSender {
 
     this.ownSalt = ownSalt;
     this.peerSalt = peerSalt;
+    pending = new PendingChains(delivery, false);
   }
 
   /** Returns the offer that every round starts with; only padding unless {@code ready}. */
   byte[] createFirstOffer(boolean ready) {
-    return createOffer(ready ? selectChannels() : Collections.emptyList());
+    pending = new PendingChains(delivery, ready);
+    return createOffer(pending.getChannels());
+  }
+
+  byte[] createSummary() {
+    return pending.createSummary(ownSalt);
+  }
+
+  /** Returns an offer of the due and then the next pending chains, in place of a request. */
+  byte[] createFallbackOffer() {
+    List<Channel> channels = pollDueChannels();
+    channels.addAll(pending.getChannels());
+    return createOffer(channels);
+  }
+
+  void handleRequest(ByteBuffer input) {
+    if (requestedChains == null && input.remaining() == DirectSummary.REQUEST_BYTES - 1) {
+      requestedChains = pending.findRequested(input, peerSalt);
+      requestedChains.values().forEach(this::requestOffer);
+      queueRequestedPackets();
+    }
+  }
+
+  /** A slow link has no slots for the answer to a later offer, so the request stands for it. */
+  private void queueRequestedPackets() {
+    for (DirectOffer offer : offers) {
+      if (offer.entry() >= ENTRY_COUNT
+          && requestedChains != null
+          && requestedChains.containsKey(offer.chain())
+          && !unsentMessages.containsKey(offer)) {
+        queuePackets(offer);
+      }
+    }
+  }
+
+  /** Removes as many channels as one offer has entries for, at four chains each. */
+  private List<Channel> pollDueChannels() {
+    List<Channel> channels = new ArrayList<>();
+    while (!offersDue.isEmpty() && channels.size() < ENTRY_COUNT / 4) {
+      channels.add(offersDue.remove());
+    }
+    return channels;
   }
 
   /** Queues an offer of the chains that {@code channel} has gained since its last one. */
@@ -73,7 +121,9 @@ final class DirectSender {
   /** Returns an offer or a packets record of at most {@code maxBytes}, or null. */
   byte @Nullable [] pollRecord(int maxBytes) {
     if (!offersDue.isEmpty() && maxBytes >= DirectRecords.OFFER_BYTES) {
-      return createOffer(Collections.singletonList(offersDue.remove()));
+      byte[] offer = createOffer(pollDueChannels());
+      queueRequestedPackets();
+      return offer;
     }
     packetsDue.removeIf(offer -> !offer.isLive());
     if (packetsDue.isEmpty() || maxBytes <= DirectRecords.SEALED_OVERHEAD_BYTES) {
@@ -111,6 +161,10 @@ final class DirectSender {
   private boolean applyReceipts(DirectOffer offer, Packet packet) {
     if (!unsentMessages.containsKey(offer)) {
       queuePackets(offer);
+      if (offer.entry() >= ENTRY_COUNT && offer.session().channel.active) {
+        // A slow link has no slots left for these packets, so the next round starts with them.
+        delivery.channels().markActive(offer.session().channel, Epochs.NEVER);
+      }
     }
     return delivery
         .channels()
@@ -128,40 +182,7 @@ final class DirectSender {
     packetsDue.add(offer);
   }
 
-  /**
-   * Returns the most recently active channels, then active ones in this node's home zone, whose
-   * contacts are the likeliest peers, then others. A random start gives each its turn.
-   */
-  private List<Channel> selectChannels() {
-    List<Channel> active = delivery.channels().active;
-    List<Channel> selected = new ArrayList<>(ENTRY_COUNT);
-    int olderCount = active.size();
-    while (olderCount > 0 && selected.size() < ENTRY_COUNT / 4) {
-      selected.add(active.get(--olderCount));
-    }
-    int start = olderCount == 0 ? 0 : delivery.random().nextInt(olderCount);
-    for (int i = 0; i < olderCount && selected.size() < ENTRY_COUNT * 3 / 4; i++) {
-      Channel channel = active.get((start + i) % olderCount);
-      if (delivery.zones().hasSameHome(channel)) {
-        selected.add(channel);
-      }
-    }
-    for (int i = 0; i < olderCount && selected.size() < ENTRY_COUNT; i++) {
-      Channel channel = active.get((start + i) % olderCount);
-      if (!selected.contains(channel)) {
-        selected.add(channel);
-      }
-    }
-    List<Channel> owners = delivery.lists().listOwners();
-    owners.removeAll(selected);
-    int spareCount = Math.min(owners.size(), ENTRY_COUNT - selected.size());
-    Collections.rotate(
-        owners, spareCount < owners.size() ? delivery.random().nextInt(owners.size()) : 0);
-    selected.addAll(owners.subList(0, spareCount));
-    return selected;
-  }
-
-  private byte[] createOffer(List<Channel> selected) {
+  private byte[] createOffer(Collection<Channel> selected) {
     int firstIndex = offers.size();
     for (Channel channel : selected) {
       Session session = channel.session;

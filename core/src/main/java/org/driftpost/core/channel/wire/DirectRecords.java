@@ -11,6 +11,8 @@ public final class DirectRecords {
   public static final byte OFFER = 0;
   public static final byte RECEIPTS = 1;
   public static final byte PACKETS = 2;
+  public static final byte SUMMARY = 3;
+  public static final byte REQUEST = 4;
   public static final int OFFER_ENTRY_COUNT = 12;
   public static final int OFFER_BYTES = 1 + OFFER_ENTRY_COUNT * Integer.BYTES;
 
@@ -50,10 +52,15 @@ public final class DirectRecords {
 
   /** Maps direct addresses to values whose low 32 bits are the entries of an offer. */
   public static long[] computeEntries(byte[] offerSalt, long[] addresses, int count) {
-    long[] entries = new long[count];
-    new AddressPrf(Kdf.derive(offerSalt, "driftpost direct offer"))
-        .apply(addresses, 0, count, entries, 0);
-    return entries;
+    return hashAddresses(offerSalt, "offer", addresses, count);
+  }
+
+  /** Each {@code purpose} has its own key, so that a peer cannot compare two kinds of record. */
+  static long[] hashAddresses(byte[] offerSalt, String purpose, long[] addresses, int count) {
+    long[] hashes = new long[count];
+    new AddressPrf(Kdf.derive(offerSalt, "driftpost direct " + purpose))
+        .apply(addresses, 0, count, hashes, 0);
+    return hashes;
   }
 
   public static void putPacket(ByteBuffer output, Packet packet) {

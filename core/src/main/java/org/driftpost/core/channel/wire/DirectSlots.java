@@ -5,13 +5,19 @@ import java.util.Arrays;
 /**
  * The number and sizes of the slots that one side sends in a round of direct delivery. They depend
  * only on the link, so that an observer of frame lengths cannot tell whether two phones are
- * contacts. Slot 0 is the offer.
+ * contacts. Slot 0 is the offer and the summary, and slot 1 starts with the request.
  */
 public final class DirectSlots {
   /** Any number of slots without padding, for a network that does not hide contacts. */
   public static final DirectSlots UNPADDED = new DirectSlots();
 
   private static final int OFFER_SLOT_BYTES = Short.BYTES + DirectRecords.OFFER_BYTES;
+  private static final int FIRST_SLOT_BYTES =
+      OFFER_SLOT_BYTES + Short.BYTES + DirectSummary.MAX_BYTES;
+  private static final int REQUEST_SLOT_BYTES = Short.BYTES + DirectSummary.REQUEST_BYTES;
+
+  /** The offers that take the request's space if the peer has sent no summary. */
+  public static final int FALLBACK_OFFER_COUNT = REQUEST_SLOT_BYTES / OFFER_SLOT_BYTES;
 
   /** Six acknowledgments, or the answers to two handshake chains. */
   private static final int RECEIPT_SLOT_BYTES = 56;
@@ -26,10 +32,16 @@ public final class DirectSlots {
   private static final int MAX_DATA_SLOT_BYTES = 1200;
   private static final int MAX_UNPADDED_SLOT_BYTES = 2400;
 
-  /** The least exchange that delivers and acknowledges: an answer, packets, and their receipts. */
+  /**
+   * The least exchange that delivers and acknowledges: an answer, packets, and their receipts. The
+   * packets of a requested chain follow its offer in one slot.
+   */
   private static final DirectSlots SLOW =
       new DirectSlots(
-          OFFER_SLOT_BYTES, RECEIPT_SLOT_BYTES, MIN_DATA_SLOT_BYTES, RECEIPT_SLOT_BYTES);
+          FIRST_SLOT_BYTES,
+          REQUEST_SLOT_BYTES + RECEIPT_SLOT_BYTES,
+          OFFER_SLOT_BYTES + MIN_DATA_SLOT_BYTES,
+          RECEIPT_SLOT_BYTES);
 
   /** Receipts and the offer of a handshake's new chains. */
   private static final int REKEY_SLOT_BYTES = RECEIPT_SLOT_BYTES + OFFER_SLOT_BYTES;
@@ -40,9 +52,9 @@ public final class DirectSlots {
   /** The fewest turns that also complete a handshake, and deliver on its chains. */
   private static final DirectSlots MEDIUM =
       new DirectSlots(
-          OFFER_SLOT_BYTES,
-          RECEIPT_SLOT_BYTES,
-          MIN_DATA_SLOT_BYTES,
+          FIRST_SLOT_BYTES,
+          REQUEST_SLOT_BYTES + RECEIPT_SLOT_BYTES,
+          OFFER_SLOT_BYTES + MIN_DATA_SLOT_BYTES,
           REKEY_SLOT_BYTES,
           RECEIPT_SLOT_BYTES,
           REPLY_SLOT_BYTES,
@@ -72,7 +84,7 @@ public final class DirectSlots {
     int[] sizes = new int[FAST_SLOT_COUNT];
     long slotBytes = Math.min(MAX_DATA_SLOT_BYTES, bytesPerSecond / FAST_SLOTS_PER_SECOND);
     Arrays.fill(sizes, (int) Math.max(MIN_DATA_SLOT_BYTES, slotBytes));
-    sizes[0] = OFFER_SLOT_BYTES;
+    sizes[0] = FIRST_SLOT_BYTES;
     return new DirectSlots(sizes);
   }
 
@@ -82,7 +94,10 @@ public final class DirectSlots {
 
   /** Returns whether slot {@code index} may leave. Padded slots alternate with the peer's. */
   public boolean isDue(int index, int receivedCount) {
-    return !isPadded() || (index < sizes.length && index <= receivedCount);
+    // Slot 1 answers the peer's summary.
+    return isPadded()
+        ? index < sizes.length && index <= receivedCount
+        : index != 1 || receivedCount > 0;
   }
 
   /** Unpadded slots start small, so that a short encounter commits something, and then double. */
@@ -91,7 +106,7 @@ public final class DirectSlots {
       return sizes[index];
     }
     return index == 0
-        ? OFFER_SLOT_BYTES
+        ? FIRST_SLOT_BYTES
         : Math.min(
             MAX_UNPADDED_SLOT_BYTES, MIN_DATA_SLOT_BYTES << Math.min(Byte.SIZE, (index - 1) / 2));
   }

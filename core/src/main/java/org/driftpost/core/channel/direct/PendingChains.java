@@ -1,0 +1,120 @@
+package org.driftpost.core.channel.direct;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.PendingHandshake;
+import org.driftpost.core.channel.state.ReceiveChain;
+import org.driftpost.core.channel.state.SendChain;
+import org.driftpost.core.channel.wire.DirectRecords;
+import org.driftpost.core.channel.wire.DirectSummary;
+
+/** The send chains that a round's summary lists, and the order of their channels in its offers. */
+final class PendingChains {
+  private static final int QUARTER_OFFER_COUNT = DirectRecords.OFFER_ENTRY_COUNT / 4;
+
+  private record ListedChain(long address, Channel channel, SendChain chain) {}
+
+  private final DirectDelivery delivery;
+  private final Set<Channel> channels = new LinkedHashSet<>();
+  private final List<ListedChain> listedChains = new ArrayList<>();
+
+  /** Selects nothing unless {@code ready}. */
+  PendingChains(DirectDelivery delivery, boolean ready) {
+    this.delivery = delivery;
+    if (ready) {
+      selectChannels();
+      selectChains();
+    }
+  }
+
+  Set<Channel> getChannels() {
+    return channels;
+  }
+
+  byte[] createSummary(byte[] ownSalt) {
+    List<Long> addresses = new ArrayList<>(listedChains.size());
+    listedChains.forEach(listed -> addresses.add(listed.address()));
+    return DirectSummary.encode(ownSalt, addresses, delivery.random());
+  }
+
+  /** Returns the listed chains that the body of a {@code request} names, with their channels. */
+  Map<SendChain, Channel> findRequested(ByteBuffer request, byte[] peerSalt) {
+    Set<Integer> requestedEntries = new HashSet<>();
+    while (request.hasRemaining()) {
+      requestedEntries.add(request.getInt());
+    }
+    int[] entries =
+        DirectSummary.computeRequestEntries(
+            peerSalt, listedChains.stream().mapToLong(ListedChain::address).toArray());
+    Map<SendChain, Channel> requested = new LinkedHashMap<>();
+    for (int index = 0; index < entries.length; index++) {
+      if (requestedEntries.contains(entries[index])) {
+        requested.put(listedChains.get(index).chain(), listedChains.get(index).channel());
+      }
+    }
+    return requested;
+  }
+
+  /**
+   * Orders the most recently active channels first. Lists' owners follow, since their thousands of
+   * chance matches overflow a request; then active channels in this node's home zone, whose
+   * contacts are the likeliest peers; then the others. A random start gives each its turn.
+   */
+  private void selectChannels() {
+    List<Channel> older = new ArrayList<>(delivery.channels().active);
+    while (!older.isEmpty() && channels.size() < QUARTER_OFFER_COUNT) {
+      channels.add(older.remove(older.size() - 1));
+    }
+    List<Channel> owners = delivery.lists().listOwners();
+    owners.removeAll(channels);
+    rotateRandomly(owners);
+    channels.addAll(owners.subList(0, Math.min(owners.size(), QUARTER_OFFER_COUNT)));
+    rotateRandomly(older);
+    for (Channel channel : older) {
+      if (channels.size() < 3 * QUARTER_OFFER_COUNT && delivery.zones().hasSameHome(channel)) {
+        channels.add(channel);
+      }
+    }
+    channels.addAll(older);
+    channels.addAll(owners);
+  }
+
+  private void rotateRandomly(List<Channel> list) {
+    Collections.rotate(list, list.size() < 2 ? 0 : delivery.random().nextInt(list.size()));
+  }
+
+  /** One chain identifies a channel, so each channel has a value before any has a second. */
+  private void selectChains() {
+    Map<SendChain, Channel> furtherChains = new LinkedHashMap<>();
+    for (Channel channel : channels) {
+      SendChain sendChain = channel.session.sendChain;
+      if (channel.isOpen() && sendChain != null) {
+        List<SendChain> chains = new ArrayList<>(2);
+        chains.add(sendChain);
+        for (PendingHandshake handshake : channel.session.handshakes) {
+          // A contact that lacks the reply has its own handshake pending, and lists that.
+          chains.add(
+              handshake.kind == ReceiveChain.Kind.REPLY ? chains.size() : 0, handshake.chain);
+        }
+        addChain(chains.remove(0), channel);
+        chains.forEach(chain -> furtherChains.put(chain, channel));
+      }
+    }
+    furtherChains.forEach(this::addChain);
+  }
+
+  private void addChain(SendChain chain, Channel channel) {
+    if (listedChains.size() < DirectSummary.VALUE_COUNT) {
+      long address = chain.getDirectAddress(chain.getEpoch(delivery.clock().getNowSeconds()));
+      listedChains.add(new ListedChain(address, channel, chain));
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package org.driftpost.core.channel.wire;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collection;
+import org.driftpost.core.filter.RicePage;
+import org.driftpost.core.platform.RandomSource;
+
+/**
+ * The two records that find a chain which an offer has no entry for. A summary has a short value
+ * for each of the sender's pending chains, and the request has a full entry for each address that
+ * matched one. Both are padded with random addresses to a fixed count, and have their own salts.
+ */
+public final class DirectSummary {
+  /** 400 pending channels, and the owners of some lists. */
+  public static final int VALUE_COUNT = 416;
+
+  /** One in 158 addresses matches by chance: at most about 15 of a node with 400 channels. */
+  private static final int VALUE_BITS = 16;
+
+  public static final int REQUEST_ENTRY_COUNT = 25;
+  public static final int MAX_BYTES = 1 + RicePage.getMaxEncodedBytes(VALUE_COUNT, VALUE_BITS);
+  public static final int REQUEST_BYTES = 1 + REQUEST_ENTRY_COUNT * Integer.BYTES;
+
+  private DirectSummary() {}
+
+  /** Returns the summary of the first {@link #VALUE_COUNT} distinct {@code addresses}. */
+  public static byte[] encode(byte[] salt, Collection<Long> addresses, RandomSource random) {
+    int[] values = computeValues(salt, padAddresses(addresses, VALUE_COUNT, random), VALUE_COUNT);
+    return org.bouncycastle.util.Arrays.prepend(
+        RicePage.encode(values, VALUE_BITS), DirectRecords.SUMMARY);
+  }
+
+  /** Returns the ascending values of a summary's body. */
+  public static int[] decode(ByteBuffer body) {
+    return RicePage.decode(body, VALUE_BITS);
+  }
+
+  public static int[] computeValues(byte[] salt, long[] addresses, int count) {
+    return Arrays.stream(DirectRecords.hashAddresses(salt, "summary", addresses, count))
+        .mapToInt(hash -> (int) (hash >>> (Long.SIZE - VALUE_BITS)))
+        .toArray();
+  }
+
+  /** Returns the request for the first {@link #REQUEST_ENTRY_COUNT} distinct {@code addresses}. */
+  public static byte[] encodeRequest(byte[] salt, Collection<Long> addresses, RandomSource random) {
+    ByteBuffer output = ByteBuffer.allocate(REQUEST_BYTES).put(DirectRecords.REQUEST);
+    int[] entries =
+        computeRequestEntries(salt, padAddresses(addresses, REQUEST_ENTRY_COUNT, random));
+    // An entry's index would show a contact how many other addresses matched.
+    Arrays.sort(entries);
+    output.asIntBuffer().put(entries);
+    return output.array();
+  }
+
+  /** Returns the entry of each address, in the same order. */
+  public static int[] computeRequestEntries(byte[] salt, long[] addresses) {
+    return Arrays.stream(DirectRecords.hashAddresses(salt, "request", addresses, addresses.length))
+        .mapToInt(hash -> (int) hash)
+        .toArray();
+  }
+
+  /** An address must not repeat, because the padding never does. */
+  private static long[] padAddresses(Collection<Long> addresses, int count, RandomSource random) {
+    long[] padded = new long[count];
+    ByteBuffer.wrap(random.nextBytes(count * Long.BYTES)).asLongBuffer().get(padded);
+    long[] distinct =
+        addresses.stream().distinct().limit(count).mapToLong(Long::longValue).toArray();
+    System.arraycopy(distinct, 0, padded, 0, distinct.length);
+    return padded;
+  }
+}

@@ -1,0 +1,291 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.channel.direct.DirectExchange;
+import org.driftpost.core.channel.wire.DirectRecords;
+import org.driftpost.core.channel.wire.DirectSummary;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Packet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Direct delivery between contacts that have more pending channels than an offer has entries. */
+class BusyDirectDeliveryTest extends GroupFixture {
+  private static final int OTHER_COUNT = 399;
+
+  private final Random random = new Random(1);
+
+  @ParameterizedTest
+  @ValueSource(longs = {2700, 25_000, 1_000_000})
+  void oneRoundDeliversTheLongestMessageInBothDirections(long bytesPerSecond) {
+    bob = addContact("bob");
+    String text = "x".repeat(230);
+    alice.send("bob", text);
+    bob.send("alice", text);
+    addPendingChannels(alice, OTHER_COUNT);
+    addPendingChannels(bob, OTHER_COUNT);
+
+    runRounds(bytesPerSecond, 1);
+
+    assertThat(bob.receiveTexts()).containsExactly(text);
+    assertThat(alice.receiveTexts()).containsExactly(text);
+    assertThat(alice.getOutboxStates()).startsWith(State.DELIVERED);
+    assertThat(bob.getOutboxStates()).startsWith(State.DELIVERED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2700, 25_000, 1_000_000})
+  void handshakeCompletesAmongConnectingChannels(long bytesPerSecond) {
+    acceptInvitation();
+    alice.send("bob", "hello");
+    addConnectingChannels(alice, OTHER_COUNT);
+
+    runRounds(bytesPerSecond, MAX_ROUND_TRIPS);
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+    assertThat(alice.getContact("bob").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2700, 25_000, 1_000_000})
+  void restoredNodeRecoversWithTheContactThatItMeets(long bytesPerSecond) {
+    bob = addContact("bob");
+    addPendingChannels(alice, OTHER_COUNT);
+    restore(alice, alice.storage);
+
+    runRounds(bytesPerSecond, MAX_ROUND_TRIPS);
+
+    assertThat(alice.getContact("bob").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+
+  @Test
+  void receiptOfAFetchedMessageArrives() {
+    bob = addContact("bob");
+    alice.send("bob", "hello");
+    bob.fetch(alice.takeEnvelopes());
+    addPendingChannels(alice, OTHER_COUNT);
+    addPendingChannels(bob, OTHER_COUNT);
+
+    runRounds(2700, 1);
+
+    assertThat(alice.getOutboxStates()).startsWith(State.DELIVERED);
+    assertThat(bob.deliveredIds).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 2700", "true, 1000000", "false, 2700", "false, 1000000"})
+  void groupMessageArrives(boolean announceOnly, long bytesPerSecond) {
+    bob = addContact("bob");
+    addContact("carol");
+    createGroup(announceOnly, "bob", "carol");
+    alice.send("group", "hello");
+    addPendingChannels(alice, OTHER_COUNT - 2);
+    addPendingChannels(bob, OTHER_COUNT - 2);
+
+    runRounds(bytesPerSecond, 2);
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void memberWithSixConnectingContactsGetsAListMessage(boolean hasSummaries) {
+    bob = addContact("bob");
+    addContact("carol");
+    createGroup(true, "bob", "carol");
+    alice.send("group", "hello");
+    addConnectingChannels(bob, 6);
+
+    runRound(hasSummaries);
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void peerWithoutSummariesIsRecognizedByItsOffer() {
+    bob = addContact("bob");
+    alice.send("bob", "to bob");
+    addPendingChannels(alice, OTHER_COUNT);
+    bob.send("alice", "to alice");
+
+    runRound(false);
+
+    assertThat(bob.receiveTexts()).containsExactly("to bob");
+  }
+
+  @Test
+  void peerWithoutSummariesGetsThreeOffers() {
+    bob = addContact("bob");
+    addPendingChannels(alice, 20);
+    for (int round = 0; round < 5; round++) {
+      alice.send("bob", "hello");
+      addPendingChannels(alice, 3);
+
+      runRound(false);
+
+      assertThat(bob.receiveTexts()).containsExactly("hello");
+    }
+  }
+
+  @Test
+  void contactRemovedAfterTheSummaryIsSentNothing() {
+    bob = addContact("bob");
+    alice.send("bob", "hello");
+    addPendingChannels(alice, OTHER_COUNT);
+    DirectExchange sender = alice.endpoint.startDirectExchange(new byte[1], new byte[2], 2700);
+    DirectExchange receiver = bob.endpoint.startDirectExchange(new byte[2], new byte[1], 2700);
+    transferSlot(sender, receiver, true);
+
+    alice.getMessenger().removeContact("bob");
+    finishRound(receiver, sender, true);
+
+    assertThat(bob.deliveredIds).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 400, 600})
+  void recordsToANonContactHaveFixedCountsAndUnrelatedValues(int channelCount) {
+    addPendingChannels(alice, channelCount);
+    Set<Integer> entries = new HashSet<>();
+    Set<Integer> previousValues = new HashSet<>();
+
+    for (int round = 0; round < 10; round++) {
+      List<byte[]> slots = TestEndpoint.exchangeDirectly(alice, bob);
+      List<ByteBuffer> records = new ArrayList<>();
+      for (int index = 0; index < slots.size(); index += 2) {
+        records.addAll(splitRecords(slots.get(index)));
+      }
+
+      assertThat(records)
+          .map(ByteBuffer::get)
+          .containsExactly(DirectRecords.OFFER, DirectRecords.SUMMARY, DirectRecords.REQUEST);
+      List<Integer> values = Arrays.stream(DirectSummary.decode(records.get(1))).boxed().toList();
+      assertThat(values).hasSize(DirectSummary.VALUE_COUNT);
+      // Independent sets of 416 16-bit values share 2.6 on average.
+      previousValues.retainAll(values);
+      assertThat(previousValues).hasSizeLessThan(15);
+      previousValues = new HashSet<>(values);
+      for (ByteBuffer record : List.of(records.get(0), records.get(2))) {
+        while (record.hasRemaining()) {
+          entries.add(record.getInt());
+        }
+      }
+    }
+
+    assertThat(entries)
+        .hasSize(10 * (DirectRecords.OFFER_ENTRY_COUNT + DirectSummary.REQUEST_ENTRY_COUNT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void randomCutsAndRestartsLoseAndRepeatNothing(int seed) {
+    random.setSeed(seed * 0x9E3779B97F4A7C15L);
+    acceptInvitation();
+    List<TestEndpoint> sides = List.of(alice, bob);
+    List<List<String>> expectedTexts = List.of(new ArrayList<>(), new ArrayList<>());
+    for (int step = 0; step < 12; step++) {
+      int side = random.nextInt(2);
+      String text = step + "x".repeat(random.nextInt(220));
+      sides.get(side).send(side == 0 ? "bob" : "alice", text);
+      expectedTexts.get(1 - side).add(text);
+      addPendingChannels(sides.get(side), 20);
+      addConnectingChannels(sides.get(side), 10);
+      clock.advanceSeconds(random.nextInt(Packet.MAX_LEAD_SECONDS));
+      setRate(List.of(2700, 25_000, 1_000_000).get(random.nextInt(3)));
+      TestEndpoint.exchangeDirectly(alice, bob, random.nextInt(9));
+      if (random.nextBoolean()) {
+        sides.get(random.nextInt(2)).restart();
+      }
+    }
+
+    runRounds(1_000_000, 2);
+
+    assertThat(alice.receiveTexts()).containsExactlyInAnyOrderElementsOf(expectedTexts.get(0));
+    assertThat(bob.receiveTexts()).containsExactlyInAnyOrderElementsOf(expectedTexts.get(1));
+  }
+
+  private void addPendingChannels(TestEndpoint endpoint, int count) {
+    for (int index = 0; index < count; index++) {
+      byte[] secret = new byte[32];
+      random.nextBytes(secret);
+      String name = "absent " + random.nextLong();
+      endpoint.getMessenger().importChannel(name, secret, true, 0);
+      endpoint.send(name, "pending");
+    }
+  }
+
+  private void addConnectingChannels(TestEndpoint endpoint, int count) {
+    for (int index = 0; index < count; index++) {
+      TestEndpoint absent = new TestEndpoint(clock, NETWORK, random.nextLong());
+      endpoint
+          .getMessenger()
+          .acceptInvitation(
+              "absent " + random.nextLong(), absent.getMessenger().createInvitation("holder"));
+    }
+  }
+
+  private void setRate(long bytesPerSecond) {
+    alice.bytesPerSecond = bytesPerSecond;
+    bob.bytesPerSecond = bytesPerSecond;
+  }
+
+  private void runRounds(long bytesPerSecond, int roundCount) {
+    setRate(bytesPerSecond);
+    IntStream.range(0, roundCount).forEach(round -> TestEndpoint.exchangeDirectly(alice, bob));
+  }
+
+  /** Runs a fast round. Release 0.3.0 neither sends nor reads summaries. */
+  private void runRound(boolean hasSummaries) {
+    DirectExchange first = alice.endpoint.startDirectExchange(new byte[1], new byte[2], 1_000_000);
+    DirectExchange second = bob.endpoint.startDirectExchange(new byte[2], new byte[1], 1_000_000);
+    finishRound(first, second, hasSummaries);
+  }
+
+  private static void finishRound(
+      DirectExchange first, DirectExchange second, boolean hasSummaries) {
+    for (boolean isActive = true; isActive; ) {
+      isActive = transferSlot(first, second, hasSummaries);
+      isActive |= transferSlot(second, first, hasSummaries);
+    }
+  }
+
+  /** Returns false if {@code sender} has no slot. */
+  private static boolean transferSlot(
+      DirectExchange sender, DirectExchange receiver, boolean hasSummaries) {
+    byte[] slot = sender.pollRecord();
+    if (slot == null) {
+      return false;
+    }
+    ByteBuffer output = ByteBuffer.allocate(slot.length);
+    for (ByteBuffer record : splitRecords(slot)) {
+      if (hasSummaries || record.get(0) != DirectRecords.SUMMARY) {
+        output.putShort((short) record.remaining()).put(record);
+      }
+    }
+    byte[] filtered = Fields.toArray(output);
+    receiver.handleRecord(filtered, 0, filtered.length);
+    return true;
+  }
+
+  private static List<ByteBuffer> splitRecords(byte[] slot) {
+    ByteBuffer input = ByteBuffer.wrap(slot);
+    List<ByteBuffer> records = new ArrayList<>();
+    for (ByteBuffer record; (record = DirectRecords.getFramed(input)) != null; ) {
+      records.add(record);
+    }
+    return records;
+  }
+}
