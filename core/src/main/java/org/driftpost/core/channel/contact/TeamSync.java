@@ -167,6 +167,7 @@ public record TeamSync(
     }
     int previousDigest = team.computeDigest();
     boolean hadOwnEntry = team.findMember(GroupMember::isSelf) != null;
+    boolean wasActive = team.isActive();
     if (mayBeOfLaterMember(team, entry)) {
       expectFurtherEntry(team, sender);
     }
@@ -183,6 +184,14 @@ public record TeamSync(
         && team.computeDigest() != previousDigest
         && mayCreatorLack(team, entry, sender)) {
       notices.repeat(team, creator, HEADER);
+    }
+    if (creator != null
+        && hadOwnEntry
+        && !wasActive
+        && team.isActive()
+        && !team.isRosterComplete()) {
+      // The membership's end stopped the inventories that correct the expected entry count.
+      notices.repeat(team, creator, INVENTORY);
     }
   }
 
