@@ -101,8 +101,10 @@ class AddressWindowTest extends GroupFixture {
     alice.send("bob", "hello");
     List<byte[]> envelopes = alice.meetCarrier();
 
-    bob.fetch(envelopes);
-    bob.fetch(envelopes);
+    // The marker's address is in about every fourth request, from a random start.
+    for (int request = 0; request < 5; request++) {
+      bob.fetch(envelopes);
+    }
 
     assertThat(bob.receiveTexts()).containsExactly("hello");
   }
