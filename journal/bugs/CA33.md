@@ -16,7 +16,7 @@ Release 0.3.0 ignores both records, and gets two more offers in the request's sp
 - An idle node that offers its contacts in place of padding costs nothing, but fails if both have many contacts.
 
 **Cost:** Each side sends 639 more bytes in a round: 1,135 against 496 on a slow link, 1,878 against 1,239 on a medium one, and 14,936 against 14,451 on the fastest.
-In `DeliveryRegressionTest` (means of 11 seeds) the radio airtime rose from 452 to 509 s a day, or 13%. Delivery within 24 h stayed at 0.64, and between districts at 0.74; within a district it went from 0.916 to 0.909.
+In `DeliveryRegressionTest` (means of 11 seeds) the radio airtime rose from 452 to 509 s a day, or 13%. Delivery within 24 h stayed at 0.64. Between districts it went from 0.741 to 0.733, and within one from 0.916 to 0.909; one run varies by up to 0.028.
 The round timer counts the added bytes, so rounds under a duty cycle or a gateway's cap are further apart.
 A node hashes its expected direct addresses once more in each round. With far more than 400 contacts, its chance matches exceed the request's 25 entries, and take turns.
 A sender of 0.3.0 still offers 12 entries, and nothing that a receiver sends changes that. A recipient of 0.3.0 with nothing pending is found among 36.
