@@ -27,8 +27,11 @@ final class MergedCopies {
     /** The segment count in the last commit marker, or 0 without one. */
     int segmentCount;
 
-    /** The watermarks at which a commit in this segment ends. */
-    final List<Long> watermarkEnds = new ArrayList<>();
+    /** The elements of {@code candidateEnds} at which a commit in this segment ends. */
+    final List<Long> matchedEnds = new ArrayList<>();
+
+    /** Whether a commit in this segment ends at one of the watermarks. */
+    boolean hasWatermark;
 
     /** Whether a retire entry has a range, which releases up to 0.3.0 did not write. */
     boolean hasRangeEntry;
@@ -43,10 +46,6 @@ final class MergedCopies {
       this.segment = segment;
     }
 
-    boolean hasWatermark() {
-      return !watermarkEnds.isEmpty();
-    }
-
     List<RetiredRange> getCommittedRanges() {
       return retiredRanges.subList(0, committedRangeCount);
     }
@@ -56,9 +55,14 @@ final class MergedCopies {
   private final CopyWatermarks copies;
   private final List<Summary> summaries = new ArrayList<>();
 
+  /** The commit ends that may belong to the last copy, in order of preference. */
+  private final List<Long> candidateEnds;
+
   MergedCopies(SegmentTable segments) throws IOException {
     this.segments = segments;
     copies = segments.storage.readCopyWatermarks();
+    candidateEnds = new ArrayList<>(copies.preferredEnds());
+    candidateEnds.add(copies.lastCopyEnd());
     byte[] buffer = new byte[0];
     for (Segment segment : segments.getAll()) {
       buffer = segments.readSegment(segment, buffer);
@@ -83,7 +87,7 @@ final class MergedCopies {
   /** Returns the last copy's segments, if that is whole but for end markers in bad sectors. */
   private @Nullable List<Summary> findDamagedLastCopy(List<Summary> heads) {
     for (Summary head : heads) {
-      if (head.watermarkEnds.contains(copies.lastCopyEnd()) && !head.hasEndMarker) {
+      if (head.matchedEnds.contains(copies.lastCopyEnd()) && !head.hasEndMarker) {
         List<Summary> members = listMembers(head, true);
         if (!isBeyondWatermarks(heads)
             && isWhole(members, true)
@@ -98,7 +102,7 @@ final class MergedCopies {
   /** Only its watermark proves that a later state was written before the last copy. */
   private static boolean supersedesLaterHeads(Summary lastCopy, List<Summary> heads) {
     return heads.subList(heads.indexOf(lastCopy) + 1, heads.size()).stream()
-        .allMatch(head -> head.hasWatermark() || head.hasEndMarker);
+        .allMatch(head -> head.hasWatermark || head.hasEndMarker);
   }
 
   /** Keeps the newest state if it is whole and undamaged. Returns whether that deleted a file. */
@@ -117,10 +121,10 @@ final class MergedCopies {
   private @Nullable Summary selectHead(List<Summary> heads) throws IOException {
     Summary newest = heads.get(heads.size() - 1);
     boolean isBeyondWatermarks = isBeyondWatermarks(heads);
-    for (long commitEnd : List.of(copies.ownEnd(), copies.lastCopyEnd())) {
+    for (long commitEnd : candidateEnds) {
       Summary lastCopy = findHead(heads, commitEnd);
       if (lastCopy != null
-          && !isBeyondWatermarks
+          && (lastCopy == newest || !isBeyondWatermarks)
           && isWhole(listMembers(lastCopy), !lastCopy.hasEndMarker)
           && supersedesLaterHeads(lastCopy, heads)) {
         return lastCopy;
@@ -132,7 +136,7 @@ final class MergedCopies {
       return null;
     }
     List<Summary> members = listMembers(newest);
-    if (!isWhole(members, !newest.hasEndMarker && (newest.hasWatermark() || isBeyondWatermarks))) {
+    if (!isWhole(members, !newest.hasEndMarker && (newest.hasWatermark || isBeyondWatermarks))) {
       return null;
     }
     if (!copies.diverged()) {
@@ -163,7 +167,7 @@ final class MergedCopies {
         .filter(
             head ->
                 listMembers(head).stream()
-                    .anyMatch(member -> member.watermarkEnds.contains(commitEnd)))
+                    .anyMatch(member -> member.matchedEnds.contains(commitEnd)))
         .findFirst()
         .orElse(null);
   }
@@ -220,7 +224,7 @@ final class MergedCopies {
   private String describeRefusal(List<Summary> heads) {
     List<String> wholeHeadNames = new ArrayList<>();
     for (Summary head : heads) {
-      if (isWhole(listMembers(head), head.hasWatermark() && !head.hasEndMarker)) {
+      if (isWhole(listMembers(head), head.hasWatermark && !head.hasEndMarker)) {
         wholeHeadNames.add(head.segment.name);
       }
     }
@@ -299,8 +303,9 @@ final class MergedCopies {
         case EntryFormat.END -> summary.hasEndMarker = true;
         case EntryFormat.COMMIT -> {
           long commitEnd = segment.toPosition(scanner.getEnd());
-          if (copies.commitEnds().contains(commitEnd)) {
-            summary.watermarkEnds.add(commitEnd);
+          summary.hasWatermark |= copies.commitEnds().contains(commitEnd);
+          if (candidateEnds.contains(commitEnd)) {
+            summary.matchedEnds.add(commitEnd);
           }
           summary.segmentCount = scanner.getSegmentCount();
           summary.committedRangeCount = summary.retiredRanges.size();

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -43,8 +44,14 @@ final class WatermarkFile implements Closeable {
   private static final Pattern NAME =
       Pattern.compile("((\\.watermark--?\\d+-)\\d{1,18}-\\d+-)(.*?)((?:\\.[0-9a-f-]{36})?)");
 
-  /** A watermark file. Its {@code historyId} is its name without the watermark. */
-  private record Entry(Path path, String historyId, long commitEnd) {}
+  /** Ends the content, and shows that the writer also writes a {@link HistoryFile}. */
+  private static final String HISTORY_FLAG = " history";
+
+  /**
+   * A watermark file. Its {@code historyId} is its name without the watermark. It is {@code legacy}
+   * if its writer, a release up to 0.3.0, had no history file.
+   */
+  private record Entry(Path path, String historyId, long commitEnd, boolean legacy) {}
 
   private final Path directory;
   private final boolean writable;
@@ -88,7 +95,10 @@ final class WatermarkFile implements Closeable {
       boolean comparable = hasBirthTime(recorded) == hasBirthTime(identity);
       Watermark named = parseWatermark(name.group(3));
       suffix = name.group(4);
-      Entry entry = new Entry(candidate, recorded + suffix, named.commitEnd());
+      String content = new String(PrivateFiles.readIfIntact(candidate), ISO_8859_1);
+      String text = content.split(" ", -1)[0];
+      boolean legacy = content.equals(appendChecksum(text));
+      Entry entry = new Entry(candidate, recorded + suffix, named.commitEnd(), legacy);
       entries.add(entry);
       boolean hasSameIdentity = identity.startsWith(comparable ? recorded : name.group(2));
       // A copy can get the inode number of its deleted original.
@@ -99,9 +109,7 @@ final class WatermarkFile implements Closeable {
         copies.add(entry);
       }
       mergeWatermark(named);
-      String content = new String(PrivateFiles.readIfIntact(candidate), ISO_8859_1);
-      String text = content.split(" ", -1)[0];
-      if (content.equals(appendChecksum(text))) {
+      if (content.startsWith(appendChecksum(text))) {
         mergeWatermark(parseWatermark(text));
       }
       file = candidates.size() == 1 && comparable ? candidate : null;
@@ -114,57 +122,58 @@ final class WatermarkFile implements Closeable {
             && !changeTimeMarker.isIntact();
     restored |= hasCopiedMarker || (!birthTimeRecorded && !changeTimeMarker.isIntact());
     HistoryFile.Content history = historyFile.readContent();
-    long lastCopyEnd = findLastCopyEnd(history);
-    long ownEnd = findOwnEnd(entries, history);
+    long lastCopyEnd = findLastCopyEnd(history.historyId());
+    List<Long> preferredEnds = listPreferredEnds(entries, history);
     if (restored) {
       // A tool lists the names before it copies the log, so the name's commit end is a lower bound.
       // The response to the restore covers any lost protected entry.
-      long commitEnd = ownEnd == UNKNOWN ? lastCopyEnd : Math.min(ownEnd, lastCopyEnd);
-      watermark = commitEnd < 0 ? Watermark.NONE : new Watermark(commitEnd, 0);
+      long commitEnd = preferredEnds.stream().reduce(lastCopyEnd, Math::min);
+      watermark = commitEnd == UNKNOWN ? Watermark.NONE : new Watermark(commitEnd, 0);
       file = null;
     }
     List<Long> commitEnds = entries.stream().map(Entry::commitEnd).collect(Collectors.toList());
     if (entries.size() > 1 && !copies.isEmpty()) {
       copyWatermarks =
-          new CopyWatermarks(commitEnds, ownEnd, lastCopyEnd, countHistories(entries) > 1);
+          new CopyWatermarks(commitEnds, preferredEnds, lastCopyEnd, countHistories(entries) > 1);
     } else if (hasCopiedMarker) {
-      copyWatermarks = new CopyWatermarks(commitEnds, UNKNOWN, CopyWatermarks.OLDEST, false);
+      copyWatermarks = new CopyWatermarks(commitEnds, List.of(), CopyWatermarks.OLDEST, false);
     }
   }
 
   /**
-   * Returns the end of the directory's own state, if the history file names no copied one. The last
-   * copy can be of that same state, and then leaves the own watermark file in place.
+   * The history file identifies the last copy only among those that have one, and its end is only a
+   * lower bound: it is not synced, and a tool can skip it. So it never lowers a copied watermark.
    */
-  private long findOwnEnd(List<Entry> entries, HistoryFile.Content history) {
-    long ownEnd = UNKNOWN;
-    for (Entry entry : entries) {
-      if (!entry.historyId().equals(history.historyId())) {
-        continue;
-      }
-      if (!copies.contains(entry)) {
-        ownEnd = entry.commitEnd();
-      } else if (entry.commitEnd() >= history.commitEnd()) {
-        return UNKNOWN;
-      }
+  private List<Long> listPreferredEnds(List<Entry> entries, HistoryFile.Content history) {
+    List<Long> ends = new ArrayList<>();
+    if (history.historyId().isEmpty()) {
+      return ends;
     }
-    return ownEnd;
+    // The order of a legacy state is unknown, so it is preferred if it is the most advanced.
+    entries.stream()
+        .max(Comparator.comparingLong(Entry::commitEnd))
+        .filter(entry -> entry.legacy() && entry.commitEnd() > history.commitEnd())
+        .ifPresent(entry -> ends.add(entry.commitEnd()));
+    Predicate<Entry> hasHistoryId = entry -> entry.historyId().equals(history.historyId());
+    if (copies.stream()
+        .filter(hasHistoryId)
+        .allMatch(copy -> copy.commitEnd() < history.commitEnd())) {
+      // The last copy added no watermark file: it missed that file, or it has the directory's own.
+      ends.add(history.commitEnd());
+      entries.stream()
+          .filter(entry -> hasHistoryId.test(entry) && !copies.contains(entry))
+          .forEach(own -> ends.add(own.commitEnd()));
+    }
+    return ends;
   }
 
-  /**
-   * The history file's end only contradicts a ranking: it is stale if a tool has skipped that file.
-   */
-  private long findLastCopyEnd(HistoryFile.Content history) {
+  private long findLastCopyEnd(String historyId) {
     boolean hasOneHistory = countHistories(copies) == 1;
-    long highestEnd =
-        copies.stream()
-            .filter(copy -> hasOneHistory || copy.historyId().equals(history.historyId()))
-            .map(Entry::commitEnd)
-            .max(Comparator.naturalOrder())
-            .orElse(UNKNOWN);
-    return !hasOneHistory && history.commitEnd() < highestEnd
-        ? CopyWatermarks.CONTRADICTED
-        : highestEnd;
+    return copies.stream()
+        .filter(copy -> hasOneHistory || copy.historyId().equals(historyId))
+        .map(Entry::commitEnd)
+        .max(Comparator.naturalOrder())
+        .orElse(UNKNOWN);
   }
 
   private static long countHistories(List<Entry> entries) {
@@ -224,7 +233,7 @@ final class WatermarkFile implements Closeable {
           Files.move(
               file, directory.resolve(identity + text + suffix), StandardCopyOption.ATOMIC_MOVE);
       PrivateFiles.writeFully(
-          channel, ByteBuffer.wrap(appendChecksum(text).getBytes(ISO_8859_1)), 0);
+          channel, ByteBuffer.wrap((appendChecksum(text) + HISTORY_FLAG).getBytes(ISO_8859_1)), 0);
       if (lowered) {
         channel.force(false);
         PrivateFiles.syncDirectory(directory);
