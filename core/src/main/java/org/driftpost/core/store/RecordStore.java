@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
@@ -41,6 +42,9 @@ public final class RecordStore {
   /** What {@link #canStage} leaves for the clock, the histories and the identity, in bytes. */
   private static final int SMALL_RECORDS_BYTES = 2000;
 
+  /** {@link #removeInParts} checks the disk this often for each segment that it writes. */
+  private static final int PARTS_PER_SEGMENT = 4;
+
   private final NodeListener listener;
   private final SegmentLog log;
   private final RecordIndex index;
@@ -53,6 +57,9 @@ public final class RecordStore {
   private boolean quarantinePending;
 
   private long commitCount;
+
+  /** An upper bound on what the commits since the opening have appended, in bytes. */
+  private long committedBytes;
 
   private Runnable protectedCommitHook = () -> {};
 
@@ -204,7 +211,8 @@ public final class RecordStore {
   /**
    * Returns the new record's ID. Throws {@link RefusedException} above the live limit, or if the
    * staged bodies and the committed records would not fit on disk together. An envelope or an
-   * outbox record is also refused without {@link #hasDiskSpace}.
+   * outbox record is also refused without {@link #hasDiskSpace}, the latter unless {@link
+   * #isOffsetByRemovals}.
    */
   public int insert(RecordType type, byte[] body, int offset, int length, long state) {
     log.checkNotFailed();
@@ -213,7 +221,8 @@ public final class RecordStore {
       throw new RefusedException("The store is full: it holds " + id + " records");
     }
     checkSpace(type.code, length, 0, 0);
-    if ((type == RecordType.ENVELOPE || type == RecordType.OUTBOX) && !hasDiskSpace()) {
+    if ((type == RecordType.ENVELOPE || (type == RecordType.OUTBOX && !isOffsetByRemovals(length)))
+        && !hasDiskSpace()) {
       throw new RefusedException("The disk is full");
     }
     Change change = staged.stageChange(id, type.code);
@@ -229,6 +238,11 @@ public final class RecordStore {
    */
   public boolean canStage(int recordBytes) {
     return staged.fitsInCommit((long) recordBytes + SMALL_RECORDS_BYTES);
+  }
+
+  /** Returns whether the staged changes free at least what a record of {@code bodyLength} takes. */
+  public boolean isOffsetByRemovals(int bodyLength) {
+    return getLiveBytes() + getRecordBytes(bodyLength) <= index.getChargedBytes();
   }
 
   /** Returns false if the disk is so full that what is left must be kept for removals. */
@@ -340,6 +354,7 @@ public final class RecordStore {
     log.commit(staged);
     quarantinePending = false;
     commitCount++;
+    committedBytes += staged.getMaxEntryBytes() + LogWriter.TRAILER_BYTES;
     staged = new StagedChanges(log.segments);
     listener.onCommitted();
     log.collectGarbage();
@@ -354,9 +369,31 @@ public final class RecordStore {
     // The reserve exists for this, and a failure in between would leave the bodies on disk.
     boolean hadReserve = log.deleteReserve();
     commit();
-    log.eraseDeadSecrets();
+    log.eraseDeadSecrets(true);
     if (hadReserve) {
       log.hasDiskSpace(false);
+    }
+  }
+
+  /**
+   * Calls {@code removal} for each of {@code items}. A removal appends to the log, and many would
+   * use the space that a compaction needs. So on a nearly full disk, this commits and compacts
+   * between the calls. The caller requests the erasure before, and commits the last part.
+   */
+  public <T> void removeInParts(List<T> items, Consumer<T> removal) {
+    long partStartBytes = committedBytes + staged.getMaxEntryBytes();
+    for (T item : items) {
+      int segmentBytes = budget.getSegmentBytes(index.getChargedBytes());
+      long stagedBytes = staged.getMaxEntryBytes();
+      if (committedBytes + stagedBytes - partStartBytes >= segmentBytes / PARTS_PER_SEGMENT) {
+        if (!log.hasFreeBytes(stagedBytes + 2L * segmentBytes)) {
+          commit();
+          log.eraseDeadSecrets(false);
+          log.hasDiskSpace(true);
+        }
+        partStartBytes = committedBytes + staged.getMaxEntryBytes();
+      }
+      removal.accept(item);
     }
   }
 

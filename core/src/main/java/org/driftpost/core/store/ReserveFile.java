@@ -9,6 +9,7 @@ import org.driftpost.core.platform.Storage;
  */
 final class ReserveFile {
   private static final String NAME = RecordStore.RESERVE_FILE_NAME;
+  private static final int MAX_PROBE_WRITE_BYTES = 1 << 20;
 
   private final Storage storage;
   private long sizeBytes;
@@ -39,16 +40,23 @@ final class ReserveFile {
     }
   }
 
-  /** Returns whether the disk has {@code freeBytes}. The file must be absent, and stays so. */
-  boolean hasFreeBytes(int freeBytes) throws IOException {
+  /** Returns whether the disk has {@code freeBytes} beside the file, which is deleted if not. */
+  boolean hasFreeBytes(long freeBytes) throws IOException {
+    byte[] zeros = new byte[(int) Math.min(freeBytes, MAX_PROBE_WRITE_BYTES)];
     try {
-      storage.append(NAME, new byte[freeBytes], 0, freeBytes);
-      return true;
+      for (long remaining = freeBytes; remaining > 0; remaining -= zeros.length) {
+        storage.append(NAME, zeros, 0, (int) Math.min(remaining, zeros.length));
+      }
     } catch (IOException diskIsFull) {
-      return false;
-    } finally {
       delete();
+      return false;
     }
+    if (sizeBytes == 0) {
+      delete();
+    } else {
+      storage.truncate(NAME, sizeBytes);
+    }
+    return true;
   }
 
   void delete() throws IOException {

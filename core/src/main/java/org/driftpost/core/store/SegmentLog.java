@@ -127,11 +127,28 @@ final class SegmentLog {
     return exists;
   }
 
-  void eraseDeadSecrets() {
+  /**
+   * Returns whether the disk has {@code freeBytes}, or all that the cap leaves. If not, the reserve
+   * file is deleted.
+   */
+  boolean hasFreeBytes(long freeBytes) {
+    checkNotFailed();
+    try {
+      return !segments.storage.canRunOutOfSpace()
+          || reserve.hasFreeBytes(
+              Math.max(0, Math.min(freeBytes, segments.budget.capacityBytes - getDiskBytes())));
+    } catch (IOException e) {
+      throw recordFailure(e);
+    }
+  }
+
+  void eraseDeadSecrets(boolean rotatesKey) {
     checkNotFailed();
     try {
       compactor.eraseDeadSecrets();
-      segments.storage.rotateKey();
+      if (rotatesKey) {
+        segments.storage.rotateKey();
+      }
     } catch (IOException e) {
       throw recordFailure(e);
     }

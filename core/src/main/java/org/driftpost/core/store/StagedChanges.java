@@ -87,6 +87,11 @@ final class StagedChanges {
         <= budget.liveLimitBytes + budget.commitReserveBytes;
   }
 
+  /** Returns an upper bound on {@link #getEntryBytes} in constant time. */
+  long getMaxEntryBytes() {
+    return bodyBytes + (long) changes.size() * EntryFormat.STATE_BYTES;
+  }
+
   /** Returns an upper bound on the bytes that {@link #writeTo} appends, markers aside. */
   long getEntryBytes() {
     long entryBytes = 0;

@@ -278,14 +278,14 @@ public record StoredMessenger(
     Channel channel = channels().getIncludingRemoved(contactId);
     // A long conversation takes several commits.
     identity().setDeletionPending(true);
-    outbox().entries.selectListed(channel).forEach(this::deleteSent);
+    store().removeInParts(outbox().entries.selectListed(channel), this::deleteSent);
     inbox().deleteMessages(entry -> entry.getConversation().equals(channel));
     context.drafts().saveDraft(channel, new byte[0]);
     channel.receiveOrder.hideMissingBefore(Long.MAX_VALUE);
     // A block, or a group that was left, outlives its history and needs no name.
     channel.setLabel(channel.removed ? "" : channel.name);
     channels().markChanged(channel);
-    if (store().reserveSpace(0)) {
+    if (store().reserveSpaceForDeletion()) {
       channels().save(channel);
     }
     if (channel.removed) {
@@ -301,7 +301,7 @@ public record StoredMessenger(
     List<Channel> others = new ArrayList<>(channels().getAll());
     others.addAll(channels().getRemoved());
     for (Channel other : others) {
-      if (other.introducerId == introducer.id && store().reserveSpace(0)) {
+      if (other.introducerId == introducer.id && store().reserveSpaceForDeletion()) {
         store().commitIfStagingIsFull();
         other.setIntroducer(introducer.id, "?");
         channels().save(other);
@@ -427,6 +427,7 @@ public record StoredMessenger(
     }
     clock().update();
     identity().setRetentionDays(days);
+    identity().setDeletionPending(true);
     maintenance.removeOldMessages();
     eraseDeleted();
   }

@@ -260,27 +260,22 @@ public final class Inbox {
                     || (entry.hasAnyFlag(InboxEntry.HANDED_OUT)
                         && !entry.hasAnyFlag(InboxEntry.HIDDEN))));
     List<InboxEntry> selected = selectMessages(filter.and(InboxEntry::isListed));
-    for (InboxEntry entry : selected) {
-      store.commitIfStagingIsFull();
-      delete(entry);
-    }
+    store.removeInParts(selected, this::delete);
     return !selected.isEmpty();
   }
 
   /** Stages the removal of expired deduplication entries, and of messages past the retention. */
   public void removeOld(long storedBeforeSeconds) {
     lost.removeExpired(clock.getConfirmedSeconds());
-    entries
-        .select(entry -> entry.hasAnyFlag(InboxEntry.HIDDEN) && isObsolete(entry))
-        .forEach(this::remove);
-    for (InboxEntry entry :
-        entries.select(
-            candidate ->
-                candidate.isListed() && candidate.getStoredSeconds() < storedBeforeSeconds)) {
-      store.commitIfStagingIsFull();
-      evict(entry);
-      identity.requestErasure();
-    }
+    store.removeInParts(
+        entries.select(entry -> entry.hasAnyFlag(InboxEntry.HIDDEN) && isObsolete(entry)),
+        this::remove);
+    store.removeInParts(
+        entries.select(entry -> entry.isListed() && entry.getStoredSeconds() < storedBeforeSeconds),
+        entry -> {
+          evict(entry);
+          identity.requestErasure();
+        });
   }
 
   private boolean reserveSpace(Channel channel, int bodyLength) {

@@ -487,17 +487,19 @@ public final class Outbox {
       }
     }
     long confirmedSeconds = clock.getConfirmedWallSeconds();
-    for (OutboxEntry entry : entries.select(other -> !isRetainedAt(other, confirmedSeconds))) {
-      boolean isAnsweredCancellation =
-          entry.isCancellation() && entry.hasAnyFlag(OutboxEntry.FINISHED);
-      if (entry.getStoredSeconds() < storedBeforeSeconds
-          || !(entry.isListed() || entry.isTombstone() || isAnsweredCancellation)) {
-        remove(entry);
-        identity.requestErasure();
-      } else if (entry.expirySeconds + Envelope.MAX_EXPIRY_SLACK_SECONDS < confirmedSeconds) {
-        dropTransmission(entry);
-      }
-    }
+    store.removeInParts(
+        entries.select(other -> !isRetainedAt(other, confirmedSeconds)),
+        entry -> {
+          boolean isAnsweredCancellation =
+              entry.isCancellation() && entry.hasAnyFlag(OutboxEntry.FINISHED);
+          if (entry.getStoredSeconds() < storedBeforeSeconds
+              || !(entry.isListed() || entry.isTombstone() || isAnsweredCancellation)) {
+            remove(entry);
+            identity.requestErasure();
+          } else if (entry.expirySeconds + Envelope.MAX_EXPIRY_SLACK_SECONDS < confirmedSeconds) {
+            dropTransmission(entry);
+          }
+        });
   }
 
   /** Makes the conversation's cancellations due again, because a recipient has lost data. */
@@ -540,8 +542,14 @@ public final class Outbox {
   public void deleteMessage(OutboxEntry entry) {
     boolean needsCancellation = entry.needsCancellation();
     remove(entry);
-    if (needsCancellation && store.reserveSpace(OutboxEntry.TYPICAL_OVERHEAD_BYTES)) {
-      save(entry.createTombstone(), new byte[0]);
+    if (needsCancellation) {
+      OutboxEntry tombstone = entry.createTombstone();
+      int length = Fields.encode(output -> tombstone.encode(output, new byte[0])).length;
+      if ((store.records.isOffsetByRemovals(length)
+              && store.records.canStage(RecordStore.getRecordBytes(length)))
+          || store.reserveSpace(length)) {
+        save(tombstone, new byte[0]);
+      }
     }
   }
 

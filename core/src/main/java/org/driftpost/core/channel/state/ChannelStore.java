@@ -1,6 +1,8 @@
 package org.driftpost.core.channel.state;
 
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
@@ -32,6 +34,13 @@ public final class ChannelStore {
     return carrier.reserveSpace(RecordStore.getRecordBytes(bodyLength) + CHANNEL_GROWTH_BYTES);
   }
 
+  /** As {@link #reserveSpace} for a channel that a deletion changes, also on a full disk. */
+  public boolean reserveSpaceForDeletion() {
+    return reserveSpace(0)
+        || (records.canStage(CHANNEL_GROWTH_BYTES)
+            && records.getLiveBytes() + CHANNEL_GROWTH_BYTES <= records.getLiveLimitBytes());
+  }
+
   /** As {@link #reserveSpace}, but leaves enough for receipts to arrive in a full store. */
   public void requireSpace(int bodyLength) {
     if (!records.hasDiskSpace()) {
@@ -61,6 +70,16 @@ public final class ChannelStore {
     if (!records.canStage(2 * CHANNEL_GROWTH_BYTES)) {
       records.commit();
     }
+  }
+
+  /** Splits a removal of many records into commits that fit in a full store or on a full disk. */
+  public <T> void removeInParts(List<T> items, Consumer<T> removal) {
+    records.removeInParts(
+        items,
+        item -> {
+          commitIfStagingIsFull();
+          removal.accept(item);
+        });
   }
 
   /** Commits, then erases every replaced or removed body from the disk. */
