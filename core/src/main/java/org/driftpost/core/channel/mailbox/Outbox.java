@@ -5,6 +5,7 @@ import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,6 +47,9 @@ public final class Outbox {
 
   /** A full outbox frees one part in this many at once, so that scans are rare. */
   private static final int FREED_QUOTA_DIVISOR = 16;
+
+  /** Repeated cancellation notices, which a full outbox retains, take one part in this many. */
+  private static final int CANCELLATION_QUOTA_DIVISOR = 8;
 
   private final ChannelStore store;
   private final NodeClock clock;
@@ -519,12 +523,37 @@ public final class Outbox {
     }
     cancellationScanSeconds = nowSeconds;
     List<OutboxEntry> due = entries.select(OutboxEntry::needsCancellation);
+    Map<Channel, Integer> pendingCounts = new HashMap<>();
     for (OutboxEntry notice : entries.select(OutboxEntry::isCancellation)) {
       if (notice.hasAnyFlag(OutboxEntry.FINISHED) || notice.isPending(nowSeconds)) {
         due.removeIf(notice::cancels);
       }
+      if (notice.isPending(nowSeconds)) {
+        pendingCounts.merge(notice.channel, 1, Integer::sum);
+      }
     }
-    return due;
+    return limitCancellations(due, pendingCounts);
+  }
+
+  /**
+   * Returns the oldest of {@code due} that fit beside each channel's {@code pendingCounts}. The
+   * channels have equal shares, so that an unreachable contact delays no other.
+   */
+  private List<OutboxEntry> limitCancellations(
+      List<OutboxEntry> due, Map<Channel, Integer> pendingCounts) {
+    due.forEach(entry -> pendingCounts.putIfAbsent(entry.channel, 0));
+    long totalCount =
+        getQuotaBytes()
+            / CANCELLATION_QUOTA_DIVISOR
+            / RecordStore.getRecordBytes(OutboxEntry.TYPICAL_OVERHEAD_BYTES);
+    List<OutboxEntry> selected = new ArrayList<>();
+    for (OutboxEntry entry : due) {
+      long maxCount = Math.max(1, totalCount / pendingCounts.size());
+      if (pendingCounts.merge(entry.channel, 1, Integer::sum) <= maxCount) {
+        selected.add(entry);
+      }
+    }
+    return selected;
   }
 
   public void remove(OutboxEntry entry) {
