@@ -9,6 +9,6 @@
 **Fix:** At a relay, a link whose upload is complete no longer counts toward the 32 encounters; 256 such links may stay, which covers a subnet. A
 relay cannot tell a returning phone from a new one, so a smaller upload or a back-off at a full table would have hit every passing carrier too.
 
-**Cost:** A relay may have 288 open links. Beyond that, phones replace each other again.
+**Cost:** A relay may have 288 open links. Beyond that, phones replace each other again. For phones that also reach each other, see [CA36](CA36.md).
 
 **Test:** `EncounterFaultTest.idleCrowdStaysConnectedToARelayAndShutsOutNobody`.

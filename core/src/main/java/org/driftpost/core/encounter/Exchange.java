@@ -26,6 +26,9 @@ final class Exchange implements Link.Handler {
   /** Bounds the answers that wait for a peer that does not read them. */
   private static final int MAX_CONTROL_RECORD_COUNT = 1024;
 
+  /** The interval at which a suspended link with a due round requests a slot. */
+  private static final long SLOT_RETRY_MILLIS = 250;
+
   private final EncounterHost host;
   private final NodeParts node;
   private final Clock linkClock;
@@ -43,7 +46,7 @@ final class Exchange implements Link.Handler {
   /** Set from this side's hello until the peer's. */
   private @Nullable LinkProof pendingProof;
 
-  /** The peer's hello for the next round, while the owner's limit delays the answer. */
+  /** The peer's hello for the next round, while the owner's limit or a slot delays the answer. */
   private @Nullable Hello delayedHello;
 
   private int roundNumber = -1;
@@ -56,6 +59,9 @@ final class Exchange implements Link.Handler {
   private boolean lapsed;
   private boolean peerMayClose;
   private boolean mayAnnounceClose;
+  private boolean suspended;
+  private long slotRetryMillis = Long.MIN_VALUE;
+  private long lastRecordMillis;
 
   Exchange(EncounterHost host, NodeParts node, Clock linkClock, LinkProperties link) {
     this.host = host;
@@ -64,6 +70,7 @@ final class Exchange implements Link.Handler {
     this.link = link;
     listener = node.platform().listener();
     timer = new RoundTimer(link);
+    lastRecordMillis = linkClock.getMonotonicMillis();
   }
 
   @Override
@@ -98,18 +105,56 @@ final class Exchange implements Link.Handler {
 
   /** Returns when the next round is due, or {@link Long#MAX_VALUE} while this one is running. */
   long getRoundDeadlineMillis() {
-    boolean finished =
-        drained
-            && pendingProof == null
-            && endSent
-            && endReceived
-            && !getSession().giver().hasOpenBatch();
+    return Math.max(getRoundDueMillis(), needsSlot() ? slotRetryMillis : Long.MIN_VALUE);
+  }
+
+  private long getRoundDueMillis() {
+    boolean finished = isRoundFinished() && pendingProof == null;
     if (!finished && delayedHello == null) {
       return Long.MAX_VALUE;
     }
     return isPaused()
         ? timer.getExhaustedDeadlineMillis()
         : timer.getDeadlineMillis(hasChanged() || delayedHello != null);
+  }
+
+  /** Returns whether both sides have ended the last round for which both sent a hello. */
+  boolean isRoundFinished() {
+    return drained && endSent && endReceived && !getSession().giver().hasOpenBatch();
+  }
+
+  /** Gives up the link's slot in the node's table, and the memory of its finished round. */
+  void suspend() {
+    suspended = true;
+    if (round instanceof PhoneRound phoneRound) {
+      phoneRound.releaseLists();
+    }
+  }
+
+  void resume() {
+    suspended = false;
+  }
+
+  boolean isSuspended() {
+    return suspended;
+  }
+
+  /** Only phone rounds need a slot: a relay must not see other links in the times of its rounds. */
+  boolean needsSlot() {
+    return suspended && hasProvedPeer();
+  }
+
+  boolean isAwaitingSlot() {
+    return needsSlot() && getRoundDueMillis() <= linkClock.getMonotonicMillis();
+  }
+
+  void scheduleSlotRetry() {
+    slotRetryMillis = linkClock.getMonotonicMillis() + SLOT_RETRY_MILLIS;
+  }
+
+  /** Returns the time since the peer's last record, or without one since the link's start. */
+  long getSilenceMillis() {
+    return linkClock.getMonotonicMillis() - lastRecordMillis;
   }
 
   /** Returns whether the owner's daily limit is used up, and the owner has written nothing new. */
@@ -151,6 +196,7 @@ final class Exchange implements Link.Handler {
   public void handleRecord(byte[] buffer, int offset, int length) {
     listener.onRecord(getSession().handshakeHash(), false, buffer, offset, length);
     drained = false;
+    lastRecordMillis = linkClock.getMonotonicMillis();
     if (controlRecords.size() > MAX_CONTROL_RECORD_COUNT) {
       throw new MalformedDataException(
           "the peer leaves " + controlRecords.size() + " records unread");
@@ -208,7 +254,7 @@ final class Exchange implements Link.Handler {
     if (delayedHello != null) {
       throw new MalformedDataException("hello before the answer to the previous one");
     }
-    if (pendingProof == null && isPaused()) {
+    if (pendingProof == null && (isPaused() || needsSlot())) {
       delayedHello = hello;
       return;
     }
@@ -229,6 +275,8 @@ final class Exchange implements Link.Handler {
     }
     mayAnnounceClose = !Policies.isBlindRelay(node.network(), hello.role());
     round = lapsed ? Round.EMPTY : createRound(proof, hello);
+    // The peer's records follow its hello, so a round that this side has offered cannot wait.
+    suspended &= !hasProvedPeer();
     pendingProof = null;
     endSent = false;
     endReceived = false;

@@ -30,6 +30,9 @@ public final class LinkEncounter implements Encounter {
   /** Set while the encounter has no slot in the node's table. */
   private @Nullable BooleanSupplier slotRequest;
 
+  /** Makes the node's table assign slots to the suspended encounters that await one. */
+  private Runnable resumeRequest = () -> {};
+
   /** {@code clock} times the link and its rounds. */
   public LinkEncounter(
       EncounterHost host,
@@ -97,12 +100,20 @@ public final class LinkEncounter implements Encounter {
   public void handleTimeout() {
     runStep(
         () -> {
-          if (clock.getMonotonicMillis() >= getRoundDeadlineMillis()) {
+          if (clock.getMonotonicMillis() >= getRoundDeadlineMillis() && tryAcquireSlot()) {
             exchange.startRound();
           }
           link.handleTimeout();
           return true;
         });
+  }
+
+  private boolean tryAcquireSlot() {
+    if (exchange.needsSlot()) {
+      exchange.scheduleSlotRetry();
+      resumeRequest.run();
+    }
+    return !exchange.needsSlot();
   }
 
   /** Returns the result of {@code step}; false if already closed, or on a protocol error. */
@@ -131,6 +142,31 @@ public final class LinkEncounter implements Encounter {
     slotRequest = request;
   }
 
+  void setResumeRequest(Runnable request) {
+    resumeRequest = request;
+  }
+
+  /** Returns whether the link is between two rounds, and so can stay open without a slot. */
+  boolean canSuspend() {
+    return isIdle() && exchange.isRoundFinished();
+  }
+
+  void suspend() {
+    exchange.suspend();
+  }
+
+  void resume() {
+    exchange.resume();
+  }
+
+  boolean isAwaitingSlot() {
+    return !isClosed() && exchange.isAwaitingSlot();
+  }
+
+  long getSilenceMillis() {
+    return exchange.getSilenceMillis();
+  }
+
   private boolean isSlotRefused() {
     BooleanSupplier request = slotRequest;
     if (request == null || !link.isEstablished()) {
@@ -144,9 +180,11 @@ public final class LinkEncounter implements Encounter {
     return link.isEstablished();
   }
 
-  /** Returns whether the peer is a gateway, or a phone whose upload this relay has had. */
+  /** Returns whether the link needs no slot: suspended, with a gateway, or after its upload. */
   boolean isPersistent() {
-    return (properties.isGateway() && link.isEstablished()) || exchange.hasUpload();
+    return exchange.isSuspended()
+        || (properties.isGateway() && link.isEstablished())
+        || exchange.hasUpload();
   }
 
   /** Returns whether the peer has proved that it is a phone. */

@@ -34,6 +34,7 @@ final class PhoneRound implements Round {
   private OfferMode peerMode = OfferMode.UNSALTED;
   private @Nullable Claim ownClaim;
   private @Nullable Round exchange;
+  private boolean released;
 
   PhoneRound(
       LinkSession session, int number, LinkProof proof, LinkClass provedClass, Role peerRole) {
@@ -67,7 +68,7 @@ final class PhoneRound implements Round {
       exchange.handleRecord(kind, body);
     } else if (kind == RecordKind.BATCH) {
       // Answers match batches by order, so none may be skipped.
-      throw new MalformedDataException("batch before the claim");
+      throw new MalformedDataException("batch before the claim, or after the end");
     }
   }
 
@@ -102,7 +103,7 @@ final class PhoneRound implements Round {
   }
 
   private void handleClaim(Claim peerClaim) {
-    if (ownClaim == null || exchange != null) {
+    if (ownClaim == null || exchange != null || released) {
       throw new MalformedDataException("a claim must follow the signature, once in a round");
     }
     if (session.link().isGateway()
@@ -137,6 +138,12 @@ final class PhoneRound implements Round {
   @Override
   public byte @Nullable [] pollBulk() {
     return exchange == null ? null : exchange.pollBulk();
+  }
+
+  /** Frees the lists of a finished round. The next round repeats a late request or reply. */
+  void releaseLists() {
+    exchange = null;
+    released = true;
   }
 
   boolean isPeerTrusted() {

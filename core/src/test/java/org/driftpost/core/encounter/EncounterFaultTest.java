@@ -50,13 +50,25 @@ class EncounterFaultTest {
     for (int i = 0; i < Node.MAX_ENCOUNTER_COUNT; i++) {
       new ScriptedUploader(network, 0, Collections.emptyIterator()).connect(relay).runFor(1, true);
     }
-    assertThat(relay.node.startEncounter(TestLink.WIFI)).isNull();
-
-    network.clock.advanceSeconds(30);
     byte[] beacon = network.addPhone(0).node.createBeacon();
 
     assertThat(relay.node.acceptEncounter(TestLink.WIFI, beacon, beacon.length)).isNotNull();
-    assertThat(relay.node.getStatus().encounterCount()).isEqualTo(Node.MAX_ENCOUNTER_COUNT);
+    assertThat(relay.node.getStatus().encounterCount()).isEqualTo(Node.MAX_ENCOUNTER_COUNT + 1);
+  }
+
+  @Test
+  void newPeerReplacesALinkOnceTheSuspendedOnesAreAtTheirLimit() {
+    TestDevice phone = network.addPhone(0);
+    TestDevice neighbor = network.addPhone(0);
+    int maxLinkCount = Node.MAX_ENCOUNTER_COUNT + 256;
+    for (int i = 0; i < maxLinkCount + 4; i++) {
+      Encounter phoneEnd = phone.node.startEncounter(TestLink.WIFI);
+      Encounter neighborEnd = neighbor.node.startEncounter(TestLink.WIFI);
+      new TestLink(network.clock, TestLink.WIFI, phoneEnd, neighborEnd).runFor(5, true);
+      neighborEnd.close();
+    }
+
+    assertThat(phone.node.getStatus().encounterCount()).isEqualTo(maxLinkCount);
   }
 
   @Test
