@@ -6,7 +6,7 @@
 
 **Cause.** `isCreatorTrusted` knew reports and replacements, but not blocks.
 
-**Fix.** A blocked creator is untrusted until the unblock, like a reported one ([K60](K60.md)).
+**Fix.** A blocked creator is untrusted until the unblock, like a reported one ([K60](K60.md)). At first its replacements were ignored too ([GR97](GR97.md)).
 
 **Cost.** A member that has removed the creator for another reason also needs `contact accept` for each new member.
 

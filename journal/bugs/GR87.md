@@ -8,6 +8,6 @@
 
 **Fix.** The replaced contact also gets the offer, whose acceptance merges the two. The refusal now says only that no phone is offered for this contact.
 
-**Cost.** None.
+**Cost.** None, since the merge keeps the session ([GR99](GR99.md)).
 
 **Test.** `StolenDeviceTest.introductionOffersANewDeviceThatIsAlreadyAContact`, `introduction_of_known_phone_offers_nothing.py`.

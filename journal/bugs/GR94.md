@@ -6,7 +6,7 @@
 
 **Cause.** The member moved to the contact with the new device, and nothing told the earlier contact.
 
-**Fix.** That contact is offered the new device, as in [GR87](GR87.md), or is held by a report if the new one is blocked. This includes a node that joins the team later, and knows the member's first device.
+**Fix.** That contact is offered the new device, as in [GR87](GR87.md), or is held by a report if the new one is blocked. This includes a node that joins the team later, and knows the member's first device. The first version caused [GR98](GR98.md) and [GR99](GR99.md).
 
 **Cost.** Until the owner decides, the earlier contact is also held in other teams.
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Alice's groups from the records of release 0.2.0. Ben has removed dawa, a member of "group".
@@ -192,6 +193,44 @@ class TeamMigrationTest extends GroupFixture {
     exchangeAll(2 * RECEIPT_HOURS);
     assertThat(describeConversation(ben, "group")).containsExactly("after the restore");
     assertThat(describeInbox(dawa)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "release 0.2.0 erased the key that a signed removal needs",
+      withExceptions = AssertionError.class)
+  void memberWhoseContactTheCreatorHadRemovedLearnsOfIt() {
+    eraseChannel(alice, "dawa");
+    exchangeAll(3);
+
+    dawa.send("group", "new");
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(getMembership(dawa)).isEqualTo(Contact.Membership.REMOVED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "release 0.2.0 kept no record of a removed group",
+      withExceptions = AssertionError.class)
+  void teamThatWasRemovedBeforeTheUpgradeShowsNoMessage() {
+    eraseChannel(dawa, "group");
+    exchangeAll(3);
+
+    alice.send("group", "new");
+    exchangeAll(3);
+
+    assertThat(describeInbox(dawa)).doesNotContain("group: new");
+  }
+
+  /** Removes a contact or a group as release 0.2.0 did: without a block or a notice. */
+  private static void eraseChannel(TestEndpoint device, String name) {
+    Channel channel = device.endpoint.channels.get(name);
+    device.endpoint.channels.remove(channel, null, null);
+    channel.group = null;
+    device.endpoint.channels.forget(channel);
+    device.store.commit();
+    device.restart();
   }
 
   private long getMessageId(String group) {

@@ -118,8 +118,8 @@ public record ContactDevices(
   }
 
   /**
-   * Asks the owner whether a blocked device, or another contact's, is that of {@code contact},
-   * because a merge cannot be undone. {@code sourceId} is the team that says so, or 0 for the
+   * Asks the owner whether a device is that of {@code contact}, if it is blocked, is another
+   * contact's, or has an untrusted source. {@code sourceId} is the team that says so, or 0 for the
    * device itself.
    */
   void offerKnownDevice(Channel contact, long sourceId, byte[] staticKey, int zone) {
@@ -149,13 +149,18 @@ public record ContactDevices(
     if (offer == null || channels().reports.findReporterId(offer.staticKey()) == 0) {
       return false;
     }
+    withdrawOffer(channel);
+    return true;
+  }
+
+  /** Turns the contact's offer into a report of its current device. The caller saves. */
+  void withdrawOffer(Channel channel) {
     if (channel.session.peerStaticKey != null) {
       // The offer also said that the current device is replaced.
       long keyHash = Fields.hash64(channel.session.peerStaticKey);
       channels().reports.addReport(keyHash, Referrals.getIntroducerId(channel));
     }
     channel.setReferral(null);
-    return true;
   }
 
   /** Saves a contact whose report or offer has changed, and withdraws its envelopes. */

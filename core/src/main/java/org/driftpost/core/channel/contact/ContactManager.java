@@ -393,10 +393,14 @@ public record ContactManager(
     }
     channel.zones.startWithZones(zones().getOwnZones());
     String name = channel.name;
-    boolean isContact = mergeContactsOf(invitation.staticKey(), channel);
+    boolean keepsSession = tryContinueSession(invitation.staticKey(), channel);
+    boolean isContact = keepsSession || mergeContactsOf(invitation.staticKey(), channel);
     if (referral.introducerId() == 0 && !name.equals(channel.name)) {
       // The device has used this contact's invitation, and so takes that name.
       channels().renameKeepingName(channel, name);
+    }
+    if (keepsSession) {
+      return;
     }
     boolean mayHaveMoved = introducer != null && mayHaveNamedFormerZone(introducer, invitation);
     // A device that still has a channel ignores its half of the introduction.
@@ -434,6 +438,24 @@ public record ContactManager(
             : invitation.firstEpoch();
     return Zones.getHome(introducer.zones.announced) != Zones.getHome(zones().getOwnZones())
         || introducer.zones.hasFormerHomeAfter(introductionEpoch);
+  }
+
+  /**
+   * Merges the contact that has a session with that device into {@code channel}, and returns false
+   * if there is none. A new handshake would need a confirmation by the device's owner.
+   */
+  private boolean tryContinueSession(byte[] staticKey, Channel channel) {
+    Channel holder = new DeviceIndex(channels()).find(staticKey);
+    if (holder == null
+        || !holder.hasDevice(staticKey)
+        || holder.hasRestriction(Kind.UNCONFIRMED)
+        || holder.session.isFirstHandshakePending()
+        || holder.session.isStopped()) {
+      return false;
+    }
+    releaseUnconfirmedDevice(holder);
+    devices.merger().mergeKeepingSession(holder, channel);
+    return true;
   }
 
   /**

@@ -13,9 +13,8 @@ import org.driftpost.core.channel.state.GroupMember;
 import org.driftpost.core.channel.state.OutboxEntry;
 
 /**
- * Makes one contact of two that have the same device. The session of the duplicate ends, and its
- * ID, names, messages and memberships pass to the primary. Every method only stages, apart from a
- * full commit.
+ * Makes one contact of two that have the same device. The duplicate's ID, names, messages and
+ * memberships pass to the primary. Every method only stages, apart from a full commit.
  */
 public record ContactMerger(ChannelContext context, Transmitter transmitter)
     implements ChannelService {
@@ -44,6 +43,29 @@ public record ContactMerger(ChannelContext context, Transmitter transmitter)
     }
   }
 
+  /**
+   * Merges {@code duplicate} into {@code primary}, which has no device, and goes on with the
+   * duplicate's session and name. The device notices no change.
+   */
+  void mergeKeepingSession(Channel duplicate, Channel primary) {
+    String name = duplicate.name;
+    for (Channel other : channels().listDuplicates(duplicate)) {
+      if (other.primaryId == duplicate.id) {
+        other.setPrimaryId(primary.id);
+        channels().save(other);
+      }
+    }
+    // The key tells which of the sent messages are for the current device.
+    primary.session.setPeerStaticKey(duplicate.session.peerStaticKey);
+    moveContent(duplicate, primary, true);
+    primary.continueSession(duplicate);
+    removeDuplicate(duplicate, primary);
+    channels().renameKeepingName(primary, name);
+    channels().save(primary);
+    channels().markerCandidates.add(primary);
+    channels().markRekeyed(primary);
+  }
+
   /** A contact whose device is unconfirmed may be another person, and stays separate. */
   private static boolean canMerge(Channel duplicate, Channel primary) {
     return duplicate.isContact()
@@ -69,8 +91,16 @@ public record ContactMerger(ChannelContext context, Transmitter transmitter)
 
   /** Changes no key, so both contacts still work if a crash interrupts it. */
   void moveContent(Channel duplicate, Channel primary) {
-    new InboxMerger(context).moveMessages(duplicate, primary);
-    moveSentMessages(duplicate, primary);
+    moveContent(duplicate, primary, false);
+  }
+
+  private void moveContent(Channel duplicate, Channel primary, boolean keepsSession) {
+    new InboxMerger(context).moveMessages(duplicate, primary, keepsSession);
+    if (keepsSession) {
+      continueSentMessages(duplicate, primary);
+    } else {
+      moveSentMessages(duplicate, primary);
+    }
     outbox().moveAcknowledgments(duplicate, primary);
     context.drafts().moveDraft(duplicate, primary);
     for (Channel channel : groups().getAll()) {
@@ -105,6 +135,16 @@ public record ContactMerger(ChannelContext context, Transmitter transmitter)
       moveEntries(conflicting, primary, false);
     }
     moveEntries(moved, primary, keepsNumbers);
+    duplicate.pendingMessages.clear();
+  }
+
+  /** The pending messages of {@code primary} follow those of the duplicate in its stream. */
+  private void continueSentMessages(Channel duplicate, Channel primary) {
+    List<OutboxEntry> renumbered = listEntries(primary);
+    renumbered.removeIf(entry -> entry.sequence == 0);
+    primary.sendOrder.copyOrder(duplicate.sendOrder);
+    moveEntries(listEntries(duplicate), primary, true);
+    moveEntries(renumbered, primary, false);
     duplicate.pendingMessages.clear();
   }
 

@@ -18,17 +18,25 @@ record InboxMerger(ChannelContext context) implements ChannelService {
       Comparator.comparingLong(InboxEntry::getWrittenSeconds)
           .thenComparingLong(InboxEntry::getListNumber);
 
-  /** The session of {@code primary} is about to end, or has had no message. */
-  void moveMessages(Channel duplicate, Channel primary) {
-    receipts().dropPending(duplicate);
+  /**
+   * The session of {@code primary} is about to end, or has had no message. That of {@code
+   * duplicate} ends unless {@code keepsSession} is set.
+   */
+  void moveMessages(Channel duplicate, Channel primary, boolean keepsSession) {
+    if (!keepsSession) {
+      receipts().dropPending(duplicate);
+    }
     ArrayDeque<InboxEntry> moved = listPrivateMessages(duplicate);
     renumberEntries(takeInterleaved(moved, listPrivateMessages(primary), duplicate), primary);
     // The latest messages keep their gaps, which messages that are in transit will fill.
-    long keyOffset =
-        moved.isEmpty()
-            ? 0
-            : primary.receiveOrder.appendOrder(
-                duplicate.receiveOrder, primary.getDeviceHash(), duplicate.getDeviceHash());
+    long keyOffset = 0;
+    if (keepsSession) {
+      keyOffset = primary.receiveOrder.continueOrder(duplicate.receiveOrder);
+    } else if (!moved.isEmpty()) {
+      keyOffset =
+          primary.receiveOrder.appendOrder(
+              duplicate.receiveOrder, primary.getDeviceHash(), duplicate.getDeviceHash());
+    }
     channels().save(primary);
     for (InboxEntry entry : listEntries(duplicate)) {
       boolean isPrivate = entry.group == null;

@@ -84,7 +84,7 @@ record ReusedDevices(ChannelContext context) implements ChannelService {
     return (Fields.hash64(staticKey) & DEVICE_MASK) | (Fields.hash64(digest) >>> Integer.SIZE);
   }
 
-  private static boolean isSameName(String first, String second) {
+  static boolean isSameName(String first, String second) {
     return computeNameKey(first).equals(computeNameKey(second));
   }
 

@@ -36,6 +36,9 @@ public record TeamContacts(
     if (!tryBlockRemovedContacts(channel, index)) {
       return;
     }
+    if (isAccepted(channel)) {
+      withdrawOutdatedOffers(channel);
+    }
     for (GroupMember member : team.members) {
       member.untrusted &= !isTrusted;
       RosterEntry entry = member.getEntry();
@@ -109,11 +112,17 @@ public record TeamContacts(
   /** Returns false if a thief may sign: the creator's device is reported, replaced or blocked. */
   static boolean isCreatorTrusted(Channels channels, Group team, DeviceIndex index) {
     Channel creator = index.find(team.creatorKey);
-    return team.isOwned()
-        || (channels.reports.findReporterId(team.creatorKey) == 0
-            && (creator == null
-                || creator.hasDevice(team.creatorKey)
-                || !(creator.removed || ContactDevices.wasReplaced(creator, team.creatorKey))));
+    return !isCreatorReplaced(channels, team, index)
+        && (team.isOwned() || creator == null || !creator.removed);
+  }
+
+  private static boolean isCreatorReplaced(Channels channels, Group team, DeviceIndex index) {
+    Channel creator = index.find(team.creatorKey);
+    return !team.isOwned()
+        && (channels.reports.findReporterId(team.creatorKey) != 0
+            || (creator != null
+                && !creator.hasDevice(team.creatorKey)
+                && ContactDevices.wasReplaced(creator, team.creatorKey)));
   }
 
   /** Declines the contacts that only this team has offered. */
@@ -184,19 +193,23 @@ public record TeamContacts(
         devices.updateBlock(contact, channel.id, entry.staticKey(), entry.zone(), name);
       }
     } else if (entry.isActive()
-        && !member.matches(contact)
         && isAccepted(channel)
-        && isCreatorTrusted(channels(), team, index)) {
-      switchDevice(channel, member, contact, isNewDevice);
-      index.addCurrent(contact);
+        && hasReplacedDevice(member, contact, isNewDevice)) {
+      if (isCreatorTrusted(channels(), team, index)) {
+        switchDevice(channel, entry, contact);
+        index.addCurrent(contact);
+      } else {
+        holdContact(channel, member, contact, index);
+      }
+    }
+    Channel former = contact == null ? null : findFormerContact(member, contact, index);
+    if (former != null && isAccepted(channel)) {
+      holdContact(channel, member, former, index);
+    } else if (former != null) {
+      // The member moves once the team is accepted, and may hold that contact.
+      contact = former;
     }
     if (contact != null) {
-      if (member.contactId != contact.id
-          && entry.isActive()
-          && team.isActive()
-          && isCreatorTrusted(channels(), team, index)) {
-        holdFormerContact(channel, member, contact, index);
-      }
       // The owner has accepted that contact for its own sake, and not as this member's new device.
       member.untrusted |=
           previous != null
@@ -212,27 +225,77 @@ public record TeamContacts(
     }
   }
 
-  /** Holds the contact with the member's replaced device, if the new one is {@code holder}'s. */
-  private void holdFormerContact(
-      Channel channel, GroupMember member, Channel holder, DeviceIndex index) {
+  /** Returns the contact with the member's replaced device, if the new one is {@code holder}'s. */
+  private @Nullable Channel findFormerContact(
+      GroupMember member, Channel holder, DeviceIndex index) {
     RosterEntry entry = Objects.requireNonNull(member.getEntry());
     Channel previous = channels().find(member.contactId);
     Channel former = previous != null ? previous : index.find(entry.memberId());
-    byte[] key = former == null ? null : former.session.peerStaticKey;
     if (former == null
-        || key == null
         || former.equals(holder)
         || former.isIntroduced()
-        || (member.deviceHash != hashKey(key) && entry.memberId() != Fields.hash64(key))
-        || channel.getGroup().members.stream()
-            .anyMatch(other -> other.isActive() && other.matches(former))) {
+        || !entry.isActive()
+        || !(holder.removed || member.matches(holder))
+        || !hasReplacedDevice(member, former, true)) {
+      return null;
+    }
+    // If the new device has the member's name, the first one has passed to another person.
+    return !isSamePerson(member, former) && ReusedDevices.isSameName(holder.name, entry.name())
+        ? null
+        : former;
+  }
+
+  /** A member's first device may have passed to another person, and then only the name tells. */
+  private static boolean isSamePerson(GroupMember member, Channel contact) {
+    return member.deviceHash == (int) contact.getDeviceHash()
+        || ReusedDevices.isSameName(contact.name, Objects.requireNonNull(member.getEntry()).name());
+  }
+
+  /**
+   * Holds {@code contact}, which has the member's replaced device, until the owner decides. The new
+   * device is offered only if it is that person's, as far as this node knows.
+   */
+  private void holdContact(
+      Channel channel, GroupMember member, Channel contact, DeviceIndex index) {
+    Group team = channel.getGroup();
+    RosterEntry entry = Objects.requireNonNull(member.getEntry());
+    if (contact.referral != null
+        || channels().reports.isOfferDeclined(entry.staticKey())
+        || team.members.stream().anyMatch(other -> other.isActive() && other.matches(contact))) {
       return;
     }
-    store().requireSpace(0);
-    if (member.matches(holder) && PairHandshakes.isValid(entry.staticKey(), entry.zone())) {
-      devices.offerKnownDevice(former, channel.id, entry.staticKey(), entry.zone());
-    } else if (holder.removed) {
-      devices.reportDevice(Fields.hash64(key), channel.id);
+    Channel holder = index.find(entry.staticKey());
+    if (isSamePerson(member, contact)
+        && !isCreatorReplaced(channels(), team, index)
+        && (holder == null || !holder.removed)
+        && channels().reports.findReporterId(entry.staticKey()) == 0
+        && PairHandshakes.isValid(entry.staticKey(), entry.zone())) {
+      store().requireSpace(0);
+      devices.offerKnownDevice(contact, channel.id, entry.staticKey(), entry.zone());
+    } else if (contact.reporterId == 0
+        && !channels().reports.isDeclinedSince(contact.getDeviceHash(), member.term)) {
+      store().requireSpace(0);
+      devices.reportDevice(contact.getDeviceHash(), channel.id);
+    }
+  }
+
+  /** Ends the team's offers of devices that it has since replaced. Their contacts stay held. */
+  private void withdrawOutdatedOffers(Channel channel) {
+    for (Channel contact : channels().getAll()) {
+      Invitation offer =
+          contact.isReplacementPending() && Referrals.getIntroducerId(contact) == channel.id
+              ? Referrals.findInvitation(contact)
+              : null;
+      if (offer != null
+          && channel.getGroup().members.stream()
+              .map(GroupMember::getEntry)
+              .noneMatch(
+                  entry -> entry != null && Arrays.equals(entry.staticKey(), offer.staticKey()))) {
+        store().commitIfStagingIsFull();
+        store().requireSpace(0);
+        devices.withdrawOffer(contact);
+        devices.holdContact(contact);
+      }
     }
   }
 
@@ -284,18 +347,23 @@ public record TeamContacts(
   }
 
   /**
-   * Follows the roster from a device that it had to the next, unless the owner knows a later one.
+   * Returns whether the roster has replaced the device of {@code contact}, and the owner knows no
+   * later one. The member's first device counts only if {@code includesFirstDevice}.
    */
-  private void switchDevice(
-      Channel channel, GroupMember member, Channel contact, boolean isNewDevice) {
+  private static boolean hasReplacedDevice(
+      GroupMember member, Channel contact, boolean includesFirstDevice) {
     RosterEntry entry = Objects.requireNonNull(member.getEntry());
     byte[] key = contact.session.peerStaticKey;
     // The member's deviceHash stays that of a device which the owner has declined.
-    if (key == null
-        || member.deviceHash == hashKey(entry.staticKey())
-        || !(member.deviceHash == hashKey(key)
-            || (isNewDevice && entry.memberId() == Fields.hash64(key)))
-        || !PairHandshakes.isValid(entry.staticKey(), entry.zone())) {
+    return key != null
+        && !member.matches(contact)
+        && member.deviceHash != hashKey(entry.staticKey())
+        && (member.deviceHash == hashKey(key)
+            || (includesFirstDevice && entry.memberId() == Fields.hash64(key)));
+  }
+
+  private void switchDevice(Channel channel, RosterEntry entry, Channel contact) {
+    if (!PairHandshakes.isValid(entry.staticKey(), entry.zone())) {
       return;
     }
     contacts.prepareHandshake();

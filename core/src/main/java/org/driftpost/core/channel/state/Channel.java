@@ -191,6 +191,23 @@ public final class Channel {
     source.zones = new ZoneState();
   }
 
+  /** As {@link #takeSession}, with the answers and decisions that are pending for that device. */
+  public void continueSession(Channel source) {
+    takeSession(source);
+    setIntroducer(source.introducerId, source.introducerName);
+    referral = source.referral;
+    restriction = source.restriction;
+    pendingReceipts.addAll(source.pendingReceipts);
+    source.pendingReceipts.clear();
+    recentReceipts = source.recentReceipts;
+    pendingRefusals = source.pendingRefusals;
+    setSentRefusals(source.sentRefusals, source.refusalSentSeconds);
+    futureProbeHashes = source.futureProbeHashes;
+    lastSealedSeconds = source.lastSealedSeconds;
+    delaySeconds = source.delaySeconds;
+    envelopeRate = source.envelopeRate;
+  }
+
   public void markCrossed() {
     crossed = true;
   }

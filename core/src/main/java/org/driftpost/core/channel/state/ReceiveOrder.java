@@ -44,6 +44,10 @@ public final class ReceiveOrder {
       return rank << Integer.SIZE | sequence;
     }
 
+    Stream addToRank(long rankOffset) {
+      return new Stream(id, rank + rankOffset, lastSequence);
+    }
+
     static Stream decode(ByteBuffer input) {
       return new Stream(
           Fields.getLongVarint(input), Fields.getLongVarint(input), Fields.getVarint(input));
@@ -92,7 +96,7 @@ public final class ReceiveOrder {
     long rankOffset = streams.get(0).rank();
     long keyOffset = rankOffset << Integer.SIZE;
     for (Stream stream : other.formerStreams) {
-      addFormerStream(new Stream(stream.id(), stream.rank() + rankOffset, stream.lastSequence()));
+      addFormerStream(stream.addToRank(rankOffset));
     }
     streams.set(0, new Stream(0, other.streams.get(0).rank() + rankOffset, 0));
     other
@@ -101,6 +105,28 @@ public final class ReceiveOrder {
         .forEach((firstKey, lastKey) -> putRange(firstKey + keyOffset, lastKey + keyOffset));
     if (other.firstShownKey > 0 || other.firstCompleteKey > 0 || other.cancelledKeys.length > 0) {
       firstCompleteKey = streams.get(0).getKey(0);
+    }
+    return keyOffset;
+  }
+
+  /**
+   * Goes on with the session of {@code other}, whose streams rank after all earlier ones. Returns
+   * what is added to each order key of {@code other}.
+   */
+  public long continueOrder(ReceiveOrder other) {
+    long rankOffset = streams.get(streams.size() - 1).rank();
+    long keyOffset = rankOffset << Integer.SIZE;
+    streams.clear();
+    other.streams.forEach(stream -> streams.add(stream.addToRank(rankOffset)));
+    formerStreams.clear();
+    other.formerStreams.forEach(stream -> formerStreams.add(stream.addToRank(rankOffset)));
+    deviceHash = other.deviceHash;
+    other.missing.forEach(
+        (firstKey, lastKey) -> putRange(firstKey + keyOffset, lastKey + keyOffset));
+    cancelledKeys = LongStream.of(other.cancelledKeys).map(key -> key + keyOffset).toArray();
+    firstCompleteKey = Math.max(firstCompleteKey, other.firstCompleteKey + keyOffset);
+    if (other.firstShownKey > 0) {
+      firstShownKey = other.firstShownKey + keyOffset;
     }
     return keyOffset;
   }

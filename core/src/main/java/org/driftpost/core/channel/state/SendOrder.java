@@ -70,6 +70,15 @@ public final class SendOrder {
     sessionStream = stream;
   }
 
+  /** Goes on with the session and the numbers of {@code other}. The caller saves the channel. */
+  public void copyOrder(SendOrder other) {
+    stream = other.stream;
+    lastSequence = other.lastSequence;
+    sessionStream = other.sessionStream;
+    baseStream = other.baseStream;
+    baseSequence = other.baseSequence;
+  }
+
   public boolean isFormerStream(long messageStream) {
     return messageStream < sessionStream;
   }

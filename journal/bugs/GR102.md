@@ -1,0 +1,13 @@
+# GR102: a group that was removed or declined on 0.2.0 returns after the upgrade
+
+**Found by.** An independent test of the store, by a model.
+
+**Symptom.** The group is `introduced` again, and its messages are shown. Release 0.2.0 also showed them.
+
+**Cause.** That release told nobody and kept no record, so the creator's invitation counts as a first one.
+
+**Fix.** Open; no change was tried. The node cannot tell it from a first invitation, whose messages would expire if they were held ([GR10](GR10.md)).
+
+**Cost.** The owner declines the group once more, which now tells its members.
+
+**Test.** `TeamMigrationTest.teamThatWasRemovedBeforeTheUpgradeShowsNoMessage` is expected to fail; `upgrade_delivers_removed_team.py`.

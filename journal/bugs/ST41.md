@@ -1,0 +1,13 @@
+# ST41: the upgrade from 0.2.0 drops a team member without telling it
+
+**Found by.** An independent test of the store, by a model.
+
+**Symptom.** On 0.2.0, the creator removed a member's contact. After the upgrade that member is still `active` on its own phone, and nobody gets its team messages.
+
+**Cause.** That removal erased the member's key and channel, so the creator can neither sign its removal nor give it the signature key.
+
+**Fix.** Open; no change was tried. Only another member reaches that phone, and it has no signed entry to show. It cannot refuse the messages either: a member whose channel to the creator was not open at the upgrade also lacks an entry with its key, and is admitted later ([ST10](ST10.md)).
+
+**Cost.** The messages are never `delivered`. The member must be told in person, and leave the team.
+
+**Test.** `TeamMigrationTest.memberWhoseContactTheCreatorHadRemovedLearnsOfIt` is expected to fail; `upgrade_drops_member_without_notice.py`.
