@@ -100,7 +100,7 @@ class ContactIdentityTest extends GroupFixture {
   void mergedConversationKeepsItsOrderAndIsDeletedWhole() {
     TestEndpoint newPhone = connectOfferedDevice();
     newPhone.send("cai", "delayed text");
-    newPhone.takeEnvelopes();
+    List<byte[]> delayed = newPhone.takeEnvelopes();
     newPhone.send("cai", "second text");
     exchangeAll(1);
 
@@ -108,7 +108,9 @@ class ContactIdentityTest extends GroupFixture {
     cai.restart();
     assertThat(describeConversation(cai, "ben new")).containsExactly("gap of 1", "second text");
     newPhone.send("cai", "third text");
-    exchangeAll(4);
+    exchangeAll(2);
+    inFlight.addAll(delayed);
+    exchangeAll(2);
 
     assertThat(describeConversation(cai, "ben new"))
         .containsExactly("delayed text", "second text", "third text");
