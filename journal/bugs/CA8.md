@@ -13,6 +13,7 @@ mail. The phone also forgets positions at each round; it had requested stale one
 **Cost:** A radio link that stays up spends up to 25 s more at first, and then a tenth of its duty cycle, until it has carried the log. So a long
 burst arrives slowly: two blocks for each page.
 The backlog starts in a link's second minute, which spares passing phones. The replay ends a link once it is idle, so it does not measure the cost of one that stays up.
+Behind a Wi-Fi upload, the delay is hours: [CA39](CA39.md).
 
 **Test:** `LongRelayLinkTest.radioLinkFetchesMoreBlocksOfAPageThanOneRequestNames` and
 `radioLinkReachesBlocksBeyondTheFirstPagesWithinAFifthOfItsDutyCycle`.

@@ -164,18 +164,33 @@ class LongRelayLinkTest {
 
   @Test
   void radioLinkFetchesMoreBlocksOfAPageThanOneRequestNames() {
+    uploadMessagesOverWifi(42);
+
+    new TestLink(phone, relay, LORA).runFor(150, false);
+
+    assertThat(phone.receiveTexts()).hasSize(42);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void radioLinkFetchesBlocksBehindAVisitorsPaddingWithinAnHour() {
+    uploadMessagesOverWifi(42);
+    network.meet(network.addPhone(0), relay);
+
+    new TestLink(phone, relay, LORA).runFor(3600, false);
+
+    assertThat(phone.receiveTexts()).hasSize(42);
+  }
+
+  private void uploadMessagesOverWifi(int messageCount) {
     TestDevice sender = network.addPhone(0);
     network.connect(sender, "sender", phone, "recipient");
-    for (int i = 0; i < 42; i++) {
+    for (int i = 0; i < messageCount; i++) {
       sender.send("recipient", "x".repeat(220));
     }
     TestDevice carrier = network.addPhone(0);
     new TestLink(sender, carrier, UDP).runFor(10, false).close();
     network.meet(carrier, relay);
-
-    new TestLink(phone, relay, LORA).runFor(150, false);
-
-    assertThat(phone.receiveTexts()).hasSize(42);
   }
 
   @Test
