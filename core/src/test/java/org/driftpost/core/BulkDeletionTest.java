@@ -33,7 +33,7 @@ class BulkDeletionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"300, false", "700, false", "3000, false", "3000, true"})
+  @CsvSource({"300, false", "700, false", "3000, false", "3000, true", "5000, true", "9000, true"})
   void queuedConversationIsErased(int messageCount, boolean removesContact) {
     queueMessages(messageCount);
     long contactId = getContactId(alice, "bob");

@@ -152,11 +152,16 @@ public record ContactManager(
 
   private void removeChannel(Channel channel, boolean blocks) {
     store().commitIfStagingIsFull();
-    for (OutboxEntry entry : channel.pendingMessages) {
-      if (entry.transmission != null) {
-        outbox().finish(entry, entry.hasAnyFlag(OutboxEntry.LEFT) ? 0 : OutboxEntry.CANCELLED);
-      }
-    }
+    store()
+        .records
+        .removeInParts(
+            channel.pendingMessages,
+            entry -> {
+              if (entry.transmission != null) {
+                outbox()
+                    .finish(entry, entry.hasAnyFlag(OutboxEntry.LEFT) ? 0 : OutboxEntry.CANCELLED);
+              }
+            });
     channel.pendingMessages.clear();
     scheduler.transmitter().withdrawInitiation(channel);
     context.drafts().saveDraft(channel, new byte[0]);
