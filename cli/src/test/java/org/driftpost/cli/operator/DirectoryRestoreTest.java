@@ -404,6 +404,19 @@ class DirectoryRestoreTest {
   }
 
   @Test
+  void mergeNamesTheOfficeZoneIfTheMissedFileDoes() throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("network", "update", "--office=" + readState().office());
+    int officeZone = operator.readNetwork().getOfficeZone();
+    byte[] missedFile = restoreOldCopy(backup);
+    signSettingUpdates(3);
+
+    supplyFile(missedFile);
+
+    assertThat(operator.readNetwork().getOfficeZone()).isNotNegative().isEqualTo(officeZone);
+  }
+
+  @Test
   void missedFileWhoseRowsPrecedeItsHistoryIsReportedAsAConflict() throws IOException {
     assertThat(supplyMissedFileWithLegacyRow()).contains("Removed Mill", "conflicts");
   }

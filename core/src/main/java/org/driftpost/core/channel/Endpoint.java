@@ -64,7 +64,6 @@ import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.DirectSlots;
 import org.driftpost.core.channel.wire.Epochs;
-import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
@@ -147,11 +146,6 @@ public final class Endpoint {
     unsentResets = new UnsentResets(context);
     transmitter = new Transmitter(context, packets, unsentResets);
     transmitter.reloadEnvelopes();
-    Channel operator = channels.findContact(NetworkFile.OPERATOR_CONTACT);
-    if (operator != null && !carrier.receivesEnvelopes() && network.getOfficeZone() >= 0) {
-      // A blind relay gets no zone update, so only the network file tells it of a move.
-      operator.zones.setPeerZones(Zones.pack(network.getOfficeZone(), Zones.NONE));
-    }
     // The time of each channel's last packet is not stored, and may be this second.
     channels.getAll().forEach(channel -> channel.markSealed(clock.getNowSeconds()));
     channels.getRemoved().forEach(channel -> channel.markSealed(clock.getNowSeconds()));

@@ -149,6 +149,11 @@ final class OwnCopies implements Carrier {
   }
 
   @Override
+  public int getReportZone() {
+    return receivesEnvelopes() ? -1 : node.network.getOfficeZone();
+  }
+
+  @Override
   public int getHomeZone() {
     return node.movement.getHomeZone();
   }

@@ -72,6 +72,31 @@ class OfficeMoveTest {
   }
 
   @Test
+  void laterFileWithoutTheMoveRestoresTheInvitationsZone() {
+    TestDevice relay = network.addRelay(1);
+    String invitation = network.addPhone(0).node.getMessenger().createInvitation("relay");
+    relay.node.getMessenger().acceptInvitation("operator", invitation);
+    relay.node.updateNetwork(
+        NetworkBuilder.startUpdate(SIGNING_KEY, network.file)
+            .setOfficeZone(network.getZone(2))
+            .build());
+    // The next day's handshake saves the channel.
+    network.clock.advanceSeconds(2 * DAY_SECONDS);
+    relay.node.runDueTasks();
+    relay.send("operator", "first");
+    NetworkFile restored = NetworkBuilder.startUpdate(SIGNING_KEY, network.file).build();
+    relay.node.updateNetwork(NetworkBuilder.startUpdate(SIGNING_KEY, restored).build());
+    network.clock.advanceSeconds(4 * DAY_SECONDS);
+    relay.node.runDueTasks();
+
+    relay.send("operator", "second");
+
+    List<Integer> zones = new ArrayList<>();
+    relay.node.forEachEnvelope((address, zone, count) -> zones.add(zone));
+    assertThat(zones).containsOnly(network.getZone(0));
+  }
+
+  @Test
   void relayThatIsInvitedWhileTheNodeLivesOutsideTheOfficeZoneIsRead() {
     NetworkFile update =
         NetworkBuilder.startUpdate(SIGNING_KEY, network.file)

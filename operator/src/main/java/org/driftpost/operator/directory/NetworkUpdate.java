@@ -48,6 +48,7 @@ public final class NetworkUpdate {
   private boolean mapChanged;
 
   private boolean officeChosen;
+  private boolean mergedFileNamesOfficeZone;
 
   /** The state of another copy with the same rows, whose zones apply without planning. */
   private @Nullable OperatorState zoneSource;
@@ -167,6 +168,7 @@ public final class NetworkUpdate {
   void addMergedUpdates(OperatorState other) throws IOException {
     history = history.addMergedUpdates(other.readHistory());
     builder.setMergedFile(other.network(), other.listKeyHolders());
+    mergedFileNamesOfficeZone |= other.network().getOfficeZone() >= 0;
   }
 
   /** Takes the zones of {@code other}, which has the same rows and each previous zone ID. */
@@ -305,6 +307,7 @@ public final class NetworkUpdate {
   private void recordOfficeZone(ZoneMap map) {
     int zone = map.findZone(state.getOfficePosition());
     if (officeChosen
+        || mergedFileNamesOfficeZone
         || previous.network().getOfficeZone() >= 0
         || zone != previous.network().getZoneMap().findZone(previous.getOfficePosition())) {
       builder.setOfficeZone(zone);

@@ -57,6 +57,11 @@ public interface Carrier {
     return -1;
   }
 
+  /** Returns the zone of a moved office if this node is a blind relay, and otherwise -1. */
+  default int getReportZone() {
+    return -1;
+  }
+
   /** Returns the home zone, or -1 while it is unknown. */
   int getHomeZone();
 

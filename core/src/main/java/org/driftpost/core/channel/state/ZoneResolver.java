@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.policy.AddressingPolicy;
 
@@ -92,6 +93,10 @@ public record ZoneResolver(AddressingPolicy policy, ZoneMap map, Carrier carrier
 
   /** Returns the contact's trip zone, if there is one, and its home zone. */
   public int[] getDestinations(Channel channel) {
+    if (carrier.getReportZone() >= 0 && channel.name.equals(NetworkFile.OPERATOR_CONTACT)) {
+      // A blind relay gets no zone update, so only the network file tells it of a move.
+      return new int[] {carrier.getReportZone()};
+    }
     int home = resolveZone(Zones.getHome(channel.zones.peer));
     int trip = resolveZone(Zones.getTrip(channel.zones.peer));
     return trip == Zones.NONE || getSpaceZone(trip) == getSpaceZone(home)

@@ -22,7 +22,12 @@ record TraceHeaderCheck(Path file, TraceFormat format, List<String> names) {
       "t|ts|time.*|date.*|when|start.*|begin.*|end|ended|stop.*|finish.*|last|since|until";
   private static final String DEVICE_WORDS = "node|host|device|user|peer|mac|observe[rd]|src|dst";
   private static final String DURATION_WORDS = "dur|duration.*|len|length.*|elapsed";
-  private static final String MILLISECOND_WORDS = ".*(ms|msecs?|millis|millisec.*)";
+
+  /** The unit alone, or after a time's name. "Teams" is no unit. */
+  private static final String MILLISECOND_WORDS =
+      "(start|begin|end|stop|finish|first|last|from|to|dur|duration|len|length|elapsed)?"
+          + "(t|ts|time|date|datetime)?(stamp|epoch|unix|utc|at)?(ms|msecs?|millis|millisec.*)";
+
   private static final String OTHER_UNIT_WORDS =
       "mins?|minutes?|h|hrs?|hours?|days?|us|usec|micros|microseconds|ns|nanos|nanoseconds";
 
