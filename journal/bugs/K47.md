@@ -19,6 +19,7 @@ Such a peer can still plant envelopes, and find them in a zone whose key it has.
 So a village whose only visitors lack its key sends nothing to other villages through them, and a handshake with it does not finish. A courier's code restores both.
 In a row of four villages with one commuter, whose code lacks one of the zones, delivery fell from 1.00 to 0.80, with invited channels from 1.00 to 0.68, and on `android` hardware from 0.84 to 0.66 (one run each).
 With the key of every zone on the route, the three figures equal those of 0.3.0. `ReplayOptionsTest` has both scenarios, and the two former limits as expected failures. In the map of `DeliveryRegressionTest`, delivery between districts fell from 0.76 to 0.73 (means of 8 seeds).
+On `highlands` it costs [1.1 points, and 4.7 between districts](../cost-of-0.4.0.md).
 A visitor without the key sends a resident copies that it already holds, once on each link. Making each repetition half as likely saved no airtime in `DeliveryRegressionTest`, and was dropped.
 
 **Test:** `WorkerLinkInvariantTest`, now with a resident in the compared stay and with peers of the same stay; `DisclosureTest`. `scripts/check-removed-rules` removes each rule.
