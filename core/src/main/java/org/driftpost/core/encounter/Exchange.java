@@ -18,7 +18,6 @@ import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.policy.LinkClass;
-import org.driftpost.core.policy.Policies;
 import org.jspecify.annotations.Nullable;
 
 /** The record protocol of one encounter: starts rounds, dispatches records, and orders its own. */
@@ -58,7 +57,6 @@ final class Exchange implements Link.Handler {
   private boolean drained;
   private boolean lapsed;
   private boolean peerMayClose;
-  private boolean mayAnnounceClose;
   private boolean suspended;
   private long slotRetryMillis = Long.MIN_VALUE;
   private long lastRecordMillis;
@@ -184,7 +182,7 @@ final class Exchange implements Link.Handler {
 
   /** Returns false if the peer may be a relay, to which a new stay must look like a departure. */
   boolean mayAnnounceClose() {
-    return mayAnnounceClose;
+    return hasProvedPeer() || node.role() == Role.RELAY;
   }
 
   /** Returns whether this node is a blind relay, and has had the upload of the peer's visit. */
@@ -273,7 +271,6 @@ final class Exchange implements Link.Handler {
             factory.create(getSession().handshakeHash(), getSession().initiator(), hello.role()));
       }
     }
-    mayAnnounceClose = !Policies.isBlindRelay(node.network(), hello.role());
     round = lapsed ? Round.EMPTY : createRound(proof, hello);
     // The peer's records follow its hello, so a round that this side has offered cannot wait.
     suspended &= !hasProvedPeer();

@@ -27,6 +27,14 @@ class CloseFrameTest {
     }
   }
 
+  @Test
+  void peerThatOnlyClaimsToBeAPhoneGetsNoCloseFrame() {
+    TestDevice unenrolled =
+        new TestDevice(network.file, Role.PHONE, 1_000_000, network.clock, 2, new RecordLog());
+
+    assertThat(createCloseFrame(unenrolled, Integer.MAX_VALUE)).isNull();
+  }
+
   private byte[] createCloseFrame(TestDevice peer, int maxStepCount) {
     TestDevice phone = network.addPhone(0);
     Encounter encounter = phone.node.startEncounter(TestLink.WIFI);
