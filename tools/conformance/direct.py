@@ -39,7 +39,7 @@ class DirectDelivery:
         return match
 
     def send_summary(self, chain):
-        """Lists `chain`, and returns whether the peer requests it."""
+        """Lists `chain`, and returns whether the peer requests it. Not on a packet radio."""
         epoch = chain.get_sending_epoch()
         padding = [int.from_bytes(os.urandom(2), "big") for _ in range(SUMMARY_VALUE_COUNT - 1)]
         values = [_compute_summary_value(chain, epoch, self._own_salt), *padding]

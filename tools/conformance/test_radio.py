@@ -2,7 +2,8 @@
 
 import os
 
-from encounter import CLAIM, STAY, Encounter
+from direct import OFFER, OFFER_ENTRY_COUNT
+from encounter import CLAIM, DIRECT, STAY, Encounter
 from fixtures import DaemonTestCase, create_envelopes, wait_until
 from link import Link, create_beacon
 from network_file import AD_HOC_KEY
@@ -29,6 +30,9 @@ class RadioTest(DaemonTestCase):
         link.mtu_bytes = LINK_MTU_BYTES
         encounter = Encounter(link)
         self.assertEqual(encounter.receive_record(CLAIM), STAY)
+        # The first direct slot is a length and an offer, without a summary.
+        slot = encounter.receive_record(DIRECT)
+        self.assertEqual((slot[2:3], len(slot)), (OFFER, 3 + 4 * OFFER_ENTRY_COUNT))
         envelopes = create_envelopes(3, zone=0)
         self.assertEqual(encounter.hand_off_envelopes(envelopes), envelopes)
         return encounter

@@ -64,6 +64,7 @@ import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.DirectSlots;
 import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
@@ -311,12 +312,12 @@ public final class Endpoint {
    * The salts are secret to the link and the round; the peer passes them swapped. The link's rate
    * selects the number and size of the padded slots.
    */
-  public DirectExchange startDirectExchange(byte[] ownSalt, byte[] peerSalt, long bytesPerSecond) {
+  public DirectExchange startDirectExchange(byte[] ownSalt, byte[] peerSalt, LinkProperties link) {
     unsentResets.handleEncounter();
     DirectSlots slots =
         context.policy().padsDirectDelivery()
-            ? DirectSlots.createPadded(bytesPerSecond)
-            : DirectSlots.UNPADDED;
+            ? DirectSlots.createPadded(link)
+            : DirectSlots.createUnpadded(link);
     return new DirectExchange(direct, maintenance, slots, ownSalt, peerSalt);
   }
 

@@ -71,8 +71,6 @@ record LinkSession(
   DirectExchange startDirectExchange(int roundNumber) {
     byte[] ownSalt = Salt.deriveDirectSalt(handshakeHash, initiator, roundNumber);
     byte[] peerSalt = Salt.deriveDirectSalt(handshakeHash, !initiator, roundNumber);
-    // A gateway's padded slots are metered.
-    double rate = link.isGateway() ? link.getBudgetedBytesPerSecond() : link.bytesPerSecond();
-    return node.endpoint().startDirectExchange(ownSalt, peerSalt, (long) rate);
+    return node.endpoint().startDirectExchange(ownSalt, peerSalt, link);
   }
 }

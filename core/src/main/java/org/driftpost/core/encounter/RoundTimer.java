@@ -16,7 +16,10 @@ final class RoundTimer {
   private static final int BURST_ROUND_COUNT = 8;
 
   /** About what a round takes besides its announcements, in both directions. */
-  private static final int ROUND_OVERHEAD_BYTES = 1000;
+  private static final int ROUND_OVERHEAD_BYTES = 500;
+
+  /** The same on a fast link, whose direct slots have a summary and a request. */
+  private static final int FAST_ROUND_OVERHEAD_BYTES = 1000;
 
   /** The same between gateways, with the direct slots and the TCP headers. */
   private static final int GATEWAY_ROUND_OVERHEAD_BYTES = 6300;
@@ -111,8 +114,14 @@ final class RoundTimer {
 
   /** Returns the time in which the duty cycle allows what a repetition of this round takes. */
   private long getAllowanceMillis() {
-    long bytes =
-        roundBytes + (link.isGateway() ? GATEWAY_ROUND_OVERHEAD_BYTES : ROUND_OVERHEAD_BYTES);
+    long bytes = roundBytes + getOverheadBytes();
     return (long) (bytes * 1000.0 / link.bytesPerSecond() / link.dutyCycle());
+  }
+
+  private int getOverheadBytes() {
+    if (link.isGateway()) {
+      return GATEWAY_ROUND_OVERHEAD_BYTES;
+    }
+    return link.isFast() ? FAST_ROUND_OVERHEAD_BYTES : ROUND_OVERHEAD_BYTES;
   }
 }

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Direct delivery between contacts that have more pending channels than an offer has entries. */
 class BusyDirectDeliveryTest extends GroupFixture {
@@ -44,6 +45,39 @@ class BusyDirectDeliveryTest extends GroupFixture {
     assertThat(alice.receiveTexts()).containsExactly(text);
     assertThat(alice.getOutboxStates()).startsWith(State.DELIVERED);
     assertThat(bob.getOutboxStates()).startsWith(State.DELIVERED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a packet radio's round has no summary, and an offer has 12 entries",
+      withExceptions = AssertionError.class)
+  void oneRadioRoundDeliversEachMessageOfABusySender() {
+    bob = addContact("bob");
+    setLink(2700, false);
+    addPendingChannels(alice, OTHER_COUNT - 9);
+    for (int round = 0; round < 3; round++) {
+      alice.send("bob", "hello");
+      addPendingChannels(alice, 3);
+
+      TestEndpoint.exchangeDirectly(alice, bob);
+
+      assertThat(bob.receiveTexts()).containsExactly("hello");
+    }
+  }
+
+  @Test
+  void secondRadioRoundDeliversToAContactThatTheSenderRecognized() {
+    bob = addContact("bob");
+    setLink(2700, false);
+    alice.send("bob", "to bob");
+    addPendingChannels(alice, OTHER_COUNT);
+    bob.send("alice", "to alice");
+
+    TestEndpoint.exchangeDirectly(alice, bob);
+    TestEndpoint.exchangeDirectly(alice, bob);
+
+    assertThat(bob.receiveTexts()).containsExactly("to bob");
+    assertThat(alice.receiveTexts()).containsExactly("to alice");
   }
 
   @ParameterizedTest
@@ -145,8 +179,11 @@ class BusyDirectDeliveryTest extends GroupFixture {
     bob = addContact("bob");
     alice.send("bob", "hello");
     addPendingChannels(alice, OTHER_COUNT);
-    DirectExchange sender = alice.endpoint.startDirectExchange(new byte[1], new byte[2], 2700);
-    DirectExchange receiver = bob.endpoint.startDirectExchange(new byte[2], new byte[1], 2700);
+    setRate(2700);
+    DirectExchange sender =
+        alice.endpoint.startDirectExchange(new byte[1], new byte[2], alice.getLink());
+    DirectExchange receiver =
+        bob.endpoint.startDirectExchange(new byte[2], new byte[1], bob.getLink());
     transferSlot(sender, receiver, true);
 
     alice.getMessenger().removeContact("bob");
@@ -204,7 +241,10 @@ class BusyDirectDeliveryTest extends GroupFixture {
       addPendingChannels(sides.get(side), 20);
       addConnectingChannels(sides.get(side), 10);
       clock.advanceSeconds(random.nextInt(Packet.MAX_LEAD_SECONDS));
-      setRate(List.of(2700, 25_000, 1_000_000).get(random.nextInt(3)));
+      setLink(List.of(2700, 25_000, 1_000_000).get(random.nextInt(3)), false);
+      if (random.nextInt(4) == 0) {
+        setLink(2700, true);
+      }
       TestEndpoint.exchangeDirectly(alice, bob, random.nextInt(9));
       if (random.nextBoolean()) {
         sides.get(random.nextInt(2)).restart();
@@ -237,9 +277,16 @@ class BusyDirectDeliveryTest extends GroupFixture {
     }
   }
 
+  /** A rate under 20,000 bytes/s is that of a metered gateway, which has summaries. */
   private void setRate(long bytesPerSecond) {
-    alice.bytesPerSecond = bytesPerSecond;
-    bob.bytesPerSecond = bytesPerSecond;
+    setLink(bytesPerSecond, bytesPerSecond < 20_000);
+  }
+
+  private void setLink(long bytesPerSecond, boolean isMetered) {
+    for (TestEndpoint endpoint : List.of(alice, bob)) {
+      endpoint.bytesPerSecond = bytesPerSecond;
+      endpoint.isMetered = isMetered;
+    }
   }
 
   private void runRounds(long bytesPerSecond, int roundCount) {
@@ -249,8 +296,10 @@ class BusyDirectDeliveryTest extends GroupFixture {
 
   /** Runs a fast round. Release 0.3.0 neither sends nor reads summaries. */
   private void runRound(boolean hasSummaries) {
-    DirectExchange first = alice.endpoint.startDirectExchange(new byte[1], new byte[2], 1_000_000);
-    DirectExchange second = bob.endpoint.startDirectExchange(new byte[2], new byte[1], 1_000_000);
+    DirectExchange first =
+        alice.endpoint.startDirectExchange(new byte[1], new byte[2], alice.getLink());
+    DirectExchange second =
+        bob.endpoint.startDirectExchange(new byte[2], new byte[1], bob.getLink());
     finishRound(first, second, hasSummaries);
   }
 

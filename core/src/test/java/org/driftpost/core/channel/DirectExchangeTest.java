@@ -13,11 +13,14 @@ import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.direct.DirectExchange;
 import org.driftpost.core.channel.wire.DirectRecords;
+import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.NetworkFixtures;
+import org.driftpost.core.network.Setting;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectExchangeTest extends EndpointPairFixture {
   @Test
@@ -88,7 +91,7 @@ class DirectExchangeTest extends EndpointPairFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"2700, 1135", "25000, 1878", "1000000, 14936"})
+  @CsvSource({"2700, 496", "25000, 1878", "1000000, 14936"})
   void recordLengthsDoNotShowWhetherTheTwoAreContacts(long bytesPerSecond, int bytesPerSide) {
     importChannel();
     TestEndpoint other = new TestEndpoint(clock, NETWORK, 3);
@@ -103,6 +106,28 @@ class DirectExchangeTest extends EndpointPairFixture {
     assertThat(otherLengths.stream().mapToInt(Integer::intValue).sum()).isEqualTo(2 * bytesPerSide);
     assertThat(alice.getOutboxStates()).containsExactly(SentMessage.State.DELIVERED);
     assertThat(bob.getOutboxStates()).containsExactly(SentMessage.State.DELIVERED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 60})
+  void slowLinkDeliversBothMessagesWithinItsFirstThreeSlots(double privacyDelaySeconds) {
+    NetworkFile network =
+        TestEndpoint.createNetworkBuilder()
+            .set(Setting.PRIVACY_DELAY_SECONDS, privacyDelaySeconds)
+            .build();
+    alice = new TestEndpoint(clock, network, 1);
+    bob = new TestEndpoint(clock, network, 2);
+    List.of(alice, bob).forEach(endpoint -> endpoint.bytesPerSecond = 2700);
+    importChannel();
+    alice.send("bob", "a".repeat(100));
+    bob.send("alice", "b".repeat(100));
+
+    List<byte[]> slots = TestEndpoint.exchangeDirectly(alice, bob, 2 * 3);
+
+    assertThat(slots.stream().mapToInt(slot -> slot.length).sum())
+        .isLessThanOrEqualTo(2 * (51 + 56 + 333));
+    assertThat(bob.receiveTexts()).containsExactly("a".repeat(100));
+    assertThat(alice.receiveTexts()).containsExactly("b".repeat(100));
   }
 
   @Test
@@ -184,7 +209,9 @@ class DirectExchangeTest extends EndpointPairFixture {
       ByteBuffer.wrap(record).putShort((short) (record.length - 2)).put((byte) random.nextInt(5));
       records.add(record);
     }
-    DirectExchange exchange = bob.endpoint.startDirectExchange(new byte[16], new byte[16], 2700);
+    DirectExchange exchange =
+        bob.endpoint.startDirectExchange(
+            new byte[16], new byte[16], TestEndpoint.createLink(25_000));
     assertThat(exchange.pollRecord()).isNotNull();
     records.forEach(record -> exchange.handleRecord(record, 0, record.length));
     ByteBuffer slot = ByteBuffer.wrap(exchange.pollRecord());

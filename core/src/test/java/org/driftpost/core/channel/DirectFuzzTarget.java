@@ -54,7 +54,7 @@ public final class DirectFuzzTarget implements FuzzTarget {
       SendChain chain = node.endpoint.channels.find("peer").session.sendChain;
       byte[] epochKey = chain.keys.deriveEpochKey(chain.getEpoch(node.nodeClock.getNowSeconds()));
       keys.add(DirectRecords.deriveKey(epochKey, SALT, SALT));
-      sides.add(node.endpoint.startDirectExchange(SALT, SALT, 20_000));
+      sides.add(node.endpoint.startDirectExchange(SALT, SALT, TestEndpoint.createLink(20_000)));
       endpoints.add(node);
     }
     for (int turn = 0; turn < TURN_COUNT; turn++) {

@@ -66,9 +66,9 @@ class ListDeliveryTest extends GroupFixture {
       alice.getMessenger().send("group", new byte[200], TTL_SECONDS, null);
     }
     DirectExchange owner =
-        alice.endpoint.startDirectExchange(new byte[] {1}, new byte[] {2}, 1_000_000);
+        alice.endpoint.startDirectExchange(new byte[] {1}, new byte[] {2}, alice.getLink());
     DirectExchange member =
-        bob.endpoint.startDirectExchange(new byte[] {2}, new byte[] {1}, 1_000_000);
+        bob.endpoint.startDirectExchange(new byte[] {2}, new byte[] {1}, bob.getLink());
     int removalCount = 0;
 
     for (byte[] slot; (slot = owner.pollRecord()) != null; ) {

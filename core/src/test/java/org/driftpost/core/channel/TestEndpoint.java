@@ -16,6 +16,8 @@ import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.direct.DirectExchange;
 import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.link.LinkKind;
+import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkBuilder;
@@ -52,6 +54,10 @@ final class TestEndpoint implements Carrier, NodeListener {
   MemoryStorage storage = new MemoryStorage();
   boolean diskFull;
   long bytesPerSecond = 1_000_000;
+
+  /** Whether {@link #bytesPerSecond} is the budgeted rate of a faster gateway link. */
+  boolean isMetered;
+
   int homeZone;
   int tripZone = -1;
   RecordStore store;
@@ -95,6 +101,20 @@ final class TestEndpoint implements Carrier, NodeListener {
     second.getMessenger().importChannel(firstName, secret, false, first.homeZone);
   }
 
+  static LinkProperties createLink(long bytesPerSecond) {
+    return new LinkProperties(LinkKind.WIFI, 1200, (int) bytesPerSecond);
+  }
+
+  void setSeed(long seed) {
+    random.setSeed(seed);
+  }
+
+  LinkProperties getLink() {
+    return isMetered
+        ? new LinkProperties(LinkKind.GATEWAY, 4096, 125_000, 0.02 * bytesPerSecond / 125_000)
+        : createLink(bytesPerSecond);
+  }
+
   /** Runs a direct exchange to its end, and returns its records. */
   static List<byte[]> exchangeDirectly(TestEndpoint first, TestEndpoint second) {
     return exchangeDirectly(first, second, Integer.MAX_VALUE);
@@ -108,8 +128,8 @@ final class TestEndpoint implements Carrier, NodeListener {
     byte[] firstSalt = first.random.nextBytes(16);
     byte[] secondSalt = first.random.nextBytes(16);
     DirectExchange[] sides = {
-      first.endpoint.startDirectExchange(firstSalt, secondSalt, first.bytesPerSecond),
-      second.endpoint.startDirectExchange(secondSalt, firstSalt, second.bytesPerSecond)
+      first.endpoint.startDirectExchange(firstSalt, secondSalt, first.getLink()),
+      second.endpoint.startDirectExchange(secondSalt, firstSalt, second.getLink())
     };
     List<byte[]> records = new ArrayList<>();
     for (int turn = 0, idleCount = 0; idleCount < 2; turn++) {

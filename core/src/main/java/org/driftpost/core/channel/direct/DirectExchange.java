@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>The sender sends its pending packets, and the receiver acknowledges each record.
  * </ol>
  *
- * <p>An offer has few entries, so a summary of all pending chains follows it. The receiver requests
- * those that may be its own, and the sender offers a requested chain together with its packets.
+ * <p>An offer has few entries, so on a fast link a summary of all pending chains follows it. The
+ * receiver requests those that may be its own, and the sender offers a requested chain together
+ * with its packets.
  */
 public final class DirectExchange {
   private final DirectDelivery delivery;
@@ -61,14 +62,17 @@ public final class DirectExchange {
     }
     boolean hasContent =
         maintenance.isReady() && (receiver.hasDueRecord() || sender.hasDueRecord());
-    if (sentCount > 1 && !hasContent && !slots.isPadded()) {
+    int mandatorySlotCount = slots.hasSummary() ? 2 : 1;
+    if (sentCount >= mandatorySlotCount && !hasContent && !slots.isPadded()) {
       return null;
     }
     ByteBuffer slot = ByteBuffer.allocate(slots.getBytes(sentCount));
     if (sentCount == 0) {
       putRecord(slot, sender.createFirstOffer(maintenance.isReady()));
-      putRecord(slot, sender.createSummary());
-    } else if (sentCount == 1) {
+      if (slots.hasSummary()) {
+        putRecord(slot, sender.createSummary());
+      }
+    } else if (sentCount == 1 && slots.hasSummary()) {
       putRequest(slot);
     }
     if (sentCount > 0 && hasContent) {

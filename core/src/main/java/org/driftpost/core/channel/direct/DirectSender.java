@@ -73,7 +73,7 @@ final class DirectSender {
     }
   }
 
-  /** A slow link has no slots for the answer to a later offer, so the request stands for it. */
+  /** A metered link has no slots for the answer to a later offer, so the request stands for it. */
   private void queueRequestedPackets() {
     for (DirectOffer offer : offers) {
       if (offer.entry() >= ENTRY_COUNT

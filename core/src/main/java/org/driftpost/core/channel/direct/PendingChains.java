@@ -31,7 +31,6 @@ final class PendingChains {
     this.delivery = delivery;
     if (ready) {
       selectChannels();
-      selectChains();
     }
   }
 
@@ -40,6 +39,7 @@ final class PendingChains {
   }
 
   byte[] createSummary(byte[] ownSalt) {
+    selectChains();
     List<Long> addresses = new ArrayList<>(listedChains.size());
     listedChains.forEach(listed -> addresses.add(listed.address()));
     return DirectSummary.encode(ownSalt, addresses, delivery.random());

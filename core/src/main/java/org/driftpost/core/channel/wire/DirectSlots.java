@@ -1,16 +1,15 @@
 package org.driftpost.core.channel.wire;
 
 import java.util.Arrays;
+import org.driftpost.core.link.LinkProperties;
 
 /**
  * The number and sizes of the slots that one side sends in a round of direct delivery. They depend
  * only on the link, so that an observer of frame lengths cannot tell whether two phones are
- * contacts. Slot 0 is the offer and the summary, and slot 1 starts with the request.
+ * contacts. Slot 0 starts with the offer. If {@link #hasSummary}, the summary follows it, and slot
+ * 1 starts with the request.
  */
 public final class DirectSlots {
-  /** Any number of slots without padding, for a network that does not hide contacts. */
-  public static final DirectSlots UNPADDED = new DirectSlots();
-
   private static final int OFFER_SLOT_BYTES = Short.BYTES + DirectRecords.OFFER_BYTES;
   private static final int FIRST_SLOT_BYTES =
       OFFER_SLOT_BYTES + Short.BYTES + DirectSummary.MAX_BYTES;
@@ -32,12 +31,15 @@ public final class DirectSlots {
   private static final int MAX_DATA_SLOT_BYTES = 1200;
   private static final int MAX_UNPADDED_SLOT_BYTES = 2400;
 
-  /**
-   * The least exchange that delivers and acknowledges: an answer, packets, and their receipts. The
-   * packets of a requested chain follow its offer in one slot.
-   */
+  /** The least exchange that delivers and acknowledges: an answer, packets, and their receipts. */
   private static final DirectSlots SLOW =
       new DirectSlots(
+          false, OFFER_SLOT_BYTES, RECEIPT_SLOT_BYTES, MIN_DATA_SLOT_BYTES, RECEIPT_SLOT_BYTES);
+
+  /** The same turns for a gateway with a low cap. A requested chain's packets follow its offer. */
+  private static final DirectSlots METERED =
+      new DirectSlots(
+          true,
           FIRST_SLOT_BYTES,
           REQUEST_SLOT_BYTES + RECEIPT_SLOT_BYTES,
           OFFER_SLOT_BYTES + MIN_DATA_SLOT_BYTES,
@@ -52,6 +54,7 @@ public final class DirectSlots {
   /** The fewest turns that also complete a handshake, and deliver on its chains. */
   private static final DirectSlots MEDIUM =
       new DirectSlots(
+          true,
           FIRST_SLOT_BYTES,
           REQUEST_SLOT_BYTES + RECEIPT_SLOT_BYTES,
           OFFER_SLOT_BYTES + MIN_DATA_SLOT_BYTES,
@@ -71,21 +74,42 @@ public final class DirectSlots {
   /** On a fast link, one slot takes this fraction of a second, within the limits of its size. */
   private static final int FAST_SLOTS_PER_SECOND = 400;
 
+  private final boolean hasSummary;
   private final int[] sizes;
 
-  private DirectSlots(int... sizes) {
+  private DirectSlots(boolean hasSummary, int... sizes) {
+    this.hasSummary = hasSummary;
     this.sizes = sizes;
   }
 
-  public static DirectSlots createPadded(long bytesPerSecond) {
+  /** Returns any number of slots without padding, for a network that does not hide contacts. */
+  public static DirectSlots createUnpadded(LinkProperties link) {
+    return new DirectSlots(link.isFast());
+  }
+
+  public static DirectSlots createPadded(LinkProperties link) {
+    if (!link.isFast()) {
+      return SLOW;
+    }
+    // A gateway's padded slots are metered.
+    long bytesPerSecond =
+        link.isGateway() ? (long) link.getBudgetedBytesPerSecond() : link.bytesPerSecond();
     if (bytesPerSecond < MIN_FAST_BYTES_PER_SECOND) {
-      return bytesPerSecond < MIN_MEDIUM_BYTES_PER_SECOND ? SLOW : MEDIUM;
+      return bytesPerSecond < MIN_MEDIUM_BYTES_PER_SECOND ? METERED : MEDIUM;
     }
     int[] sizes = new int[FAST_SLOT_COUNT];
     long slotBytes = Math.min(MAX_DATA_SLOT_BYTES, bytesPerSecond / FAST_SLOTS_PER_SECOND);
     Arrays.fill(sizes, (int) Math.max(MIN_DATA_SLOT_BYTES, slotBytes));
     sizes[0] = FIRST_SLOT_BYTES;
-    return new DirectSlots(sizes);
+    return new DirectSlots(true, sizes);
+  }
+
+  /**
+   * Returns whether a round has a summary and a request. On a packet radio they would delay the
+   * first packet beyond the end of a short encounter.
+   */
+  public boolean hasSummary() {
+    return hasSummary;
   }
 
   public boolean isPadded() {
@@ -97,7 +121,7 @@ public final class DirectSlots {
     // Slot 1 answers the peer's summary.
     return isPadded()
         ? index < sizes.length && index <= receivedCount
-        : index != 1 || receivedCount > 0;
+        : !hasSummary || index != 1 || receivedCount > 0;
   }
 
   /** Unpadded slots start small, so that a short encounter commits something, and then double. */
@@ -105,9 +129,10 @@ public final class DirectSlots {
     if (isPadded()) {
       return sizes[index];
     }
-    return index == 0
-        ? FIRST_SLOT_BYTES
-        : Math.min(
-            MAX_UNPADDED_SLOT_BYTES, MIN_DATA_SLOT_BYTES << Math.min(Byte.SIZE, (index - 1) / 2));
+    if (index == 0) {
+      return hasSummary ? FIRST_SLOT_BYTES : OFFER_SLOT_BYTES;
+    }
+    return Math.min(
+        MAX_UNPADDED_SLOT_BYTES, MIN_DATA_SLOT_BYTES << Math.min(Byte.SIZE, (index - 1) / 2));
   }
 }
