@@ -34,13 +34,16 @@ class DeliveryRegressionTest {
           "/delivery/all/within_24h", 0.65,
           "/delivery/same_village/within_ttl", 1.0,
           "/delivery/same_area/within_ttl", 0.92,
-          "/delivery/other_area/within_ttl", 0.74);
-  private static final double EXPECTED_RADIO_SECONDS = 510;
+          "/delivery/other_area/within_ttl", 0.76);
+  private static final double EXPECTED_RADIO_SECONDS = 454;
 
   /** One run's share has a standard deviation of up to 0.028, so the figures are means. */
   private static final int SEED_COUNT = 3;
 
   private static final double SHARE_TOLERANCE = 0.04;
+
+  /** The airtimes of different seeds are within a few seconds of each other. */
+  private static final double RADIO_TOLERANCE_SECONDS = 12;
 
   private static final int[] DAILY_TRIPS = {6, 4, 6, 0, 6};
 
@@ -73,7 +76,7 @@ class DeliveryRegressionTest {
           softly
               .assertThat(computeMean(reports, "/phone_airtime_s_per_day/radio/mean"))
               .as("radio airtime")
-              .isCloseTo(EXPECTED_RADIO_SECONDS, within(0.15 * EXPECTED_RADIO_SECONDS));
+              .isCloseTo(EXPECTED_RADIO_SECONDS, within(RADIO_TOLERANCE_SECONDS));
         });
   }
 
