@@ -94,15 +94,19 @@ class AddressWindowTest extends GroupFixture {
     assertThat(bob.receiveTexts()).hasSize(10);
   }
 
-  @Test
-  void recipientRequestsTheMarkerAndThenTheMessage() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void recipientRequestsTheMarkerAndThenTheMessage(long seed) {
+    alice.setSeed(100 + seed);
+    bob.setSeed(200 + seed);
     sendBurst("bob", RUN_COUNT, 60);
     clock.advanceSeconds(6 * HOUR_SECONDS);
     alice.send("bob", "hello");
     List<byte[]> envelopes = alice.meetCarrier();
 
-    // The marker's address is in about every fourth request, from a random start.
-    for (int request = 0; request < 5; request++) {
+    // The addresses rotate from a random start, so the marker and the message take up to 3
+    // requests.
+    for (int request = 0; request < 3; request++) {
       bob.fetch(envelopes);
     }
 
