@@ -60,6 +60,26 @@ class CancellationQuotaTest {
     assertThat(bob.receiveTexts()).containsExactly("next");
   }
 
+  @Test
+  void absentListMemberDoesNotKeepTheOthersCancellationsWaiting() {
+    alice.node.getMessenger().createGroup("list", List.of("bob", "carol"), true);
+    network.meet(alice, bob);
+    network.meet(alice, carol);
+    deleteQueuedMessages("list", 0.3);
+    advanceHours(80);
+    alice.send("list", "next");
+
+    for (int day = 0; day < 24; day++) {
+      network.meet(alice, carol);
+      advanceHours(24);
+      carol.node.runDueTasks();
+    }
+
+    long listId = getContactId(carol, "list");
+    assertThat(carol.node.getMessenger().listConversation(listId, null, false, 10).items())
+        .hasSize(1);
+  }
+
   private void deleteQueuedMessages(String name, double outboxShare) {
     while (alice.node.getMessenger().getOutboxUsedShare() < outboxShare) {
       alice.send(name, "Gate");

@@ -477,6 +477,21 @@ class OverwrittenStoreTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "ST42: a copy of release 0.3.0 has no history file that could order it",
+      withExceptions = AssertionError.class)
+  void legacyCopyThatIsPutBackReplacesAnUpgradedState() throws Exception {
+    createStore(0, false);
+    List<String> records = insertRecords(5);
+    copyAsLegacyRelease("node", "backup");
+    eraseFirstRecord();
+
+    copyFiles(CopyTool.CP_ARCHIVE.script, "backup", "node");
+
+    assertRecords("node", records);
+  }
+
+  @Test
   void checkedBackupWithAStaleHistoryFileOpensWithItsLastCopy() throws Exception {
     createStore(0, false);
     String script = CopyTool.CP_ARCHIVE.script;

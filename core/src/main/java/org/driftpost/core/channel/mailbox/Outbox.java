@@ -536,8 +536,8 @@ public final class Outbox {
   }
 
   /**
-   * Returns the oldest of {@code due} that fit beside each channel's {@code pendingCounts}. The
-   * channels have equal shares, so that an unreachable contact delays no other.
+   * Returns those of {@code due} that fit beside each channel's {@code pendingCounts}. If not all
+   * do, the channels have equal shares, so that an unreachable contact delays no other.
    */
   private List<OutboxEntry> limitCancellations(
       List<OutboxEntry> due, Map<Channel, Integer> pendingCounts) {
@@ -546,9 +546,16 @@ public final class Outbox {
         getQuotaBytes()
             / CANCELLATION_QUOTA_DIVISOR
             / RecordStore.getRecordBytes(OutboxEntry.TYPICAL_OVERHEAD_BYTES);
+    int pendingCount = pendingCounts.values().stream().mapToInt(Integer::intValue).sum();
+    if (due.isEmpty() || pendingCount + due.size() <= totalCount) {
+      return due;
+    }
+    long maxCount = Math.max(1, totalCount / pendingCounts.size());
+    // A list's notices stay unanswered while one member is absent, so each must get its turn.
+    long turn = clock.getWallSeconds() / Envelope.MAX_TTL_SECONDS;
+    Collections.rotate(due, (int) -(turn * maxCount % due.size()));
     List<OutboxEntry> selected = new ArrayList<>();
     for (OutboxEntry entry : due) {
-      long maxCount = Math.max(1, totalCount / pendingCounts.size());
       if (pendingCounts.merge(entry.channel, 1, Integer::sum) <= maxCount) {
         selected.add(entry);
       }
