@@ -10,4 +10,4 @@
 
 **Cost:** One exchange of inventories in that case.
 
-**Test:** `TeamConvergenceTest`, seed 6.
+**Test:** `ExpectedEntryCountTest.messageIsDeliveredAfterAnotherMemberHasReportedTheSecondAddition`. The new entry must come from another member, because its sender gets an inventory anyway.

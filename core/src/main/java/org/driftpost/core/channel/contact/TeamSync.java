@@ -187,10 +187,10 @@ public record TeamSync(
     }
     if (creator != null
         && hadOwnEntry
-        && !wasActive
+        && (!wasActive || (isOwn && team.computeDigest() != previousDigest))
         && team.isActive()
         && !team.isRosterComplete()) {
-      // The membership's end stopped the inventories that correct the expected entry count.
+      // A removal, seen or not, stopped the inventories that correct the expected entry count.
       notices.repeat(team, creator, INVENTORY);
     }
   }
@@ -247,6 +247,10 @@ public record TeamSync(
     boolean canMerge = team.signatureKey.length > 0 && team.members.size() < Group.MAX_TEAM_INDEXES;
     if (!isReply) {
       notices.repeat(team, peer, INVENTORY_REPLY);
+      if (differs && canMerge && !team.isRosterComplete() && sender.hasDevice(team.creatorKey)) {
+        // A restored creator may have dropped this node's inventory, and a reply gets no reply.
+        notices.repeat(team, peer, INVENTORY);
+      }
       return;
     }
     boolean isSettled = !differs || peerLacksEntry || !canMerge;
