@@ -81,6 +81,22 @@ class ReplacedMemberTest extends GroupFixture {
     assertThat(newPhone.receiveTexts()).doesNotContain("private");
   }
 
+  @Test
+  void blockedCreatorsReplacementHoldsTheContactWhoseDeviceJoinsAsAnotherMember() {
+    createGroup(false, "ben", "cai", "eli");
+    cai.getMessenger().removeContact("alice");
+    replaceDevice("ben");
+    connect(alice, "alice", ben, "dawa");
+    setMembers("ben", "cai", "eli", "dawa");
+    propagateRoster();
+
+    cai.send("ben", "private");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(cai.getContact("ben").problem()).isNotNull();
+    assertThat(ben.receiveTexts()).doesNotContain("private");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "dawa, ben,",

@@ -261,7 +261,9 @@ public record TeamContacts(
     RosterEntry entry = Objects.requireNonNull(member.getEntry());
     if (contact.referral != null
         || channels().reports.isOfferDeclined(entry.staticKey())
-        || team.members.stream().anyMatch(other -> other.isActive() && other.matches(contact))) {
+        || (!isSamePerson(member, contact)
+            && team.members.stream()
+                .anyMatch(other -> other.isActive() && other.matches(contact)))) {
       return;
     }
     Channel holder = index.find(entry.staticKey());
