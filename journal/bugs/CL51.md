@@ -7,5 +7,4 @@
 - **Cost:** At SF7 and 1%, a message that is written on an open relay link waits up to 30 minutes for its upload.
   The phone now uses 18 s in its first hour, against 17 s beside an idle phone. The script still fails: the contact's visits add to that, and the fourth finds the phone above 4/5 of its limit.
 - **Test:** `LongRelayLinkTest.idlePhoneAtARelayKeepsMostOfADutyCycleOfOnePercent`
-- **Open:** `RadioRelayAirtimeTest` repeats the script on the simulated channel, and is expected to fail: 2 of 4 visits deliver, and the phone has used 30 s of 36 after the second.
-  Beside an idle phone the figures are the same there, although the script's control delivered 4 of 4. So less padding alone may not fix the remainder.
+- **Open:** `RadioRelayAirtimeTest` repeats the script on the simulated channel, and is expected to fail beside a relay. Its control beside an idle phone failed too, until [CA37](CA37.md) was fixed.

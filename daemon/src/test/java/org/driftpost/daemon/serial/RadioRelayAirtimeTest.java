@@ -11,8 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * An idle phone at SF7 and 1% has a permanent neighbor, and a contact visits it repeatedly. Idle
- * traffic and the first visits take 4/5 of its airtime limit, above which it starts no link.
+ * An idle phone at SF7 and 1% has a permanent neighbor, and a contact visits it repeatedly. It
+ * starts no link above 4/5 of its airtime limit.
  */
 class RadioRelayAirtimeTest {
   private static final int AIRTIME_LIMIT_MILLIS = 36_000;
@@ -24,7 +24,6 @@ class RadioRelayAirtimeTest {
   private final SimulatedChannel channel = new SimulatedChannel(1);
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void everyVisitDeliversBesideAnIdlePhone() throws IOException {
     assertThat(countDeliveringVisits(network.addPhone(0))).isEqualTo(VISIT_COUNT);
   }
