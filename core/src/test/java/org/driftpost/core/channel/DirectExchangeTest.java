@@ -91,11 +91,20 @@ class DirectExchangeTest extends EndpointPairFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"2700, 496", "25000, 1878", "1000000, 14936"})
-  void recordLengthsDoNotShowWhetherTheTwoAreContacts(long bytesPerSecond, int bytesPerSide) {
+  @CsvSource({
+    "2700, false, 496",
+    "2700, true, 1135",
+    "25000, false, 1878",
+    "1000000, false, 14936"
+  })
+  void recordLengthsDoNotShowWhetherTheTwoAreContacts(
+      long bytesPerSecond, boolean isMetered, int bytesPerSide) {
     importChannel();
     TestEndpoint other = new TestEndpoint(clock, NETWORK, 3);
-    List.of(alice, bob, other).forEach(endpoint -> endpoint.bytesPerSecond = bytesPerSecond);
+    for (TestEndpoint endpoint : List.of(alice, bob, other)) {
+      endpoint.bytesPerSecond = bytesPerSecond;
+      endpoint.isMetered = isMetered;
+    }
     alice.send("bob", "x".repeat(230));
     bob.send("alice", "short");
     List<Integer> otherLengths =
@@ -194,8 +203,9 @@ class DirectExchangeTest extends EndpointPairFixture {
     assertThat(bob.receiveTexts()).containsExactly("oldest");
   }
 
-  @Test
-  void recordsOfAnotherLinkAndRandomRecordsAreIgnored() {
+  @ParameterizedTest
+  @CsvSource({"2700, false", "25000, true"})
+  void recordsOfAnotherLinkAndRandomRecordsAreIgnored(long bytesPerSecond, boolean hasSummary) {
     importChannel();
     MemoryStorage image = bob.storage.copy();
     alice.send("bob", "hello");
@@ -211,11 +221,13 @@ class DirectExchangeTest extends EndpointPairFixture {
     }
     DirectExchange exchange =
         bob.endpoint.startDirectExchange(
-            new byte[16], new byte[16], TestEndpoint.createLink(25_000));
+            new byte[16], new byte[16], TestEndpoint.createLink(bytesPerSecond));
     assertThat(exchange.pollRecord()).isNotNull();
     records.forEach(record -> exchange.handleRecord(record, 0, record.length));
     ByteBuffer slot = ByteBuffer.wrap(exchange.pollRecord());
-    assertThat(DirectRecords.getFramed(slot).get()).isEqualTo(DirectRecords.REQUEST);
+    if (hasSummary) {
+      assertThat(DirectRecords.getFramed(slot).get()).isEqualTo(DirectRecords.REQUEST);
+    }
     assertThat(DirectRecords.getFramed(slot)).isNull();
     assertThat(bob.receiveTexts()).isEmpty();
   }
