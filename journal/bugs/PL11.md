@@ -10,4 +10,4 @@
 
 **Cost.** A walk of 30 minutes inside a village needs a new choice. A restart forgets the counted travel. A phone with neither a sensor nor a fix has no evidence of travel, and keeps the choice; the position screen says to repeat it after a journey. The first reproduction has no sensor, so it still fails.
 
-**Test.** `ChosenVillageTest`
+**Test.** `ChosenVillageTest`; `PositionTrackerTest.travelWithoutMotionSensorEndsTheChosenVillage` is expected to fail.

@@ -42,6 +42,18 @@ final class MotionDetector {
     return Math.min(rearmMillis, restMillis);
   }
 
+  /**
+   * Returns the travel between the last event, at {@code eventMillis}, and a poll that is about to
+   * find the next event or the period's end. A late poll does not extend a period that has ended.
+   */
+  long getTravelMillis(long eventMillis, long nowMillis) {
+    if (!isTravelling(eventMillis)) {
+      return 0;
+    }
+    long elapsedMillis = nowMillis - eventMillis;
+    return restMillis <= nowMillis ? Math.min(elapsedMillis, REST_DELAY_MILLIS) : elapsedMillis;
+  }
+
   boolean hasSensor() {
     return !sensorMissing;
   }

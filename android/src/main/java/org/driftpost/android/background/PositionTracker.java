@@ -31,7 +31,7 @@ public final class PositionTracker implements Transport {
 
   private boolean receiving;
   private boolean receiverUnavailable;
-  private long lastPollMillis = Long.MAX_VALUE;
+  private long lastReportMillis = Long.MAX_VALUE;
   private long lastAttemptMillis;
   private long nextFixMillis = Long.MIN_VALUE;
   private long retryMillis = FIX_INTERVAL_MILLIS;
@@ -63,14 +63,13 @@ public final class PositionTracker implements Transport {
 
   @Override
   public long poll(Node node, long nowMillis) {
-    long previousPollMillis = lastPollMillis;
-    lastPollMillis = nowMillis;
-    // A phone with neither a sensor nor a fix can only rely on the village that its owner chose.
-    if (motion.hasSensor() && previousPollMillis < nowMillis) {
-      node.recordSensedMotion(
-          motion.isTravelling(previousPollMillis), nowMillis - previousPollMillis);
+    long travelMillis = motion.getTravelMillis(lastReportMillis, nowMillis);
+    boolean moved = motion.poll(nowMillis);
+    // Only the next event, or its absence, tells whether the time since the last was travel.
+    if (moved || !motion.isMoving()) {
+      reportMotion(node, travelMillis, nowMillis);
     }
-    if (motion.poll(nowMillis)) {
+    if (moved) {
       handleMotion(nowMillis);
     }
     node.setMoving(motion.isTravelling(nowMillis));
@@ -95,6 +94,15 @@ public final class PositionTracker implements Transport {
     sensors.stopReceiver();
     sensors.stopWatchingMotion();
     completeRequests(false);
+  }
+
+  private void reportMotion(Node node, long travelMillis, long nowMillis) {
+    // A phone with neither a sensor nor a fix can only rely on the village that its owner chose.
+    if (motion.hasSensor() && lastReportMillis < nowMillis) {
+      node.recordSensedMotion(true, travelMillis);
+      node.recordSensedMotion(false, nowMillis - lastReportMillis - travelMillis);
+    }
+    lastReportMillis = nowMillis;
   }
 
   private void handleMotion(long nowMillis) {

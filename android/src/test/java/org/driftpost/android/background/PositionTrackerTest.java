@@ -16,6 +16,9 @@ import org.driftpost.host.storage.SecureRandomSource;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PositionTrackerTest implements PositionSensors, Clock {
   private static final long STEP_MILLIS = 10_000;
@@ -134,6 +137,72 @@ class PositionTrackerTest implements PositionSensors, Clock {
     skyVisible = true;
     runMinutes(35);
     assertThat(node.getStatus().positionNeeded()).isFalse();
+  }
+
+  /** The walk ends before or after the sensor is armed again, and the next poll is late. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void delayedPollAtRestKeepsTheChosenVillage(int extraPollCount) {
+    chooseVillageAndWalk();
+    moving = false;
+    for (int index = 0; index < extraPollCount; index++) {
+      tracker.poll(node, nowMillis);
+      nowMillis += STEP_MILLIS;
+    }
+    nowMillis += 40 * 60_000;
+    runMinutes(5);
+
+    assertThat(node.getStatus().stationary()).isTrue();
+  }
+
+  @Test
+  void motionAfterAnOverdueRestDeadlineKeepsTheChosenVillage() {
+    chooseVillageAndWalk();
+    moving = false;
+    while (!motionArmed) {
+      tracker.poll(node, nowMillis);
+      nowMillis += STEP_MILLIS;
+    }
+    nowMillis += 40 * 60_000;
+    moving = true;
+    runMinutes(5);
+
+    assertThat(node.getStatus().stationary()).isTrue();
+  }
+
+  @Test
+  void travelWithDelayedPollsEndsTheChosenVillage() {
+    chooseVillageAndWalk();
+    for (int alarm = 0; alarm < 4; alarm++) {
+      // The sensor wakes the loop at once, so only the alarm that arms it is late.
+      while (motionArmed) {
+        tracker.poll(node, nowMillis);
+      }
+      nowMillis += 9 * 60_000;
+      runMinutes(1);
+    }
+
+    assertThat(node.getStatus().stationary()).isFalse();
+  }
+
+  /** Without a sensor or a fix, the app's inputs are those of a phone that stays. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void travelWithoutMotionSensorEndsTheChosenVillage() {
+    hasMotionSensor = false;
+    chooseVillageAndWalk();
+    longitude = TestValley.OTHER_LONGITUDE;
+    runMinutes(6 * 60);
+
+    assertThat(node.getStatus().stationary()).isFalse();
+  }
+
+  private void chooseVillageAndWalk() {
+    node.setPosition(node.getNetwork().getProjection().toPosition(TestValley.LATITUDE, longitude));
+    node.setStationary(true);
+    skyVisible = false;
+    moving = true;
+    runMinutes(5);
   }
 
   private void runMinutes(int minutes) {
