@@ -54,7 +54,7 @@ public final class AppContext {
    * unreadable. Android then ends the process, and deletes its files and notifications.
    */
   public void wipeApp(Context context) {
-
+    setupAttempt = null;
     try {
       try {
         keyWrapper.destroyKeys();

@@ -70,6 +70,17 @@ public class SetupActivityTest {
   }
 
   @Test
+  public void wipeDiscardsTheResultThatNoScreenHasShown() throws IOException {
+    restoreSlowly(PASSPHRASE, () -> setup.pause().stop().destroy());
+    phone.getApp().wipeApp(setup.get());
+
+    Activity activity = phone.openScreen(SetupActivity.class).get();
+    phone.awaitIdle();
+
+    assertThat(Screens.isTextShown(activity, R.string.join_title)).isTrue();
+  }
+
+  @Test
   public void relayBackupIsRefused() throws IOException {
     startRestore(createBackup(Role.RELAY, 8_000_000), PASSPHRASE);
     phone.awaitIdle();
