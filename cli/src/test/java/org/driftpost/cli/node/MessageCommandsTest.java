@@ -101,6 +101,36 @@ class MessageCommandsTest {
   }
 
   @Test
+  void messageToARemovedContactCannotBeResent() throws Exception {
+    String id = a.run("send", "b", "mistake");
+    a.run("message", "cancel", id);
+    assertThat(a.listField("can_resend", "outbox")).containsExactly("true");
+
+    a.run("contact", "remove", "b");
+
+    assertThat(a.listField("can_resend", "outbox")).containsExactly("false");
+    a.checkFailure(1, "was removed", "message", "resend", id);
+  }
+
+  @Test
+  void listingRefusesAnUnknownNameButNotThatOfARemovedContact() throws Exception {
+    assertThat(b.run("inbox", "--contact=a")).isEmpty();
+    a.run("send", "b", "one");
+    deliverMessages(1);
+    b.run("contact", "rename", "a", "Ana");
+
+    b.checkFailure(1, "no contact named 'a'", "inbox", "--contact=a", "--after=0");
+    b.checkFailure(1, "no contact named 'a'", "outbox", "--contact=a");
+
+    b.run("contact", "remove", "Ana");
+    a.run("contact", "remove", "b");
+    assertThat(b.listField("text", "inbox", "--contact=Ana")).containsExactly("one");
+    assertThat(b.run("outbox", "--contact=Ana")).isEmpty();
+    assertThat(a.listField("text", "outbox", "--contact=b")).containsExactly("one");
+    assertThat(a.run("inbox", "--contact=b")).isEmpty();
+  }
+
+  @Test
   void onlyAQueuedMessageCanBeCancelled() throws Exception {
     a.run("message", "cancel", a.run("send", "b", "mistake"));
     String id = a.run("send", "b", "correct");

@@ -25,6 +25,7 @@ import org.driftpost.core.channel.contact.PairHandshakes;
 import org.driftpost.core.channel.contact.Reconnections;
 import org.driftpost.core.channel.contact.ReferralNotices;
 import org.driftpost.core.channel.contact.Referrals;
+import org.driftpost.core.channel.contact.SentMessageViews;
 import org.driftpost.core.channel.contact.SentReports;
 import org.driftpost.core.channel.contact.StoredMessenger;
 import org.driftpost.core.channel.contact.TeamContacts;
@@ -220,6 +221,7 @@ public final class Endpoint {
             sender,
             router);
     ContactViews views = new ContactViews(context);
+    SentMessageViews sentViews = new SentMessageViews(context, composer, sender);
     messenger =
         new StoredMessenger(
             context,
@@ -228,7 +230,8 @@ public final class Endpoint {
             composer,
             groups,
             views,
-            new Conversations(context, views));
+            sentViews,
+            new Conversations(context, views, sentViews));
   }
 
   public Messenger getMessenger() {

@@ -8,7 +8,6 @@ import java.time.Instant;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.bouncycastle.util.Pack;
@@ -27,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** How the API shows the node's values. */
 public final class JsonViews {
   static final String SEQUENCE_NUMBER_FIELD = "sequence_number";
-
-  private static final Set<SentMessage.State> RESENDABLE_STATES =
-      Set.of(SentMessage.State.UNCONFIRMED, SentMessage.State.CANCELLED);
 
   private JsonViews() {}
 
@@ -177,14 +173,11 @@ public final class JsonViews {
         .put("recipient_count", message.recipientCount())
         .put("delivered_count", message.deliveredCount())
         .put("refused_count", message.refusedCount())
+        .put("missed_count", message.missedCount())
         .put("urgent", message.urgent())
         .put("has_left", message.hasLeft())
         .put("can_cancel", message.state() == SentMessage.State.QUEUED)
-        .put(
-            "can_resend",
-            (RESENDABLE_STATES.contains(message.state())
-                    || message.refusedCount() + message.missedCount() > 0)
-                && !message.resent());
+        .put("can_resend", message.canResend());
   }
 
   static ObjectNode toJson(SentMessage.Recipient recipient) {

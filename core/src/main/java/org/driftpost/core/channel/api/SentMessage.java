@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param refusedCount how many present ones have refused it, or have lost it in a restore
  * @param hasLeft false if no copy of this or of an earlier send has left this node
  * @param missedCount the further present members of a group that it was for, but was not sent to
+ * @param canResend whether it needs a resend that only a lack of space or an untrusted clock would
+ *     prevent
  */
 public record SentMessage(
     long id,
@@ -31,7 +33,8 @@ public record SentMessage(
     int deliveredCount,
     int refusedCount,
     boolean hasLeft,
-    int missedCount) {
+    int missedCount,
+    boolean canResend) {
   /**
    * The state of a message for one contact.
    *

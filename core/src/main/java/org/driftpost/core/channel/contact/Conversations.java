@@ -84,11 +84,13 @@ public final class Conversations implements ChannelService {
 
   private final ChannelContext context;
   private final ContactViews contacts;
+  private final SentMessageViews sentViews;
   private long listedWallSeconds;
 
-  public Conversations(ChannelContext context, ContactViews contacts) {
+  public Conversations(ChannelContext context, ContactViews contacts, SentMessageViews sentViews) {
     this.context = context;
     this.contacts = contacts;
+    this.sentViews = sentViews;
   }
 
   @Override
@@ -223,7 +225,7 @@ public final class Conversations implements ChannelService {
     return new Conversation.Item(
         row.formatCursor(),
         row.entry() instanceof InboxEntry received ? received.readMessage(store()) : null,
-        row.entry() instanceof OutboxEntry sent ? outbox().readMessage(sent) : null,
+        row.entry() instanceof OutboxEntry sent ? sentViews.readMessage(sent) : null,
         row.missingCount());
   }
 

@@ -33,6 +33,7 @@ public record StoredMessenger(
     MessageComposer composer,
     GroupManager groupManager,
     ContactViews views,
+    SentMessageViews sentViews,
     Conversations conversations)
     implements ChannelService, Messenger {
   private static final int MAX_RETENTION_DAYS = 3650;
@@ -342,7 +343,7 @@ public record StoredMessenger(
             query,
             entry ->
                 filter.test(entry.getConversation()) && states.contains(outbox().getState(entry)),
-            outbox()::readMessage);
+            sentViews::readMessage);
   }
 
   @Override
@@ -479,7 +480,7 @@ public record StoredMessenger(
 
   private @Nullable SentMessage readSent(@Nullable OutboxEntry entry) {
     clock().update();
-    return entry == null ? null : outbox().readMessage(entry);
+    return entry == null ? null : sentViews.readMessage(entry);
   }
 
   private void commitChange(Runnable change) {

@@ -663,7 +663,7 @@ public final class Outbox {
             .count();
   }
 
-  public SentMessage readMessage(OutboxEntry entry) {
+  public SentMessage readMessage(OutboxEntry entry, boolean canResend) {
     SentMessage.State state = getState(entry);
     GroupProgress progress = entry.progress;
     return new SentMessage(
@@ -688,7 +688,8 @@ public final class Outbox {
             : state == SentMessage.State.DELIVERED ? 1 : 0,
         countRefusals(entry),
         entry.hasEverLeft(),
-        listMissedMembers(entry).length);
+        listMissedMembers(entry).length,
+        canResend);
   }
 
   /** Returns how many recipients have refused or lost the message, apart from former members. */

@@ -22,8 +22,7 @@ export function getStateKey(message, isGroup) {
   if (isGroup && state === 'refused') {
     return 'state.refused.some';
   }
-  // It can go again to a member that it was never sent to.
-  return state === 'delivered' && message.can_resend ? 'state.delivered.some' : `state.${state}`;
+  return state === 'delivered' && message.missed_count > 0 ? 'state.delivered.some' : `state.${state}`;
 }
 
 export function isFailedState(messageState) {
