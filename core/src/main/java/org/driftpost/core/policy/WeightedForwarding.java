@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Weighted replication between two phones: offer while a copy's value exceeds the link's price.
  *
  * @param remoteCosts the peer's route costs if it is in another zone
- * @param onwardCosts on a gateway link, the least costs from the peer or a gateway behind it
+ * @param gatewayDestinations on a gateway link, the zones whose copies the peer gets
  * @param gatewayCosts on a gateway link, the least costs from here or any gateway
  * @param disclosedAddresses the own envelopes that peers without the zone key took in this stay
  */
@@ -27,7 +27,7 @@ record WeightedForwarding(
     Claim own,
     Claim peer,
     float @Nullable [] remoteCosts,
-    float @Nullable [] onwardCosts,
+    GatewayRoutes.@Nullable Destinations gatewayDestinations,
     float @Nullable [] gatewayCosts,
     LongHashSet disclosedAddresses,
     boolean linkClasses,
@@ -114,6 +114,17 @@ record WeightedForwarding(
         index.hasFlag(slot, CopyIndex.URGENT) && showsUrgency());
   }
 
+  @Override
+  public Share getOfferedShare(CopyIndex index, int slot) {
+    Share share = getShare(index, slot);
+    return keepsWeight(index, slot) ? new Share(0, share.atRelay(), share.urgent()) : share;
+  }
+
+  /** An uncertain route must not drain the weight that the copy needs for the other one. */
+  private boolean keepsWeight(CopyIndex index, int slot) {
+    return gatewayDestinations != null && gatewayDestinations.uncertain().get(index.getZone(slot));
+  }
+
   /**
    * Returns whether a peer without the zone key may get this own envelope. One that left in an
    * earlier stay may be known, and would identify its author.
@@ -137,7 +148,9 @@ record WeightedForwarding(
 
   @Override
   public void handleDeclined(CopyIndex index, int slot, float weight) {
-    index.setWeight(slot, index.getWeight(slot) + weight);
+    if (!keepsWeight(index, slot)) {
+      index.setWeight(slot, index.getWeight(slot) + weight);
+    }
   }
 
   @Override
@@ -160,8 +173,10 @@ record WeightedForwarding(
 
   private void giveWeight(CopyIndex index, int slot, float givenWeight) {
     float weight = index.getWeight(slot);
-    // Another link may have taken weight since the offer.
-    index.setWeight(slot, Math.max(weight - givenWeight, weight / 4));
+    if (!keepsWeight(index, slot)) {
+      // Another link may have taken weight since the offer.
+      index.setWeight(slot, Math.max(weight - givenWeight, weight / 4));
+    }
     if (peer.resident() || own.resident()) {
       valuation.markDeposited(index, slot);
     }

@@ -179,7 +179,6 @@ class GatewayHubTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void copiesForAGatewayThatNeverConnectsGoToTheGatewayBesideIt() {
     List<Long> addresses = depositCopies();
 
@@ -189,6 +188,75 @@ class GatewayHubTest {
     }
 
     assertThat(gateways.get(LAST - 1).getCounts()).containsOnlyKeys(addresses);
+  }
+
+  @Test
+  void bypassCrossesAHubOnlyAfterTheAbsenceTimeout() {
+    linkGateways(1, LAST);
+    List<Long> addresses = depositCopies();
+
+    runChainRounds(11);
+    assertThat(gateways.get(1).getCounts()).containsOnlyKeys(addresses);
+    assertThat(gateways.get(2).getCounts()).isEmpty();
+
+    runChainRounds(2);
+    assertThat(gateways.get(2).getCounts()).containsOnlyKeys(addresses);
+  }
+
+  @Test
+  void gatewayThatConnectsIsNotBypassed() {
+    List<Long> addresses = depositCopies();
+
+    for (int hour = 0; hour < 24; hour++) {
+      linkGateways(0, LAST);
+      runChainRounds(1);
+    }
+
+    assertThat(gateways.get(LAST).getCounts()).containsOnlyKeys(addresses);
+    assertThat(gateways.get(1).getCounts()).isEmpty();
+    assertThat(gateways.get(2).getCounts()).isEmpty();
+  }
+
+  /** With over 1,000 copies, a link carries only those whose weight exceeds its full price. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bypassedGatewayGetsItsCopiesWhenItReturns(boolean capped) {
+    properties = capped ? CAPPED : properties;
+    List<byte[]> envelopes = network.createEnvelopes(1200, 2, network.getZone(LAST));
+    network.createPeer(0, 0).sendCopies(envelopes, 1).visit(gateways.get(0));
+    runChainRounds(40);
+    assertThat(gateways.get(2).getCounts()).hasSameSizeAs(envelopes);
+
+    for (int round = 0; round < 8; round++) {
+      linkGateways(0, LAST);
+    }
+
+    assertThat(gateways.get(LAST).getCounts()).hasSameSizeAs(envelopes);
+  }
+
+  /** The third gateway's old route leads back through the second, which must not drain it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void gatewayThatFailedCanReturnThroughAnyPeer(int returnPeer) {
+    linkGateways(0, LAST);
+    List<byte[]> envelopes = network.createEnvelopes(1200, 2, network.getZone(LAST));
+    network.createPeer(0, 0).sendCopies(envelopes, 1).visit(gateways.get(0));
+    runChainRounds(40);
+
+    for (int round = 0; round < 8; round++) {
+      linkGateways(returnPeer, LAST);
+    }
+
+    assertThat(gateways.get(LAST).getCounts()).hasSameSizeAs(envelopes);
+  }
+
+  /** Links the first gateway with the second, and that with the third, once in each hour. */
+  private void runChainRounds(int hourCount) {
+    for (int hour = 0; hour < hourCount; hour++) {
+      network.clock.advanceSeconds(3600);
+      linkGateways(1, 2);
+      linkGateways(0, 1);
+    }
   }
 
   private List<Long> depositCopies() {

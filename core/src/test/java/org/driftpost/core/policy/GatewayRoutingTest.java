@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two gateways at the ends of a row of eight zones, between which nobody travels. */
 class GatewayRoutingTest {
@@ -182,12 +183,23 @@ class GatewayRoutingTest {
 
   @Test
   void backlogCrossesLinksThatEachBreakAfter12Kilobytes() {
+    assertBacklogCrosses(12_000);
+  }
+
+  /** A link that breaks before its first frame of copies is whole carries nothing. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void backlogCrossesLinksThatEachBreakAfter6Kilobytes() {
+    assertBacklogCrosses(6_000);
+  }
+
+  private void assertBacklogCrosses(int linkBytes) {
     List<byte[]> envelopes = network.createEnvelopes(400, 7, network.getZone(FAR_SITE));
     network.createPeer(0, 0).sendCopies(envelopes, 1).visit(nearGateway);
     LinkProperties properties = new LinkProperties(LinkKind.GATEWAY, 4096, 125_000);
 
     for (int attempt = 0; attempt < 120; attempt++) {
-      long limitBytes = countFrameBytes(farGateway) + 12_000 - properties.mtuBytes();
+      long limitBytes = countFrameBytes(farGateway) + linkBytes - properties.mtuBytes();
       TestLink link = new TestLink(nearGateway, farGateway, properties);
       while (countFrameBytes(farGateway) <= limitBytes && link.step()) {}
       link.close();
