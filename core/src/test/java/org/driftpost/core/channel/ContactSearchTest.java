@@ -7,6 +7,7 @@ import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a node searches for a contact to which it has no pending message. */
 class ContactSearchTest extends GroupFixture {
@@ -83,6 +84,45 @@ class ContactSearchTest extends GroupFixture {
 
     restore(alice, backup);
     exchangeAll(MAX_ROUND_TRIPS);
+
+    assertThat(alice.getContact("bob").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing in a backup of the same day suggests a move",
+      withExceptions = AssertionError.class)
+  void restoredNodeFindsAContactThatHasMovedOnTheDayOfTheBackup() {
+    bob = addContact("bob");
+    MemoryStorage backup = alice.storage.copy();
+    bob.homeZone = 2;
+    exchangeAll(RECEIPT_HOURS + 3);
+    inFlight.clear();
+
+    restore(alice, backup);
+    exchangeAll(MAX_ROUND_TRIPS);
+
+    assertThat(alice.getContact("bob").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the first search precedes the probe, and the contact cannot read its reset",
+      withExceptions = AssertionError.class)
+  void restoredNodeFindsAMovedContactThatHasReplacedTheSession() {
+    bob = addContact("bob");
+    MemoryStorage backup = alice.storage.copy();
+    long aliceId = bob.getContact("alice").id();
+    bob.getMessenger().removeContact("alice");
+    bob.getMessenger().unblockContact(aliceId);
+    bob.homeZone = 2;
+    exchangeAll(5 * 24);
+
+    restore(alice, backup);
+    alice.runDueTasks();
+    clock.advanceSeconds(1);
+    alice.runDueTasks();
+    exchangeAll(2 * MAX_ROUND_TRIPS);
 
     assertThat(alice.getContact("bob").state()).isEqualTo(Contact.State.ESTABLISHED);
   }
