@@ -83,6 +83,11 @@ public record PacketBuilder(ChannelContext context, KeyUpdater keyUpdater)
       packet.hasFormerStream =
           packet.sequence > 0 && message.channel.sendOrder.isFormerStream(message.stream);
     }
+    boolean repeatsPosition = message.repeat && (packet.sequence > 0 || message.channel.isTeam());
+    if (message.isOriginAResend && repeatsPosition && !packet.wasAcknowledged) {
+      // The recipient may have shown an earlier send, which only the position identifies.
+      packet.origin = null;
+    }
     // Before a handshake completes, the two sides may have different root keys.
     packet.hasExplicitId =
         session.state == Session.State.INITIATED

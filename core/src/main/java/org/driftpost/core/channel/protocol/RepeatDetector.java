@@ -6,6 +6,7 @@ import org.driftpost.core.channel.state.InboxEntry;
 import org.driftpost.core.channel.state.ReceiveOrder;
 import org.driftpost.core.channel.state.TeamOrder;
 import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.envelope.Envelope;
 
 /**
  * Decides whether this node has shown the message of one packet, in another send or on another
@@ -34,7 +35,7 @@ record RepeatDetector(
     long floorSeconds =
         Math.max(identity().resendFloorSeconds, identity().legacyResendFloorSeconds);
     return order.hasArrived(stream, packet.sequence)
-        && (inbox().hasEntry(this::isOtherSend)
+        && (inbox().hasEntry(entry -> isOtherSend(entry) && !mayBeCancellation(entry))
             || (packet.isRepeat
                 && (packet.origin == null || packet.getWrittenSeconds() <= floorSeconds)
                 && order.hasCertainlyArrived(stream, packet.sequence)));
@@ -42,6 +43,14 @@ record RepeatDetector(
 
   /** Returns whether the packet is a resend whose first send may have been shown and forgotten. */
   boolean mayBeForgotten() {
+    if (packet.isRepeat
+        && conversation.receiveOrder.hasArrived(stream, packet.sequence)
+        && inbox()
+            .hasEntry(
+                entry ->
+                    isOtherSend(entry) && mayBeCancellation(entry) && !isCancellation(entry))) {
+      return true;
+    }
     long writtenSeconds = packet.getWrittenSeconds();
     boolean mayPredateUpgrade =
         writtenSeconds <= identity().legacyResendFloorSeconds
@@ -73,7 +82,25 @@ record RepeatDetector(
           && (isLegacyResend()
               || (packet.origin != null && entry.origin == null && laterSeconds > 0));
     }
-    return (isLegacyResend() || laterSeconds >= 0) && hasSameText(entry);
+    // Release 0.2.0 did not mark its resends, so the stated origin can be one of them.
+    boolean mayPrecedeOrigin = packet.isRepeat && entry.hasEarlierVersion;
+    return (isLegacyResend() || mayPrecedeOrigin || laterSeconds >= 0) && hasSameText(entry);
+  }
+
+  /** Releases up to 0.3.0 stored a cancellation like a deleted message. */
+  private boolean mayBeCancellation(InboxEntry entry) {
+    return entry.isLegacyTombstone
+        && entry.hasAnyFlag(InboxEntry.HIDDEN)
+        && entry.expirySeconds - entry.createdSeconds == Envelope.MAX_TTL_SECONDS
+        && !conversation.receiveOrder.hasCertainlyArrived(stream, packet.sequence);
+  }
+
+  /** A message is cancelled before its expiry, and otherwise sent again only after it. */
+  private boolean isCancellation(InboxEntry entry) {
+    long lifetimeSeconds = packet.expirySeconds - packet.createdSeconds;
+    return packet.createdSeconds < entry.expirySeconds
+        || (packet.origin != null
+            && entry.createdSeconds < packet.getWrittenSeconds() + lifetimeSeconds);
   }
 
   /** Release 0.2.0 stored a deleted team message without its team. Its key has no stream's rank. */

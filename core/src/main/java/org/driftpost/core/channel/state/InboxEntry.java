@@ -39,6 +39,12 @@ public final class InboxEntry extends MessageEntry {
   /** The hash of the author's device; 0 unless this entry is the one that showed a message. */
   public long deviceHash;
 
+  /** Whether its record is of a release up to 0.3.0. */
+  public boolean hasEarlierVersion;
+
+  /** Whether that release's record had no text. */
+  public boolean isLegacyTombstone;
+
   private int deliveredSeconds;
 
   private InboxEntry(Channel channel) {
@@ -117,7 +123,9 @@ public final class InboxEntry extends MessageEntry {
     entry.setLifetime(createdSeconds, expirySeconds);
     entry.deliveredSeconds = deliveredSeconds;
     // Skipping the text finds a truncated record now, not in a later listing.
-    Fields.getVariable(input);
+    boolean hasText = Fields.getVariable(input).length > 0;
+    entry.hasEarlierVersion = version < VERSION;
+    entry.isLegacyTombstone = entry.hasEarlierVersion && !hasText;
     entry.orderKey = version == 1 ? createdSeconds : ReceiveOrder.decodeKey(input);
     for (long groupId : version == 1 ? Fields.NO_LONGS : Fields.getLongList(input)) {
       entry.group = channels.resolve(groupId, "");

@@ -44,6 +44,7 @@ public final class OutboxEntry extends MessageEntry {
   private static final int OPTION_LEFT_EARLIER = 4;
   private static final int OPTION_NEEDS_RECEIPT = 8;
   private static final int OPTION_REDIRECTED = 16;
+  private static final int OPTION_ORIGIN_IS_RESEND = 32;
   private static final int FIXED_BYTES = 1 + 3 * 8 + 2 * 4;
 
   /** Version 1 has its latest envelope here, between the expiry and the creation time. */
@@ -82,6 +83,9 @@ public final class OutboxEntry extends MessageEntry {
   /** Whether a copy of an earlier send of the message may have left. */
   private boolean leftEarlier;
 
+  /** Whether the origin is itself a resend of release 0.3.0, whose first send has no record. */
+  public boolean isOriginAResend;
+
   public OutboxEntry(Channel channel) {
     super(channel);
   }
@@ -103,6 +107,7 @@ public final class OutboxEntry extends MessageEntry {
   /** Makes this a further send of the message of {@code previous}. */
   public void inheritIdentity(OutboxEntry previous) {
     origin = new Origin(previous.getFirstId(), previous.getWrittenSeconds());
+    isOriginAResend = previous.origin == null ? previous.repeat : previous.isOriginAResend;
     firstPosition = previous.getPosition();
     leftEarlier =
         previous.leftEarlier || !previous.hasAnyFlag(CANCELLED) || previous.hasAnyFlag(LEFT);
@@ -291,6 +296,7 @@ public final class OutboxEntry extends MessageEntry {
         (urgent ? OPTION_URGENT : 0)
             | (repeat ? OPTION_REPEAT : 0)
             | (leftEarlier ? OPTION_LEFT_EARLIER : 0)
+            | (isOriginAResend ? OPTION_ORIGIN_IS_RESEND : 0)
             | (needsReceipt ? OPTION_NEEDS_RECEIPT : 0)
             | (redirectedSeconds != 0 ? OPTION_REDIRECTED : 0));
     Origin.encodeOptional(origin, output);
@@ -340,6 +346,7 @@ public final class OutboxEntry extends MessageEntry {
     entry.leftEarlier = (options & OPTION_LEFT_EARLIER) != 0;
     if (version > 3) {
       entry.origin = Origin.decodeOptional(input);
+      entry.isOriginAResend = (options & OPTION_ORIGIN_IS_RESEND) != 0;
       entry.firstPosition = entry.origin == null ? 0 : input.getLong();
       entry.redirectedSeconds = (options & OPTION_REDIRECTED) == 0 ? 0 : Fields.getSeconds(input);
     }

@@ -1,0 +1,212 @@
+package org.driftpost.core.channel;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.channel.wire.Origin;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.store.RecordType;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A resend after an upgrade, of a message whose earlier sends have no first ID in their records.
+ */
+class ResendMigrationTest extends GroupFixture {
+  private static final int LEGACY_INBOX_VERSION = 2;
+  private static final int LEGACY_OUTBOX_VERSION = 3;
+
+  /** The number of cancelled positions that a recipient remembers. */
+  private static final int MAX_CANCELLED_COUNT = 16;
+
+  @BeforeEach
+  void addBob() {
+    bob = addContact("bob");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, true", "2, 0, true", "2, 0, false", "2, 4, true"})
+  void resendOfACancelledMessageIsShownOnce(
+      int cancellationDelaySeconds, int resendDelayDays, boolean statesOrigin) {
+    long id = send("bob", "cancelled");
+    clock.advanceSeconds(cancellationDelaySeconds);
+    alice.getMessenger().cancelMessage(id);
+    meet();
+    displaceCancellations();
+    downgradeRecords(bob, RecordType.INBOX, LEGACY_INBOX_VERSION);
+    clock.advanceSeconds((long) resendDelayDays * DAY_SECONDS);
+
+    long resendId = alice.getMessenger().resendMessage(id);
+    deliverEnvelopes(statesOrigin);
+    meet();
+
+    assertThat(bob.receiveTexts()).containsExactly("cancelled");
+    assertThat(getState(alice, resendId)).isEqualTo(State.DELIVERED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletedResendIsNotShownAgain(boolean mayBeCancellation) {
+    long id = send("bob", "once");
+    expireEnvelopes();
+    id = alice.getMessenger().resendMessage(id);
+    deliverEnvelopes(false);
+    bob.getMessenger().deleteMessage(bob.getMessenger().receive(1).get(0).id());
+    downgradeRecords(bob, RecordType.INBOX, LEGACY_INBOX_VERSION);
+    expireEnvelopes();
+    if (mayBeCancellation) {
+      displaceCancellations();
+    }
+
+    long resendId = alice.getMessenger().resendMessage(id);
+    meet();
+
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(getState(alice, resendId))
+        .isEqualTo(mayBeCancellation ? State.REFUSED : State.DELIVERED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"bob, false", "bob, true", "team, false", "team, true", "list, false", "list, true"})
+  void furtherResendsWithoutARecordOfTheFirstSendAreNotShown(String kind, boolean isDeleted) {
+    String name = kind.equals("bob") ? "bob" : "group";
+    if (name.equals("group")) {
+      createGroup(kind.equals("list"), "bob");
+    }
+    long id = resendAndDropFirstSend(name, true);
+    if (isDeleted) {
+      bob.getMessenger().deleteMessage(bob.getMessenger().listInbox(null, 1).get(0).id());
+    }
+    downgradeRecords(alice, RecordType.OUTBOX, LEGACY_OUTBOX_VERSION);
+    id = alice.getMessenger().resendMessage(id);
+    expireEnvelopes();
+    alice.restart();
+
+    id = alice.getMessenger().resendMessage(id);
+    alice.restart();
+    meet();
+
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(getState(alice, id)).isEqualTo(State.DELIVERED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bob", "team", "list"})
+  void resendWithoutARecordOfTheLostFirstSendIsShown(String kind) {
+    String name = kind.equals("bob") ? "bob" : "group";
+    if (name.equals("group")) {
+      createGroup(kind.equals("list"), "bob");
+    }
+    long id = resendAndDropFirstSend(name, false);
+    downgradeRecords(alice, RecordType.OUTBOX, LEGACY_OUTBOX_VERSION);
+
+    id = alice.getMessenger().resendMessage(id);
+    meet();
+
+    assertThat(bob.receiveTexts()).containsExactly("once");
+    assertThat(getState(alice, id)).isEqualTo(State.DELIVERED);
+  }
+
+  /** Release 0.2.0 did not mark a resend, so the next one names it as the first send. */
+  @Test
+  void resendThatNamesALaterSendAsItsFirstIsNotShown() {
+    long id = resendAndDropFirstSend("bob", true);
+    long createdSeconds =
+        alice.getMessenger().findSentMessage(id).expirySeconds() - Envelope.MAX_TTL_SECONDS;
+    downgradeRecords(bob, RecordType.INBOX, LEGACY_INBOX_VERSION);
+    long resendId = alice.getMessenger().resendMessage(id);
+
+    bob.fetch(
+        alice.takeEnvelopes().stream()
+            .map(
+                envelope ->
+                    rewritePacket(
+                        bob, envelope, packet -> packet.origin = new Origin(id, createdSeconds)))
+            .toList());
+    meet();
+
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(getState(alice, resendId)).isEqualTo(State.DELIVERED);
+  }
+
+  /** Returns the ID of a resend that has expired in transit. */
+  private long resendAndDropFirstSend(String name, boolean firstSendArrives) {
+    long firstId = send(name, "once");
+    if (firstSendArrives) {
+      bob.fetch(alice.takeEnvelopes());
+      assertThat(bob.receiveTexts()).containsExactly("once");
+    }
+    expireEnvelopes();
+    long resendId = alice.getMessenger().resendMessage(firstId);
+    expireEnvelopes();
+    for (int recordId : alice.store.listIds(RecordType.OUTBOX)) {
+      // The version and the channel's ID precede the message's.
+      if (ByteBuffer.wrap(readRecord(alice, recordId)).getLong(1 + Long.BYTES) == firstId) {
+        alice.store.remove(recordId);
+      }
+    }
+    alice.store.commit();
+    alice.restart();
+    return resendId;
+  }
+
+  /** Makes bob forget which of the earlier positions were cancelled. */
+  private void displaceCancellations() {
+    for (int count = 0; count <= MAX_CANCELLED_COUNT; count++) {
+      alice.getMessenger().cancelMessage(send("bob", "other"));
+      bob.fetch(alice.takeEnvelopes());
+    }
+  }
+
+  /** A later version only appends fields, which the decoder of {@code version} does not read. */
+  private static void downgradeRecords(TestEndpoint endpoint, RecordType type, int version) {
+    for (int recordId : endpoint.store.listIds(type)) {
+      byte[] body = readRecord(endpoint, recordId);
+      body[0] = (byte) version;
+      endpoint.store.replace(recordId, body);
+    }
+    endpoint.store.commit();
+    endpoint.restart();
+  }
+
+  private static byte[] readRecord(TestEndpoint endpoint, int recordId) {
+    byte[] body = new byte[endpoint.store.getLength(recordId)];
+    endpoint.store.read(recordId, body, 0);
+    return body;
+  }
+
+  /** Release 0.3.0 states no origin. */
+  private void deliverEnvelopes(boolean statesOrigin) {
+    List<byte[]> envelopes = alice.takeEnvelopes();
+    bob.fetch(
+        statesOrigin
+            ? envelopes
+            : envelopes.stream()
+                .map(envelope -> rewritePacket(bob, envelope, packet -> packet.origin = null))
+                .toList());
+  }
+
+  /** A cancellation has this lifetime too. */
+  private long send(String name, String text) {
+    return alice.getMessenger().send(name, text.getBytes(UTF_8), Envelope.MAX_TTL_SECONDS, null);
+  }
+
+  private void expireEnvelopes() {
+    endpoints.forEach(TestEndpoint::takeEnvelopes);
+    clock.advanceSeconds(Envelope.MAX_TTL_SECONDS + DAY_SECONDS);
+    endpoints.forEach(TestEndpoint::takeEnvelopes);
+  }
+
+  private void meet() {
+    for (int count = 0; count < 3; count++) {
+      clock.advanceSeconds(1);
+      TestEndpoint.exchangeDirectly(alice, bob);
+    }
+  }
+}
