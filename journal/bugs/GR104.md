@@ -6,7 +6,7 @@
 
 **Cause:** The member expected one roster entry too many, which the creator's reply to an inventory corrects. Its removal ended that exchange, and nothing restarted it.
 
-**Fix:** A member whose roster is incomplete when it is added again sends the creator an inventory.
+**Fix:** A member whose roster is incomplete when it is added again sends the creator an inventory. The periodic inventory of [GR109](GR109.md) has replaced this trigger.
 
 **Cost:** One exchange of inventories in that case.
 

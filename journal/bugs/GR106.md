@@ -6,7 +6,7 @@
 
 **Cause:** The creator dropped the removed member's inventory. The member never became inactive, so the fix of GR104 sent no other.
 
-**Fix:** Any change of an active member's own entry sends the creator an inventory while the roster is incomplete.
+**Fix:** Any change of an active member's own entry sends the creator an inventory while the roster is incomplete. The periodic inventory of [GR109](GR109.md) has replaced this trigger.
 
 **Cost:** One exchange of inventories in that case.
 

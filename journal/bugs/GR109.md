@@ -4,9 +4,12 @@
 
 **Symptom:** As in [GR104](GR104.md). The messages arrive.
 
-**Cause:** Another member reports the second addition while the roster lacks the creator's entry, so the fix of GR104 has no member to send its inventory to. That entry's later arrival starts no exchange.
+**Cause:** Another member reports the second addition while the roster lacks the creator's entry, so the fix of GR104 has no member to send its inventory to.
+All four bugs come from asking the creator to correct `expectedEntryCount` only on an event.
 
-**Fix:** Open, and not attempted. An inventory on the arrival of the creator's entry should fix this order, but adds notices to a new team whose entries are reordered, which is unmeasured.
-All four bugs come from correcting `expectedEntryCount` only on an event; a periodic inventory while the roster is incomplete would cover every order.
+**Fix:** An active member with an incomplete roster sends the creator an inventory every 6 hours, unless the last is unacknowledged. This replaces the triggers of GR104 to GR106.
+The first one waits 6 hours from the creator's entry, so a new team whose entries are only reordered sends none. [GR111](GR111.md) remains.
 
-**Test:** `ExpectedEntryCountTest.messageIsDeliveredIfTheCreatorsEntryFollowsTheSecondAddition`, expected to fail.
+**Cost:** One exchange of inventories in 6 hours while a roster is incomplete. The correction can come 6 hours later than with a trigger.
+
+**Test:** `ExpectedEntryCountTest.messageIsDeliveredIfTheCreatorsEntryFollowsTheSecondAddition`

@@ -76,7 +76,6 @@ class ExpectedEntryCountTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void messageIsDeliveredIfTheCreatorsEntryFollowsTheSecondAddition() {
     createTeamWithLostEntries(CAI_ENTRY_INDEX, CREATOR_ENTRY_INDEX);
     addCaiAgain();
@@ -86,6 +85,19 @@ class ExpectedEntryCountTest extends GroupFixture {
     cai.fetch(alice.takeEnvelopes());
     cai.send("group", "welcome");
     exchangeAll(RECEIPT_HOURS, alice);
+
+    assertBensMessageIsDelivered();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the creator can confirm that no entry is missing",
+      withExceptions = AssertionError.class)
+  void messageIsDeliveredAfterTheCreatorHasLeft() {
+    createTeamWithLostEntries(CAI_ENTRY_INDEX);
+    addCaiAgain();
+
+    alice.getMessenger().leaveGroup(alice.getContact("group").id());
 
     assertBensMessageIsDelivered();
   }

@@ -43,7 +43,7 @@ public record TeamSync(
   /** While the creator's entries are in transit, every member would otherwise send them too. */
   private static final int INCOMPLETE_PULL_INTERVAL_SECONDS = 6 * Durations.HOUR_SECONDS;
 
-  /** Marks what a restore of this node, or of a member, has made due. */
+  /** Marks what an incomplete roster, or a restore of this node or of a member, has made due. */
   void markDueItems(Group team) {
     TeamRosters.dropUnsignedMembers(team);
     for (GroupMember member : team.members) {
@@ -57,6 +57,17 @@ public record TeamSync(
       if (team.takeQuestion(member, INVENTORY, clock().getNowSeconds())) {
         notices.repeat(team, member, INVENTORY);
       }
+    }
+    GroupMember creator = team.findMember(team::isCreator);
+    if (creator != null
+        && creator.isPeer()
+        && team.isActive()
+        && !team.isRosterComplete()
+        && !creator.isDue(INVENTORY)
+        && creator.takePoll(clock().getNowSeconds(), INCOMPLETE_PULL_INTERVAL_SECONDS)) {
+      // Only the creator's reply corrects the expected entry count, and the creator acknowledges
+      // and drops an inventory while a removal or its restore excludes this node.
+      notices.repeat(team, creator, INVENTORY);
     }
   }
 
@@ -167,7 +178,6 @@ public record TeamSync(
     }
     int previousDigest = team.computeDigest();
     boolean hadOwnEntry = team.findMember(GroupMember::isSelf) != null;
-    boolean wasActive = team.isActive();
     if (mayBeOfLaterMember(team, entry)) {
       expectFurtherEntry(team, sender);
     }
@@ -184,14 +194,6 @@ public record TeamSync(
         && team.computeDigest() != previousDigest
         && mayCreatorLack(team, entry, sender)) {
       notices.repeat(team, creator, HEADER);
-    }
-    if (creator != null
-        && hadOwnEntry
-        && (!wasActive || (isOwn && team.computeDigest() != previousDigest))
-        && team.isActive()
-        && !team.isRosterComplete()) {
-      // A removal, seen or not, stopped the inventories that correct the expected entry count.
-      notices.repeat(team, creator, INVENTORY);
     }
   }
 
@@ -244,15 +246,11 @@ public record TeamSync(
       // The creator's restore may have lost an entry that the invitation counted.
       team.expectedEntryCount = team.countEntries();
     }
-    boolean canMerge = team.signatureKey.length > 0 && team.members.size() < Group.MAX_TEAM_INDEXES;
     if (!isReply) {
       notices.repeat(team, peer, INVENTORY_REPLY);
-      if (differs && canMerge && !team.isRosterComplete() && sender.hasDevice(team.creatorKey)) {
-        // A restored creator may have dropped this node's inventory, and a reply gets no reply.
-        notices.repeat(team, peer, INVENTORY);
-      }
       return;
     }
+    boolean canMerge = team.signatureKey.length > 0 && team.members.size() < Group.MAX_TEAM_INDEXES;
     boolean isSettled = !differs || peerLacksEntry || !canMerge;
     peer.answered |= isSettled;
     if (!isSettled || (differs && canMerge && !team.isRosterComplete())) {

@@ -50,7 +50,7 @@ public final class GroupMember {
   /** Whether it has told this node what it knows, since this node's latest restore. */
   public boolean answered;
 
-  /** When this node last asked it for that, or 0. Not stored. */
+  /** When this node last asked it what it knows, or 0. Not stored. */
   long askedSeconds;
 
   /** In a team, whether the owner has added it, or left as it, since this node's latest restore. */
@@ -139,6 +139,14 @@ public final class GroupMember {
     int previousMark = sessionMark;
     sessionMark = currentMark;
     return previousMark != 0 && previousMark != sessionMark;
+  }
+
+  /** Returns true once in {@code intervalSeconds}, which first count from the entry's arrival. */
+  public boolean takePoll(long nowSeconds, int intervalSeconds) {
+    boolean due =
+        Math.abs(nowSeconds - (askedSeconds != 0 ? askedSeconds : term)) >= intervalSeconds;
+    askedSeconds = due ? nowSeconds : askedSeconds;
+    return due;
   }
 
   /** Returns the notices that the member has yet to acknowledge. The caller must not change it. */
