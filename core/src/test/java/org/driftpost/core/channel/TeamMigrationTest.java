@@ -223,6 +223,50 @@ class TeamMigrationTest extends GroupFixture {
     assertThat(describeInbox(dawa)).doesNotContain("group: new");
   }
 
+  @Test
+  void messageOfAMemberThatHadRemovedTheCreatorIsDelivered() {
+    long creatorId = carol.getContact("alice").id();
+    eraseChannel(carol, "alice");
+    // A removed contact's record stays while it has messages.
+    carol.getMessenger().deleteConversation(carol.getContact("burst").id());
+    exchangeAll(3);
+    assertThat(carol.endpoint.channels.find(creatorId)).isNull();
+
+    carol.send("group", "new");
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(describeConversation(ben, "group")).containsExactly("new");
+    assertThat(describeConversation(alice, "group")).isEmpty();
+    assertThat(listStates(carol, carol.getMessenger().listOutbox("group", 1).get(0).id()))
+        .containsExactlyInAnyOrder("ben DELIVERED", "dawa DELIVERED");
+    assertThat(carol.getOutboxStates()).endsWith(SentMessage.State.DELIVERED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the creator can state the signature key of a team of release 0.2.0",
+      withExceptions = AssertionError.class)
+  void memberThatHadRemovedTheCreatorLearnsOfALaterRemoval() {
+    eraseChannel(carol, "alice");
+    exchangeAll(3);
+
+    setMembers("ben", "carol");
+    exchangeAll(3);
+    ben.send("group", "new");
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(listMemberNames(carol)).doesNotContain("dawa");
+  }
+
+  @Test
+  void messageBeforeTheSignedRosterDoesNotAwaitARemovedContact() {
+    ben.send("group", "new");
+    exchangeAll(2 * RECEIPT_HOURS, alice);
+
+    assertThat(listStates(ben, ben.getMessenger().listOutbox("group", 1).get(0).id()))
+        .containsExactlyInAnyOrder("alice SENT", "carol DELIVERED");
+  }
+
   /** Removes a contact or a group as release 0.2.0 did: without a block or a notice. */
   private static void eraseChannel(TestEndpoint device, String name) {
     Channel channel = device.endpoint.channels.get(name);

@@ -111,9 +111,10 @@ public final class GroupMember {
     return isCurrent() && !isSelf() && !untrusted && !isBlocked(channels);
   }
 
+  /** Release 0.2.0 erased a removed contact, whose member then has no entry to find it by. */
   public boolean isBlocked(Channels channels) {
     Channel contact = channels.find(contactId);
-    return contact != null && contact.removed;
+    return contact != null ? contact.removed : entry == null;
   }
 
   /**
