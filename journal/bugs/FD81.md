@@ -6,7 +6,7 @@
 
 **Cause.** A name may have 64 characters, but a notice carried 72 bytes of it.
 
-**Fix.** A notice carries 108 bytes, which is what a list's key notice has space for, and which 0.3.0 reads too. A longer name for an own group is refused. A member's name is still cut after 72 bytes, because 0.3.0 verifies no longer entry (`OpenContactBugTest`). The entry's notice has 16 spare bytes for the other 184, so the rest would need a notice of its own, which I did not build. A team now refuses a new member whose name is cut to that of another.
+**Fix.** A notice carries 108 bytes, which is what a list's key notice has space for, and which 0.3.0 reads too. A longer name for an own group is refused. A member's name is still cut after 72 bytes, because 0.3.0 verifies no longer entry (`OpenContactBugTest`). An attempt raised the limit to 256 bytes: an entry with a name of 90 bytes then suspended the team, because it exceeds the notice, which a leave with 72 fills exactly. The rest would need a signed notice of its own, which I did not build. A team now refuses a new member whose name is cut to that of another.
 
 **Cost.** Names of 109 bytes or more are refused. A long name leaves a key notice space for fewer ended terms.
 

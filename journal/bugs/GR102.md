@@ -6,7 +6,7 @@
 
 **Cause.** That release told nobody and kept no record, so the creator's invitation counts as a first one.
 
-**Fix.** Open; no change was tried. The node cannot tell it from a first invitation, whose messages would expire if they were held ([GR10](GR10.md)).
+**Fix.** Open. The node cannot tell it from a first invitation. An attempt held the messages of every unknown team of 0.2.0 until its acceptance, as after a leave ([GR10](GR10.md)). The test passed, but a new member that accepted such a team after 80 hours lost a message that it gets today. It was undone.
 
 **Cost.** The owner declines the group once more, which now tells its members.
 

@@ -6,6 +6,6 @@
 
 **Cause:** Only the creator can confirm that no entry is missing, and a node that has left answers no inventory.
 
-**Fix:** Open.
+**Fix:** Open. An attempt let any member's equal digest complete the roster once the creator has left. The test passed, but two new members that both lacked a third one's entry then confirmed each other: a message was `delivered` without that member, who gets it today. It was undone.
 
 **Test:** `ExpectedEntryCountTest.messageIsDeliveredAfterTheCreatorHasLeft`, expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** That removal erased the member's key and channel, so the creator can neither sign its removal nor give it the signature key.
 
-**Fix.** Open; no change was tried. Only another member reaches that phone, and it has no signed entry to show. It cannot refuse the messages either: a member whose channel to the creator was not open at the upgrade also lacks an entry with its key, and is admitted later ([ST10](ST10.md)).
+**Fix.** Open; no safe fix exists. Only another member reaches that phone, which has no key to verify an entry with ([ST44](ST44.md)). If it believed an unsigned removal, any member could remove any other whose roster has yet to arrive, for good. That member cannot refuse the messages either: a member whose channel to the creator was not open at the upgrade also lacks an entry with its key, and is admitted later ([ST10](ST10.md)).
 
 **Cost.** The messages are never `delivered`. The member must be told in person, and leave the team.
 
