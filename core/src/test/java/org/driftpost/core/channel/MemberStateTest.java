@@ -67,6 +67,25 @@ class MemberStateTest extends GroupFixture {
     assertThat(carol.receiveTexts()).containsExactly("hello");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resentMessageIsCancelledOnlyByTheIdOfItsResend(boolean announceOnly) {
+    long groupId = alice.getMessenger().createGroup("other", List.of("bob", "carol"), announceOnly);
+    exchangeAll(RECEIPT_HOURS);
+    long id = alice.send("other", "hello");
+    alice.getMessenger().setGroupMembers(groupId, List.of("bob"));
+    alice.getMessenger().setGroupMembers(groupId, List.of("bob", "carol"));
+    long resendId = alice.getMessenger().resendMessage(id);
+
+    assertRefused("already_sent", () -> alice.getMessenger().cancelMessage(id));
+    alice.getMessenger().cancelMessage(resendId);
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(getState(alice, resendId)).isEqualTo(State.UNCONFIRMED);
+    assertThat(describeInbox(bob)).isEmpty();
+    assertThat(describeInbox(carol)).isEmpty();
+  }
+
   @Test
   void receiptOfARemovedMemberStillCounts() {
     setMembers("carol");

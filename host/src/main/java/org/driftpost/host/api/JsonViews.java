@@ -176,7 +176,7 @@ public final class JsonViews {
         .put("missed_count", message.missedCount())
         .put("urgent", message.urgent())
         .put("has_left", message.hasLeft())
-        .put("can_cancel", message.state() == SentMessage.State.QUEUED)
+        .put("can_cancel", message.state() == SentMessage.State.QUEUED && !message.resent())
         .put("can_resend", message.canResend());
   }
 

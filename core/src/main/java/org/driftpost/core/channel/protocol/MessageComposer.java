@@ -136,6 +136,10 @@ public record MessageComposer(ChannelContext context, Transmitter transmitter)
   }
 
   public void cancel(OutboxEntry entry) {
+    if (entry.hasAnyFlag(OutboxEntry.RESENT)) {
+      throw new RefusedException(
+          "already_sent", "the message was sent again; cancel that resend by its own ID");
+    }
     SentMessage.State state = entry.getState(clock().getWallSeconds());
     if (state == SentMessage.State.QUEUED) {
       withdraw(entry);
