@@ -1,8 +1,8 @@
-# GR110: a kill during a confirmation's merge leaves a dead contact (open)
+# GR110: a kill during a confirmation's merge leaves a dead contact
 
 - **Found by:** an independent test of recent fixes, by a model.
-- **Symptom:** The contact shows `established`, but refuses sends and a second confirmation, and its held messages expire. The other contact of that phone still works.
-- **Cause:** A merge that does not fit one commit saves the contact with neither its offer nor a session, and no start resumes it.
-- **Fix:** Not attempted yet.
-- **Cost:** None.
-- **Test:** `ReplacedMemberTest.contactWorksAfterAKillDuringTheMergeOfAConfirmation`, which is expected to fail.
+- **Symptom:** The contact showed `established`, but refused sends and a second confirmation, and its held messages expired.
+- **Cause:** A merge that did not fit one commit saved the contact with neither its offer nor a session, and no start resumed it.
+- **Fix:** That state now marks an unfinished merge, which the node finishes before it sends or receives. The steps can be repeated: the session and its order move in the last commit, and the replaced contact's messages lose their numbers before the first. Keeping the offer until the last commit was rejected, since a decline would have sent moved messages to the replaced phone.
+- **Cost:** No change of format. A decline after a kill in the first step may show the old phone a gap for held messages.
+- **Test:** `InterruptedMergeTest` kills at each disk operation; `kill_during_merge.py`.

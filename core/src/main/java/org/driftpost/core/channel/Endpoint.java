@@ -179,6 +179,7 @@ public final class Endpoint {
             devices,
             pairs,
             new SentReports(context, composer));
+    maintenance.setMergeResumer(contacts::resumeMerges);
     Referrals referrals = new Referrals(context, devices, pairs);
     GroupNotices notices = new GroupNotices(context, transmitter);
     TeamRosters rosters = new TeamRosters(context, devices);

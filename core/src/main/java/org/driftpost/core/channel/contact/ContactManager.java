@@ -2,6 +2,7 @@ package org.driftpost.core.channel.contact;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
@@ -398,13 +399,17 @@ public record ContactManager(
     }
     channel.zones.startWithZones(zones().getOwnZones());
     String name = channel.name;
-    boolean keepsSession = tryContinueSession(invitation.staticKey(), channel);
-    boolean isContact = keepsSession || mergeContactsOf(invitation.staticKey(), channel);
+    Channel holder = findSessionHolder(invitation.staticKey());
+    if (holder != null) {
+      releaseUnconfirmedDevice(holder);
+      devices.merger().clearNumbers(channel);
+    }
+    boolean isContact = mergeContactsOf(invitation.staticKey(), invitation.zone(), holder, channel);
     if (referral.introducerId() == 0 && !name.equals(channel.name)) {
       // The device has used this contact's invitation, and so takes that name.
       channels().renameKeepingName(channel, name);
     }
-    if (keepsSession) {
+    if (holder != null) {
       return;
     }
     boolean mayHaveMoved = introducer != null && mayHaveNamedFormerZone(introducer, invitation);
@@ -446,34 +451,79 @@ public record ContactManager(
   }
 
   /**
-   * Merges the contact that has a session with that device into {@code channel}, and returns false
-   * if there is none. A new handshake would need a confirmation by the device's owner.
+   * Returns the contact whose session with that device a merge continues, or null. A new handshake
+   * would need a confirmation by the device's owner.
    */
-  private boolean tryContinueSession(byte[] staticKey, Channel channel) {
+  private @Nullable Channel findSessionHolder(byte[] staticKey) {
     Channel holder = new DeviceIndex(channels()).find(staticKey);
-    if (holder == null
-        || !holder.hasDevice(staticKey)
-        || holder.hasRestriction(Kind.UNCONFIRMED)
-        || holder.session.isFirstHandshakePending()
-        || holder.session.isStopped()) {
-      return false;
-    }
-    releaseUnconfirmedDevice(holder);
-    devices.merger().mergeKeepingSession(holder, channel);
-    return true;
+    return holder == null
+            || !holder.hasDevice(staticKey)
+            || holder.hasRestriction(Kind.UNCONFIRMED)
+            || holder.session.isFirstHandshakePending()
+            || holder.session.isStopped()
+        ? null
+        : holder;
   }
 
   /**
-   * Merges the contacts with that device into {@code channel}, and returns whether there were any.
+   * Merges {@code holder}, or else all contacts with that device, into {@code channel}, and returns
+   * whether there were any. Unless there is a {@code holder}, the caller connects.
    */
-  private boolean mergeContactsOf(byte[] staticKey, Channel channel) {
+  private boolean mergeContactsOf(
+      byte[] staticKey, int zone, @Nullable Channel holder, Channel channel) {
+    // The key tells which of the sent messages are for the current device.
     channel.session.setPeerStaticKey(staticKey);
     boolean hasDuplicates = !channels().listDuplicates(channel).isEmpty();
     releaseUnconfirmedDevice(channel);
-    devices.merger().mergeKeepingNames(channel);
-    // The channel has had no session with that device, and must not attribute its streams to it.
-    channel.session.setPeerStaticKey(null);
+    if (hasDuplicates) {
+      // A merge can take several commits, and this state makes a restart finish it.
+      channel.zones.setPeerZones(Zones.pack(zone, -1));
+      channels().save(channel);
+      channels().mergeCandidates.add(channel);
+    }
+    if (holder != null) {
+      devices.merger().mergeKeepingSession(holder, channel);
+    } else {
+      devices.merger().mergeKeepingNames(channel);
+      // The channel has had no session with that device, and must not attribute its streams to it.
+      channel.session.setPeerStaticKey(null);
+    }
     return hasDuplicates;
+  }
+
+  /** Finishes each confirmation whose merge a crash or a full store has interrupted. */
+  public void resumeMerges() {
+    for (Channel channel : new ArrayList<>(channels().mergeCandidates)) {
+      try {
+        if (channel.isMerging() && !channels().listDuplicates(channel).isEmpty()) {
+          channels().runIsolated(channel, () -> resumeMerge(channel));
+        } else {
+          channels().mergeCandidates.remove(channel);
+        }
+      } catch (RefusedException noSpace) {
+        // The next call tries again.
+      }
+    }
+  }
+
+  private void resumeMerge(Channel channel) {
+    prepareHandshake();
+    byte[] key = Objects.requireNonNull(channel.session.peerStaticKey);
+    int zone = Zones.getHome(channel.zones.peer);
+    String name = channel.name;
+    boolean keepsName = channel.introducerId == 0;
+    // Otherwise the search could find this channel.
+    channel.session.setPeerStaticKey(null);
+    Channel holder = findSessionHolder(key);
+    mergeContactsOf(key, zone, holder, channel);
+    if (keepsName && !name.equals(channel.name)) {
+      channels().renameKeepingName(channel, name);
+    }
+    if (holder == null) {
+      pairs.connect(channel, key, zone);
+    }
+    saveAndSend(channel);
+    store().commit();
   }
 
   /** Ignores a request for a new channel, or returns from an unconfirmed device to the earlier. */

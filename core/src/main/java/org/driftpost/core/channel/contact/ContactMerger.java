@@ -44,8 +44,28 @@ public record ContactMerger(ChannelContext context, Transmitter transmitter)
   }
 
   /**
-   * Merges {@code duplicate} into {@code primary}, which has no device, and goes on with the
-   * duplicate's session and name. The device notices no change.
+   * Takes the numbers of an ended session from the sent messages of {@code contact}, so that an
+   * interrupted {@link #mergeKeepingSession} can tell them from those that it has moved.
+   */
+  void clearNumbers(Channel contact) {
+    for (OutboxEntry entry : listEntries(contact)) {
+      if (entry.sequence > 0) {
+        store().prepareRewrite();
+        if (entry.isListed()) {
+          entry.clearNumber();
+          outbox().save(entry, entry.readText(store()));
+        } else {
+          outbox().remove(entry);
+        }
+      }
+    }
+  }
+
+  /**
+   * Merges {@code duplicate} into {@code primary}, which has only its static key and has had {@link
+   * #clearNumbers}, and goes on with the duplicate's session and name. The device notices no
+   * change. Only the last commit moves the session, and a repeated call finishes an interrupted
+   * one.
    */
   void mergeKeepingSession(Channel duplicate, Channel primary) {
     String name = duplicate.name;
@@ -55,9 +75,9 @@ public record ContactMerger(ChannelContext context, Transmitter transmitter)
         channels().save(other);
       }
     }
-    // The key tells which of the sent messages are for the current device.
-    primary.session.setPeerStaticKey(duplicate.session.peerStaticKey);
     moveContent(duplicate, primary, true);
+    store().prepareRewrite();
+    primary.receiveOrder.continueOrder(duplicate.receiveOrder);
     primary.continueSession(duplicate);
     removeDuplicate(duplicate, primary);
     channels().renameKeepingName(primary, name);
@@ -140,11 +160,18 @@ public record ContactMerger(ChannelContext context, Transmitter transmitter)
 
   /** The pending messages of {@code primary} follow those of the duplicate in its stream. */
   private void continueSentMessages(Channel duplicate, Channel primary) {
-    List<OutboxEntry> renumbered = listEntries(primary);
-    renumbered.removeIf(entry -> entry.sequence == 0);
+    List<OutboxEntry> unnumbered = listEntries(primary);
+    unnumbered.removeIf(
+        entry -> entry.sequence > 0 || !entry.isListed() || !outbox().isPending(entry));
     primary.sendOrder.copyOrder(duplicate.sendOrder);
     moveEntries(listEntries(duplicate), primary, true);
-    moveEntries(renumbered, primary, false);
+    for (OutboxEntry entry : unnumbered) {
+      store().prepareRewrite();
+      outbox().moveEntry(entry, primary, false);
+      // The duplicate has the session until the last commit, and must not reuse that number.
+      duplicate.sendOrder.copyOrder(primary.sendOrder);
+      channels().save(duplicate);
+    }
     duplicate.pendingMessages.clear();
   }
 
@@ -154,7 +181,7 @@ public record ContactMerger(ChannelContext context, Transmitter transmitter)
 
   private void moveEntries(List<OutboxEntry> entries, Channel primary, boolean keepsNumbers) {
     for (OutboxEntry entry : entries) {
-      store().commitIfStagingIsFull();
+      store().prepareRewrite();
       if (entry.isListed() || entry.isReferral() || (keepsNumbers && entry.isTombstone())) {
         outbox().moveEntry(entry, primary, keepsNumbers);
       } else {

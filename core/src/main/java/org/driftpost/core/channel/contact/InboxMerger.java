@@ -27,12 +27,14 @@ record InboxMerger(ChannelContext context) implements ChannelService {
       receipts().dropPending(duplicate);
     }
     ArrayDeque<InboxEntry> moved = listPrivateMessages(duplicate);
-    renumberEntries(takeInterleaved(moved, listPrivateMessages(primary), duplicate), primary);
+    ArrayDeque<InboxEntry> own = listPrivateMessages(primary);
+    long keyOffset = keepsSession ? primary.receiveOrder.getContinuedKeyOffset() : 0;
+    // A key beyond that offset shows that an interrupted merge has finished the interleaving.
+    if (!keepsSession || own.isEmpty() || own.getLast().orderKey <= keyOffset) {
+      renumberEntries(takeInterleaved(moved, own, duplicate), primary);
+    }
     // The latest messages keep their gaps, which messages that are in transit will fill.
-    long keyOffset = 0;
-    if (keepsSession) {
-      keyOffset = primary.receiveOrder.continueOrder(duplicate.receiveOrder);
-    } else if (!moved.isEmpty()) {
+    if (!keepsSession && !moved.isEmpty()) {
       keyOffset =
           primary.receiveOrder.appendOrder(
               duplicate.receiveOrder, primary.getDeviceHash(), duplicate.getDeviceHash());
@@ -82,7 +84,7 @@ record InboxMerger(ChannelContext context) implements ChannelService {
   }
 
   private void moveEntry(InboxEntry entry, Channel primary, long orderKey) {
-    store().commitIfStagingIsFull();
+    store().prepareRewrite();
     inbox().moveEntry(entry, primary, orderKey);
   }
 

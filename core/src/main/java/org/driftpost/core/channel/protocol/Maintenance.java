@@ -29,6 +29,7 @@ public final class Maintenance implements ChannelService {
   private final Scheduler scheduler;
   private int checkedEpoch = -1;
   private int handledCorrectionCount;
+  private Runnable mergeResumer = () -> {};
 
   public Maintenance(ChannelContext context, Handshaker handshaker, Scheduler scheduler) {
     this.context = context;
@@ -39,6 +40,11 @@ public final class Maintenance implements ChannelService {
   @Override
   public ChannelContext context() {
     return context;
+  }
+
+  /** Sets the task that finishes interrupted merges of contacts, before they send or receive. */
+  public void setMergeResumer(Runnable mergeResumer) {
+    this.mergeResumer = mergeResumer;
   }
 
   /** Returns whether the node may send and deliver. */
@@ -71,6 +77,9 @@ public final class Maintenance implements ChannelService {
         return;
       }
       finishRestore();
+    }
+    if (!channels().mergeCandidates.isEmpty()) {
+      mergeResumer.run();
     }
     List<InboxEntry> released = inbox().releaseHeld();
     if (!released.isEmpty()) {

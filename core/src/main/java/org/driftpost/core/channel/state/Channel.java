@@ -173,6 +173,15 @@ public final class Channel {
     return !removed && referral != null && session.state == Session.State.NONE;
   }
 
+  /** Returns whether the owner has accepted a device whose contacts are not yet merged into it. */
+  public boolean isMerging() {
+    return !removed
+        && group == null
+        && referral == null
+        && session.state == Session.State.NONE
+        && session.peerStaticKey != null;
+  }
+
   /** Returns false if the channel only runs the handshake of a reconnection, and is not listed. */
   public boolean isContact() {
     return removed || primaryId == 0;
@@ -193,7 +202,9 @@ public final class Channel {
 
   /** As {@link #takeSession}, with the answers and decisions that are pending for that device. */
   public void continueSession(Channel source) {
+    long ownDueSeconds = pendingReceipts.isEmpty() ? Epochs.NEVER : receiptDueSeconds;
     takeSession(source);
+    receiptDueSeconds = Math.min(receiptDueSeconds, ownDueSeconds);
     setIntroducer(source.introducerId, source.introducerName);
     referral = source.referral;
     restriction = source.restriction;

@@ -72,6 +72,12 @@ public final class ChannelStore {
     }
   }
 
+  /** Makes space, if possible, for one of many rewrites that each may enlarge a record slightly. */
+  public void prepareRewrite() {
+    commitIfStagingIsFull();
+    reserveSpace(0);
+  }
+
   /** Splits a removal of many records into commits that fit in a full store or on a full disk. */
   public <T> void removeInParts(List<T> items, Consumer<T> removal) {
     records.removeInParts(

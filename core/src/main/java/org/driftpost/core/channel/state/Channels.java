@@ -56,6 +56,9 @@ public final class Channels {
   /** The channels that may have used addresses which their latest count markers do not state. */
   public final Set<Channel> markerCandidates = new LinkedHashSet<>();
 
+  /** The channels for which {@link Channel#isMerging} may be true. */
+  public final Set<Channel> mergeCandidates = new LinkedHashSet<>();
+
   private final ArrayDeque<Channel> rekeyed = new ArrayDeque<>(0);
   public int keyVersion;
 
@@ -80,6 +83,7 @@ public final class Channels {
     reports = new DeviceReports(store);
     store.forEach(RecordType.CHANNEL, this::load);
     markerCandidates.addAll(all);
+    all.stream().filter(Channel::isMerging).forEach(mergeCandidates::add);
     for (Channel channel : all) {
       Channel introducer = channel.needsMigration ? find(channel.introducerName) : null;
       if (introducer != null) {

@@ -109,13 +109,15 @@ public final class ReceiveOrder {
     return keyOffset;
   }
 
-  /**
-   * Goes on with the session of {@code other}, whose streams rank after all earlier ones. Returns
-   * what is added to each order key of {@code other}.
-   */
-  public long continueOrder(ReceiveOrder other) {
-    long rankOffset = streams.get(streams.size() - 1).rank();
-    long keyOffset = rankOffset << Integer.SIZE;
+  /** Returns what {@link #continueOrder} will add to each order key of its argument. */
+  public long getContinuedKeyOffset() {
+    return streams.get(streams.size() - 1).getKey(0);
+  }
+
+  /** Goes on with the session of {@code other}, whose streams rank after all earlier ones. */
+  public void continueOrder(ReceiveOrder other) {
+    long keyOffset = getContinuedKeyOffset();
+    long rankOffset = keyOffset >>> Integer.SIZE;
     streams.clear();
     other.streams.forEach(stream -> streams.add(stream.addToRank(rankOffset)));
     formerStreams.clear();
@@ -128,7 +130,6 @@ public final class ReceiveOrder {
     if (other.firstShownKey > 0) {
       firstShownKey = other.firstShownKey + keyOffset;
     }
-    return keyOffset;
   }
 
   /** Continues the latest stream of an ended session, because its sender has not ended it. */
