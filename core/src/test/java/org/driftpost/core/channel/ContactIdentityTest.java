@@ -119,6 +119,37 @@ class ContactIdentityTest extends GroupFixture {
   }
 
   @Test
+  void lostEnvelopesAreSentAgainAfterAMerge() {
+    TestEndpoint newPhone = connectOfferedDevice();
+    newPhone.send("cai", "lost inbound");
+    newPhone.takeEnvelopes();
+    cai.send("ben new", "lost outbound");
+    cai.takeEnvelopes();
+    exchangeAll(1);
+
+    cai.confirmContact("ben");
+    cai.restart();
+    exchangeAll(48);
+
+    assertThat(cai.receiveTexts()).containsExactly("lost inbound");
+    assertThat(newPhone.receiveTexts()).containsExactly("lost outbound");
+    assertThat(cai.getContact("ben new").missingCount()).isZero();
+    assertThat(newPhone.getContact("cai").missingCount()).isZero();
+  }
+
+  @Test
+  void mergeKeepsAPendingCancellation() {
+    TestEndpoint newPhone = connectOfferedDevice();
+    cai.getMessenger().cancelMessage(cai.send("ben new", "cancelled"));
+
+    cai.confirmContact("ben");
+    cai.send("ben", "later");
+    TestEndpoint.exchangeDirectly(cai, newPhone);
+
+    assertThat(describeConversation(newPhone, "cai")).containsExactly("later");
+  }
+
+  @Test
   void mergeInterleavesTwoConversationsByTheirTimesOfWriting() {
     TestEndpoint spare = addContact("spare");
     List<String> texts = List.of("one", "two", "three", "four", "five");

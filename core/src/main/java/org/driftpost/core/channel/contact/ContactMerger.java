@@ -182,7 +182,9 @@ public record ContactMerger(ChannelContext context, Transmitter transmitter)
   private void moveEntries(List<OutboxEntry> entries, Channel primary, boolean keepsNumbers) {
     for (OutboxEntry entry : entries) {
       store().prepareRewrite();
-      if (entry.isListed() || entry.isReferral() || (keepsNumbers && entry.isTombstone())) {
+      boolean closesGap =
+          entry.isTombstone() || (entry.isCancellation() && outbox().isPending(entry));
+      if (entry.isListed() || entry.isReferral() || (keepsNumbers && closesGap)) {
         outbox().moveEntry(entry, primary, keepsNumbers);
       } else {
         // A group sends its copies and notices again, and a cancelled message its cancellation.
