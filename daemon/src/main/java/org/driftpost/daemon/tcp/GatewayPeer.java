@@ -3,6 +3,7 @@ package org.driftpost.daemon.tcp;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.host.udp.HostLookup;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,15 @@ import org.jspecify.annotations.Nullable;
 final class GatewayPeer {
   private static final long FIRST_RETRY_MILLIS = 1000;
   private static final long MAX_RETRY_MILLIS = 60_000;
+
+  /** The attempts at a peer that is off take about this fraction of that peer's part of the cap. */
+  private static final int RETRY_CAP_DIVISOR = 6;
+
+  /** The packets that open and close a connection, or the retries of one that fails. */
+  static final int CONNECTION_BYTES = 400;
+
+  /** {@link #MAX_RETRY_MILLIS}, or longer under a small cap. */
+  private final long maxRetryMillis;
 
   private final InetSocketAddress address;
   private final Clock clock;
@@ -21,7 +31,10 @@ final class GatewayPeer {
   private int attemptCount;
   private long failureHour;
 
-  GatewayPeer(InetSocketAddress address, Clock clock, Runnable wakeUp) {
+  /** {@code dailyBytes} is this peer's part of the daily cap. */
+  GatewayPeer(InetSocketAddress address, long dailyBytes, Clock clock, Runnable wakeUp) {
+    long dailyAttemptCount = Math.max(1, dailyBytes / RETRY_CAP_DIVISOR / CONNECTION_BYTES);
+    maxRetryMillis = Math.max(MAX_RETRY_MILLIS, TimeUnit.DAYS.toMillis(1) / dailyAttemptCount);
     this.clock = clock;
     this.address = address;
     lookup = new HostLookup(address.getHostString(), wakeUp);
@@ -74,7 +87,7 @@ final class GatewayPeer {
         ThreadLocalRandom.current().nextLong(retryIntervalMillis / 2, retryIntervalMillis);
     retryMillis =
         nowMillis + Math.min(delayMillis, (hour + 1) * DataBudget.HOUR_MILLIS - wallMillis);
-    retryIntervalMillis = Math.min(2 * retryIntervalMillis, MAX_RETRY_MILLIS);
+    retryIntervalMillis = Math.min(2 * retryIntervalMillis, maxRetryMillis);
   }
 
   long getDeadlineMillis() {

@@ -22,9 +22,6 @@ public final class GatewayTransport implements Transport {
   private static final String USAGE_NAME = "gateway-usage";
   private static final int MAX_UNAUTHENTICATED_COUNT = 64;
 
-  /** The packets that open and close a connection, or the retries of one that fails. */
-  private static final int CONNECTION_BYTES = 400;
-
   private static final long DRAIN_POLL_MILLIS = 1000;
 
   private final EventLoop loop;
@@ -42,9 +39,10 @@ public final class GatewayTransport implements Transport {
     this.settings = settings;
     Path usageFile = dataDirectory.resolve(USAGE_NAME);
     budget = new DataBudget(usageFile, settings.dailyCapBytes(), loop.getClock(), loop.getLog());
+    long peerBytes = settings.getCapBytes() / Math.max(1, settings.peers().size());
     peers =
         settings.peers().stream()
-            .map(peer -> new GatewayPeer(peer, loop.getClock(), loop::wakeUp))
+            .map(peer -> new GatewayPeer(peer, peerBytes, loop.getClock(), loop::wakeUp))
             .toList();
     InetSocketAddress listenAddress = settings.listenAddress();
     listener = listenAddress == null ? null : openListener(loop, listenAddress);
@@ -135,7 +133,7 @@ public final class GatewayTransport implements Transport {
 
   private @Nullable GatewayConnection tryConnect(InetSocketAddress address, long nowMillis)
       throws IOException {
-    budget.addTransfer(CONNECTION_BYTES);
+    budget.addTransfer(GatewayPeer.CONNECTION_BYTES);
     SocketChannel channel = SocketChannel.open();
     GatewayConnection connection =
         new GatewayConnection(channel, true, loop.getSelector(), settings, budget, nowMillis);

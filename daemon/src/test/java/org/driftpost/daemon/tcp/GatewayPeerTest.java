@@ -10,8 +10,7 @@ class GatewayPeerTest {
   private static final long HOUR_MILLIS = 3_600_000;
 
   private final SettableClock clock = new SettableClock(500_000 * HOUR_MILLIS + 1);
-  private final GatewayPeer peer =
-      new GatewayPeer(InetSocketAddress.createUnresolved("localhost", 1), clock, () -> {});
+  private GatewayPeer peer = createPeer(Long.MAX_VALUE);
 
   @Test
   void refusedGatewayDialsAtTheStartOfEachHourAndSoonAfter() {
@@ -23,6 +22,26 @@ class GatewayPeerTest {
     assertThat(clock.getWallMillis()).isEqualTo(500_001 * HOUR_MILLIS);
     assertThat(attemptCount).isLessThan(130);
     assertThat(refuseAttempt()).isLessThanOrEqualTo(1000);
+  }
+
+  @Test
+  void attemptsStayWithinAPeersPartOfASmallCap() {
+    long dailyBytes = 500_000;
+    peer = createPeer(dailyBytes);
+    long attemptBytes = 0;
+    while (clock.getWallMillis() < 500_024 * HOUR_MILLIS) {
+      clock.advanceMillis(refuseAttempt());
+      attemptBytes += GatewayPeer.CONNECTION_BYTES;
+    }
+
+    // Each delay is at least half of its interval, so no random choice exceeds this.
+    assertThat(attemptBytes).isLessThan(dailyBytes * 3 / 5);
+    assertThat(refuseAttempt()).isLessThanOrEqualTo(1000);
+  }
+
+  private GatewayPeer createPeer(long dailyBytes) {
+    InetSocketAddress address = InetSocketAddress.createUnresolved("localhost", 1);
+    return new GatewayPeer(address, dailyBytes, clock, () -> {});
   }
 
   /** Returns the delay until the next attempt. */
