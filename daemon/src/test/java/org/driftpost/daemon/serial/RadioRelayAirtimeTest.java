@@ -6,6 +6,7 @@ import java.io.IOException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.testing.RecordLog;
 import org.driftpost.core.testing.TestDevice;
+import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -34,6 +35,23 @@ class RadioRelayAirtimeTest {
     TestDevice relay = network.addDevice(Role.RELAY, 0, 8_000_000, new RecordLog());
 
     assertThat(countDeliveringVisits(relay)).isEqualTo(VISIT_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void idleVisitOfOneMinuteLeavesARelayHalfOfItsAirtime() throws IOException {
+    TestDevice relay = network.addRelay(0);
+    new TestLink(network.addPhone(0), relay, TestLink.WIFI).runAndClose(Integer.MAX_VALUE);
+    channel.nowMillis = network.clock.getMonotonicMillis();
+    channel.addStation(EncounterSource.of(network.addPhone(0).node), AIRTIME_LIMIT_MILLIS);
+    channel.addStation(EncounterSource.of(relay.node), AIRTIME_LIMIT_MILLIS);
+    for (int second = 0; second < 300 && relay.node.getStatus().encounterCount() == 0; second++) {
+      runChannel(1, false);
+    }
+
+    runChannel(60, false);
+
+    assertThat(channel.getPeakHourMillis()).isLessThan(AIRTIME_LIMIT_MILLIS / 2);
   }
 
   /** After an idle hour, a visit starts every 15 minutes, and ends on delivery or after 5. */

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DataBudgetTest implements Clock {
   private static final long CAP_BYTES = 10_000_000;
@@ -47,6 +48,21 @@ class DataBudgetTest implements Clock {
     }
     assertThat(totalBytes).isBetween(CAP_BYTES * 2 / 3, CAP_BYTES);
     assertThat(openBudget().getUsedBytes()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void lastHourHasAShareDespiteTheReserveForSeveralPeers() throws IOException {
+    DataBudget budget = openBudget();
+    budget.recordConnectionCount(8);
+    for (int hour = 0; hour < 24; hour++) {
+      assertThat(budget.isExhausted()).as("paused in hour %d", hour).isFalse();
+      while (!budget.isExhausted()) {
+        budget.addTransfer(4000);
+      }
+      assertThat(budget.getUsedBytes()).isLessThan(CAP_BYTES - 7 * DataBudget.IN_FLIGHT_BYTES);
+      wallMillis += HOUR_MILLIS;
+    }
   }
 
   @Test
