@@ -6,7 +6,7 @@
 
 **Cause.** Each send has its own record, and the conversation shows only the last.
 
-**Fix.** A deletion removes every record with the same first ID. Records of 0.3.0 are linked at load by their idempotency keys, and one whose resend was already deleted is removed.
+**Fix.** A deletion removes every record with the same first ID, except a [pending resend](ST47.md). Records of 0.3.0 are linked at load by their idempotency keys, and one whose resend was already deleted is removed.
 
 **Cost.** None.
 

@@ -211,9 +211,42 @@ class MessageIdentityTest extends GroupFixture {
       clock.advanceSeconds(2 * HOUR_SECONDS);
       ids[index] = alice.getMessenger().resendMessage(ids[index - 1]);
     }
+    if (deletedIndex < 2) {
+      // A pending resend is deleted only by its own ID.
+      meet();
+    }
 
     alice.getMessenger().deleteMessage(ids[deletedIndex]);
 
+    assertThat(alice.containsText("secret text")).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"bob, false", "bob, true", "team, false", "team, true", "list, false", "list, true"})
+  void deletingAnEarlierSendKeepsItsPendingResend(String kind, boolean isCancelled) {
+    String name = kind.equals("bob") ? "bob" : "group";
+    if (name.equals("group")) {
+      createGroup(kind.equals("list"), "bob");
+    }
+    long id = sendShortLived(name, "secret text");
+    if (isCancelled) {
+      alice.getMessenger().cancelMessage(id);
+    } else {
+      alice.takeEnvelopes();
+      clock.advanceSeconds(2 * HOUR_SECONDS);
+    }
+    long resendId = alice.getMessenger().resendMessage(id);
+
+    alice.getMessenger().deleteMessage(id);
+    alice.restart();
+    meet();
+
+    assertThat(bob.receiveTexts()).containsExactly("secret text");
+    assertThat(alice.getMessenger().listOutbox(name, 9))
+        .map(SentMessage::id)
+        .containsExactly(resendId);
+    assertThat(getState(alice, resendId)).isEqualTo(State.DELIVERED);
+    alice.getMessenger().deleteMessage(resendId);
     assertThat(alice.containsText("secret text")).isFalse();
   }
 

@@ -153,7 +153,10 @@ public interface Messenger {
   /** Withdraws a queued message. Refuses one of which a copy has left. */
   void cancelMessage(long messageId);
 
-  /** Erases a message and its other sends from the disk. A pending one is not sent any further. */
+  /**
+   * Erases a message from the disk, with its other sends except a pending resend. If it is itself
+   * pending, it is not sent any further.
+   */
   void deleteMessage(long messageId);
 
   /** Erases the messages and the draft of a contact, who may have been removed. */

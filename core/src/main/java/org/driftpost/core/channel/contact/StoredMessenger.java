@@ -262,6 +262,9 @@ public record StoredMessenger(
       outbox()
           .entries
           .select(entry -> entry.isListed() && entry.getFirstId() == sent.getFirstId())
+          .stream()
+          // A pending resend was acknowledged under its own ID.
+          .filter(entry -> entry.equals(sent) || !outbox().isPending(entry))
           .forEach(this::deleteSent);
     } else if (!inbox().deleteMessages(entry -> entry.messageId == messageId)) {
       if (identity().deletionPending) {
