@@ -270,12 +270,16 @@ public class FileStorage implements Storage, Closeable {
 
   /** Replaces a file's content: atomically and durably, unless it is a cache file. */
   void replaceFile(String name, byte[] content) throws IOException {
-    closeChannel(name);
+    Path file = directory.resolve(name);
     if (isCacheFile(name)) {
-      Files.deleteIfExists(directory.resolve(name));
+      closeChannel(name);
+      Files.deleteIfExists(file);
       PrivateFiles.writeFully(getChannel(name, true), ByteBuffer.wrap(content), 0);
     } else {
-      PrivateFiles.replaceFile(directory.resolve(name), REPLACEMENT_NAME, content);
+      Path replacement = PrivateFiles.writeReplacement(file, REPLACEMENT_NAME, content);
+      // Not earlier: if the disk has become read-only, the channel cannot be opened again.
+      closeChannel(name);
+      PrivateFiles.commitReplacement(replacement, file);
     }
     badSectors.remove(name);
   }

@@ -87,13 +87,18 @@ public final class PrivateFiles {
 
   /** Replaces a file atomically and durably, through a sibling with the suffix ".new". */
   public static void replaceFile(Path file, byte[] content) throws IOException {
-    replaceFile(file, file.getFileName() + ".new", content);
+    commitReplacement(writeReplacement(file, file.getFileName() + ".new", content), file);
   }
 
-  static void replaceFile(Path file, String temporaryName, byte[] content) throws IOException {
+  /** Writes {@code content} to a sibling of {@code file}, and returns its path. */
+  static Path writeReplacement(Path file, String temporaryName, byte[] content) throws IOException {
     Path temporary = file.resolveSibling(temporaryName);
     Files.deleteIfExists(temporary);
     writeNewFile(temporary, output -> output.write(content));
+    return temporary;
+  }
+
+  static void commitReplacement(Path temporary, Path file) throws IOException {
     Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
     syncParent(file);
   }

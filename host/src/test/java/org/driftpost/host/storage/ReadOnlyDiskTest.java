@@ -93,6 +93,24 @@ class ReadOnlyDiskTest {
     running.close();
   }
 
+  @Test
+  void failedReplacementKeepsTheLogFileOpen() throws IOException {
+    try (FileStorage storage = new FileStorage(root)) {
+      storage.append("1.log", new byte[] {7}, 0, 1);
+      // A directory with an entry blocks the temporary file.
+      Files.createDirectories(root.resolve(".replacement/entry"));
+
+      assertThatThrownBy(() -> storage.replaceFile("1.log", new byte[] {8}))
+          .isInstanceOf(IOException.class);
+
+      // As on a read-only disk, the file cannot be opened for writing again.
+      Files.delete(root.resolve("1.log"));
+      byte[] content = new byte[1];
+      storage.read("1.log", 0, content, 0, 1);
+      assertThat(content).containsExactly(7);
+    }
+  }
+
   private DataDirectory createNode(boolean encrypted) throws IOException {
     return StoredNode.create(
         root.resolve("node"),
