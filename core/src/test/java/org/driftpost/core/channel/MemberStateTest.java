@@ -13,6 +13,7 @@ import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member that will not get a team's message has a final state, and can be sent it again. */
@@ -84,6 +85,32 @@ class MemberStateTest extends GroupFixture {
     assertThat(getState(alice, resendId)).isEqualTo(State.UNCONFIRMED);
     assertThat(describeInbox(bob)).isEmpty();
     assertThat(describeInbox(carol)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void resendOfACancelledMessageRemembersARemovedMember(
+      boolean announceOnly, boolean isRemovedBeforeCancellation) {
+    long groupId = alice.getMessenger().createGroup("other", List.of("bob", "carol"), announceOnly);
+    exchangeAll(RECEIPT_HOURS);
+    long id = alice.send("other", "hello");
+    if (isRemovedBeforeCancellation) {
+      alice.getMessenger().setGroupMembers(groupId, List.of("bob"));
+    }
+    alice.getMessenger().cancelMessage(id);
+    alice.getMessenger().setGroupMembers(groupId, List.of("bob"));
+    long resendId = alice.getMessenger().resendMessage(id);
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(getState(alice, resendId)).isEqualTo(State.DELIVERED);
+    assertThat(listStates(alice, resendId)).containsExactly("bob DELIVERED", "carol CANCELLED");
+
+    alice.getMessenger().setGroupMembers(groupId, List.of("bob", "carol"));
+    exchangeAll(2);
+    alice.getMessenger().resendMessage(resendId);
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(describeInbox(bob)).containsExactly("other: hello");
+    assertThat(describeInbox(carol)).containsExactly("other: hello");
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.driftpost.core.channel.contact;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.channel.protocol.ChannelContext;
@@ -70,30 +71,24 @@ public record GroupSender(
     OutboxEntry entry =
         createMessage(channel, (int) (original.expirySeconds - original.createdSeconds));
     entry.inheritIdentity(original);
+    GroupProgress previous = original.getProgress();
     if (original.getState(clock().getWallSeconds()) == State.CANCELLED && !original.repeat) {
-      entry.getProgress().orderKey = original.getProgress().orderKey;
+      entry.getProgress().orderKey = previous.orderKey;
+      dropFormerRecipients(entry.getProgress(), previous);
       entry.repeatMessage(original);
       return entry;
     }
-    GroupProgress previous = original.getProgress();
     GroupProgress progress = previous.createSuccessor(original.hasAnyFlag(OutboxEntry.LEFT));
     for (int index : previous.listRecipients()) {
       if (previous.isHeld(index) || entry.getProgress().isRecipient(index)) {
         progress.addRecipient(index);
-      } else {
-        // It went after the expiry or its refusal, and so was not dropped.
-        progress.dropRecipient(index);
       }
       if (previous.isHeld(index)) {
         progress.markAnswered(index, true);
       }
     }
     Arrays.stream(outbox().listMissedMembers(original)).forEach(progress::addRecipient);
-    for (int index : previous.listDropped()) {
-      if (!progress.isRecipient(index)) {
-        progress.dropRecipient(index);
-      }
-    }
+    dropFormerRecipients(progress, previous);
     if (progress.listOutstanding().length == 0) {
       throw MessageComposer.createBlocked(
           channel, "each present member that it was for has the message");
@@ -101,6 +96,16 @@ public record GroupSender(
     entry.setProgress(progress);
     entry.repeatMessage(original);
     return entry;
+  }
+
+  /**
+   * Keeps those that {@code previous} was for and a resend is not, for a resend on their return.
+   */
+  private static void dropFormerRecipients(GroupProgress progress, GroupProgress previous) {
+    IntStream.concat(
+            Arrays.stream(previous.listRecipients()), Arrays.stream(previous.listDropped()))
+        .filter(index -> !progress.isRecipient(index))
+        .forEach(progress::dropRecipient);
   }
 
   /** Gives {@code entry} a position unless it has one, and stores it; or refuses. */
