@@ -124,6 +124,23 @@ class DataBudgetTest implements Clock {
   }
 
   @Test
+  void correctedBootDateChargesTodayWhatWasUsedSinceTheStart() throws IOException {
+    DataBudget budget = openBudget();
+    budget.addTransfer(5_000_000);
+    budget.close();
+    budget = openBudget();
+    budget.addTransfer(1000);
+
+    stepClock(1);
+
+    assertThat(budget.getUsedBytes()).isEqualTo(1104);
+    wallMillis += 24 * HOUR_MILLIS;
+    assertThat(budget.getUsedBytes()).isZero();
+    stepClock(1);
+    assertThat(budget.getUsedBytes()).isZero();
+  }
+
+  @Test
   void gatewayPausesWhileItCannotStoreItsUsage() throws IOException {
     Path subdirectory = directory.resolve("missing");
     DaemonLog log = new DaemonLog(new PrintWriter(Writer.nullWriter()));
