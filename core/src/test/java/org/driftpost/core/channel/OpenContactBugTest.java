@@ -30,6 +30,24 @@ class OpenContactBugTest extends GroupFixture {
 
   @Test
   @ExpectedToFail(
+      value = "a reported device is never offered, because it may be stolen",
+      withExceptions = AssertionError.class)
+  void returnedDeviceIsOffered() {
+    connect(ben, "ben", cai, "cai");
+    replaceDevice("ben");
+    alice.getMessenger().introduceContacts("ben", "cai");
+    exchangeAll(RECEIPT_HOURS);
+    cai.confirmContact("ben");
+    ben.getMessenger().acceptInvitation("alice", alice.getMessenger().replaceContact("ben"));
+    exchangeAll(RECEIPT_HOURS);
+    alice.getMessenger().introduceContacts("ben", "cai");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "a leave has no time, so ben may have left before cai was added",
       withExceptions = AssertionError.class)
   void memberRestoredWithoutTheTeamGetsWhatAnEarlierMemberWroteBeforeLeaving() {

@@ -165,6 +165,9 @@ public record TeamContacts(
     if (!needsChannel || (previous != null && !member.matches(previous))) {
       discardOffered(channel, previous);
     }
+    if (previous != null && isAccepted(channel) && endsWithLaterDevice(member, previous)) {
+      holdContact(channel, member, previous, index);
+    }
     Channel contact = findHolder(entry, previous, index);
     Channel formerHolder = isReusedDevice(team, member, contact, index) ? contact : null;
     boolean isNewDevice = contact == null || formerHolder != null;
@@ -225,6 +228,19 @@ public record TeamContacts(
     }
   }
 
+  /**
+   * Returns whether a leave or a removal names a later device than that of {@code contact}. It
+   * supersedes the entry of the replacement, which this node may never get.
+   */
+  private static boolean endsWithLaterDevice(GroupMember member, Channel contact) {
+    RosterEntry entry = Objects.requireNonNull(member.getEntry());
+    return entry.isEnded()
+        && hasReplacedDevice(member, contact, false)
+        && !hasFirstDevice(entry)
+        && !ContactDevices.wasReplaced(contact, entry.staticKey())
+        && Invitation.isValidKey(entry.staticKey());
+  }
+
   /** Returns the contact with the member's replaced device, if the new one is {@code holder}'s. */
   private @Nullable Channel findFormerContact(
       GroupMember member, Channel holder, DeviceIndex index) {
@@ -267,7 +283,9 @@ public record TeamContacts(
       return;
     }
     Channel holder = index.find(entry.staticKey());
-    if (isSamePerson(member, contact)
+    // A removal states no zone.
+    if (entry.kind() == RosterEntry.Kind.DEVICE
+        && isSamePerson(member, contact)
         && !isCreatorReplaced(channels(), team, index)
         && (holder == null || !holder.removed)
         && channels().reports.findReporterId(entry.staticKey()) == 0
