@@ -2,10 +2,12 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -81,20 +83,95 @@ class InactiveMemberDeviceTest extends GroupFixture {
     assertThat(ben.receiveTexts()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void nextHolderOfARevokedDeviceIsANewContact(boolean seesRevocationFirst, boolean accepts) {
+    String invitation = alice.getMessenger().replaceContact("ben");
+    exchangeAll(seesRevocationFirst ? RECEIPT_HOURS : 0);
+    addRevokedDevice();
+    cai.restart();
+    cai.send("ben", "private");
+    ben.send("group", "from dawa");
+    exchangeAll(6);
+    assertThat(cai.getContact("ben").state()).isEqualTo(Contact.State.INVITED);
+    assertThat(cai.receiveTexts()).containsExactly("from dawa");
+    assertThat(listMemberNames(cai)).contains("dawa");
+
+    TestEndpoint newPhone = createEndpoint();
+    newPhone.getMessenger().acceptInvitation("alice", invitation);
+    exchangeAll(6);
+    acceptGroup(newPhone);
+    exchangeAll(6);
+    cai.send("group", "to the team");
+    exchangeAll(6);
+    assertThat(newPhone.receiveTexts()).contains("to the team").doesNotContain("private");
+    if (accepts) {
+      cai.confirmContact("ben");
+    } else {
+      cai.getMessenger().declineContact(cai.getContact("ben").id());
+    }
+    cai.send("dawa", "for dawa");
+    exchangeAll(6);
+
+    assertThat(newPhone.receiveTexts()).isEqualTo(accepts ? List.of("private") : List.of());
+    assertThat(ben.receiveTexts()).containsExactly("to the team", "for dawa");
+    assertThat(cai.getContact("ben").state())
+        .isEqualTo(accepts ? Contact.State.ESTABLISHED : Contact.State.INVITED);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "a contact keeps a revoked device until its next one is in the roster",
-      withExceptions = AssertionError.class)
-  void nextHolderOfARevokedDeviceGetsNoMessageForItsFormerHolder() {
+  void blockedCreatorsReassignmentOnlyHoldsTheContact() {
+    TestEndpoint eli = addContact("eli");
+    setMembers("ben", "cai", "eli");
+    exchangeAll(2);
+    acceptGroup(eli);
+    exchangeAll(RECEIPT_HOURS);
+    cai.getMessenger().removeContact("alice");
     alice.getMessenger().replaceContact("ben");
     connect(alice, "alice", ben, "dawa");
+    setMembers("ben", "cai", "eli", "dawa");
+    exchangeAll(RECEIPT_HOURS);
+
+    eli.send("group", "carries the new digest");
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_REPORTED);
+  }
+
+  @Test
+  void laterMemberKeepsItsContactWithTheNextHolder() {
+    alice.getMessenger().replaceContact("ben");
+    TestEndpoint eli = addContact("eli");
+    connect(ben, "neighbor", eli, "eli");
+    setMembers("ben", "cai", "eli");
+    connect(alice, "alice", ben, "dawa");
+    setMembers("ben", "cai", "eli", "dawa");
+    exchangeAll(2);
+    endpoints.forEach(GroupFixture::acceptGroup);
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(eli.getContact("neighbor").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a removal does not say that its device was replaced",
+      withExceptions = AssertionError.class)
+  void nextHolderOfARemovedMembersDeviceIsANewContact() {
+    alice.getMessenger().replaceContact("ben");
+    connect(alice, "alice", ben, "dawa");
+    setMembers("cai", "dawa");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(listMemberNames(cai)).contains("dawa");
+  }
+
+  private void addRevokedDevice() {
+    connect(alice, "alice", ben, "dawa");
     setMembers("ben", "cai", "dawa");
+    exchangeAll(2);
+    acceptGroup(ben);
     exchangeAll(RECEIPT_HOURS);
-
-    cai.send("ben", "private");
-    exchangeAll(RECEIPT_HOURS);
-
-    assertThat(ben.receiveTexts()).isEmpty();
   }
 
   /** Cai gets only the last entry for ben. Returns the device that it names. */

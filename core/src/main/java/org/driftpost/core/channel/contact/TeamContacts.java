@@ -16,6 +16,7 @@ import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Notice;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.RosterEntry;
+import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.envelope.Envelope;
 import org.jspecify.annotations.Nullable;
 
@@ -168,6 +169,9 @@ public record TeamContacts(
     if (previous != null && isAccepted(channel) && endsWithLaterDevice(member, previous)) {
       holdContact(channel, member, previous, index);
     }
+    if (previous != null && isAccepted(channel) && hasReassignedDevice(team, member, previous)) {
+      releaseReassignedDevice(channel, member, previous, index);
+    }
     Channel contact = findHolder(entry, previous, index);
     Channel formerHolder = isReusedDevice(team, member, contact, index) ? contact : null;
     boolean isNewDevice = contact == null || formerHolder != null;
@@ -204,6 +208,8 @@ public record TeamContacts(
       } else {
         holdContact(channel, member, contact, index);
       }
+    } else if (entry.isActive() && isAccepted(channel) && isNewDevice) {
+      connectNextDevice(channel, member, contact, index);
     }
     Channel former = contact == null ? null : findFormerContact(member, contact, index);
     if (former != null && isAccepted(channel)) {
@@ -239,6 +245,70 @@ public record TeamContacts(
         && !hasFirstDevice(entry)
         && !ContactDevices.wasReplaced(contact, entry.staticKey())
         && Invitation.isValidKey(entry.staticKey());
+  }
+
+  /**
+   * Returns whether the creator has revoked the device of {@code contact}, and then added it under
+   * another name. The contact of a node that joined after the revocation may be the next holder's.
+   */
+  private static boolean hasReassignedDevice(Group team, GroupMember member, Channel contact) {
+    RosterEntry entry = Objects.requireNonNull(member.getEntry());
+    if (entry.kind() != RosterEntry.Kind.DEVICE_REVOKED
+        || team.isOwned()
+        || !member.matches(contact)
+        || contact.referral != null
+        || contact.reporterId != 0) {
+      return false;
+    }
+    GroupMember own = team.findMember(GroupMember::isSelf);
+    RosterEntry ownEntry = own == null ? null : own.getEntry();
+    return ownEntry != null
+        && ownEntry.version() < entry.version()
+        && team.members.stream()
+            .map(GroupMember::getEntry)
+            .anyMatch(
+                other ->
+                    other != null
+                        && other.isActive()
+                        && other.version() > entry.version()
+                        && contact.hasDevice(other.staticKey())
+                        && !ReusedDevices.isSameName(contact.name, other.name()));
+  }
+
+  /** The messages of {@code contact} then wait for its next device, or for the owner's decision. */
+  private void releaseReassignedDevice(
+      Channel channel, GroupMember member, Channel contact, DeviceIndex index) {
+    if (isCreatorTrusted(channels(), channel.getGroup(), index)) {
+      contacts.replaceDevice(contact);
+      channels().markRekeyed(contact);
+      groups().requestScan();
+    } else {
+      holdContact(channel, member, contact, index);
+    }
+  }
+
+  /** Connects the member's new device to a contact whose last one is now another contact's. */
+  private void connectNextDevice(
+      Channel channel, GroupMember member, Channel contact, DeviceIndex index) {
+    RosterEntry entry = Objects.requireNonNull(member.getEntry());
+    Channel holder = index.find(contact.getDeviceHash());
+    byte[] formerKey = holder == null ? null : holder.session.peerStaticKey;
+    if (holder != null
+        && formerKey != null
+        && hashKey(formerKey) == member.deviceHash
+        && !channel.getGroup().isOwned()
+        && ContactManager.hasInvitation(contact)
+        && contact.referral == null
+        && !ContactDevices.wasReplaced(contact, entry.staticKey())
+        && PairHandshakes.isValid(entry.staticKey(), entry.zone())
+        && isCreatorTrusted(channels(), channel.getGroup(), index)) {
+      contacts.prepareHandshake();
+      contact.setRestriction(
+          new DeviceRestriction(
+              DeviceRestriction.Kind.UNCONFIRMED, channel.id, formerKey, Zones.getHome(holder.zones.peer)));
+      switchDevice(channel, entry, contact);
+      index.addCurrent(contact);
+    }
   }
 
   /** Returns the contact with the member's replaced device, if the new one is {@code holder}'s. */
@@ -283,7 +353,7 @@ public record TeamContacts(
       return;
     }
     Channel holder = index.find(entry.staticKey());
-    // A removal states no zone.
+    // A removal or a revocation states no zone.
     if (entry.kind() == RosterEntry.Kind.DEVICE
         && isSamePerson(member, contact)
         && !isCreatorReplaced(channels(), team, index)
