@@ -209,7 +209,11 @@ public record TeamContacts(
         holdContact(channel, member, contact, index);
       }
     } else if (entry.isActive() && isAccepted(channel) && isNewDevice) {
-      connectNextDevice(channel, member, contact, index);
+      if (contact.session.peerStaticKey == null) {
+        connectNextDevice(channel, member, contact, index);
+      } else {
+        offerCompetingDevice(channel, member, contact, index);
+      }
     }
     Channel former = contact == null ? null : findFormerContact(member, contact, index);
     if (former != null && isAccepted(channel)) {
@@ -305,10 +309,41 @@ public record TeamContacts(
       contacts.prepareHandshake();
       contact.setRestriction(
           new DeviceRestriction(
-              DeviceRestriction.Kind.UNCONFIRMED, channel.id, formerKey, Zones.getHome(holder.zones.peer)));
+              DeviceRestriction.Kind.UNCONFIRMED,
+              channel.id,
+              formerKey,
+              Zones.getHome(holder.zones.peer)));
       switchDevice(channel, entry, contact);
       index.addCurrent(contact);
     }
+  }
+
+  /**
+   * Asks the owner which device is current, if the roster and {@code contact} have different
+   * successors of the member's first device, and the entry is not the older news.
+   */
+  private void offerCompetingDevice(
+      Channel channel, GroupMember member, Channel contact, DeviceIndex index) {
+    RosterEntry entry = Objects.requireNonNull(member.getEntry());
+    if (!hasReplacedFirstDevice(contact, entry)
+        || channel.getGroup().isOwned()
+        || contact.referral != null
+        || member.deviceHash == hashKey(entry.staticKey())
+        || ContactDevices.wasReplaced(contact, entry.staticKey())
+        || contact.deviceHistory.getStartSeconds()
+            > Group.getVersionSeconds(entry.version()) + Packet.MAX_LEAD_SECONDS) {
+      return;
+    }
+    if (!isCreatorTrusted(channels(), channel.getGroup(), index)) {
+      holdContact(channel, member, contact, index);
+    } else if (PairHandshakes.isValid(entry.staticKey(), entry.zone())) {
+      store().requireSpace(0);
+      devices.offerKnownDevice(contact, channel.id, entry.staticKey(), entry.zone());
+    }
+  }
+
+  private static boolean hasReplacedFirstDevice(Channel contact, RosterEntry entry) {
+    return Arrays.stream(contact.replacedKeyHashes).anyMatch(hash -> hash == entry.memberId());
   }
 
   /** Returns the contact with the member's replaced device, if the new one is {@code holder}'s. */
@@ -369,7 +404,10 @@ public record TeamContacts(
     }
   }
 
-  /** Ends the team's offers of devices that it has since replaced. Their contacts stay held. */
+  /**
+   * Ends the team's offers of devices that it has since replaced. Their contacts stay held, unless
+   * the replacement is the contact's own device.
+   */
   private void withdrawOutdatedOffers(Channel channel) {
     for (Channel contact : channels().getAll()) {
       Invitation offer =
@@ -383,7 +421,18 @@ public record TeamContacts(
                   entry -> entry != null && Arrays.equals(entry.staticKey(), offer.staticKey()))) {
         store().commitIfStagingIsFull();
         store().requireSpace(0);
-        devices.withdrawOffer(contact);
+        if (channel.getGroup().members.stream()
+            .map(GroupMember::getEntry)
+            .anyMatch(
+                entry ->
+                    entry != null
+                        && entry.isActive()
+                        && contact.hasDevice(entry.staticKey())
+                        && hasReplacedFirstDevice(contact, entry))) {
+          contact.setReferral(null);
+        } else {
+          devices.withdrawOffer(contact);
+        }
         devices.holdContact(contact);
       }
     }
