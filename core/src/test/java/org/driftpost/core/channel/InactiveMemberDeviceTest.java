@@ -119,6 +119,36 @@ class InactiveMemberDeviceTest extends GroupFixture {
         .isEqualTo(accepts ? Contact.State.ESTABLISHED : Contact.State.INVITED);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 12})
+  void ownInvitationAndTheTeamBothConnectTheNewDevice(int hoursBeforeInvitationUse) {
+    String invitation = cai.getMessenger().replaceContact("ben");
+    cai.send("ben", "private");
+    TestEndpoint newPhone = replaceDevice("ben");
+    acceptGroup(newPhone);
+    cai.send("group", "to the team");
+    for (int hour = 0; hour < hoursBeforeInvitationUse; hour++) {
+      exchangeAll(1);
+      acceptGroup(newPhone);
+    }
+    if (hoursBeforeInvitationUse == 12) {
+      assertThat(describeInbox(newPhone)).containsExactly("group: to the team");
+    }
+
+    cai.restart();
+    newPhone.getMessenger().acceptInvitation("cai", invitation);
+    exchangeAll(2);
+    acceptGroup(newPhone);
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(newPhone.receiveTexts()).containsExactlyInAnyOrder("private", "to the team");
+    assertThat(ben.receiveTexts()).isEmpty();
+    assertThat(cai.getMessenger().listContacts())
+        .allMatch(contact -> contact.problem() == null)
+        .map(Contact::name)
+        .containsExactlyInAnyOrder("alice", "ben", "group");
+  }
+
   @Test
   void blockedCreatorsReassignmentOnlyHoldsTheContact() {
     TestEndpoint eli = addContact("eli");

@@ -209,10 +209,10 @@ public record TeamContacts(
         holdContact(channel, member, contact, index);
       }
     } else if (entry.isActive() && isAccepted(channel) && isNewDevice) {
-      if (contact.session.peerStaticKey == null) {
-        connectNextDevice(channel, member, contact, index);
-      } else {
+      if (contact.session.peerStaticKey != null) {
         offerCompetingDevice(channel, member, contact, index);
+      } else if (mayConnectNextDevice(team, member, contact, index)) {
+        contact = connectNextDevice(channel, member, contact, name, index);
       }
     }
     Channel former = contact == null ? null : findFormerContact(member, contact, index);
@@ -291,31 +291,42 @@ public record TeamContacts(
     }
   }
 
-  /** Connects the member's new device to a contact whose last one is now another contact's. */
-  private void connectNextDevice(
-      Channel channel, GroupMember member, Channel contact, DeviceIndex index) {
+  /**
+   * Returns whether {@code contact} awaits a device, and the owner has not rejected the entry's.
+   */
+  private boolean mayConnectNextDevice(
+      Group team, GroupMember member, Channel contact, DeviceIndex index) {
+    RosterEntry entry = Objects.requireNonNull(member.getEntry());
+    return !team.isOwned()
+        && ContactManager.hasInvitation(contact)
+        && contact.referral == null
+        && member.deviceHash != hashKey(entry.staticKey())
+        && !ContactDevices.wasReplaced(contact, entry.staticKey())
+        && PairHandshakes.isValid(entry.staticKey(), entry.zone())
+        && isCreatorTrusted(channels(), team, index);
+  }
+
+  /**
+   * Returns the contact of the member's new device. That is {@code contact} if its last device is
+   * now another contact's. Otherwise its invitation must go on working, and its use merges the two.
+   */
+  private Channel connectNextDevice(
+      Channel channel, GroupMember member, Channel contact, String name, DeviceIndex index) {
     RosterEntry entry = Objects.requireNonNull(member.getEntry());
     Channel holder = index.find(contact.getDeviceHash());
     byte[] formerKey = holder == null ? null : holder.session.peerStaticKey;
-    if (holder != null
-        && formerKey != null
-        && hashKey(formerKey) == member.deviceHash
-        && !channel.getGroup().isOwned()
-        && ContactManager.hasInvitation(contact)
-        && contact.referral == null
-        && !ContactDevices.wasReplaced(contact, entry.staticKey())
-        && PairHandshakes.isValid(entry.staticKey(), entry.zone())
-        && isCreatorTrusted(channels(), channel.getGroup(), index)) {
-      contacts.prepareHandshake();
-      contact.setRestriction(
-          new DeviceRestriction(
-              DeviceRestriction.Kind.UNCONFIRMED,
-              channel.id,
-              formerKey,
-              Zones.getHome(holder.zones.peer)));
-      switchDevice(channel, entry, contact);
-      index.addCurrent(contact);
+    if (holder == null || formerKey == null || hashKey(formerKey) != member.deviceHash) {
+      Channel added = offer(channel, entry, name, index);
+      return added == null ? contact : added;
     }
+    contacts.prepareHandshake();
+    int formerZone = Zones.getHome(holder.zones.peer);
+    contact.setRestriction(
+        new DeviceRestriction(
+            DeviceRestriction.Kind.UNCONFIRMED, channel.id, formerKey, formerZone));
+    switchDevice(channel, entry, contact);
+    index.addCurrent(contact);
+    return contact;
   }
 
   /**
