@@ -97,6 +97,9 @@ public final class Group {
   /** When this node restored a backup, until it has caught up; otherwise 0. */
   private long catchUpSeconds;
 
+  /** Whether the latest {@link #updateCatchUp} ended the catch-up by its timeout. Not stored. */
+  private boolean hasCatchUpTimedOut;
+
   private int recordId = -1;
   private long savedHash;
 
@@ -234,8 +237,9 @@ public final class Group {
    * have lost.
    */
   public boolean takeQuestion(GroupMember member, int item, long nowSeconds) {
+    // A node that was switched off from its restore until the timeout has asked nobody.
     boolean due =
-        isCatchingUp()
+        (isCatchingUp() || (hasCatchUpTimedOut && member.askedSeconds == 0))
             && followsRoster()
             && member.isPeer()
             && !member.answered
@@ -260,7 +264,9 @@ public final class Group {
           member.answered || !member.isPeer() || contact == null || contact.session.rootKey == null;
     }
     long timeoutSeconds = anyAnswered ? CATCH_UP_SECONDS : MAX_CATCH_UP_SECONDS;
-    if (allAnswered || Math.abs(nowSeconds - catchUpSeconds) >= timeoutSeconds) {
+    hasCatchUpTimedOut =
+        isCatchingUp() && !allAnswered && Math.abs(nowSeconds - catchUpSeconds) >= timeoutSeconds;
+    if (allAnswered || hasCatchUpTimedOut) {
       catchUpSeconds = 0;
     }
   }
