@@ -18,9 +18,18 @@
 **Fix.** The first search is immediate wherever something suggests a move: after an unblock; for a member whose own entry names a former home or precedes its restore; for an invitation of an earlier day; after a move during a handshake;
 and after a restore, for each contact that the backup has not heard for a day. Any other unanswered handshake or move is searched for after the reply timeout, and twice more within 3 days each.
 
-Three cases still wait for that timeout, or half of it with a pending message. Nothing suggests that an inviter has moved on the day of its invitation, or a contact during a handshake (seeds 2000000901873 and 2000001001896; probably also 2000001002662, where the first search precedes the probe that the contact needs). And a restored node with over 128 channels would fill its store with searches before it had sealed every reset.
+Three cases still wait for that timeout, or half of it with a pending message. Nothing suggests that an inviter has moved on the day of its invitation, or a contact during a handshake or on the day of a backup. And a restored node with over 128 channels would fill its store with searches before it had sealed every reset.
 A search with every first handshake would cost 48,000 envelopes in a team of 64, and was not built.
+
+Three seeds failed at 49cfa121. They pass at e699ecda only because their runs have changed; the causes, from each handshake's destinations, remain:
+
+| Seed | Cause | Attempt |
+|---|---|---|
+| 2000000901873, 2000001001896 | A node is restored from a backup that is under a day old, and its contact has changed zones since. Nightly power-offs have raised the reply timeout to 60 h and more | Searching at once after every restore passes the test. Not kept: it costs 12 envelopes for every contact, although few move within a day |
+| 2000001002662 | The contact has moved, and has a newer session than the backup. The first search has only the reset, which it cannot read; the probe follows 2 h later, and waits 12 h for the second search | Repeating the first search with the probe passes the test. Not kept: most round trips through carriers exceed 2 h, so it would triple the searches of most restores |
+
+Of the 6,000 seeds from 2000000900001, two fail at e699ecda. One is [GR126](GR126.md). In 2000000903755, a restored node waits for a contact that is on a trip; I did not trace its handshakes.
 
 **Cost.** 12 small envelopes for each of those events, and up to 96 more if the contact stays silent. An inviter that is often switched off dates its invitations earlier, so they all count as old. One flag in the channel record.
 
-**Test.** `ContactSearchTest`, `MovedMemberTest`, `PairHandshakeTest`; `OpenContactBugTest.invitationOfAMovedInviterConnectsWithoutATimeout` (expected to fail).
+**Test.** `ContactSearchTest`, `MovedMemberTest`, `PairHandshakeTest`; `OpenContactBugTest.invitationOfAMovedInviterConnectsWithoutATimeout` and two tests of `ContactSearchTest` are expected to fail.

@@ -6,7 +6,9 @@
 
 **Cause.** The first two must commit before the node may act.
 
-**Fix.** The page's backup is now [streamed](ST18.md). The rest stays: a copy that acts before its restore is on disk can deliver twice, and a stay that is only in memory continues in the old zone after a kill, which links the two zones. The failed fix frees the reserve, so the next one succeeds unless another program takes that space. Repeating it inside `Node.setPosition` worked with a reserve, and was undone: `Storage` does not tell a full disk from an I/O error, so the repeat also hid a failed sync from the host. `backup export`, `backup restore` and the app still hold the archive in memory.
+**Fix.** The page's backup is now [streamed](ST18.md). The rest stays: a copy that acts before its restore is on disk can deliver twice, and a stay that is only in memory continues in the old zone after a kill, which links the two zones. The failed fix frees the reserve, so the next one succeeds unless another program takes that space. Repeating it inside `Node.setPosition` worked with a reserve, and was undone: `Storage` does not tell a full disk from an I/O error, so the repeat also hid a failed sync from the host.
+Freeing the reserve before the commit, after a probe of the free space, passed a unit test, and was undone too. On a real full tmpfs, 1 of 12 position requests failed without it, because most commits fit in the log's last block.
+With it, 8 of 12 failed: a store without its reserve refuses the record that marks the phone as stationary. `backup export`, `backup restore` and the app still hold the archive in memory.
 
 **Cost.** None.
 

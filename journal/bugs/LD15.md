@@ -8,6 +8,10 @@
 
 **Fix.** A status from the future counts as sealed now. A handshake keeps its date, because that orders crossed handshakes; a direct exchange, which proves the contact's present time, lowers it. Through carriers alone, a clock that was ahead at the channel's last handshake still delays the next by that lead: a stale handshake under a clock that stays ahead is the same packet.
 
+I also tried the sender's side: it dated a handshake after its own latest packet. That passes the open test, but `ClockFaultTest` then failed for a clock that had been a year ahead.
+A handshake's expiry follows its date, and carriers decline one that is a day ahead. Limited to a day, it would still need a stored time, and would carry the wrong date into each later handshake.
+A contact trusts that date to exclude a handshake that its lost disk has answered. So I withdrew it.
+
 **Cost.** Under a clock that stays ahead, two zone updates that overtake each other within that lead can apply in the wrong order, until the next packet or search.
 
 **Test.** `ZoneUpdateTest`, where one that is expected to fail shows the remaining delay; `unblock_ignored_after_clock_correction.py`.

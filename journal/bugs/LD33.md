@@ -9,6 +9,9 @@
 **Fix.** After one new message, a new cursor and one from the lost disk are the same number, so the node records which kinds it has seen since the restore.
 If a cursor has passed the skipped numbers, and none came from the lost disk, the resend takes a new number. Undoing LD30 would repeat every resend for every program that survives a restore.
 
+With both kinds in use, no answer is right: the two clients send the same request, and need opposite answers. A refusal would stop both, also the one that is promised to survive a restore.
+A cursor could carry its kind, but 0.3.0 documents it as the message's own `sequence_number`, which must be the same for every client.
+
 **Cost.** Two flags, which a kill loses until the next commit. My first version committed them at once, and so failed a listing on a read-only disk. With both kinds in use, the new cursor still misses the resend. One from the lost disk repeats it,
 if it is first used after both another client's listing and the resend.
 

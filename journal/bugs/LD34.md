@@ -9,6 +9,9 @@
 **Fix.** Open. Only the lost disk knew which message had which number: both orders of arrival leave the same backup, cursor and senders, and need opposite answers.
 An exact fix needs the number in each receipt, which would show a contact how many other messages the node handles. New numbers for all resends trade the loss for LD30's repeats.
 
+A refusal cannot be limited to such cursors. The outbox takes numbers from the same counter, so a cursor that had returned all of two lost messages equals one that had returned one, after a lost send.
+Refusing every cursor from the lost disk would stop each program that pages across a restore.
+
 **Cost.** Such a message is unread in its conversation, and in a listing from 0.
 
 **Test.** `RestoreRepeatTest.cursorBetweenTwoLostMessagesReturnsOnlyTheSecond` is expected to fail.
