@@ -7,5 +7,6 @@
   since a batch takes effect whole. Other rows with a taken name are refused. The first fix applied the second rule to every batch, so a last batch of one row could still take another person's invitation.
 - **Cost:** One fsync for each 50 rows. Only the batch that was in progress stays ambiguous: its rows are refused if the user deletes or renames one of its invitations (`invite show` gives their URIs),
   and they are taken if it never reached the node and another command then creates all of its names. Only an idempotency key that the node stores with each invitation could tell these apart, which was not built.
+  Rejected without a trial: letting the export choose the contact IDs, which needs no stored field. The node forgets a removed contact, so it could not refuse a client that reuses an ID.
 - **Test:** `SpreadsheetInputTest.repeatOfAFailedExportOmitsLaterInvitationsOfTheSameNames`, `repeatOfAFailedExportOmitsALaterInvitationThatFillsTheNextBatch` and `repeatOfAFailedExportIdentifiesTheInvitationsOfFinishedBatches`;
   `repeatOfAFailedExportOmitsLaterInvitationsOfAllNamesInItsLastBatch` is expected to fail.

@@ -237,8 +237,24 @@ public final class NetworkBuilder {
           signingKey, serialNumber, sections, schedule, mergedFile == null ? previous : null);
     }
     byte[] signature = NetworkFile.signContent(signingKey, serialNumber, sections);
-    return NetworkFile.assemble(
-        Ed25519.generatePublicKey(signingKey), serialNumber, sections, signature);
+    byte[] encoded =
+        NetworkFile.encodeSigned(
+            Ed25519.generatePublicKey(signingKey), serialNumber, sections, signature);
+    checkFileLength(encoded.length, schedule);
+    return NetworkFile.decode(encoded);
+  }
+
+  private static void checkFileLength(int lengthBytes, KeySchedule schedule) {
+    if (lengthBytes > NetworkFile.MAX_BYTES) {
+      throw new RefusedException(
+          String.format(
+              "the network file would have %s bytes, above the limit of %s; shorten the villages' names%s",
+              lengthBytes,
+              NetworkFile.MAX_BYTES,
+              schedule.generations().size() > 1
+                  ? ", or rotate the keys with an overlap of 0, which omits the old keys"
+                  : ""));
+    }
   }
 
   /** Returns the previous map if no relay was added, and otherwise retires the zones left empty. */

@@ -163,8 +163,11 @@ public final class NetworkFile {
   }
 
   static NetworkFile assemble(byte[] signerKey, int serial, Sections sections, byte[] signature) {
-    FieldWriter writer = encodeSignedPart(signerKey, serial, sections);
-    return decode(writer.writeBytes(signature).toByteArray());
+    return decode(encodeSigned(signerKey, serial, sections, signature));
+  }
+
+  static byte[] encodeSigned(byte[] signerKey, int serial, Sections sections, byte[] signature) {
+    return encodeSignedPart(signerKey, serial, sections).writeBytes(signature).toByteArray();
   }
 
   private static FieldWriter encodeSignedPart(byte[] signerKey, int serial, Sections sections) {

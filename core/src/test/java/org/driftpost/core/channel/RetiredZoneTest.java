@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bob is known in zone 0, which has merged into zone 1, and lives in zone 3. */
 class RetiredZoneTest extends EndpointPairFixture {
@@ -18,11 +19,7 @@ class RetiredZoneTest extends EndpointPairFixture {
 
   @BeforeEach
   void mergeZones() {
-    NetworkBuilder update = NetworkBuilder.startUpdate(NetworkFixtures.SIGNING_KEY, NETWORK);
-    for (int zone = 0; zone < TestEndpoint.ZONE_COUNT; zone++) {
-      update.addRelay(NetworkFixtures.createSite(zone * 4000, 0, 150), Math.max(1, zone));
-    }
-    mergedNetwork = update.build();
+    mergedNetwork = mergeLowerZones(NETWORK, 1);
     bob = new TestEndpoint(clock, mergedNetwork, 2);
   }
 
@@ -45,6 +42,23 @@ class RetiredZoneTest extends EndpointPairFixture {
     assertThat(bob.receiveTexts()).containsExactly("hello");
   }
 
+  /** Alice addresses zone 1, which Bob's file does not name as a successor of zone 0. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void messageFromASenderWithTheFileBetweenTwoMergesArrives() {
+    alice = new TestEndpoint(clock, mergedNetwork, 1);
+    bob = new TestEndpoint(clock, mergeLowerZones(mergedNetwork, 2), 2);
+    importChannel();
+    bob.homeZone = 3;
+    clock.advanceSeconds(DAY_SECONDS);
+    bob.takeEnvelopes();
+    alice.send("bob", "hello");
+
+    bob.carry(alice.takeEnvelopes());
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
   @Test
   void invitationThatNamesTheRetiredZoneConnects() {
     alice = new TestEndpoint(clock, mergedNetwork, 1);
@@ -56,5 +70,13 @@ class RetiredZoneTest extends EndpointPairFixture {
     bob.carry(alice.takeEnvelopes());
 
     assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  private static NetworkFile mergeLowerZones(NetworkFile previous, int targetZone) {
+    NetworkBuilder update = NetworkBuilder.startUpdate(NetworkFixtures.SIGNING_KEY, previous);
+    for (int zone = 0; zone < TestEndpoint.ZONE_COUNT; zone++) {
+      update.addRelay(NetworkFixtures.createSite(zone * 4000, 0, 150), Math.max(targetZone, zone));
+    }
+    return update.build();
   }
 }
