@@ -1,8 +1,8 @@
-# CL58: a listing for an unknown name was silently empty
+# CL58: a listing for an unknown name is empty
 
 - **Found by:** an independent test of the clients, by a model.
-- **Symptom:** `inbox --contact NAME` and `outbox --contact NAME` printed nothing and succeeded after a typing error. A paging script missed every message after a rename.
-- **Cause:** The filter matched no channel, which was not an error.
-- **Fix:** The API refuses with `unknown_contact`, unless a contact has the name, or a removed one with messages in either list. That is the rule of `message delete --contact`.
-- **Cost:** A program that polls a name before the contact exists, or after its history is deleted, must accept the refusal.
-- **Test:** `MessageCommandsTest.listingRefusesAnUnknownNameButNotThatOfARemovedContact`
+- **Symptom:** `inbox --contact NAME` and `outbox --contact NAME` print nothing and succeed after a typing error or a rename.
+- **Cause:** The name is a filter, which matches no message. This breaks no promise.
+- **Fix:** None. A refusal with `unknown_contact` was built and undone: a program for release 0.3.0 that lists a removed, erased or not yet added contact gets an empty list, and must keep working.
+- **Cost:** A program that filters by name must follow renames, or list everything and select by `contact_id`.
+- **Test:** `MessageCommandsTest.listingByNameKeepsWorkingAfterARemovalAndADeletion`

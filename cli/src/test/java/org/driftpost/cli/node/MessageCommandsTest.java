@@ -113,20 +113,14 @@ class MessageCommandsTest {
   }
 
   @Test
-  void listingRefusesAnUnknownNameButNotThatOfARemovedContact() throws Exception {
-    assertThat(b.run("inbox", "--contact=a")).isEmpty();
+  void listingByNameKeepsWorkingAfterARemovalAndADeletion() throws Exception {
     a.run("send", "b", "one");
-    deliverMessages(1);
-    b.run("contact", "rename", "a", "Ana");
-
-    b.checkFailure(1, "no contact named 'a'", "inbox", "--contact=a", "--after=0");
-    b.checkFailure(1, "no contact named 'a'", "outbox", "--contact=a");
-
-    b.run("contact", "remove", "Ana");
     a.run("contact", "remove", "b");
-    assertThat(b.listField("text", "inbox", "--contact=Ana")).containsExactly("one");
-    assertThat(b.run("outbox", "--contact=Ana")).isEmpty();
     assertThat(a.listField("text", "outbox", "--contact=b")).containsExactly("one");
+
+    a.run("message", "delete", "--contact=b");
+
+    assertThat(a.run("outbox", "--contact=b")).isEmpty();
     assertThat(a.run("inbox", "--contact=b")).isEmpty();
   }
 

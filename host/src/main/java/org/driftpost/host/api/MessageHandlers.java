@@ -143,7 +143,7 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
   }
 
   JsonNode listInbox() {
-    MessageQuery query = getCheckedQuery();
+    MessageQuery query = parameters.getMessageQuery();
     List<ReceivedMessage> messages = messenger.listInbox(query);
     if (parameters.isWritingOrder()) {
       boolean truncated = !parameters.hasCursor() && messages.size() == query.maxCount();
@@ -163,23 +163,7 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
         parameters.has("state")
             ? EnumSet.of(parameters.getEnum("state", State.values()))
             : EnumSet.allOf(State.class);
-    return toArray(messenger.listOutbox(getCheckedQuery(), states), JsonViews::toJson);
-  }
-
-  /**
-   * An empty listing would hide a misspelled or changed name. A removed contact's stays valid while
-   * it has messages.
-   */
-  private MessageQuery getCheckedQuery() {
-    MessageQuery query = parameters.getMessageQuery();
-    String name = query.contactName();
-    if (name != null
-        && messenger.findContact(name) == null
-        && messenger.listInbox(name, 1).isEmpty()
-        && messenger.listOutbox(name, 1).isEmpty()) {
-      throw Parameters.createUnknownName(name);
-    }
-    return query;
+    return toArray(messenger.listOutbox(parameters.getMessageQuery(), states), JsonViews::toJson);
   }
 
   /** Replaces each contact's messages by as many of its last written, whenever they arrived. */

@@ -138,13 +138,9 @@ public final class Parameters {
   static Contact findContactByName(Messenger messenger, String name) {
     Contact contact = messenger.findContact(name);
     if (contact == null) {
-      throw createUnknownName(name);
+      throw new RefusedException("unknown_contact", "there is no contact named '" + name + "'");
     }
     return contact;
-  }
-
-  static RefusedException createUnknownName(String name) {
-    return new RefusedException("unknown_contact", "there is no contact named '" + name + "'");
   }
 
   long getId(String name) {
