@@ -457,6 +457,33 @@ class MessageIdentityTest extends GroupFixture {
     assertThat(getState(alice, resendId)).isEqualTo(State.DELIVERED);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the record of release 0.2.0 has neither the team nor the text",
+      withExceptions = AssertionError.class)
+  void deletedTeamMessageOfAnEarlierReleaseHidesNoneToAnotherTeam() {
+    createGroup(false, "bob");
+    alice.getMessenger().createGroup("other", List.of("bob"), false);
+    meet();
+    bob.confirmContact("other");
+    meet();
+    alice.send("group", "deleted");
+    bob.fetch(alice.takeEnvelopes());
+    alice.send("other", "pending");
+    bob.getMessenger().deleteConversation(bob.getContact("group").id());
+    bob.store.forEach(
+        RecordType.INBOX,
+        (recordId, buffer, offset, length) ->
+            bob.store.replace(
+                recordId, encodeVersion2Tombstone(ByteBuffer.wrap(buffer, offset, length))));
+    bob.store.commit();
+    bob.restart();
+
+    meet();
+
+    assertThat(bob.receiveTexts()).containsExactly("pending");
+  }
+
   /** Returns the inbox record {@code input} as release 0.2.0 stored a deleted team message. */
   private static byte[] encodeVersion2Tombstone(ByteBuffer input) {
     // This counter has the offset 1, like the first message of a team.

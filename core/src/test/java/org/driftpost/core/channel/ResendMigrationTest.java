@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A resend after an upgrade, of a message whose earlier sends have no first ID in their records.
@@ -133,6 +134,45 @@ class ResendMigrationTest extends GroupFixture {
 
     assertThat(bob.receiveTexts()).isEmpty();
     assertThat(getState(alice, resendId)).isEqualTo(State.DELIVERED);
+  }
+
+  @Test
+  void equalTextsOfOneSecondWithoutSequenceNumbersAreBothShown() {
+    for (int count = 0; count < 2; count++) {
+      // The longer text leaves space for the explicit ID.
+      long id = send("bob", "yes" + " ".repeat(20));
+      for (byte[] envelope : alice.takeEnvelopes()) {
+        byte[] unnumbered =
+            rewritePacket(
+                bob,
+                envelope,
+                packet -> {
+                  packet.body = "yes".getBytes(UTF_8);
+                  packet.sequence = 0;
+                  packet.messageId = id;
+                  packet.hasExplicitId = true;
+                });
+        bob.fetch(List.of(unnumbered));
+      }
+    }
+
+    assertThat(bob.receiveTexts()).containsExactly("yes", "yes");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a record that an earlier release dropped looks like one that the backup lacks",
+      withExceptions = AssertionError.class)
+  void messageThatAnEarlierReleaseForgotIsNotReportedAsLost() {
+    long id = send("bob", "deleted");
+    meet();
+    bob.store.removeAll(RecordType.INBOX);
+    bob.store.commit();
+
+    restore(bob, bob.storage);
+    exchangeAll(2 * MAX_ROUND_TRIPS);
+
+    assertThat(alice.getMessenger().findSentMessage(id).refusedCount()).isZero();
   }
 
   /** Returns the ID of a resend that has expired in transit. */

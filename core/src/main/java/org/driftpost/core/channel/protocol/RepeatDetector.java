@@ -74,7 +74,8 @@ record RepeatDetector(
           && TeamOrder.matchesLamportKey(orderKey, entry.orderKey)
           && (isDeleted || hasSameText(entry));
     }
-    if (entry.orderKey != orderKey) {
+    // Without a sequence number the key is only a time, which several messages can share.
+    if (entry.orderKey != orderKey || (!conversation.isTeam() && packet.sequence == 0)) {
       return false;
     }
     if (isDeleted) {
