@@ -175,15 +175,33 @@ public record GroupManager(
     if (group.isLeaveDeferred()) {
       rosters.applyOwnEntry(group, true);
     }
-    for (GroupMember member : group.members) {
-      if (channel.isTeam() && !member.isSelf()) {
-        member.setEntry(null);
-        member.deviceHash = 0;
-      }
+    if (channel.isTeam()) {
+      eraseRoster(group);
     }
     group.creatorName = "";
     contacts.remove(channel, false);
     group.save(store(), channel);
+  }
+
+  /** The creator keeps a change until it is acknowledged, because no other node may have it. */
+  private static void eraseRoster(Group team) {
+    for (GroupMember member : team.members) {
+      if (!member.isSelf()) {
+        member.setEntry(team.isOwned() && isChangeDue(team, member) ? member.getEntry() : null);
+        member.setActive(false);
+        member.deviceHash = 0;
+      }
+    }
+  }
+
+  /** To a member that has yet to acknowledge its invitation, an active entry is no change. */
+  private static boolean isChangeDue(Group team, GroupMember subject) {
+    RosterEntry entry = subject.getEntry();
+    int item = Group.getItem(subject.getEntryHash());
+    return entry != null
+        && team.members.stream()
+            .filter(member -> member.isDue(item))
+            .anyMatch(member -> !entry.isActive() || !member.isDue(GroupNotices.INVITATION));
   }
 
   long send(Channel channel, byte[] text, int ttlSeconds, @Nullable String idempotencyKey) {
@@ -291,6 +309,12 @@ public record GroupManager(
     }
     if (!channel.removed) {
       teamContacts.updateContacts(channel, devices);
+    } else if (team.isOwned()) {
+      eraseRoster(team);
+    }
+    if (team.rejoinPending && TeamContacts.isAccepted(channel) && team.isRosterComplete()) {
+      // A recipient whose erased entry has not returned would be dropped.
+      outbox().resumeMessages(channel);
     }
     teams.markDueItems(team);
   }

@@ -282,7 +282,10 @@ public final class Channel {
 
   /** Forgets the contact's device: its keys, its zones and every handshake with it. */
   public void forgetDevice() {
-    receiveOrder.startSession(getDeviceHash());
+    if (group == null) {
+      // A list's streams belong to no session, and a resend must keep its rank.
+      receiveOrder.startSession(getDeviceHash());
+    }
     PendingHandshake reply = session.findHandshake(ReceiveChain.Kind.REPLY);
     // A confirmed handshake keeps its early chain while a copy of its message 1 can arrive.
     abandonedSessionIds =

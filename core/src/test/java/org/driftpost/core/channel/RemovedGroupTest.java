@@ -1,0 +1,114 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.channel.state.Group;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node removes a group while its notices or messages are pending. */
+class RemovedGroupTest extends GroupFixture {
+  private static final int EXPIRY_HOURS = 74;
+
+  private final TestEndpoint ben = addContact("ben");
+  private final TestEndpoint cai = addContact("cai");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void creatorRepeatsARemovalAndThenErasesItsEntry(boolean restarts) {
+    createGroup(false, "ben", "cai");
+    setMembers("cai");
+    alice.getMessenger().removeContact("group");
+    if (restarts) {
+      alice.restart();
+    }
+    clock.advanceSeconds(EXPIRY_HOURS * HOUR_SECONDS);
+
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(listMemberNames(cai)).isEmpty();
+    assertThat(getMembership(ben)).isEqualTo(Contact.Membership.REMOVED);
+    assertThat(getStoredGroup(alice).countEntries()).as("only the own entry").isEqualTo(1);
+  }
+
+  @Test
+  void creatorRepeatsTheEntryOfAReplacedDevice() {
+    createGroup(false, "ben", "cai");
+    replaceDevice("ben");
+    alice.runDueTasks();
+    alice.getMessenger().removeContact("group");
+    clock.advanceSeconds(EXPIRY_HOURS * HOUR_SECONDS);
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    cai.send("group", "hello");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(ben.receiveTexts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sentMessageResumesOnceTheTeamIsAcceptedAgain(boolean restarts) {
+    createGroup(false, "ben", "cai");
+    long id = ben.send("group", "hello");
+    ben.meetCarrier();
+    ben.getMessenger().removeContact("group");
+    if (restarts) {
+      ben.restart();
+    }
+    exchangeAll(RECEIPT_HOURS);
+    setMembers("ben", "cai");
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(cai.receiveTexts()).isEmpty();
+
+    acceptGroup(ben);
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(cai.receiveTexts()).containsExactly("hello");
+    assertThat(alice.receiveTexts()).containsExactly("hello");
+    assertThat(getState(ben, id)).isEqualTo(State.DELIVERED);
+  }
+
+  @Test
+  void queuedMessageStaysCancelledOnceTheTeamIsAcceptedAgain() {
+    createGroup(false, "ben", "cai");
+    long id = ben.send("group", "hello");
+    removeAndRejoinGroup();
+
+    assertThat(cai.receiveTexts()).isEmpty();
+    assertThat(getState(ben, id)).isEqualTo(State.CANCELLED);
+  }
+
+  @Test
+  void resendKeepsItsPositionInAListThatWasRemoved() {
+    createGroup(true, "ben", "cai");
+    alice.send("group", "1");
+    exchangeAll(RECEIPT_HOURS);
+    long id = alice.send("group", "2");
+    clock.advanceSeconds(EXPIRY_HOURS * HOUR_SECONDS);
+    alice.send("group", "3");
+    exchangeAll(RECEIPT_HOURS);
+    removeAndRejoinGroup();
+
+    alice.getMessenger().resendMessage(id);
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(describeConversation(ben, "group")).containsExactly("1", "2", "3");
+  }
+
+  private void removeAndRejoinGroup() {
+    ben.getMessenger().removeContact("group");
+    exchangeAll(RECEIPT_HOURS);
+    setMembers("ben", "cai");
+    exchangeAll(RECEIPT_HOURS);
+    acceptGroup(ben);
+    exchangeAll(RECEIPT_HOURS);
+  }
+
+  private static Group getStoredGroup(TestEndpoint endpoint) {
+    return endpoint.endpoint.channels.getRemoved().iterator().next().getGroup();
+  }
+}
