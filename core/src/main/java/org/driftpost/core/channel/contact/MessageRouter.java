@@ -111,10 +111,18 @@ public record MessageRouter(
     return outcome != null && outcome != Outcome.DEFERRED;
   }
 
-  /** A message from before its author was added again has ended as refused, if the author knew. */
+  /**
+   * A message from before its author was added again has ended as refused, if the author knew. One
+   * with this node's digest was sealed after the addition, whatever the clocks say.
+   */
   private boolean predatesAdmission(Channel sender, Packet packet) {
-    Channel channel = packet.group == null ? null : findGroup(sender, packet);
-    GroupMember member = channel == null ? null : channel.getGroup().findByDevice(sender);
+    Channel channel = findGroup(sender, packet);
+    if (channel == null
+        || packet.group == null
+        || packet.group.digest() == channel.getGroup().computeDigest()) {
+      return false;
+    }
+    GroupMember member = channel.getGroup().findByDevice(sender);
     RosterEntry entry = member == null ? null : member.getEntry();
     return entry != null
         && entry.isActive()
