@@ -70,6 +70,7 @@ class ReadmissionTest extends GroupFixture {
     long id = ben.send("group", "hello");
     cai.fetch(ben.takeEnvelopes());
     ben.fetch(inFlight);
+    ben.runDueTasks();
     assertThat(getState(ben, id)).isEqualTo(State.REFUSED);
 
     clock.advanceMillis(CLOCK_LAG_MILLIS);

@@ -312,11 +312,16 @@ public record GroupManager(
     } else if (team.isOwned()) {
       eraseRoster(team);
     }
-    if (team.rejoinPending && TeamContacts.isAccepted(channel) && team.isRosterComplete()) {
-      // A recipient whose erased entry has not returned would be dropped.
+    if (team.rejoinPending && TeamContacts.isAccepted(channel) && !awaitsErasedMember(team)) {
       outbox().resumeMessages(channel);
     }
     teams.markDueItems(team);
+  }
+
+  /** A message would drop a recipient whose erased entry has yet to return. */
+  private static boolean awaitsErasedMember(Group team) {
+    return !team.isRosterComplete()
+        && team.findMember(member -> member.getEntry() == null && !member.isActive()) != null;
   }
 
   /** No notice may leave that says more than the stored record. */
