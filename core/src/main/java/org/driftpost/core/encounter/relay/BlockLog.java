@@ -274,13 +274,20 @@ final class BlockLog {
     int displaceableCount = uploads.size();
     for (byte[] upload : uploads) {
       Entry entry = tryAppend(upload, entries.size(), linkNumber);
-      while (entry == null && displaceableCount > 0 && blockCount > 0) {
+      while (entry == null && displaceableCount > 0 && blockCount > 0 && tryDeleteVictimFile()) {
         displaceableCount -= evictSegment();
         entry = tryAppend(upload, entries.size(), linkNumber);
       }
       entries.add(entry != null ? entry : createDroppedEntry(upload));
     }
     return entries;
+  }
+
+  /** Returns false on a read-only disk, where an eviction would lose blocks and free no space. */
+  private boolean tryDeleteVictimFile() {
+    String name = findVictim().blockFile;
+    storage.tryDelete(name);
+    return storage.getKnownSize(name) == 0;
   }
 
   private static Entry createDroppedEntry(byte[] upload) {

@@ -185,6 +185,19 @@ class BlockLogTest {
   }
 
   @Test
+  void uploadOnAReadOnlyDiskDisplacesNoBlock() {
+    uploadMessages();
+    int initialCount = relay.node.getStatus().envelopeCount();
+    relay.storage.failAfter(0);
+
+    uploadOthers(200);
+    assertThat(relay.node.getStatus().envelopeCount()).isEqualTo(initialCount);
+    network.meet(phone, relay);
+
+    assertThat(phone.receiveTexts()).hasSize(10);
+  }
+
+  @Test
   void upgradeOfAFullRelayKeepsEachWrappedEnvelope() throws IOException {
     int messageCount = 200;
     List<byte[]> envelopes = new ArrayList<>(network.sealMessages(phone, 10, messageCount / 10));
