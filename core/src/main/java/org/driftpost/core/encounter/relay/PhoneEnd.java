@@ -19,6 +19,7 @@ import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.policy.RelayVisit;
+import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,9 @@ final class PhoneEnd implements RelaySession {
   private @Nullable Downloader downloader;
   private @Nullable Uploader uploader;
   private @Nullable BlockRequester requester;
+
+  /** The latest Unix time at which a record arrived. */
+  private long latestRecordSeconds;
 
   private int nextPosition;
   private int uploadCount;
@@ -113,14 +117,22 @@ final class PhoneEnd implements RelaySession {
   @Override
   public boolean hasLapsed() {
     Position currentSite = node.movement().getSite();
-    return cipher != null
-        && !node.movement().hasOneZone()
-        && currentSite != null
-        && !currentSite.equals(site);
+    return hasClockSteppedBack()
+        || (cipher != null
+            && !node.movement().hasOneZone()
+            && currentSite != null
+            && !currentSite.equals(site));
+  }
+
+  /** A link gets each block once, and a date that was too late has dropped unexpired envelopes. */
+  private boolean hasClockSteppedBack() {
+    return latestRecordSeconds - node.clock().getNowSeconds()
+        > NodeClock.BACKWARD_TOLERANCE_SECONDS;
   }
 
   @Override
   public void handleRecord(byte kind, ByteBuffer body) {
+    latestRecordSeconds = Math.max(latestRecordSeconds, node.clock().getNowSeconds());
     if (kind == RecordKind.REPORT) {
       byte[] envelope = RecordKind.readBytes(body, body.remaining());
       if (envelope.length > 0

@@ -11,7 +11,7 @@ public interface RelaySession extends Round {
   /** Applies what the link has changed for the node's other links. */
   default void commit() {}
 
-  /** Returns whether the link must end, because its blocks were for another site of the phone. */
+  /** Returns whether the link must end, because its blocks were for another site or date. */
   default boolean hasLapsed() {
     return false;
   }

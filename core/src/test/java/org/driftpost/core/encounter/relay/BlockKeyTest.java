@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.driftpost.core.keys.TestEnrollment;
 import org.driftpost.core.model.Position;
+import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelaySite;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.testing.SettableClock;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
@@ -62,6 +65,26 @@ class BlockKeyTest {
     link.runFor(10, false);
 
     assertThat(phone.node.getStatus().encounterCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"432000, 0, 0", "432000, 431940, 1", "-432000, 0, 1"})
+  void onlyALargeBackwardClockStepEndsARelayLink(
+      long initialErrorSeconds, long finalErrorSeconds, int expectedEncounterCount) {
+    TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+    SettableClock phoneClock = new SettableClock(network.clock.getWallMillis());
+    TestDevice phone =
+        new TestDevice(network.file, Role.PHONE, 8_000_000, phoneClock, 2, NodeListener.NONE);
+    phone.node.enroll(network.issueVillageCode(0));
+    phoneClock.setWallMillis(network.clock.getWallMillis() + initialErrorSeconds * 1000);
+    phone.moveTo(0);
+    TestLink link = new TestLink(phone, network.addRelay(0), TestLink.WIFI).runFor(10, false);
+    assertThat(phone.node.getStatus().encounterCount()).isOne();
+
+    phoneClock.setWallMillis(network.clock.getWallMillis() + finalErrorSeconds * 1000);
+    link.runFor(10, false);
+
+    assertThat(phone.node.getStatus().encounterCount()).isEqualTo(expectedEncounterCount);
   }
 
   private static NetworkFile addRelay(NetworkFile previous, RelaySite added, int zone) {
