@@ -40,7 +40,8 @@ The test's minimums (0.6, 0.4 and 0.4) were set after these runs. The guesses be
 ## The duty cycle across restarts
 
 The wall clock cannot say how long the node was off: a box without a clock battery boots at a fixed
-date, and a wrong jump forward would clear the record. So downtime counts as zero. Airtime is saved
+date, and a wrong jump forward would clear the record. So downtime counts as zero, except after a
+normal stop in the same boot ([CL63](bugs/CL63.md)). Airtime is saved
 in advance, 1/32 of the limit at a time, which avoids an fsync per frame.
 
 ## Idle neighbors

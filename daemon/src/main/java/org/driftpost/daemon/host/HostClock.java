@@ -69,8 +69,13 @@ public final class HostClock implements Clock {
     bootWallMillis = newBootWallMillis;
   }
 
+  /** Returns the ID of the boot that the monotonic clock counts from, or "" without one. */
+  public static String readBootId() throws IOException {
+    return Files.isReadable(BOOT_ID_FILE) ? Files.readString(BOOT_ID_FILE).strip() : "";
+  }
+
   private static String getOverridePrefix() throws IOException {
-    return OVERRIDE_VERSION + " " + Files.readString(BOOT_ID_FILE).strip() + " ";
+    return OVERRIDE_VERSION + " " + readBootId() + " ";
   }
 
   /** Returns 0 on a system that does not publish its uptime. */

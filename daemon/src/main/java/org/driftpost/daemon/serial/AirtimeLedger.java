@@ -1,5 +1,7 @@
 package org.driftpost.daemon.serial;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -8,17 +10,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the airtime of every sliding hour within a limit, across restarts and crashes. Airtime is
- * saved before it is spent. Downtime counts as no time at all, since a relay's wall clock may be
- * wrong. Not thread-safe.
+ * saved before it is spent. A relay's wall clock may be wrong, so downtime counts only after a
+ * normal stop in the same boot, where the monotonic clock measures it. Not thread-safe.
  */
 final class AirtimeLedger {
   private static final byte VERSION = 1;
+  private static final byte TIMESTAMPED_VERSION = 2;
+  private static final byte[] NO_TIMESTAMP = {};
   private static final int BUCKET_MILLIS = 60_000;
 
   /** An hour, the current minute, and a minute for frames that wait in the modem's queue. */
   private static final int BUCKET_COUNT = 62;
 
-  private static final int FILE_BYTES = 1 + BUCKET_COUNT * Integer.BYTES + Integer.BYTES;
+  private static final int TIMESTAMP_OFFSET = 1 + BUCKET_COUNT * Integer.BYTES;
+  private static final int MIN_FILE_BYTES = TIMESTAMP_OFFSET + Integer.BYTES;
 
   /** Each save covers this fraction of the limit in advance, which a crash forfeits. */
   private static final int SAVES_PER_LIMIT = 32;
@@ -30,6 +35,7 @@ final class AirtimeLedger {
 
   private final int limitMillis;
   private final Saver saver;
+  private final byte[] bootId;
 
   /** Airtime by age in minutes. The first bucket began at {@code bucketStartMillis}. */
   private final int[] buckets = new int[BUCKET_COUNT];
@@ -38,18 +44,31 @@ final class AirtimeLedger {
   private long bucketStartMillis;
   private int creditMillis;
 
-  /** A null {@code savedState} is a first start. A damaged one counts as an exhausted limit. */
-  AirtimeLedger(int limitMillis, byte @Nullable [] savedState, Saver saver, long nowMillis) {
+  /**
+   * A null {@code savedState} is a first start. A damaged one counts as an exhausted limit. {@code
+   * bootId} identifies the origin of {@code nowMillis}, and is empty if that is unknown.
+   */
+  AirtimeLedger(
+      int limitMillis, byte @Nullable [] savedState, Saver saver, String bootId, long nowMillis) {
     this.limitMillis = limitMillis;
     this.saver = saver;
+    this.bootId = bootId.getBytes(UTF_8);
     bucketStartMillis = nowMillis;
-    if (savedState != null && savedState.length == FILE_BYTES) {
-      ByteBuffer.wrap(savedState, 1, FILE_BYTES - 1).asIntBuffer().get(buckets);
+    byte[] timestamp = NO_TIMESTAMP;
+    if (savedState != null && savedState.length >= MIN_FILE_BYTES) {
+      ByteBuffer.wrap(savedState, 1, TIMESTAMP_OFFSET - 1).asIntBuffer().get(buckets);
+      timestamp =
+          Arrays.copyOfRange(savedState, TIMESTAMP_OFFSET, savedState.length - Integer.BYTES);
     }
-    damaged = savedState != null && !Arrays.equals(savedState, encodeState(0));
+    damaged = savedState != null && !Arrays.equals(savedState, encodeState(0, timestamp));
     if (damaged) {
       Arrays.fill(buckets, 0);
       buckets[0] = limitMillis;
+    } else if (timestamp.length >= Long.BYTES) {
+      long savedStartMillis = ByteBuffer.wrap(timestamp).getLong();
+      if (Arrays.equals(timestamp, encodeTimestamp(savedStartMillis))) {
+        bucketStartMillis = Math.min(savedStartMillis, nowMillis);
+      }
     }
   }
 
@@ -86,7 +105,8 @@ final class AirtimeLedger {
     advanceTo(nowMillis);
     if (airtimeMillis > creditMillis) {
       int newCreditMillis = Math.max(airtimeMillis, limitMillis / SAVES_PER_LIMIT);
-      saver.save(encodeState(newCreditMillis));
+      // The credit may be spent at any later time, so this state must not age after a crash.
+      saver.save(encodeState(newCreditMillis, NO_TIMESTAMP));
       creditMillis = newCreditMillis;
     }
     creditMillis -= airtimeMillis;
@@ -97,7 +117,7 @@ final class AirtimeLedger {
   void saveExactState(long nowMillis) throws IOException {
     advanceTo(nowMillis);
     creditMillis = 0;
-    saver.save(encodeState(0));
+    saver.save(encodeState(0, encodeTimestamp(bucketStartMillis)));
   }
 
   private void advanceTo(long nowMillis) {
@@ -108,11 +128,22 @@ final class AirtimeLedger {
     bucketStartMillis += elapsedCount * BUCKET_MILLIS;
   }
 
-  private byte[] encodeState(int extraMillis) {
-    ByteBuffer state = ByteBuffer.allocate(FILE_BYTES).put(VERSION);
+  private byte[] encodeTimestamp(long monotonicMillis) {
+    return bootId.length == 0
+        ? NO_TIMESTAMP
+        : ByteBuffer.allocate(Long.BYTES + bootId.length)
+            .putLong(monotonicMillis)
+            .put(bootId)
+            .array();
+  }
+
+  private byte[] encodeState(int extraMillis, byte[] timestamp) {
+    ByteBuffer state = ByteBuffer.allocate(MIN_FILE_BYTES + timestamp.length);
+    state.put(timestamp.length == 0 ? VERSION : TIMESTAMPED_VERSION);
     for (int age = 0; age < BUCKET_COUNT; age++) {
       state.putInt(buckets[age] + (age == 0 ? extraMillis : 0));
     }
+    state.put(timestamp);
     CRC32 checksum = new CRC32();
     checksum.update(state.array(), 0, state.position());
     return state.putInt((int) checksum.getValue()).array();

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.driftpost.core.Node;
+import org.driftpost.daemon.host.HostClock;
 import org.driftpost.host.loop.EventLoop;
 import org.driftpost.host.loop.Transport;
 import org.driftpost.host.storage.PrivateFiles;
@@ -45,7 +46,8 @@ public final class SerialTransport implements Transport {
     Path file = dataDirectory.resolve(LEDGER_NAME);
     byte[] savedState = Files.exists(file) ? PrivateFiles.readIfIntact(file) : null;
     AirtimeLedger.Saver saver = state -> PrivateFiles.replaceFile(file, state);
-    ledger = new AirtimeLedger(settings.getAirtimeLimitMillis(), savedState, saver, nowMillis);
+    int limitMillis = settings.getAirtimeLimitMillis();
+    ledger = new AirtimeLedger(limitMillis, savedState, saver, HostClock.readBootId(), nowMillis);
     if (ledger.wasDamaged()) {
       loop.getLog()
           .logWarning(file + " is damaged, so the radio waits an hour before it transmits");

@@ -36,7 +36,7 @@ final class SimulatedChannel implements Clock {
 
     Station(EncounterSource source, int limitMillis) {
       this.source = source;
-      AirtimeLedger ledger = new AirtimeLedger(limitMillis, null, state -> {}, nowMillis);
+      AirtimeLedger ledger = new AirtimeLedger(limitMillis, null, state -> {}, "", nowMillis);
       radio = new RadioChannel(MODULATION, ledger, random::nextLong, nowMillis);
     }
   }
