@@ -6,4 +6,5 @@
 - **Fix:** Open. The refusal now names the two remedies: shorter names, or `--overlap 0s`, which saves 1.6 MB. Rejected without a trial: a higher limit, since release 0.3.0 refuses such a file and would miss the revocation;
   omitting the names, which phones need to choose a village; and omitting the current generation's records, which a phone that missed the last update needs until the switch.
 - **Cost:** None. The design size of 300 relays is far below the limit.
+  Renaming 10,000 villages was stopped after 200 s, because each renamed one searched all names. With a set of the names it takes 32 s.
 - **Test:** `NetworkBuilderTest.fileAboveTheSizeLimitIsRefusedWithTheRemedies`; `rotationWithAnOverlapFitsAnyAcceptedNetwork` is expected to fail.

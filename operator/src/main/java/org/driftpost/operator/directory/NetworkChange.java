@@ -157,11 +157,15 @@ public record NetworkChange(
   }
 
   private void addRowRisks(List<String> risks) {
+    Set<String> nameKeys =
+        next.relays().stream()
+            .map(relay -> RelayRow.toNameKey(relay.name()))
+            .collect(Collectors.toSet());
     for (RelayEntry relay : next.relays()) {
       RelayEntry old = previousEntries.get(relay.name());
       if (old != null
           && !RelayRow.isSameName(old.name(), relay.name())
-          && next.findRelay(old.name()).isPresent()) {
+          && nameKeys.contains(RelayRow.toNameKey(old.name()))) {
         risks.add(
             "the phones and the relay of %1$s now belong to %2$s, and %1$s is another village"
                 .formatted(old.name(), relay.name()));
