@@ -76,8 +76,9 @@ public final class RelayLinks {
     }
     log.removeExpired();
     pendingChanges.sort(Comparator.comparingLong(RelayEnd.Changes::getNonce));
+    // Changes without an upload have no order, so all share one number.
+    streamNumber++;
     for (RelayEnd.Changes changes : pendingChanges) {
-      streamNumber++;
       for (BlockLog.Entry entry : changes.sentEntries()) {
         entry.streamCount++;
         entry.lastStreamNumber = streamNumber;
