@@ -20,7 +20,13 @@ class RelayVisitDeterminismTest {
   @Test
   void threadCountDoesNotChangeTheDeliveries() throws IOException {
     Path scenario = directory.resolve("scenario");
-    runCommand("scenario", "generate", "--profile=highlands", "--scale=0.02", "--seed=7", "--out=" + scenario);
+    runCommand(
+        "scenario",
+        "generate",
+        "--profile=highlands",
+        "--scale=0.02",
+        "--seed=7",
+        "--out=" + scenario);
     Path settings = scenario.resolve("scenario.toml");
     Files.writeString(
         settings,
@@ -39,7 +45,8 @@ class RelayVisitDeterminismTest {
     runCommand(
         "replay",
         scenario.toString(),
-        "--seed=7", "--hardware=android",
+        "--seed=7",
+        "--hardware=android",
         "--threads=" + threadCount,
         "--out=" + output);
     return output.resolve("deliveries.csv");
