@@ -1,14 +1,16 @@
-# GR116: a member that accepts a team after an author has left never gets that author's messages
+# GR116: a member that accepts a team after an author has left never gets that author's messages (open)
 
 **Found by.** An independent test of the core through clients' requests, by a model.
 
 **Symptom.** Bob wrote and left, and Carol then accepted. Her copy ended `unconfirmed`, and his contact for her stayed `connecting`.
 
-**Cause.** Only a restored node connected to a member that had left ([GR58](GR58.md)).
+**Cause.** Only a restored node connects to a member that has left ([GR58](GR58.md)).
 
-**Fix.** The notice of a leave ends with the byte 1 if its author has pending messages. Each node stores and forwards that mark, and connects to such a member for 72 h, under the conditions of GR58.
-A first attempt connected to every recent leaver, which would make each member that declines a contact that never connects.
+**Fix.** None. A first attempt connected to every recent leaver, which would make each member that declines a contact that never connects.
+A second attempt flagged the notice of a leave whose author had pending messages, and members connected to such an author for 72 h. It delivered the message in 400 random orders of events, and was reverted:
+it also connected a stolen phone that the creator had replaced ([GR127](GR127.md)), and created contacts that never connected ([GR128](GR128.md)).
+A fix needs a revocation of a member that has left, and the recipients of its pending messages.
 
-**Cost.** One byte, which 0.3.0 ignores. The bug remains where the mark is missing: 0.3.0 does not forward it, and an entry with a name of 72 bytes has no space for it. As in GR58, it also remains for a member that was added over 15 minutes after the author, and gets the leave before the author's earlier entry.
+**Cost.** The author sees `unconfirmed` for that member.
 
-**Test.** `LeaverMessageTest`, with 400 seeds once; `leaver_message_misses_late_acceptor.py`. `LeaverMessageTest.messageOfALeaverWithTheLongestNameArrives` is expected to fail.
+**Test.** `LeaverMessageTest.memberThatAcceptsAfterTheLeaveGetsThePendingMessage`, which is expected to fail.

@@ -58,9 +58,9 @@ public record TeamContacts(
   }
 
   /**
-   * Returns whether the member is active, or has left with pending messages, or may still write on
-   * a channel that this node's restore has lost. A leave has no time, so only an offered contact or
-   * an addition after this node's own shows that both were members at once.
+   * Returns whether the member is active, or has left and may still write on a channel that this
+   * node's restore has lost. A leave has no time, so only an offered contact or an addition after
+   * this node's own shows that both were members at once.
    */
   private boolean needsChannel(Group team, GroupMember member) {
     RosterEntry entry = member.getEntry();
@@ -75,10 +75,8 @@ public record TeamContacts(
     long ownSeconds = Group.getVersionSeconds(ownEntry.version());
     long addedSeconds = Group.getVersionSeconds(entry.version());
     long restoreSeconds = identity().restoreSeconds;
-    boolean mayHaveLostChannel =
-        Math.max(ownSeconds, addedSeconds) <= restoreSeconds + Packet.MAX_LEAD_SECONDS
-            && member.term >= restoreSeconds;
-    return (member.hasPendingMessages || mayHaveLostChannel)
+    return Math.max(ownSeconds, addedSeconds) <= restoreSeconds + Packet.MAX_LEAD_SECONDS
+        && member.term >= restoreSeconds
         && clock().getNowSeconds() < member.term + Envelope.MAX_TTL_SECONDS
         && (channels().find(member.contactId) != null
             || addedSeconds + Packet.MAX_LEAD_SECONDS >= ownSeconds);

@@ -334,16 +334,11 @@ public record TeamRosters(ChannelContext context, ContactDevices devices)
    */
   Membership updateMembership(Channel channel, boolean hadOwnEntry) {
     Group team = channel.getGroup();
-    boolean hasPendingMessages = channel.pendingMessages.stream().anyMatch(outbox()::isPending);
-    if (team.isLeaveDeferred() && team.isCatchingUp() && hasPendingMessages) {
-      return Membership.LEFT;
-    }
-    Membership membership = applyOwnEntry(team, hadOwnEntry);
-    GroupMember own = team.findMember(GroupMember::isSelf);
-    if (own != null && own.getEntry() != null) {
-      own.hasPendingMessages = hasPendingMessages && own.getEntry().isLeave();
-    }
-    return membership;
+    boolean defersLeave =
+        team.isLeaveDeferred()
+            && team.isCatchingUp()
+            && channel.pendingMessages.stream().anyMatch(outbox()::isPending);
+    return defersLeave ? Membership.LEFT : applyOwnEntry(team, hadOwnEntry);
   }
 
   /** As {@link #updateMembership}, but defers no leave. */

@@ -182,9 +182,6 @@ public record TeamSync(
       expectFurtherEntry(team, sender);
     }
     GroupMember subject = rosters.merge(channel, entry);
-    if (subject != null && entry.isLeave() && subject.getEntryHash() == entry.computeHash()) {
-      subject.hasPendingMessages |= input.hasRemaining() && input.get() == 1;
-    }
     referrals.setMembership(
         channel, rosters.updateMembership(channel, hadOwnEntry), sender, "team");
     if (subject != null
@@ -346,10 +343,6 @@ public record TeamSync(
     }
     ByteBuffer output = GroupNotices.startNotice(ENTRY, team.id);
     entry.encode(output);
-    // An entry with the longest name fills the notice.
-    if (subject.hasPendingMessages && output.hasRemaining()) {
-      output.put((byte) 1);
-    }
     return Fields.toArray(output);
   }
 

@@ -23,7 +23,6 @@ public final class GroupMember {
   private static final int DECIDED = 8;
   private static final int UNTRUSTED = 16;
   private static final int HAS_START_SEQUENCE = 32;
-  private static final int HAS_PENDING_MESSAGES = 64;
 
   /** 0 while no contact has the member's device. */
   public long contactId;
@@ -60,9 +59,6 @@ public final class GroupMember {
   /** In a team, whether its device was added while a thief may have had the creator's keys. */
   public boolean untrusted;
 
-  /** In a team, whether its entry is a leave that came with messages still to be delivered. */
-  public boolean hasPendingMessages;
-
   private @Nullable RosterEntry entry;
   private long entryHash;
   private boolean ended;
@@ -84,7 +80,6 @@ public final class GroupMember {
 
   public void setEntry(@Nullable RosterEntry newEntry) {
     entry = newEntry;
-    hasPendingMessages = false;
     entryHash = newEntry == null ? 0 : newEntry.computeHash();
     ended = newEntry == null || !newEntry.isActive();
   }
@@ -192,7 +187,6 @@ public final class GroupMember {
     output.putShort((short) firstEpoch);
     int flags = (ended ? ENDED : 0) | (answered ? ANSWERED : 0) | (decided ? DECIDED : 0);
     flags |= hasStartSequence() ? HAS_START_SEQUENCE : 0;
-    flags |= hasPendingMessages ? HAS_PENDING_MESSAGES : 0;
     output.put((byte) (flags | (untrusted ? UNTRUSTED : 0) | (entry != null ? HAS_ENTRY : 0)));
     if (entry != null) {
       entry.encode(output);
@@ -217,7 +211,6 @@ public final class GroupMember {
     member.answered = (flags & ANSWERED) != 0;
     member.decided = (flags & DECIDED) != 0;
     member.untrusted = (flags & UNTRUSTED) != 0;
-    member.hasPendingMessages = (flags & HAS_PENDING_MESSAGES) != 0;
     member.dueItems = Fields.getInts(input, Fields.getVarint(input));
     if ((flags & HAS_START_SEQUENCE) != 0) {
       member.startSequence = input.getInt();
