@@ -126,9 +126,7 @@ final class OfferSender {
       int slot = selection.findSlot(position);
       CopyIndex index = selection.getIndex(position);
       Share share =
-          slot == CopyIndex.ABSENT || !disclosed
-              ? Share.NONE
-              : forwarding.getOfferedShare(index, slot);
+          slot == CopyIndex.ABSENT || !disclosed ? Share.NONE : forwarding.getShare(index, slot);
       addresses[i] = selection.getAddresses()[position];
       shares[i] = share.encode(node.random());
       openWeights[i] = share.weight();

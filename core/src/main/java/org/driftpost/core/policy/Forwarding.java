@@ -43,11 +43,6 @@ public interface Forwarding {
     return Share.NONE;
   }
 
-  /** Returns the share that a peer takes from an offer of a copy that it already holds. */
-  default Share getOfferedShare(CopyIndex index, int slot) {
-    return getShare(index, slot);
-  }
-
   /** Applies that the copy's payload has left with {@code share}. */
   default void handleSent(CopyIndex index, int slot, Share share) {}
 

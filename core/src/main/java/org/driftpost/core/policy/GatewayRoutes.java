@@ -1,8 +1,6 @@
 package org.driftpost.core.policy;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 import org.driftpost.core.envelope.Envelope;
@@ -10,8 +8,6 @@ import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.platform.Clock;
-import org.driftpost.core.routing.RouteTable;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The zones whose gateways this gateway reaches, and through which peer. Gateways behind NAT link
@@ -34,23 +30,9 @@ final class GatewayRoutes {
   /** The age of an assumed route, which a recent real one replaces. */
   private static final long ASSUMED_AGE_MILLIS = MAX_AGE_MILLIS / 2;
 
-  /** A gateway without news for this long is absent. Exceeds a route's age after 5 capped hops. */
-  private static final long ABSENCE_MILLIS = 6 * CAPPED_HOP_MILLIS;
-
-  /** Just below the cost of a route between gateways. */
-  private static final float MIN_PROGRESS = 0.9f;
-
   private static final int ENTRY_BYTES = 2 * Short.BYTES + Integer.BYTES;
   private static final int MAX_ENTRY_COUNT =
       (Link.MAX_RECORD_BYTES - 1 - Integer.BYTES) / ENTRY_BYTES;
-
-  /**
-   * The destination zones of one link's copies.
-   *
-   * @param offered those whose route leads through the peer
-   * @param uncertain those of {@code offered} for which this depends on an absent gateway's return
-   */
-  record Destinations(BitSet offered, BitSet uncertain) {}
 
   private record Peer(int id, int zone) {}
 
@@ -59,17 +41,10 @@ final class GatewayRoutes {
   private final Map<Integer, Route> routesByZone = new TreeMap<>();
   private final Clock clock;
   private final ZoneMap zones;
-  private final long startMillis;
-
-  /** Caches the route costs with only the gateways of {@link #bypassGatewayZones}. */
-  private @Nullable RouteTable bypassTable;
-
-  private int[] bypassGatewayZones = new int[0];
 
   GatewayRoutes(Clock clock, ZoneMap zones) {
     this.clock = clock;
     this.zones = zones;
-    startMillis = clock.getMonotonicMillis();
   }
 
   /** Returns this gateway's ID, and each zone with its route's age in minutes and next hop. */
@@ -123,51 +98,6 @@ final class GatewayRoutes {
   /** The ID survives a restart, and differs between zones that share a code. */
   private static int computeId(int holderNumber, int zone) {
     return holderNumber << Short.SIZE | (zone & 0xffff);
-  }
-
-  /** An absent gateway may return, so its routes stay, and those that bypass it are added. */
-  Destinations findDestinations(RouteTable table, int ownZone, int peerZone) {
-    int[] zonesBehind = listZonesBehind(peerZone);
-    int[] gatewayZones = zones.getGatewayZones();
-    BitSet offered = findRoutedZones(table, ownZone, peerZone, zonesBehind, gatewayZones);
-    BitSet uncertain = new BitSet();
-    int[] presentZones = removeAbsentZones(gatewayZones, ownZone);
-    if (presentZones.length < gatewayZones.length) {
-      if (bypassTable == null || !Arrays.equals(presentZones, bypassGatewayZones)) {
-        bypassTable = new RouteTable(zones, presentZones);
-        bypassGatewayZones = presentZones;
-      }
-      int[] presentZonesBehind = removeAbsentZones(zonesBehind, ownZone);
-      uncertain = findRoutedZones(bypassTable, ownZone, peerZone, presentZonesBehind, presentZones);
-      uncertain.xor(offered);
-      offered.or(uncertain);
-    }
-    return new Destinations(offered, uncertain);
-  }
-
-  private static BitSet findRoutedZones(
-      RouteTable table, int ownZone, int peerZone, int[] zonesBehind, int[] gatewayZones) {
-    float[] ownCosts = table.getCosts(ownZone);
-    float[] onwardCosts = table.computeLeastCosts(peerZone, zonesBehind);
-    float[] gatewayCosts = table.computeLeastCosts(ownZone, gatewayZones);
-    BitSet destinations = new BitSet();
-    for (int zone = 0; zone < ownCosts.length; zone++) {
-      float nearerCost = ownCosts[zone] - MIN_PROGRESS;
-      // Where a copy leaves the gateways, any of that zone may be the one that meets the phones.
-      boolean peerInLastZone = peerZone == ownZone && gatewayCosts[zone] >= nearerCost;
-      destinations.set(zone, onwardCosts[zone] < nearerCost || peerInLastZone);
-    }
-    return destinations;
-  }
-
-  private int[] removeAbsentZones(int[] gatewayZones, int ownZone) {
-    return Arrays.stream(gatewayZones).filter(zone -> zone == ownZone || !isAbsent(zone)).toArray();
-  }
-
-  private boolean isAbsent(int zone) {
-    Route route = routesByZone.get(zone);
-    long updatedMillis = route == null ? startMillis : route.updatedMillis();
-    return clock.getMonotonicMillis() - updatedMillis > ABSENCE_MILLIS;
   }
 
   int[] listZonesBehind(int peerZone) {

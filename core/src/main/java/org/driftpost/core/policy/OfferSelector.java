@@ -18,6 +18,9 @@ final class OfferSelector {
   /** With fewer visible copies than this the network is lightly loaded, and prices fall. */
   private static final float LOADED_COPY_COUNT = 1000;
 
+  /** Just below the cost of a route between gateways. */
+  private static final float MIN_GATEWAY_PROGRESS = 0.9f;
+
   /** The slots of an index that are examined until the peer turns out to lack many copies. */
   private static final int SAMPLED_COUNT = 8192;
 
@@ -39,7 +42,7 @@ final class OfferSelector {
     valuation = round.valuation();
     Claim peer = round.peer();
     LinkBudget budget = round.budget();
-    GatewayRoutes.Destinations gatewayDestinations = round.gatewayDestinations();
+    float[] onwardCosts = round.onwardCosts();
     float price = budget.getPrice() * getLoadFactor();
     boolean carrier = !peer.resident() || peer.heading().probability() > CARRIER_PROBABILITY;
     transitPrice = price * (budget.fast && carrier ? CARRIER_PRICE_FACTOR : 1);
@@ -49,14 +52,27 @@ final class OfferSelector {
     minWeightCodes = new int[utilities.length];
     for (int zone = 0; zone < utilities.length; zone++) {
       // A gateway's bytes are capped, so it gets only what no other gateway is nearer to.
-      boolean offRoute = gatewayDestinations != null && !gatewayDestinations.offered().get(zone);
-      if (gatewayDestinations != null && !offRoute) {
+      boolean offRoute =
+          onwardCosts != null && !isNearer(onwardCosts, zone) && !isPeerAtLastGatewayZone(zone);
+      if (onwardCosts != null && !offRoute) {
         // A hub's own zone is no nearer, so its heading gives it no utility.
         utilities[zone] = Math.max(utilities[zone], Valuation.HEADING_UTILITY);
       }
       int minCode = Weight.encode(getPrice(zone) / (utilities[zone] + hubUtility)) - 1;
       minWeightCodes[zone] = offRoute ? Weight.CODE_LIMIT : minCode;
     }
+  }
+
+  private boolean isNearer(float[] costs, int destination) {
+    return costs[destination] < valuation.getCost(destination) - MIN_GATEWAY_PROGRESS;
+  }
+
+  /** Where a copy leaves the gateways, any of that zone may be the one that meets the phones. */
+  private boolean isPeerAtLastGatewayZone(int destination) {
+    float[] gatewayCosts = round.gatewayCosts();
+    return round.remoteCosts() == null
+        && gatewayCosts != null
+        && !isNearer(gatewayCosts, destination);
   }
 
   OfferQueue select(boolean whole) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Weighted replication between two phones: offer while a copy's value exceeds the link's price.
  *
  * @param remoteCosts the peer's route costs if it is in another zone
- * @param gatewayDestinations on a gateway link, the zones whose copies the peer gets
+ * @param onwardCosts on a gateway link, the least costs from the peer or a gateway behind it
  * @param gatewayCosts on a gateway link, the least costs from here or any gateway
  * @param disclosedAddresses the own envelopes that peers without the zone key took in this stay
  */
@@ -27,7 +27,7 @@ record WeightedForwarding(
     Claim own,
     Claim peer,
     float @Nullable [] remoteCosts,
-    GatewayRoutes.@Nullable Destinations gatewayDestinations,
+    float @Nullable [] onwardCosts,
     float @Nullable [] gatewayCosts,
     LongHashSet disclosedAddresses,
     boolean linkClasses,
@@ -114,17 +114,6 @@ record WeightedForwarding(
         index.hasFlag(slot, CopyIndex.URGENT) && showsUrgency());
   }
 
-  @Override
-  public Share getOfferedShare(CopyIndex index, int slot) {
-    Share share = getShare(index, slot);
-    return keepsWeight(index, slot) ? new Share(0, share.atRelay(), share.urgent()) : share;
-  }
-
-  /** An uncertain route must not drain the weight that the copy needs for the other one. */
-  private boolean keepsWeight(CopyIndex index, int slot) {
-    return gatewayDestinations != null && gatewayDestinations.uncertain().get(index.getZone(slot));
-  }
-
   /**
    * Returns whether a peer without the zone key may get this own envelope. One that left in an
    * earlier stay may be known, and would identify its author.
@@ -148,9 +137,7 @@ record WeightedForwarding(
 
   @Override
   public void handleDeclined(CopyIndex index, int slot, float weight) {
-    if (!keepsWeight(index, slot)) {
-      index.setWeight(slot, index.getWeight(slot) + weight);
-    }
+    index.setWeight(slot, index.getWeight(slot) + weight);
   }
 
   @Override
@@ -173,10 +160,8 @@ record WeightedForwarding(
 
   private void giveWeight(CopyIndex index, int slot, float givenWeight) {
     float weight = index.getWeight(slot);
-    if (!keepsWeight(index, slot)) {
-      // Another link may have taken weight since the offer.
-      index.setWeight(slot, Math.max(weight - givenWeight, weight / 4));
-    }
+    // Another link may have taken weight since the offer.
+    index.setWeight(slot, Math.max(weight - givenWeight, weight / 4));
     if (peer.resident() || own.resident()) {
       valuation.markDeposited(index, slot);
     }

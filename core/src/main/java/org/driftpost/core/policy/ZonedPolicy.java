@@ -13,7 +13,6 @@ import org.driftpost.core.network.Setting;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.routing.Heading;
 import org.driftpost.core.routing.MovementTracker;
-import org.driftpost.core.routing.RouteTable;
 
 /** Weighted replication with vaccines, inside the disclosure rules of the link classes. */
 final class ZonedPolicy implements RoutingPolicy {
@@ -137,14 +136,12 @@ final class ZonedPolicy implements RoutingPolicy {
     }
     int peerZone = peer.heading().zone();
     float[] remoteCosts = null;
-    GatewayRoutes.Destinations gatewayDestinations = null;
+    float[] onwardCosts = null;
     float[] gatewayCosts = null;
     if (link.isGateway() && peerZone != NO_ZONE && valuation.zone != NO_ZONE) {
-      RouteTable routes = movement.getRoutes();
-      remoteCosts = peerZone == valuation.zone ? null : routes.getCosts(peerZone);
-      gatewayDestinations = gatewayRoutes.findDestinations(routes, valuation.zone, peerZone);
-      gatewayCosts =
-          routes.computeLeastCosts(valuation.zone, network.getZoneMap().getGatewayZones());
+      remoteCosts = peerZone == valuation.zone ? null : movement.getRoutes().getCosts(peerZone);
+      onwardCosts = computeLeastCosts(peerZone, gatewayRoutes.listZonesBehind(peerZone));
+      gatewayCosts = computeLeastCosts(valuation.zone, network.getZoneMap().getGatewayZones());
     }
     // The lengths of a round's lists would show this node's throttle.
     int ownThrottle = disclosure.carriedCopies() ? usage.getThrottle(link, peerClass) : 0;
@@ -159,12 +156,24 @@ final class ZonedPolicy implements RoutingPolicy {
         own,
         peer,
         remoteCosts,
-        gatewayDestinations,
+        onwardCosts,
         gatewayCosts,
         // Without a fix, the next link may be in another zone.
         getZone() == NO_ZONE ? new LongHashSet(0) : disclosedAddresses,
         linkClasses,
         seed);
+  }
+
+  /** Returns the least cost to each destination from {@code origin} or {@code otherOrigins}. */
+  private float[] computeLeastCosts(int origin, int[] otherOrigins) {
+    float[] leastCosts = movement.getRoutes().getCosts(origin).clone();
+    for (int zone : otherOrigins) {
+      float[] costs = movement.getRoutes().getCosts(zone);
+      for (int destination = 0; destination < costs.length; destination++) {
+        leastCosts[destination] = Math.min(leastCosts[destination], costs[destination]);
+      }
+    }
+    return leastCosts;
   }
 
   @Override

@@ -30,8 +30,7 @@ public final class RouteTable {
   private final int[] resolvedZones;
   private final AtomicReferenceArray<float[]> costsByOrigin;
 
-  /** Creates a table in which only {@code gatewayZones} have a gateway. */
-  public RouteTable(ZoneMap zones, int[] gatewayZones) {
+  private RouteTable(ZoneMap zones) {
     edges = new Edge[zones.getZoneCount()][];
     resolvedZones = IntStream.range(0, edges.length).map(zones::resolveZone).toArray();
     costsByOrigin = new AtomicReferenceArray<>(edges.length);
@@ -43,19 +42,18 @@ public final class RouteTable {
     }
     // Without estimates every link has one trip a day, and the cost is then twice the hop count.
     float breakEvenTrips = Math.min(BREAK_EVEN_TRIPS, maxTrips);
-    Arrays.setAll(edges, zone -> findEdges(zones, gatewayZones, zone, breakEvenTrips));
+    Arrays.setAll(edges, zone -> findEdges(zones, zone, breakEvenTrips));
   }
 
   /** Returns the edges to adjoining zones, and from a gateway's zone to the other gateways. */
-  private static Edge[] findEdges(
-      ZoneMap zones, int[] gatewayZones, int zone, float breakEvenTrips) {
+  private static Edge[] findEdges(ZoneMap zones, int zone, float breakEvenTrips) {
     Map<Integer, Edge> edgesByNeighbor = new LinkedHashMap<>();
     for (int neighbor : zones.getNeighbors(zone)) {
       float cost = 1 + breakEvenTrips / Math.max(1, zones.getDailyTrips(zone, neighbor));
       edgesByNeighbor.put(neighbor, new Edge(neighbor, cost));
     }
-    if (Arrays.stream(gatewayZones).anyMatch(gatewayZone -> gatewayZone == zone)) {
-      for (int gatewayZone : gatewayZones) {
+    if (Arrays.stream(zones.getGatewayZones()).anyMatch(gatewayZone -> gatewayZone == zone)) {
+      for (int gatewayZone : zones.getGatewayZones()) {
         edgesByNeighbor.put(gatewayZone, new Edge(gatewayZone, 1));
       }
     }
@@ -65,7 +63,7 @@ public final class RouteTable {
 
   static RouteTable getShared(ZoneMap zones) {
     synchronized (TABLES) {
-      return TABLES.computeIfAbsent(zones, key -> new RouteTable(key, key.getGatewayZones()));
+      return TABLES.computeIfAbsent(zones, RouteTable::new);
     }
   }
 
@@ -102,18 +100,6 @@ public final class RouteTable {
       }
     }
     return costs;
-  }
-
-  /** Returns the least cost to each destination from {@code origin} or {@code otherOrigins}. */
-  public float[] computeLeastCosts(int origin, int[] otherOrigins) {
-    float[] leastCosts = getCosts(origin).clone();
-    for (int zone : otherOrigins) {
-      float[] costs = getCosts(zone);
-      for (int destination = 0; destination < costs.length; destination++) {
-        leastCosts[destination] = Math.min(leastCosts[destination], costs[destination]);
-      }
-    }
-    return leastCosts;
   }
 
   /** Returns the cost to each destination. The caller must not change the array. */
