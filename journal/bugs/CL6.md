@@ -9,6 +9,6 @@
 **Fix:** The file keeps four days. The usage carries over when the date goes back, or steps to a day that has had usage ([CA23](CA23.md) limits that). Refusing to go back was
 rejected: one date in the future would have stopped the gateway until then.
 
-**Cost:** A restart on an unused future day still starts that day's allowance, since the gateway may have been off. [CL62](CL62.md) covers a step while it runs.
+**Cost:** A date that jumps to an unused future day still starts that day's allowance, since the gateway may have been off ([CL62](CL62.md)).
 
 **Test:** `DataBudgetTest.wrongDateRefundsNothingAndCostsNoLaterDay`.

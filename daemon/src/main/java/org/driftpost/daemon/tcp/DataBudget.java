@@ -51,9 +51,6 @@ final class DataBudget {
   /** The part of {@link #usedBytes} with which the clock entered this day. */
   private long inheritedBytes;
 
-  /** The part of {@link #usedBytes} that this process has transferred. */
-  private long processBytes;
-
   private long storedBytes;
   private int peakConnectionCount = 1;
   private long writeRetryMillis = Long.MIN_VALUE;
@@ -110,9 +107,7 @@ final class DataBudget {
   /** Counts one read or write, with an estimate of its packets' headers. */
   void addTransfer(int payloadBytes) {
     updateDay();
-    long bytes = payloadBytes + (payloadBytes / SEGMENT_BYTES + 1L) * SEGMENT_OVERHEAD_BYTES;
-    usedBytes += bytes;
-    processBytes += bytes;
+    usedBytes += payloadBytes + (payloadBytes / SEGMENT_BYTES + 1L) * SEGMENT_OVERHEAD_BYTES;
     storeAhead();
   }
 
@@ -140,8 +135,7 @@ final class DataBudget {
   /**
    * Continues with today's usage. After a step of the clock the date that it left may have been
    * wrong, so the bytes transferred under it also count for today and for the later recorded days.
-   * If the date goes back, the whole usage carries over. A day without a record gets only this
-   * process's bytes, since the gateway may have been off before.
+   * If the date goes back, the whole usage carries over.
    */
   private void updateDay() {
     long today = getToday();
@@ -157,7 +151,7 @@ final class DataBudget {
         (recordedDay, total) ->
             total + (recordedDay > day || recordedDay == today ? addedBytes : 0));
     Long recordedBytes = earlierBytesByDay.remove(today);
-    long carriedBytes = today < day ? usedBytes : stepped ? processBytes : 0;
+    long carriedBytes = today < day ? usedBytes : 0;
     earlierBytesByDay.put(day, usedBytes);
     if (earlierBytesByDay.size() >= MAX_DAY_COUNT) {
       earlierBytesByDay.remove(earlierBytesByDay.keySet().iterator().next());
@@ -165,7 +159,6 @@ final class DataBudget {
     day = today;
     usedBytes = Math.max(carriedBytes, recordedBytes == null ? 0 : recordedBytes);
     inheritedBytes = usedBytes;
-    processBytes = 0;
     storedBytes = 0;
     peakConnectionCount = 1;
   }
