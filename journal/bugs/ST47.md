@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [GR5](GR5.md) deleted every send with the same first ID.
 
-**Fix.** A pending resend is deleted only by its own ID, which is the one that the conversation shows.
+**Fix.** A pending resend is deleted only by its own ID, which is the one that the conversation shows. The first version caused [ST52](ST52.md) and [ST53](ST53.md).
 
 **Cost.** The text stays on disk in that resend, which the outbox lists.
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
@@ -247,6 +248,105 @@ class MessageIdentityTest extends GroupFixture {
         .containsExactly(resendId);
     assertThat(getState(alice, resendId)).isEqualTo(State.DELIVERED);
     alice.getMessenger().deleteMessage(resendId);
+    assertThat(alice.containsText("secret text")).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"bob, false", "bob, true", "team, false", "team, true", "list, false", "list, true"})
+  void resendKeepsTheAcknowledgmentOfADeletedSend(String kind, boolean isResentAgain) {
+    String name = kind.equals("bob") ? "bob" : "group";
+    if (name.equals("group")) {
+      createGroup(kind.equals("list"), "bob");
+    }
+    MemoryStorage backup = bob.storage.copy();
+    long resendId = resendLostMessageAndDeleteFirstSend(name, backup);
+    if (isResentAgain) {
+      alice.restart();
+      alice.takeEnvelopes();
+      clock.advanceSeconds(4L * DAY_SECONDS);
+    }
+
+    // The second restore discards bob's own record of the loss.
+    restore(bob, backup);
+    alice.fetch(bob.takeEnvelopes());
+    exchangeAll(4);
+    if (isResentAgain) {
+      resendId = alice.getMessenger().resendMessage(resendId);
+    }
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(bob.containsText("send 20 doses")).isTrue();
+    assertThat(getState(alice, resendId)).isEqualTo(State.DELIVERED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+  void acknowledgmentSurvivesRandomResendsDeletionsAndRestarts(int seed) {
+    Random random = new Random(seed);
+    String name = seed % 3 == 0 ? "bob" : "group";
+    createGroup(seed % 3 == 1, "bob");
+    MemoryStorage backup = bob.storage.copy();
+    long resendId = resendLostMessageAndDeleteFirstSend(name, backup);
+    for (int step = 0; step < 4; step++) {
+      alice.takeEnvelopes();
+      clock.advanceSeconds(4L * DAY_SECONDS);
+      if (random.nextBoolean()) {
+        alice.restart();
+      }
+      inFlight.clear();
+      if (step == 3 || random.nextBoolean()) {
+        restore(bob, backup);
+        exchangeAll(4);
+      }
+      long previousId = resendId;
+      resendId = alice.getMessenger().resendMessage(previousId);
+      if (random.nextBoolean()) {
+        alice.getMessenger().deleteMessage(previousId);
+      }
+    }
+
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(bob.containsText("send 20 doses")).isTrue();
+    assertThat(getState(alice, resendId)).isEqualTo(State.DELIVERED);
+  }
+
+  @Test
+  void acknowledgmentOfADeletedSendDoesNotApplyToANewDevice() {
+    resendLostMessageAndDeleteFirstSend("bob", bob.storage.copy());
+
+    bob = replaceDevice("bob");
+    meet();
+
+    assertThat(bob.receiveTexts()).containsExactly("send 20 doses");
+  }
+
+  /** Returns the ID of the pending resend of a message that bob lost by restoring the backup. */
+  private long resendLostMessageAndDeleteFirstSend(String name, MemoryStorage backup) {
+    clock.advanceSeconds(HOUR_SECONDS);
+    long id = alice.send(name, "send 20 doses");
+    meet();
+    assertThat(bob.receiveTexts()).containsExactly("send 20 doses");
+    restore(bob, backup);
+    meet();
+    meet();
+    long resendId = alice.getMessenger().resendMessage(id);
+    alice.getMessenger().deleteMessage(id);
+    return resendId;
+  }
+
+  @Test
+  void deletingAnEarlierSendErasesAResendThatExpiredDuringAShutdown() {
+    long id = deliverWithoutReceipt("bob", "secret text");
+    long resendId = alice.getMessenger().resendMessage(id);
+    clock.setWallMillis(clock.getWallMillis() + 5L * DAY_SECONDS * 1000);
+    alice.restart();
+    assertThat(getState(alice, resendId)).isEqualTo(State.UNCONFIRMED);
+
+    alice.getMessenger().deleteMessage(id);
+
     assertThat(alice.containsText("secret text")).isFalse();
   }
 

@@ -259,13 +259,7 @@ public record StoredMessenger(
     refresh();
     OutboxEntry sent = outbox().findById(messageId);
     if (sent != null) {
-      outbox()
-          .entries
-          .select(entry -> entry.isListed() && entry.getFirstId() == sent.getFirstId())
-          .stream()
-          // A pending resend was acknowledged under its own ID.
-          .filter(entry -> entry.equals(sent) || !outbox().isPending(entry))
-          .forEach(this::deleteSent);
+      deleteSends(sent);
     } else if (!inbox().deleteMessages(entry -> entry.messageId == messageId)) {
       if (identity().deletionPending) {
         // This may repeat a deletion that failed, whose text must be gone before it is denied.
@@ -444,6 +438,20 @@ public record StoredMessenger(
   @Override
   public double getOutboxUsedShare() {
     return outbox().getPendingShare();
+  }
+
+  /** Deletes {@code sent}, and the other sends of its message unless they are listed as pending. */
+  private void deleteSends(OutboxEntry sent) {
+    long wallSeconds = clock().getWallSeconds();
+    Predicate<OutboxEntry> isSend =
+        entry -> entry.isListed() && entry.getFirstId() == sent.getFirstId();
+    // A pending resend was acknowledged under its own ID.
+    Predicate<OutboxEntry> isKept = entry -> !entry.equals(sent) && entry.isPending(wallSeconds);
+    List<OutboxEntry> deletedSends = outbox().entries.select(isSend.and(isKept.negate()));
+    for (OutboxEntry resend : outbox().entries.select(isSend.and(isKept))) {
+      outbox().inheritAcknowledgments(resend, deletedSends);
+    }
+    deletedSends.forEach(this::deleteSent);
   }
 
   private void deleteSent(OutboxEntry entry) {

@@ -353,11 +353,29 @@ public final class Outbox {
   /** Returns whether the present device of {@code contact} has acknowledged an earlier send. */
   public boolean isEarlierSendAcknowledged(OutboxEntry message, Channel contact) {
     return message.origin != null
-        && !entries
-            .select(
-                other ->
-                    other.getFirstId() == message.getFirstId() && isAcknowledgedBy(other, contact))
-            .isEmpty();
+        && (message.hasEarlierAcknowledgment(contact.getDeviceHash())
+            || !entries
+                .select(
+                    other ->
+                        other.getFirstId() == message.getFirstId()
+                            && isAcknowledgedBy(other, contact))
+                .isEmpty());
+  }
+
+  /** Stages that {@code resend} keeps the acknowledgments of {@code deletedSends}. */
+  public void inheritAcknowledgments(OutboxEntry resend, List<OutboxEntry> deletedSends) {
+    int addedBytes = 0;
+    for (Channel contact : channels.getAll()) {
+      if (!isAcknowledgedBy(resend, contact)
+          && deletedSends.stream().anyMatch(send -> isAcknowledgedBy(send, contact))
+          && resend.addEarlierAcknowledgment(contact.getDeviceHash())) {
+        addedBytes += Long.BYTES;
+      }
+    }
+    // A full store must not prevent the deletion. The next save of `resend` includes the hashes.
+    if (addedBytes > 0 && store.reserveSpace(store.getRecordBytes(resend.recordId) + addedBytes)) {
+      save(resend, resend.readText(store));
+    }
   }
 
   private static boolean isAcknowledgedBy(OutboxEntry entry, Channel contact) {

@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
+import org.bouncycastle.util.Arrays;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.wire.Fields;
@@ -45,6 +47,11 @@ public final class OutboxEntry extends MessageEntry {
   private static final int OPTION_NEEDS_RECEIPT = 8;
   private static final int OPTION_REDIRECTED = 16;
   private static final int OPTION_ORIGIN_IS_RESEND = 32;
+  private static final int OPTION_EARLIER_ACKNOWLEDGMENTS = 64;
+
+  /** The limit of a stored list. */
+  private static final int MAX_ACKNOWLEDGING_DEVICE_COUNT = 255;
+
   private static final int FIXED_BYTES = 1 + 3 * 8 + 2 * 4;
 
   /** Version 1 has its latest envelope here, between the expiry and the creation time. */
@@ -86,6 +93,9 @@ public final class OutboxEntry extends MessageEntry {
   /** Whether the origin is itself a resend of release 0.3.0, whose first send has no record. */
   public boolean isOriginAResend;
 
+  /** The hashes of the devices that acknowledged an earlier send, which the owner has deleted. */
+  private long[] acknowledgingDeviceHashes = Fields.NO_LONGS;
+
   public OutboxEntry(Channel channel) {
     super(channel);
   }
@@ -109,8 +119,26 @@ public final class OutboxEntry extends MessageEntry {
     origin = new Origin(previous.getFirstId(), previous.getWrittenSeconds());
     isOriginAResend = previous.origin == null ? previous.repeat : previous.isOriginAResend;
     firstPosition = previous.getPosition();
+    acknowledgingDeviceHashes = previous.acknowledgingDeviceHashes;
     leftEarlier =
         previous.leftEarlier || !previous.hasAnyFlag(CANCELLED) || previous.hasAnyFlag(LEFT);
+  }
+
+  /** Returns whether the device with {@code deviceHash} acknowledged a send that is deleted. */
+  public boolean hasEarlierAcknowledgment(long deviceHash) {
+    return Arrays.contains(acknowledgingDeviceHashes, deviceHash);
+  }
+
+  /** Returns whether {@code deviceHash} was added, so that the caller must save the entry. */
+  public boolean addEarlierAcknowledgment(long deviceHash) {
+    if (hasEarlierAcknowledgment(deviceHash)
+        || acknowledgingDeviceHashes.length == MAX_ACKNOWLEDGING_DEVICE_COUNT) {
+      return false;
+    }
+    acknowledgingDeviceHashes =
+        LongStream.concat(LongStream.of(acknowledgingDeviceHashes), LongStream.of(deviceHash))
+            .toArray();
+    return true;
   }
 
   @Override
@@ -297,6 +325,7 @@ public final class OutboxEntry extends MessageEntry {
             | (repeat ? OPTION_REPEAT : 0)
             | (leftEarlier ? OPTION_LEFT_EARLIER : 0)
             | (isOriginAResend ? OPTION_ORIGIN_IS_RESEND : 0)
+            | (acknowledgingDeviceHashes.length > 0 ? OPTION_EARLIER_ACKNOWLEDGMENTS : 0)
             | (needsReceipt ? OPTION_NEEDS_RECEIPT : 0)
             | (redirectedSeconds != 0 ? OPTION_REDIRECTED : 0));
     Origin.encodeOptional(origin, output);
@@ -305,6 +334,9 @@ public final class OutboxEntry extends MessageEntry {
     }
     if (redirectedSeconds != 0) {
       output.putInt((int) redirectedSeconds);
+    }
+    if (acknowledgingDeviceHashes.length > 0) {
+      Fields.putLongList(output, acknowledgingDeviceHashes);
     }
   }
 
@@ -349,6 +381,9 @@ public final class OutboxEntry extends MessageEntry {
       entry.isOriginAResend = (options & OPTION_ORIGIN_IS_RESEND) != 0;
       entry.firstPosition = entry.origin == null ? 0 : input.getLong();
       entry.redirectedSeconds = (options & OPTION_REDIRECTED) == 0 ? 0 : Fields.getSeconds(input);
+      if ((options & OPTION_EARLIER_ACKNOWLEDGMENTS) != 0) {
+        entry.acknowledgingDeviceHashes = Fields.getLongList(input);
+      }
     }
     entry.getTransmission().loaded = true;
     return entry;
