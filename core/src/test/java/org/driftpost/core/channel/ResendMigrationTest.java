@@ -114,10 +114,123 @@ class ResendMigrationTest extends GroupFixture {
     assertThat(getState(alice, id)).isEqualTo(State.DELIVERED);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"bob", "group"})
+  void resendWithoutTheTimeOfItsFirstSendIsDatedByItsOwnCreation(String name) {
+    createGroup(false, "bob");
+    long id = resendAndDropFirstSend(name, false);
+    downgradeRecords(alice, RecordType.OUTBOX, LEGACY_OUTBOX_VERSION);
+    long resendSeconds = clock.getWallMillis() / 1000;
+
+    alice.getMessenger().resendMessage(id);
+    meet();
+    bob.restart();
+
+    assertThat(bob.getMessenger().receive(1).get(0).createdSeconds()).isEqualTo(resendSeconds);
+  }
+
   /** Release 0.2.0 did not mark a resend, so the next one names it as the first send. */
   @Test
   void resendThatNamesALaterSendAsItsFirstIsNotShown() {
+    assertResendWithALaterOriginIsNotShown(resendAndDropFirstSend("bob", true));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "release 0.2.0 stored neither the sender's repeat flag nor the deleted text",
+      withExceptions = AssertionError.class)
+  void resendThatNamesALaterSendAsItsFirstIsNotShownAfterADeletion() {
     long id = resendAndDropFirstSend("bob", true);
+    bob.getMessenger().deleteMessage(bob.getMessenger().listInbox(null, 1).get(0).id());
+
+    assertResendWithALaterOriginIsNotShown(id);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"bob, false", "bob, true", "group, false", "group, true"})
+  void resendWithoutARecordOfTheFirstSendIsShownOnceAfterANewInvitation(
+      String name, boolean arrivesAfterUpgrade) {
+    createGroup(false, "bob");
+    long firstId = send(name, "once");
+    expireEnvelopes();
+    long id = alice.getMessenger().resendMessage(firstId);
+    if (!arrivesAfterUpgrade) {
+      deliverEnvelopes(false);
+      assertThat(bob.receiveTexts()).containsExactly("once");
+    }
+    expireEnvelopes();
+    removeOutboxRecord(firstId);
+    downgradeRecords(alice, RecordType.OUTBOX, LEGACY_OUTBOX_VERSION);
+    if (arrivesAfterUpgrade) {
+      id = alice.getMessenger().resendMessage(id);
+      deliverEnvelopes(true);
+      assertThat(bob.receiveTexts()).containsExactly("once");
+      expireEnvelopes();
+    }
+
+    assertResendAfterANewInvitationIsNotShown(id);
+  }
+
+  @Test
+  void teamResendIsShownOnceAfterANewInvitationIfAnEarlierReleaseShowedAResend() {
+    createGroup(false, "bob");
+
+    assertResendAfterANewInvitationIsNotShown(deliverLegacyResend("group"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the packet has only the first ID, and the record only the ID of a resend",
+      withExceptions = AssertionError.class)
+  void directResendIsShownOnceAfterANewInvitationIfAnEarlierReleaseShowedAResend() {
+    assertResendAfterANewInvitationIsNotShown(deliverLegacyResend("bob"));
+  }
+
+  @Test
+  void pendingResendOfAnEarlierReleaseIsShownOnceAfterANewInvitation() {
+    long firstId = send("bob", "once");
+    expireEnvelopes();
+    long id = alice.getMessenger().resendMessage(firstId);
+    deliverEnvelopes(false);
+    assertThat(bob.receiveTexts()).containsExactly("once");
+
+    reinviteAlice();
+
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(getState(alice, id)).isEqualTo(State.DELIVERED);
+  }
+
+  /** Returns the ID of a resend that bob has received without an origin, and that has expired. */
+  private long deliverLegacyResend(String name) {
+    long firstId = send(name, "once");
+    expireEnvelopes();
+    long id = alice.getMessenger().resendMessage(firstId);
+    deliverEnvelopes(false);
+    assertThat(bob.receiveTexts()).containsExactly("once");
+    expireEnvelopes();
+    return id;
+  }
+
+  private void reinviteAlice() {
+    bob.getMessenger().removeContact("alice");
+    clock.advanceSeconds(60);
+    alice.getMessenger().acceptInvitation("bob 2", bob.getMessenger().createInvitation("alice"));
+    meet();
+    meet();
+  }
+
+  private void assertResendAfterANewInvitationIsNotShown(long id) {
+    bob.restart();
+    reinviteAlice();
+
+    long resendId = alice.getMessenger().resendMessage(id);
+    meet();
+
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(getState(alice, resendId)).isEqualTo(State.DELIVERED);
+  }
+
+  private void assertResendWithALaterOriginIsNotShown(long id) {
     long createdSeconds =
         alice.getMessenger().findSentMessage(id).expirySeconds() - Envelope.MAX_TTL_SECONDS;
     downgradeRecords(bob, RecordType.INBOX, LEGACY_INBOX_VERSION);
@@ -185,15 +298,19 @@ class ResendMigrationTest extends GroupFixture {
     expireEnvelopes();
     long resendId = alice.getMessenger().resendMessage(firstId);
     expireEnvelopes();
+    removeOutboxRecord(firstId);
+    return resendId;
+  }
+
+  private void removeOutboxRecord(long messageId) {
     for (int recordId : alice.store.listIds(RecordType.OUTBOX)) {
       // The version and the channel's ID precede the message's.
-      if (ByteBuffer.wrap(readRecord(alice, recordId)).getLong(1 + Long.BYTES) == firstId) {
+      if (ByteBuffer.wrap(readRecord(alice, recordId)).getLong(1 + Long.BYTES) == messageId) {
         alice.store.remove(recordId);
       }
     }
     alice.store.commit();
     alice.restart();
-    return resendId;
   }
 
   /** Makes bob forget which of the earlier positions were cancelled. */

@@ -84,10 +84,8 @@ public record PacketBuilder(ChannelContext context, KeyUpdater keyUpdater)
           packet.sequence > 0 && message.channel.sendOrder.isFormerStream(message.stream);
     }
     boolean repeatsPosition = message.repeat && (packet.sequence > 0 || message.channel.isTeam());
-    if (message.isOriginAResend && repeatsPosition && !packet.wasAcknowledged) {
-      // The recipient may have shown an earlier send, which only the position identifies.
-      packet.origin = null;
-    }
+    // The recipient may have shown an earlier send, which only the position identifies.
+    packet.isOriginAResend = message.isOriginAResend && repeatsPosition && !packet.wasAcknowledged;
     // Before a handshake completes, the two sides may have different root keys.
     packet.hasExplicitId =
         session.state == Session.State.INITIATED

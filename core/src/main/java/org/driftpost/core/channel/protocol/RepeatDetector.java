@@ -28,6 +28,10 @@ record RepeatDetector(
     if (inbox().hasShown(author.getDeviceHash(), packet.getFirstId())) {
       return true;
     }
+    // A record of a release up to 0.3.0 has the ID of the resend that it showed.
+    if (packet.origin != null && inbox().hasShown(author.getDeviceHash(), packet.messageId)) {
+      return true;
+    }
     ReceiveOrder order = conversation.receiveOrder;
     if (conversation.isTeam()) {
       return inbox().hasEntry(this::isOtherSend);
@@ -37,7 +41,7 @@ record RepeatDetector(
     return order.hasArrived(stream, packet.sequence)
         && (inbox().hasEntry(entry -> isOtherSend(entry) && !mayBeCancellation(entry))
             || (packet.isRepeat
-                && (packet.origin == null || packet.getWrittenSeconds() <= floorSeconds)
+                && (!packet.hasFirstSendAsOrigin() || packet.getWrittenSeconds() <= floorSeconds)
                 && order.hasCertainlyArrived(stream, packet.sequence)));
   }
 
@@ -56,14 +60,20 @@ record RepeatDetector(
         writtenSeconds <= identity().legacyResendFloorSeconds
             && conversation.isTeam()
             && inbox().mayHaveEvicted(writtenSeconds);
-    return packet.origin != null
+    return packet.hasFirstSendAsOrigin()
         && (writtenSeconds <= identity().resendFloorSeconds || mayPredateUpgrade)
         && !(packet.isRepeat && !conversation.receiveOrder.hasArrived(stream, packet.sequence));
   }
 
   /** A restored author can give the position of a lost message to a later one. */
   private boolean isOtherSend(InboxEntry entry) {
-    if (!isInConversation(entry) || !entry.channel.equals(author)) {
+    // A position in a team depends on the author's device, and not on its channel.
+    boolean hasSameAuthor =
+        entry.channel.equals(author)
+            || (conversation.isTeam()
+                && conversation.equals(entry.group)
+                && entry.deviceHash == author.getDeviceHash());
+    if (!isInConversation(entry) || !hasSameAuthor) {
       return false;
     }
     long laterSeconds = entry.getWrittenSeconds() - packet.getWrittenSeconds();
@@ -81,7 +91,7 @@ record RepeatDetector(
     if (isDeleted) {
       return entry.deviceHash != 0
           && (isLegacyResend()
-              || (packet.origin != null && entry.origin == null && laterSeconds > 0));
+              || (packet.hasFirstSendAsOrigin() && entry.origin == null && laterSeconds > 0));
     }
     // Release 0.2.0 did not mark its resends, so the stated origin can be one of them.
     boolean mayPrecedeOrigin = packet.isRepeat && entry.hasEarlierVersion;
@@ -100,7 +110,7 @@ record RepeatDetector(
   private boolean isCancellation(InboxEntry entry) {
     long lifetimeSeconds = packet.expirySeconds - packet.createdSeconds;
     return packet.createdSeconds < entry.expirySeconds
-        || (packet.origin != null
+        || (packet.hasFirstSendAsOrigin()
             && entry.createdSeconds < packet.getWrittenSeconds() + lifetimeSeconds);
   }
 
@@ -115,7 +125,7 @@ record RepeatDetector(
   }
 
   private boolean isLegacyResend() {
-    return packet.origin == null
+    return !packet.hasFirstSendAsOrigin()
         && (packet.isRepeat || (packet.group != null && packet.group.positionOffset() < 0));
   }
 

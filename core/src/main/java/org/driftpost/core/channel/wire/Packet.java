@@ -107,6 +107,9 @@ public final class Packet {
   /** Set if the owner has sent the message before. */
   public @Nullable Origin origin;
 
+  /** Whether {@link #origin} is itself a resend. Its time is then encoded as 0. */
+  public boolean isOriginAResend;
+
   /** Whether the recipient's device has acknowledged an earlier send of the message. */
   public boolean wasAcknowledged;
 
@@ -158,6 +161,11 @@ public final class Packet {
   /** Returns the ID of the message's first send. */
   public long getFirstId() {
     return origin == null ? messageId : origin.messageId();
+  }
+
+  /** Returns whether the packet is a resend that states the ID and the time of its first send. */
+  public boolean hasFirstSendAsOrigin() {
+    return origin != null && !isOriginAResend;
   }
 
   public long getWrittenSeconds() {
@@ -212,7 +220,8 @@ public final class Packet {
     putIds(output, TAG_REFUSALS, refusals);
     // Release 0.3.0 stops reading at the first of the following tags.
     if (origin != null) {
-      origin.encode(output.put((byte) (wasAcknowledged ? TAG_ACKNOWLEDGED_ORIGIN : TAG_ORIGIN)));
+      output.put((byte) (wasAcknowledged ? TAG_ACKNOWLEDGED_ORIGIN : TAG_ORIGIN));
+      (isOriginAResend ? new Origin(origin.messageId(), 0) : origin).encode(output);
     }
     if (hasFormerStream) {
       output.put((byte) TAG_FORMER_STREAM);
@@ -313,7 +322,9 @@ public final class Packet {
       case TAG_STREAM_TIME -> stream |= Fields.getSeconds(input) << Generations.RANDOM_BITS;
       case TAG_REPEAT -> isRepeat = true;
       case TAG_ORIGIN, TAG_ACKNOWLEDGED_ORIGIN -> {
-        origin = Origin.decode(input);
+        Origin decoded = Origin.decode(input);
+        isOriginAResend = decoded.createdSeconds() == 0;
+        origin = isOriginAResend ? new Origin(decoded.messageId(), createdSeconds) : decoded;
         wasAcknowledged = tag == TAG_ACKNOWLEDGED_ORIGIN;
       }
       case TAG_FORMER_STREAM -> hasFormerStream = true;
