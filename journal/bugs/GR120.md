@@ -6,8 +6,10 @@
 
 **Cause.** `GroupManager.remove` erased every other member's entry, so an expired notice could not be encoded again.
 
-**Fix.** The creator keeps an entry while it is due to a member, and the scan erases it after the last receipt. An active entry is not kept for a member that has yet to acknowledge its invitation.
+**Fix.** Partly fixed. The creator keeps a removal, leave or revocation while it is due to a member, and the scan erases it after the last receipt. Keeping active entries too was tried, and caused [GR131](GR131.md).
 
-**Cost.** Such an entry stays stored for as long as a member does not answer. One that 0.3.0 has erased does not return.
+Open: if the new phone has connected before the team is removed, its entry supersedes the revocation and is erased, so the replaced phone stays. That entry cannot be told from a former member's new addition: both are active and name an earlier version.
 
-**Test.** `RemovedGroupTest`; `deleted_team_drops_pending_removal.py`.
+**Cost.** A kept entry stays stored for as long as a member does not answer. One that 0.3.0 has erased does not return.
+
+**Test.** `RemovedGroupTest`, with an expected failure for the connected phone; `deleted_team_drops_pending_removal.py`.

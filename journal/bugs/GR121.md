@@ -6,8 +6,8 @@
 
 **Cause.** The removal stops a message only in memory, and only an unblock resumed it.
 
-**Fix.** The scan resumes it once the team is accepted again and its members are known. Resuming at the invitation would drop each recipient whose erased entry has not returned. The first version waited for a complete roster, and so for a further meeting with the creator, as the script showed.
+**Fix.** Open. Tried and undone: the scan resumed the message once the team was accepted again and its members were known. That sent it to a member that was blocked at the writing ([GR129](GR129.md)). Resuming at the invitation would drop each recipient whose erased entry has not returned. A fix must tell a returning entry from a newly learned one.
 
-**Cost.** A restart between the invitation and the last entry still drops those recipients, who then need a resend.
+**Cost.** The message stalls until a restart or its expiry.
 
-**Test.** `RemovedGroupTest`; `removed_team_message_stalls.py`.
+**Test.** An expected failure in `RemovedGroupTest`; `removed_team_message_stalls.py`.

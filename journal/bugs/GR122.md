@@ -6,8 +6,8 @@
 
 **Cause.** The new contact got a new index, and the message had recorded the former one.
 
-**Fix.** A new member takes the index of a removed contact with the same device and the same name.
+**Fix.** Open. Tried and undone: a new member took the index of a removed contact with the same device and name. The index carried the receipts of a previous phone ([GR130](GR130.md)), and a member on 0.3.0 got a duplicate ([GR138](GR138.md)). The attempt also missed a contact that was added before its handshake had finished: its device was not yet known, and nothing assigned the index later.
 
-**Cost.** Under another name it is a new member and gets no earlier message, because the phone may be another person's.
+**Cost.** The owner must write the message again. An unblock, in place of a new invitation, keeps the index.
 
-**Test.** `ReadmissionTest`; `reinvited_list_member_gets_no_resend.py`.
+**Test.** An expected failure in `ReadmissionTest`; `reinvited_list_member_gets_no_resend.py`, `early_list_addition_gets_no_resend.py`.

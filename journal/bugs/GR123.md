@@ -8,6 +8,6 @@
 
 **Fix.** A group keeps its receive order when it is removed, as it does after a leave.
 
-**Cost.** A list that 0.3.0 has removed keeps its new rank.
+**Cost.** A list that 0.3.0 has removed keeps its new rank. If the member had also deleted a message there, and its receipt was lost, a resend shows that message again, as it did before this fix.
 
 **Test.** `RemovedGroupTest`; `removed_list_misorders_resend.py`.

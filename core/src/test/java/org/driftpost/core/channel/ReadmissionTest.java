@@ -15,9 +15,13 @@ class ReadmissionTest extends GroupFixture {
   private final TestEndpoint cai = addContact("cai");
 
   @Test
+  @ExpectedToFail(
+      value = "the new contact gets a new index, which the message has not recorded",
+      withExceptions = AssertionError.class)
   void listResendReachesAMemberThatWasInvitedAgain() {
     long id = sendAndReinviteDevice("ben");
 
+    assertThat(alice.getMessenger().findSentMessage(id).canResend()).isTrue();
     long resendId = alice.getMessenger().resendMessage(id);
     exchangeAll(RECEIPT_HOURS);
 
@@ -32,6 +36,46 @@ class ReadmissionTest extends GroupFixture {
 
     assertThat(alice.getMessenger().findSentMessage(id).canResend()).isFalse();
     assertThat(listStates(alice, id)).containsExactly("ben CANCELLED", "cai DELIVERED");
+  }
+
+  @Test
+  void restoreOfAReinvitedDeviceLosesNoListMessageOfThePreviousDevice() {
+    createGroup(true, "ben", "cai");
+    long id = alice.send("group", "hello");
+    exchangeAll(2 * RECEIPT_HOURS);
+    endpoints.remove(ben);
+    TestEndpoint device = replaceDevice("ben");
+    exchangeAll(RECEIPT_HOURS);
+    acceptGroup(device);
+    alice.getMessenger().removeContact("ben");
+    connect(alice, "alice", device, "ben");
+    exchangeAll(RECEIPT_HOURS);
+    setMembers("ben", "cai");
+    exchangeAll(RECEIPT_HOURS);
+
+    restore(device, device.storage.copy());
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(alice.getMessenger().findSentMessage(id).canResend()).isFalse();
+  }
+
+  /** On release 0.3.0, the device would not recognize a duplicate from its new contact. */
+  @Test
+  void unconfirmedListMessageIsNotResentToANewContact() {
+    createGroup(true, "ben", "cai");
+    long id = alice.send("group", "hello");
+    List<byte[]> copies = alice.takeEnvelopes();
+    ben.fetch(copies);
+    cai.fetch(copies);
+    alice.getMessenger().removeContact("ben");
+    exchangeAll(RECEIPT_HOURS, ben);
+    connect(alice, "alice", ben, "ben");
+    exchangeAll(RECEIPT_HOURS);
+    setMembers("ben", "cai");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(listStates(alice, id)).containsExactly("ben UNCONFIRMED", "cai DELIVERED");
+    assertThat(alice.getMessenger().findSentMessage(id).canResend()).isFalse();
   }
 
   @Test

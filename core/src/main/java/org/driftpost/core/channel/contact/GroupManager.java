@@ -183,25 +183,25 @@ public record GroupManager(
     group.save(store(), channel);
   }
 
-  /** The creator keeps a change until it is acknowledged, because no other node may have it. */
+  /** The creator keeps a due removal or revocation, because no other node may have it. */
   private static void eraseRoster(Group team) {
     for (GroupMember member : team.members) {
       if (!member.isSelf()) {
-        member.setEntry(team.isOwned() && isChangeDue(team, member) ? member.getEntry() : null);
+        member.setEntry(
+            team.isOwned() && isInactiveEntryDue(team, member) ? member.getEntry() : null);
         member.setActive(false);
         member.deviceHash = 0;
       }
     }
   }
 
-  /** To a member that has yet to acknowledge its invitation, an active entry is no change. */
-  private static boolean isChangeDue(Group team, GroupMember subject) {
+  /** An active entry's device could not connect without the other entries, which are erased. */
+  private static boolean isInactiveEntryDue(Group team, GroupMember subject) {
     RosterEntry entry = subject.getEntry();
     int item = Group.getItem(subject.getEntryHash());
     return entry != null
-        && team.members.stream()
-            .filter(member -> member.isDue(item))
-            .anyMatch(member -> !entry.isActive() || !member.isDue(GroupNotices.INVITATION));
+        && !entry.isActive()
+        && team.members.stream().anyMatch(member -> member.isDue(item));
   }
 
   long send(Channel channel, byte[] text, int ttlSeconds, @Nullable String idempotencyKey) {
@@ -312,16 +312,7 @@ public record GroupManager(
     } else if (team.isOwned()) {
       eraseRoster(team);
     }
-    if (team.rejoinPending && TeamContacts.isAccepted(channel) && !awaitsErasedMember(team)) {
-      outbox().resumeMessages(channel);
-    }
     teams.markDueItems(team);
-  }
-
-  /** A message would drop a recipient whose erased entry has yet to return. */
-  private static boolean awaitsErasedMember(Group team) {
-    return !team.isRosterComplete()
-        && team.findMember(member -> member.getEntry() == null && !member.isActive()) != null;
   }
 
   /** No notice may leave that says more than the stored record. */

@@ -40,15 +40,7 @@ public record ListOwner(ChannelContext context, GroupNotices notices) implements
     Group list = channel.getGroup();
     Set<Channel> added = new LinkedHashSet<>(contacts);
     list.members.forEach(member -> added.remove(channels().find(member.contactId)));
-    for (Channel contact : added) {
-      GroupMember former = list.findMember(member -> isFormerMember(member, contact));
-      if (former != null) {
-        // Its index records the messages that it has missed.
-        former.contactId = contact.id;
-      } else {
-        list.addMember(contact.id).setActive(false);
-      }
-    }
+    added.forEach(contact -> list.addMember(contact.id).setActive(false));
     for (GroupMember member : list.members) {
       boolean selected = contacts.contains(channels().find(member.contactId));
       if (selected && !member.isActive()) {
@@ -58,19 +50,6 @@ public record ListOwner(ChannelContext context, GroupNotices notices) implements
         remove(list, member);
       }
     }
-  }
-
-  /**
-   * Returns whether {@code contact} is the removed contact of {@code member}, invited again. Under
-   * another name, the device may be another person's.
-   */
-  private boolean isFormerMember(GroupMember member, Channel contact) {
-    Channel removed = member.isActive() ? null : channels().find(member.contactId);
-    byte[] key = contact.session.peerStaticKey;
-    return removed != null
-        && key != null
-        && removed.blocksDevice(key)
-        && removed.name.equals(contact.name);
   }
 
   /** Drops the key if a device has it that is no longer a member's, and marks what is due. */
