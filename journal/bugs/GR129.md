@@ -6,8 +6,8 @@
 
 **Cause.** The fix of [GR121](GR121.md) resumed the message. The unblock excludes a contact only from pending messages, and the returning roster made every member look newly learned.
 
-**Fix.** That fix is undone.
+**Fix.** Partly fixed: that fix is undone. Open: a restart after the new acceptance also resumes the message, with the same result.
 
 **Cost.** GR121 is open again.
 
-**Test.** `RemovedGroupTest`; `resumed_message_reaches_blocked_member.py`.
+**Test.** `RemovedGroupTest`, with an expected failure for the restart; `resumed_message_reaches_blocked_member.py`.

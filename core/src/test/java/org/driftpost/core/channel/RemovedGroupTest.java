@@ -92,6 +92,18 @@ class RemovedGroupTest extends GroupFixture {
 
   @Test
   void messageWrittenDuringABlockExcludesThatMemberAfterARejoin() {
+    assertRejoinExcludesBlockedMember(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a restart resumes the message, and each returned entry counts as newly learned",
+      withExceptions = AssertionError.class)
+  void messageWrittenDuringABlockExcludesThatMemberAfterARejoinAndARestart() {
+    assertRejoinExcludesBlockedMember(true);
+  }
+
+  private void assertRejoinExcludesBlockedMember(boolean restarts) {
     createGroup(false, "ben", "cai");
     clock.advanceSeconds(HOUR_SECONDS);
     long caiId = ben.getContact("cai").id();
@@ -104,6 +116,10 @@ class RemovedGroupTest extends GroupFixture {
     setMembers("ben", "cai");
     exchangeAll(2, cai);
     acceptGroup(ben);
+    if (restarts) {
+      ben.runDueTasks();
+      ben.restart();
+    }
     exchangeAll(2 * RECEIPT_HOURS);
 
     ben.send("group", "after the unblock");

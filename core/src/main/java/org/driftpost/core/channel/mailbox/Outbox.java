@@ -253,12 +253,11 @@ public final class Outbox {
     }
   }
 
-  /** Stages that the unexpired messages which the channel's removal stopped are sent again. */
+  /** Stages that the unexpired messages which the contact's removal stopped are sent again. */
   public void resumeMessages(Channel channel) {
     for (OutboxEntry entry : entries.selectListed(channel)) {
       if (entry.transmission == null
           && !entry.hasAnyFlag(OutboxEntry.FINISHED | OutboxEntry.RESENT)
-          && (entry.progress == null || !entry.progress.isAbandoned())
           && entry.expirySeconds > clock.getConfirmedWallSeconds()) {
         entry.setTransmission(new Transmission());
         entry.markRedirected();
