@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.model.StorageException;
+import org.driftpost.core.store.RecordType;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -242,6 +244,47 @@ class ReplacedMemberTest extends GroupFixture {
         .filteredOn(message -> message.refusedCount() > 0)
         .map(message -> new String(message.text(), UTF_8))
         .containsExactly("to the new phone");
+  }
+
+  @Test
+  void contactWorksAfterAKillDuringTheMergeOfAConfirmation() {
+    TestEndpoint dana = new TestEndpoint(clock, NETWORK, 99, 400_000);
+    endpoints.add(dana);
+    connect(alice, "alice", dana, "dana");
+    connect(ben, "ben", dana, "dana");
+    TestEndpoint newPhone = replaceDevice("ben");
+    connect(newPhone, "ben new", dana, "dana");
+    for (int index = 0; index < 1000; index++) {
+      newPhone.send("dana", "x".repeat(200));
+      dana.send("ben new", "x".repeat(200));
+      TestEndpoint.exchangeDirectly(dana, newPhone);
+    }
+    alice.getMessenger().introduceContacts("ben", "dana");
+    exchangeAll(RECEIPT_HOURS);
+    // Carried copies fill a real store, and leave too little to stage the whole merge.
+    byte[] filler = new byte[200];
+    while (dana.store.getLiveBytes() + 10_000 < dana.store.getLiveLimitBytes()) {
+      dana.store.insert(RecordType.PEER_HISTORY, filler, 0, filler.length, 0);
+      dana.store.commit();
+    }
+    MemoryStorage offered = dana.storage.copy();
+
+    boolean isConfirmed = false;
+    for (int operationCount = 0; !isConfirmed; operationCount++) {
+      dana.storage = offered.copy();
+      dana.restart();
+      dana.storage.failAfter(operationCount);
+      try {
+        dana.confirmContact("ben");
+        isConfirmed = true;
+      } catch (StorageException killed) {
+        // The next start sees what had reached the disk.
+      }
+      dana.storage = dana.storage.copy();
+      dana.restart();
+
+      assertThat(dana.send("ben", "after the kill")).isNotZero();
+    }
   }
 
   private void exchangeAndAcceptGroup() {
