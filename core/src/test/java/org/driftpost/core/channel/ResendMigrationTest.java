@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.channel.wire.GroupOption;
 import org.driftpost.core.channel.wire.Origin;
+import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.store.RecordType;
 import org.junit.jupiter.api.BeforeEach;
@@ -127,6 +130,39 @@ class ResendMigrationTest extends GroupFixture {
     bob.restart();
 
     assertThat(bob.getMessenger().receive(1).get(0).createdSeconds()).isEqualTo(resendSeconds);
+  }
+
+  /** Release 0.3.0 can resend a team message of 0.2.0 at another position than this release. */
+  @Test
+  void teamResendIsShownOnceIfAnEarlierResendHadAnotherPosition() {
+    createGroup(false, "bob");
+    long firstId = send("group", "once");
+    expireEnvelopes();
+    long id = alice.getMessenger().resendMessage(firstId);
+    Consumer<Packet> editor =
+        packet -> {
+          packet.origin = null;
+          packet.group = packet.group == null ? null : shiftPosition(packet.group);
+        };
+    bob.fetch(
+        alice.takeEnvelopes().stream()
+            .map(envelope -> rewritePacket(bob, envelope, editor))
+            .toList());
+    assertThat(bob.receiveTexts()).containsExactly("once");
+    expireEnvelopes();
+    removeOutboxRecord(firstId);
+    downgradeRecords(alice, RecordType.OUTBOX, LEGACY_OUTBOX_VERSION);
+
+    long resendId = alice.getMessenger().resendMessage(id);
+    deliverEnvelopes(true);
+    meet();
+
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(getState(alice, resendId)).isEqualTo(State.DELIVERED);
+  }
+
+  private static GroupOption shiftPosition(GroupOption option) {
+    return new GroupOption(option.groupId(), option.digest(), option.positionOffset() - 1);
   }
 
   /** Release 0.2.0 did not mark a resend, so the next one names it as the first send. */
