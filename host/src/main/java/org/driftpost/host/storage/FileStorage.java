@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -216,10 +217,15 @@ public class FileStorage implements Storage, Closeable {
 
   @Override
   public void delete(String name) throws IOException {
+    Path file = directory.resolve(name);
+    boolean existed = Files.deleteIfExists(file);
+    // Not earlier: if the disk has become read-only, the channel cannot be opened again.
     closeChannel(name);
     unsharedNames.remove(name);
     badSectors.remove(name);
-    Files.delete(directory.resolve(name));
+    if (!existed) {
+      throw new NoSuchFileException(file.toString());
+    }
   }
 
   @Override

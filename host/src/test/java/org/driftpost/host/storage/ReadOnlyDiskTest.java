@@ -111,6 +111,22 @@ class ReadOnlyDiskTest {
     }
   }
 
+  @Test
+  void failedDeletionKeepsTheFileOpen() throws IOException {
+    try (FileStorage storage = new FileStorage(root)) {
+      storage.append("cache-1", new byte[] {7}, 0, 1);
+      // As on a read-only disk, this name can be neither deleted nor opened for writing.
+      Files.delete(root.resolve("cache-1"));
+      Files.createDirectories(root.resolve("cache-1/entry"));
+
+      assertThatThrownBy(() -> storage.delete("cache-1")).isInstanceOf(IOException.class);
+
+      byte[] content = new byte[1];
+      storage.read("cache-1", 0, content, 0, 1);
+      assertThat(content).containsExactly(7);
+    }
+  }
+
   private DataDirectory createNode(boolean encrypted) throws IOException {
     return StoredNode.create(
         root.resolve("node"),
