@@ -2,12 +2,10 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -83,40 +81,87 @@ class InactiveMemberDeviceTest extends GroupFixture {
     assertThat(ben.receiveTexts()).isEmpty();
   }
 
-  @ParameterizedTest
-  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void nextHolderOfARevokedDeviceIsANewContact(boolean seesRevocationFirst, boolean accepts) {
-    String invitation = alice.getMessenger().replaceContact("ben");
-    exchangeAll(seesRevocationFirst ? RECEIPT_HOURS : 0);
+  @Test
+  @ExpectedToFail(
+      value = "a contact keeps a revoked device until its next one is in the roster",
+      withExceptions = AssertionError.class)
+  void nextHolderOfARevokedDeviceGetsNoMessageForItsFormerHolder() {
+    alice.getMessenger().replaceContact("ben");
     addRevokedDevice();
-    cai.restart();
+
     cai.send("ben", "private");
-    ben.send("group", "from dawa");
-    exchangeAll(6);
-    assertThat(cai.getContact("ben").state()).isEqualTo(Contact.State.INVITED);
-    assertThat(cai.receiveTexts()).containsExactly("from dawa");
-    assertThat(listMemberNames(cai)).contains("dawa");
+    exchangeAll(RECEIPT_HOURS);
 
-    TestEndpoint newPhone = createEndpoint();
-    newPhone.getMessenger().acceptInvitation("alice", invitation);
-    exchangeAll(6);
-    acceptGroup(newPhone);
-    exchangeAll(6);
-    cai.send("group", "to the team");
-    exchangeAll(6);
-    assertThat(newPhone.receiveTexts()).contains("to the team").doesNotContain("private");
-    if (accepts) {
-      cai.confirmContact("ben");
-    } else {
-      cai.getMessenger().declineContact(cai.getContact("ben").id());
-    }
-    cai.send("dawa", "for dawa");
-    exchangeAll(6);
+    assertThat(ben.receiveTexts()).isEmpty();
+  }
 
-    assertThat(newPhone.receiveTexts()).isEqualTo(accepts ? List.of("private") : List.of());
-    assertThat(ben.receiveTexts()).containsExactly("to the team", "for dawa");
-    assertThat(cai.getContact("ben").state())
-        .isEqualTo(accepts ? Contact.State.ESTABLISHED : Contact.State.INVITED);
+  @Test
+  void renamedContactKeepsAReassignedDevice() {
+    TestEndpoint eli = addContact("eli");
+    setMembers("ben", "cai", "eli");
+    exchangeAll(2);
+    alice.getMessenger().replaceContact("ben");
+    connect(alice, "alice", ben, "dawa");
+    setMembers("ben", "cai", "eli", "dawa");
+    exchangeAll(RECEIPT_HOURS);
+    endpoints.forEach(GroupFixture::acceptGroup);
+    exchangeAll(RECEIPT_HOURS);
+
+    eli.getMessenger().renameContact(eli.getContact("dawa").id(), "Dawa K");
+    eli.restart();
+    exchangeAll(2);
+    eli.send("Dawa K", "private");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(ben.receiveTexts()).containsExactly("private");
+  }
+
+  @Test
+  void deviceAddedAgainUnderItsNameKeepsARenamedContact() {
+    cai.getMessenger().renameContact(cai.getContact("ben").id(), "Ben Smith");
+    alice.getMessenger().replaceContact("ben");
+    exchangeAll(RECEIPT_HOURS);
+    alice.getMessenger().renameContact(alice.getContact("ben").id(), "lost");
+    connect(alice, "alice", ben, "ben");
+    setMembers("lost", "cai", "ben");
+    exchangeAll(RECEIPT_HOURS);
+
+    cai.send("Ben Smith", "private");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(ben.receiveTexts()).containsExactly("private");
+  }
+
+  @Test
+  void deviceReturnedToItsFirstHolderKeepsThatContact() {
+    String invitation = alice.getMessenger().replaceContact("ben");
+    addRevokedDevice();
+    setMembers("ben", "cai");
+    alice.getMessenger().replaceContact("dawa");
+    exchangeAll(RECEIPT_HOURS);
+    ben.getMessenger().acceptInvitation("alice", invitation);
+    exchangeAll(RECEIPT_HOURS);
+
+    cai.send("ben", "private");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(ben.receiveTexts()).containsExactly("private");
+    assertThat(listMemberNames(cai)).contains("ben").doesNotContain("dawa");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the owner's decline ends the report that a removal has caused",
+      withExceptions = AssertionError.class)
+  void holdEndsWhenTheTeamAddsTheContactsDeviceAgain() {
+    replaceAndEndMembership(false);
+
+    ben.getMessenger().acceptInvitation("alice", alice.getMessenger().replaceContact("ben"));
+    TestEndpoint.exchangeDirectly(alice, ben);
+    setMembers("ben", "cai");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(cai.getContact("ben").problem()).isNull();
   }
 
   @ParameterizedTest
@@ -147,25 +192,6 @@ class InactiveMemberDeviceTest extends GroupFixture {
         .allMatch(contact -> contact.problem() == null)
         .map(Contact::name)
         .containsExactlyInAnyOrder("alice", "ben", "group");
-  }
-
-  @Test
-  void blockedCreatorsReassignmentOnlyHoldsTheContact() {
-    TestEndpoint eli = addContact("eli");
-    setMembers("ben", "cai", "eli");
-    exchangeAll(2);
-    acceptGroup(eli);
-    exchangeAll(RECEIPT_HOURS);
-    cai.getMessenger().removeContact("alice");
-    alice.getMessenger().replaceContact("ben");
-    connect(alice, "alice", ben, "dawa");
-    setMembers("ben", "cai", "eli", "dawa");
-    exchangeAll(RECEIPT_HOURS);
-
-    eli.send("group", "carries the new digest");
-    exchangeAll(2 * RECEIPT_HOURS);
-
-    assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_REPORTED);
   }
 
   @Test

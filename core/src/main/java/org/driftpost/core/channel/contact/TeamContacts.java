@@ -16,7 +16,6 @@ import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Notice;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.RosterEntry;
-import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.envelope.Envelope;
 import org.jspecify.annotations.Nullable;
 
@@ -169,9 +168,6 @@ public record TeamContacts(
     if (previous != null && isAccepted(channel) && endsWithLaterDevice(member, previous)) {
       holdContact(channel, member, previous, index);
     }
-    if (previous != null && isAccepted(channel) && hasReassignedDevice(team, member, previous)) {
-      releaseReassignedDevice(channel, member, previous, index);
-    }
     Channel contact = findHolder(entry, previous, index);
     Channel formerHolder = isReusedDevice(team, member, contact, index) ? contact : null;
     boolean isNewDevice = contact == null || formerHolder != null;
@@ -212,7 +208,9 @@ public record TeamContacts(
       if (contact.session.peerStaticKey != null) {
         offerCompetingDevice(channel, member, contact, index);
       } else if (mayConnectNextDevice(team, member, contact, index)) {
-        contact = connectNextDevice(channel, member, contact, name, index);
+        // The contact's invitation must go on working, and its use merges the two.
+        Channel added = offer(channel, entry, name, index);
+        contact = added == null ? contact : added;
       }
     }
     Channel former = contact == null ? null : findFormerContact(member, contact, index);
@@ -252,46 +250,6 @@ public record TeamContacts(
   }
 
   /**
-   * Returns whether the creator has revoked the device of {@code contact}, and then added it under
-   * another name. The contact of a node that joined after the revocation may be the next holder's.
-   */
-  private static boolean hasReassignedDevice(Group team, GroupMember member, Channel contact) {
-    RosterEntry entry = Objects.requireNonNull(member.getEntry());
-    if (entry.kind() != RosterEntry.Kind.DEVICE_REVOKED
-        || team.isOwned()
-        || !member.matches(contact)
-        || contact.referral != null
-        || contact.reporterId != 0) {
-      return false;
-    }
-    GroupMember own = team.findMember(GroupMember::isSelf);
-    RosterEntry ownEntry = own == null ? null : own.getEntry();
-    return ownEntry != null
-        && ownEntry.version() < entry.version()
-        && team.members.stream()
-            .map(GroupMember::getEntry)
-            .anyMatch(
-                other ->
-                    other != null
-                        && other.isActive()
-                        && other.version() > entry.version()
-                        && contact.hasDevice(other.staticKey())
-                        && !ReusedDevices.isSameName(contact.name, other.name()));
-  }
-
-  /** The messages of {@code contact} then wait for its next device, or for the owner's decision. */
-  private void releaseReassignedDevice(
-      Channel channel, GroupMember member, Channel contact, DeviceIndex index) {
-    if (isCreatorTrusted(channels(), channel.getGroup(), index)) {
-      contacts.replaceDevice(contact);
-      channels().markRekeyed(contact);
-      groups().requestScan();
-    } else {
-      holdContact(channel, member, contact, index);
-    }
-  }
-
-  /**
    * Returns whether {@code contact} awaits a device, and the owner has not rejected the entry's.
    */
   private boolean mayConnectNextDevice(
@@ -304,29 +262,6 @@ public record TeamContacts(
         && !ContactDevices.wasReplaced(contact, entry.staticKey())
         && PairHandshakes.isValid(entry.staticKey(), entry.zone())
         && isCreatorTrusted(channels(), team, index);
-  }
-
-  /**
-   * Returns the contact of the member's new device. That is {@code contact} if its last device is
-   * now another contact's. Otherwise its invitation must go on working, and its use merges the two.
-   */
-  private Channel connectNextDevice(
-      Channel channel, GroupMember member, Channel contact, String name, DeviceIndex index) {
-    RosterEntry entry = Objects.requireNonNull(member.getEntry());
-    Channel holder = index.find(contact.getDeviceHash());
-    byte[] formerKey = holder == null ? null : holder.session.peerStaticKey;
-    if (holder == null || formerKey == null || hashKey(formerKey) != member.deviceHash) {
-      Channel added = offer(channel, entry, name, index);
-      return added == null ? contact : added;
-    }
-    contacts.prepareHandshake();
-    int formerZone = Zones.getHome(holder.zones.peer);
-    contact.setRestriction(
-        new DeviceRestriction(
-            DeviceRestriction.Kind.UNCONFIRMED, channel.id, formerKey, formerZone));
-    switchDevice(channel, entry, contact);
-    index.addCurrent(contact);
-    return contact;
   }
 
   /**
@@ -399,7 +334,7 @@ public record TeamContacts(
       return;
     }
     Channel holder = index.find(entry.staticKey());
-    // A removal or a revocation states no zone.
+    // A removal states no zone.
     if (entry.kind() == RosterEntry.Kind.DEVICE
         && isSamePerson(member, contact)
         && !isCreatorReplaced(channels(), team, index)
