@@ -6,6 +6,7 @@ import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A team and one of its members have replaced ben's first device by different ones. */
 class CompetingDeviceTest extends GroupFixture {
@@ -66,6 +67,59 @@ class CompetingDeviceTest extends GroupFixture {
     exchangeAll(RECEIPT_HOURS);
 
     assertThat(cai.getContact("ben").problem()).isNull();
+  }
+
+  @Test
+  void offerEndsWhenTheTeamRevokesItsDevice() {
+    createTeamAfterReplacement();
+
+    alice.getMessenger().replaceContact("ben");
+    exchangeAll(RECEIPT_HOURS);
+    cai.restart();
+
+    assertThat(cai.getContact("ben").problem()).isNull();
+    assertThat(caisChoice.receiveTexts()).containsExactly("private");
+    assertThat(teamsChoice.receiveTexts()).isEmpty();
+  }
+
+  @Test
+  void nextDeviceAfterARevocationIsOffered() {
+    createTeamAfterReplacement();
+    String invitation = alice.getMessenger().replaceContact("ben");
+    exchangeAll(RECEIPT_HOURS);
+
+    createEndpoint().getMessenger().acceptInvitation("alice", invitation);
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
+  }
+
+  @Test
+  void deviceOfTheFirstDevicesNextHolderIsNotOffered() {
+    replaceContactOfCai();
+    connect(alice, "alice", ben, "dawa");
+    replaceDevice("dawa");
+    createGroup(false, "dawa", "cai");
+
+    cai.send("ben", "private");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(cai.getContact("ben").problem()).isNull();
+    assertThat(caisChoice.receiveTexts()).containsExactly("private");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the name distinguishes a member from the next holder of its first device",
+      withExceptions = AssertionError.class)
+  void competingDeviceIsOfferedForAContactWithAnotherName() {
+    replaceContactOfCai();
+    cai.getMessenger().renameContact(cai.getContact("ben").id(), "Ben Smith");
+
+    createGroup(false, "ben", "cai");
+
+    assertThat(cai.getContact("Ben Smith").problem())
+        .isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
   }
 
   private void replaceContactOfCai() {

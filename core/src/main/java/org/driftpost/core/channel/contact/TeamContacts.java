@@ -272,6 +272,7 @@ public record TeamContacts(
       Channel channel, GroupMember member, Channel contact, DeviceIndex index) {
     RosterEntry entry = Objects.requireNonNull(member.getEntry());
     if (!hasReplacedFirstDevice(contact, entry)
+        || !isSamePerson(member, contact)
         || channel.getGroup().isOwned()
         || contact.referral != null
         || member.deviceHash == hashKey(entry.staticKey())
@@ -352,7 +353,7 @@ public record TeamContacts(
 
   /**
    * Ends the team's offers of devices that it has since replaced. Their contacts stay held, unless
-   * the replacement is the contact's own device.
+   * the replacement is the contact's own device, or the team has revoked a competing device.
    */
   private void withdrawOutdatedOffers(Channel channel) {
     for (Channel contact : channels().getAll()) {
@@ -360,7 +361,12 @@ public record TeamContacts(
           contact.isReplacementPending() && Referrals.getIntroducerId(contact) == channel.id
               ? Referrals.findInvitation(contact)
               : null;
-      if (offer != null
+      if (offer != null && isCompetingDeviceRevoked(channel.getGroup(), contact, offer)) {
+        store().commitIfStagingIsFull();
+        store().requireSpace(0);
+        contact.setReferral(null);
+        devices.holdContact(contact);
+      } else if (offer != null
           && channel.getGroup().members.stream()
               .map(GroupMember::getEntry)
               .noneMatch(
@@ -382,6 +388,22 @@ public record TeamContacts(
         devices.holdContact(contact);
       }
     }
+  }
+
+  /**
+   * Returns whether {@code team} has revoked the device in {@code offer}, and has never replaced
+   * that of {@code contact}.
+   */
+  private static boolean isCompetingDeviceRevoked(Group team, Channel contact, Invitation offer) {
+    GroupMember member = team.findMember(other -> other.contactId == contact.id);
+    RosterEntry entry = member == null ? null : member.getEntry();
+    return member != null
+        && entry != null
+        && entry.kind() == RosterEntry.Kind.DEVICE_REVOKED
+        && Arrays.equals(entry.staticKey(), offer.staticKey())
+        && contact.session.peerStaticKey != null
+        && hasReplacedFirstDevice(contact, entry)
+        && !hasReplacedDevice(member, contact, true);
   }
 
   /** Returns the contact that has or had the device of {@code entry}. */
