@@ -83,6 +83,27 @@ class CompetingDeviceTest extends GroupFixture {
   }
 
   @Test
+  void offerAfterRejoiningEndsWhenTheTeamRevokesItsDevice() {
+    ben.getMessenger().acceptInvitation("alice", alice.getMessenger().replaceContact("ben"));
+    exchangeAll(RECEIPT_HOURS);
+    createGroup(false, "ben", "cai");
+    replaceContactOfCai();
+    cai.getMessenger().removeContact("group");
+    exchangeAll(RECEIPT_HOURS);
+    replaceDevice("ben");
+    setMembers("ben", "cai");
+    exchangeAll(2);
+    endpoints.forEach(GroupFixture::acceptGroup);
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
+
+    alice.getMessenger().replaceContact("ben");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(cai.getContact("ben").problem()).isNull();
+  }
+
+  @Test
   void nextDeviceAfterARevocationIsOffered() {
     createTeamAfterReplacement();
     String invitation = alice.getMessenger().replaceContact("ben");

@@ -195,6 +195,21 @@ class InactiveMemberDeviceTest extends GroupFixture {
   }
 
   @Test
+  void entryFromBeforeTheOwnersReplacementConnectsNoDevice() {
+    TestEndpoint stolenPhone = replaceDevice("ben");
+    exchangeAll(2, cai);
+    acceptGroup(stolenPhone);
+    exchangeAll(2, cai);
+    cai.getMessenger().replaceContact("ben");
+    exchangeAll(RECEIPT_HOURS);
+
+    cai.send("group", "to the team");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(stolenPhone.receiveTexts()).isEmpty();
+  }
+
+  @Test
   void laterMemberKeepsItsContactWithTheNextHolder() {
     alice.getMessenger().replaceContact("ben");
     TestEndpoint eli = addContact("eli");

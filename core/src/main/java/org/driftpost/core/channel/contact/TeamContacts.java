@@ -250,7 +250,8 @@ public record TeamContacts(
   }
 
   /**
-   * Returns whether {@code contact} awaits a device, and the owner has not rejected the entry's.
+   * Returns whether {@code contact} awaits a device, and the owner has not rejected the entry's. An
+   * entry from before the owner's replacement may name the stolen device that caused it.
    */
   private boolean mayConnectNextDevice(
       Group team, GroupMember member, Channel contact, DeviceIndex index) {
@@ -260,6 +261,7 @@ public record TeamContacts(
         && contact.referral == null
         && member.deviceHash != hashKey(entry.staticKey())
         && !ContactDevices.wasReplaced(contact, entry.staticKey())
+        && contact.deviceHistory.getStartSeconds() <= Group.getVersionSeconds(entry.version())
         && PairHandshakes.isValid(entry.staticKey(), entry.zone())
         && isCreatorTrusted(channels(), team, index);
   }
@@ -395,15 +397,18 @@ public record TeamContacts(
    * that of {@code contact}.
    */
   private static boolean isCompetingDeviceRevoked(Group team, Channel contact, Invitation offer) {
-    GroupMember member = team.findMember(other -> other.contactId == contact.id);
-    RosterEntry entry = member == null ? null : member.getEntry();
-    return member != null
-        && entry != null
-        && entry.kind() == RosterEntry.Kind.DEVICE_REVOKED
-        && Arrays.equals(entry.staticKey(), offer.staticKey())
-        && contact.session.peerStaticKey != null
-        && hasReplacedFirstDevice(contact, entry)
-        && !hasReplacedDevice(member, contact, true);
+    for (GroupMember member : team.members) {
+      RosterEntry entry = member.getEntry();
+      if (member.contactId == contact.id
+          && entry != null
+          && entry.kind() == RosterEntry.Kind.DEVICE_REVOKED
+          && Arrays.equals(entry.staticKey(), offer.staticKey())) {
+        return contact.session.peerStaticKey != null
+            && hasReplacedFirstDevice(contact, entry)
+            && !hasReplacedDevice(member, contact, true);
+      }
+    }
+    return false;
   }
 
   /** Returns the contact that has or had the device of {@code entry}. */
