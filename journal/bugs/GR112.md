@@ -1,8 +1,8 @@
-# GR112: the next holder of a revoked phone has its former user's name (partly open)
+# GR112: the next holder of a revoked phone has its former user's name (open)
 
 - **Found by:** an independent test of the core through clients' requests, by a model.
 - **Symptom:** The creator replaced Bob's phone, and added it as Dave before Bob had a new one. Members showed Dave's messages as Bob's, and Dave got Bob's private messages.
-- **Cause:** A contact changed its device only for an active entry of its own member.
-- **Fix:** A revocation and a later active entry of that phone under another name take the phone from the contact, which is `invited` until the team names its next one. An untrusted creator only holds it. Open if Bob is removed too: that entry does not say that his phone was replaced, and a contact that the creator has removed and invited again gives the same two entries.
-- **Cost:** A member that has only Dave as a contact, under another name than the team's, can get him as a second contact.
-- **Test:** `InactiveMemberDeviceTest`, where `nextHolderOfARemovedMembersDeviceIsANewContact` is expected to fail; `revoked_phone_joins_as_other_member.py`.
+- **Cause:** A contact changes its device only for an active entry of its own member.
+- **Fix:** None. An attempt took the phone from the contact after a revocation and a later active entry of that phone under another name. A revocation has no name, so it compared the owner's label with the roster's name, and cut off working contacts ([GR133](GR133.md), [GR134](GR134.md), [GR135](GR135.md)). It was also incomplete: the contact stayed `invited` if Dave got a new phone before Bob, it missed Dave in another team, and a removal of Bob does not say that his phone was replaced. It was reverted.
+- **Cost:** Connect the former user's new phone before adding the old one again.
+- **Test:** `InactiveMemberDeviceTest`, where both `nextHolderOfA…` tests are expected to fail; `revoked_phone_joins_as_other_member.py`; `released_contact_never_gets_new_phone.py --other-team`.
