@@ -1,4 +1,4 @@
-# CA42: on a read-only disk, each upload makes a relay drop blocks and store none
+# CA42: on a read-only disk, each upload makes a relay drop blocks and store none (partly open)
 
 **Found by:** an independent test, by a model, as an unconfirmed lead.
 

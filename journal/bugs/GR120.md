@@ -1,4 +1,4 @@
-# GR120: a removal expires silently if the creator then removes the team
+# GR120: a removal expires silently if the creator then removes the team (partly open)
 
 **Found by.** An independent test of the core through clients' requests, by a model.
 

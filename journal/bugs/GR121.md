@@ -1,4 +1,4 @@
-# GR121: a sent message stalls after its team is removed and joined again
+# GR121: a sent message stalls after its team is removed and joined again (open)
 
 **Found by.** An independent test of the core through clients' requests, by a model.
 

@@ -1,4 +1,4 @@
-# GR122: a list's member that was removed and invited again cannot get a resend
+# GR122: a list's member that was removed and invited again cannot get a resend (open)
 
 **Found by.** An independent test of the core through clients' requests, by a model.
 

@@ -1,6 +1,6 @@
 # K52: two offers of one phone share their entries
 
-**Found by:** a review of the promises against the brief; reproduced on daemons by an independent test of carrying, by a model.
+**Found by:** a review of the promises against the requirements; reproduced on daemons by an independent test of carrying, by a model.
 
 **Symptom:** Two offers across a restart shared 50 of 50 entries.
 

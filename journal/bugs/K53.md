@@ -1,6 +1,6 @@
 # K53: a peer with the zone key sees a phone's home and trip zones (open)
 
-**Found by:** a review of the threat model against the brief, by a model.
+**Found by:** a review of the threat model against the requirements, by a model.
 
 **Symptom:** A query names the zones in which the phone receives, and its values can be tested against known envelopes.
 

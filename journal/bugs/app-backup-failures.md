@@ -5,4 +5,4 @@
 - **Cause:** Only `Exception` was caught, every refusal of a restore was taken for a wrong password, and every `IOException` for an outage.
 - **Fix:** Both size failures have the code `backup_too_large` and their own texts, and a failed write is `storage_failed`.
 - **Cost:** None. The app still seals a backup in memory.
-- **Test:** `BackupDocumentTest.exhaustedHeapEndsABackupAndARestoreWithTheirCause`, `failureKeepsEarlierBackupButNoNewFile`
+- **Test:** `BackupDocumentTest.exhaustedHeapEndsABackupAndARestoreWithTheirCause`, `failureLeavesNoNewFile`
