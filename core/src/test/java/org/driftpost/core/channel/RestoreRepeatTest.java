@@ -318,6 +318,55 @@ class RestoreRepeatTest extends GroupFixture {
   }
 
   @Test
+  void messageOfTheLostDiskIsRefusedAfterDowntime() {
+    assertThat(countDeliveriesAfterClockError(0)).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a clock that is set back lowers restoreSeconds permanently",
+      withExceptions = AssertionError.class)
+  void messageOfTheLostDiskIsRefusedAfterTheClockWasTemporarilyBehind() {
+    assertThat(countDeliveriesAfterClockError(-8 * HOUR_SECONDS)).isEqualTo(1);
+  }
+
+  @Test
+  void messageThatFollowsARestoreUnderAClockThatWasAheadIsDelivered() {
+    long correctMillis = clock.getWallMillis();
+    clock.setWallMillis(correctMillis + 8 * HOUR_SECONDS * 1000L);
+    bob.restore(bob.storage);
+    clock.setWallMillis(correctMillis);
+    bob.runDueTasks();
+    clock.advanceSeconds(HOUR_SECONDS);
+
+    alice.send("bob", "new");
+    bob.fetch(alice.takeEnvelopes());
+
+    assertThat(bob.receiveTexts()).containsExactly("new");
+  }
+
+  /** Restores bob under a correct clock, which is then wrong by {@code errorSeconds} for a call. */
+  private int countDeliveriesAfterClockError(int errorSeconds) {
+    MemoryStorage backup = bob.storage.copy();
+    // Without uptime, these hours stay unconfirmed, so a clock within them is trusted.
+    clock.setWallMillis(clock.getWallMillis() + 18 * HOUR_SECONDS * 1000L);
+    alice.runDueTasks();
+    alice.send("bob", "once");
+    List<byte[]> envelopes = alice.takeEnvelopes();
+    bob.fetch(envelopes);
+    clock.advanceSeconds(2 * HOUR_SECONDS);
+    bob.restore(backup);
+    long correctMillis = clock.getWallMillis();
+    clock.setWallMillis(correctMillis + errorSeconds * 1000L);
+    bob.runDueTasks();
+    clock.setWallMillis(correctMillis);
+
+    bob.fetch(envelopes);
+
+    return bob.deliveredIds.size();
+  }
+
+  @Test
   void messageThatWasHeldInTheBackupIsNotListedAsNewAgain() {
     long correctMillis = clock.getWallMillis();
     clock.setWallMillis(correctMillis + HOUR_SECONDS * 1000L);
