@@ -148,6 +148,11 @@ public final class NodeClock {
     return confirmedMillis / 1000;
   }
 
+  /** Returns the confirmed time without the lead that a correction may take back. */
+  public long getIrrevocableSeconds() {
+    return Math.max(0, confirmedMillis - revocableMillis) / 1000;
+  }
+
   /**
    * Returns the confirmed time and the unconfirmed downtime, but no jump of the clock while the
    * node ran. Use it to judge silence.

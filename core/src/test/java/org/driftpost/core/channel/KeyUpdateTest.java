@@ -2,9 +2,11 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.testing.MemoryStorage;
+import org.driftpost.core.testing.SettableClock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -136,6 +138,45 @@ class KeyUpdateTest extends EndpointPairFixture {
       bob.takeEnvelopes();
     }
     assertThat(bob.deliveredIds).hasSize(110);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void updateUnderAConfirmedLeadKeepsTheKeysOfTheCorrectDate(int leadDays) {
+    SettableClock bobClock = new SettableClock();
+    bob = new TestEndpoint(bobClock, NETWORK, 2);
+    importChannel();
+    bobClock.setWallMillis(clock.getWallMillis() + leadDays * 1000L * DAY_SECONDS);
+    deliverKeyShareToBob();
+
+    bobClock.setWallMillis(clock.getWallMillis());
+
+    assertDeliversAfterUpdate();
+  }
+
+  /** Runs both endpoints for 8 days, after which a key update is due and a lead is confirmed. */
+  private void deliverKeyShareToBob() {
+    for (int hour = 0; hour < 8 * 24; hour++) {
+      for (TestEndpoint endpoint : List.of(alice, bob)) {
+        endpoint.runDueTasks();
+        endpoint.clock.advanceSeconds(HOUR_SECONDS);
+      }
+    }
+    alice.runDueTasks();
+    alice.send("bob", "share");
+    bob.fetch(alice.takeEnvelopes());
+  }
+
+  private void assertDeliversAfterUpdate() {
+    bob.restart();
+    bob.send("alice", "share");
+    TestEndpoint.exchangeDirectly(alice, bob);
+    assertThat(alice.endpoint.channels.get("bob").session.updateCount).isEqualTo(1);
+
+    alice.send("bob", "after the update");
+    bob.fetch(alice.takeEnvelopes());
+
+    assertThat(bob.receiveTexts()).contains("after the update");
   }
 
   private void exchangeForADay(boolean direct, boolean oneWay) {

@@ -105,12 +105,23 @@ public record KeyUpdater(ChannelContext context, Handshaker handshaker) implemen
     int firstEpoch = Math.min(ownShare.firstEpoch(), peerShare.firstEpoch());
     update.acceptPeerShare(peerShare, createChain(secret, session.firstInitiator, firstEpoch));
     KeyChain receiveKeys = createChain(secret, !session.firstInitiator, firstEpoch);
-    // The contact cannot have used the chain yet, so earlier epochs need no address tests.
-    receiveKeys.eraseBefore(handshaker.getFirstEpoch());
+    receiveKeys.eraseBefore(getFirstReceiveEpoch());
     session.addNextReceiveChain(receiveKeys);
     session.recoveryKeys.addNewest(Kdf.derive(secret, "driftpost recovery"));
     identity().requestErasure();
     channels().markRekeyed(session.channel);
+  }
+
+  /**
+   * The contact cannot have used a new chain yet, so past epochs need no address tests. A live
+   * epoch to which a correction can return this node's clock may be the contact's present one.
+   */
+  private int getFirstReceiveEpoch() {
+    int earliestEpoch =
+        Math.max(
+            Epochs.getEpoch(clock().getIrrevocableSeconds()),
+            Epochs.getOldestLiveEpoch(clock().getConfirmedSeconds()));
+    return Math.min(handshaker.getFirstEpoch(), earliestEpoch);
   }
 
   private void finishUpdate(Session session) {
