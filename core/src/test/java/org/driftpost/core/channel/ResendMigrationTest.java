@@ -23,6 +23,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * A resend after an upgrade, of a message whose earlier sends have no first ID in their records.
  */
 class ResendMigrationTest extends GroupFixture {
+  private static final int LEGACY_IDENTITY_VERSION = 3;
   private static final int LEGACY_INBOX_VERSION = 2;
   private static final int LEGACY_OUTBOX_VERSION = 3;
 
@@ -130,6 +131,33 @@ class ResendMigrationTest extends GroupFixture {
     bob.restart();
 
     assertThat(bob.getMessenger().receive(1).get(0).createdSeconds()).isEqualTo(resendSeconds);
+  }
+
+  @Test
+  void teamResendWithoutTheTimeOfItsFirstSendIsRefusedIfTheInboxDroppedItsRecord() {
+    createGroup(false, "bob");
+    bob.getMessenger().setRetentionDays(1);
+    long firstId = send("group", "once");
+    long expirySeconds = alice.getMessenger().findSentMessage(firstId).expirySeconds();
+    expireEnvelopes();
+    long id = alice.getMessenger().resendMessage(firstId);
+    deliverEnvelopes(false);
+    assertThat(bob.receiveTexts()).containsExactly("once");
+    expireEnvelopes();
+    removeOutboxRecord(firstId);
+    downgradeRecords(alice, RecordType.OUTBOX, LEGACY_OUTBOX_VERSION);
+    // A dropped record leaves only the floor, in the upper half of the state word.
+    bob.store.removeAll(RecordType.INBOX);
+    for (int recordId : bob.store.listIds(RecordType.IDENTITY)) {
+      bob.store.setState(recordId, expirySeconds << Integer.SIZE);
+    }
+    downgradeRecords(bob, RecordType.IDENTITY, LEGACY_IDENTITY_VERSION);
+
+    long resendId = alice.getMessenger().resendMessage(id);
+    meet();
+
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(getState(alice, resendId)).isEqualTo(State.REFUSED);
   }
 
   /** Release 0.3.0 can resend a team message of 0.2.0 at another position than this release. */

@@ -55,12 +55,17 @@ record RepeatDetector(
                     isOtherSend(entry) && mayBeCancellation(entry) && !isCancellation(entry))) {
       return true;
     }
-    long writtenSeconds = packet.getWrittenSeconds();
+    // If the packet lacks the time of the first send, a team's position contains it.
+    boolean usesPositionTime = packet.isOriginAResend && conversation.isTeam();
+    long writtenSeconds =
+        usesPositionTime
+            ? Math.min(TeamOrder.getPositionSeconds(orderKey), packet.createdSeconds)
+            : packet.getWrittenSeconds();
     boolean mayPredateUpgrade =
         writtenSeconds <= identity().legacyResendFloorSeconds
             && conversation.isTeam()
             && inbox().mayHaveEvicted(writtenSeconds);
-    return packet.hasFirstSendAsOrigin()
+    return (packet.hasFirstSendAsOrigin() || usesPositionTime)
         && (writtenSeconds <= identity().resendFloorSeconds || mayPredateUpgrade)
         && !(packet.isRepeat && !conversation.receiveOrder.hasArrived(stream, packet.sequence));
   }

@@ -33,6 +33,11 @@ public final class TeamOrder {
     return position << WRITER_BITS | Fields.hash64(writerKey) >>> (Long.SIZE - WRITER_BITS);
   }
 
+  /** Returns the time of the position in {@code orderKey}, which must not be a Lamport key. */
+  public static long getPositionSeconds(long orderKey) {
+    return orderKey >>> (SUBSECOND_BITS + WRITER_BITS);
+  }
+
   /** Returns whether two writers wrote in the same second, so that neither was the earlier. */
   public static boolean isConcurrent(long firstKey, long secondKey) {
     long difference = firstKey ^ secondKey;
