@@ -1,8 +1,8 @@
-# GR118: a member's own replacement hides the team's new phone (partly open)
+# GR118: a member's own replacement hides the team's new phone (open)
 
 - **Found by:** an independent test of the core through clients' requests, by a model.
 - **Symptom:** Carol ran `contact replace bob`, and Bob used only the creator's invitation. Team messages between them expired both ways.
-- **Cause:** The member stayed bound to the invited contact, which has no device to switch.
-- **Fix:** A trusted creator's new phone becomes a separate contact, and the use of the invitation merges the two. An offer or a switch would have stopped an invitation that Bob may be about to use. Open if the team's entry is older than her replacement: connecting that phone too reached a stolen one ([GR139](GR139.md)), and nothing distinguishes the two cases.
-- **Cost:** Until then the list has `bob` and `bob-2`, and messages to `bob` wait.
-- **Test:** `InactiveMemberDeviceTest.ownInvitationAndTheTeamBothConnectTheNewDevice`, `own_replacement_hides_team_replacement.py`.
+- **Cause:** The member stays bound to the invited contact, which has no device to switch.
+- **Fix:** Open. Tried and undone: a trusted creator's new phone became a separate contact until the invitation's use. That connected a stolen phone ([GR139](GR139.md)), also when limited to entries signed after her replacement ([GR142](GR142.md)). An entry does not say when its phone replaced another. An offer or a switch would stop an invitation that Bob may be about to use.
+- **Cost:** Messages between the two wait until Bob uses Carol's invitation, or expire.
+- **Test:** `InactiveMemberDeviceTest.teamConnectsTheNewDeviceWhileTheOwnInvitationIsUnused` is expected to fail; `own_replacement_hides_team_replacement.py`.

@@ -3,6 +3,6 @@
 - **Found by:** an independent test of recent fixes, by a model.
 - **Symptom:** Carol ran `contact replace bob`. An earlier entry then connected Bob's second, stolen phone as `bob-2`, which got her team messages.
 - **Cause:** The fix of [GR118](GR118.md) did not compare the entry's time with that of her replacement.
-- **Fix:** Only an entry that is not older than the replacement connects its phone.
-- **Cost:** GR118 is open again in that order: the team's phone needs the member's invitation. The comparison uses two nodes' clocks.
+- **Fix:** That fix is undone. Connecting only from an entry that is not older than the replacement was not enough ([GR142](GR142.md)).
+- **Cost:** GR118 is open again: the team's phone needs the member's invitation.
 - **Test:** `InactiveMemberDeviceTest.entryFromBeforeTheOwnersReplacementConnectsNoDevice`.

@@ -204,14 +204,11 @@ public record TeamContacts(
       } else {
         holdContact(channel, member, contact, index);
       }
-    } else if (entry.isActive() && isAccepted(channel) && isNewDevice) {
-      if (contact.session.peerStaticKey != null) {
-        offerCompetingDevice(channel, member, contact, index);
-      } else if (mayConnectNextDevice(team, member, contact, index)) {
-        // The contact's invitation must go on working, and its use merges the two.
-        Channel added = offer(channel, entry, name, index);
-        contact = added == null ? contact : added;
-      }
+    } else if (entry.isActive()
+        && isAccepted(channel)
+        && isNewDevice
+        && contact.session.peerStaticKey != null) {
+      offerCompetingDevice(channel, member, contact, index);
     }
     Channel former = contact == null ? null : findFormerContact(member, contact, index);
     if (former != null && isAccepted(channel)) {
@@ -247,23 +244,6 @@ public record TeamContacts(
         && !hasFirstDevice(entry)
         && !ContactDevices.wasReplaced(contact, entry.staticKey())
         && Invitation.isValidKey(entry.staticKey());
-  }
-
-  /**
-   * Returns whether {@code contact} awaits a device, and the owner has not rejected the entry's. An
-   * entry from before the owner's replacement may name the stolen device that caused it.
-   */
-  private boolean mayConnectNextDevice(
-      Group team, GroupMember member, Channel contact, DeviceIndex index) {
-    RosterEntry entry = Objects.requireNonNull(member.getEntry());
-    return !team.isOwned()
-        && ContactManager.hasInvitation(contact)
-        && contact.referral == null
-        && member.deviceHash != hashKey(entry.staticKey())
-        && !ContactDevices.wasReplaced(contact, entry.staticKey())
-        && contact.deviceHistory.getStartSeconds() <= Group.getVersionSeconds(entry.version())
-        && PairHandshakes.isValid(entry.staticKey(), entry.zone())
-        && isCreatorTrusted(channels(), team, index);
   }
 
   /**
