@@ -10,4 +10,4 @@
 
 **Cost.** The message stalls until a restart or its expiry.
 
-**Test.** An expected failure in `RemovedGroupTest`; `removed_team_message_stalls.py`.
+**Test.** An expected failure in `RemovedGroupTest`, and a passing test there for the restart; `removed_team_message_stalls.py`.

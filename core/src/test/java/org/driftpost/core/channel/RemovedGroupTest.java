@@ -133,6 +133,15 @@ class RemovedGroupTest extends GroupFixture {
       value = "the removal stops the message in memory, and only a restart resumes it",
       withExceptions = AssertionError.class)
   void sentMessageResumesOnceTheTeamIsAcceptedAgain() {
+    assertSentMessageResumesAfterRejoin(false);
+  }
+
+  @Test
+  void sentMessageResumesOnceTheTeamIsAcceptedAgainAndTheNodeRestarts() {
+    assertSentMessageResumesAfterRejoin(true);
+  }
+
+  private void assertSentMessageResumesAfterRejoin(boolean restarts) {
     createGroup(false, "ben", "cai");
     long id = ben.send("group", "hello");
     ben.meetCarrier();
@@ -143,6 +152,10 @@ class RemovedGroupTest extends GroupFixture {
     assertThat(cai.receiveTexts()).isEmpty();
 
     acceptGroup(ben);
+    if (restarts) {
+      ben.runDueTasks();
+      ben.restart();
+    }
     exchangeAll(2 * RECEIPT_HOURS);
 
     assertThat(cai.receiveTexts()).containsExactly("hello");
