@@ -11,5 +11,6 @@
 Open: if the new phone has connected before the team is removed, its entry supersedes the revocation and is erased, so the replaced phone stays. That entry cannot be told from a former member's new addition: both are active and name an earlier version.
 
 **Cost.** A kept entry stays stored for as long as a member does not answer. One that 0.3.0 has erased does not return.
+After a kept revocation, that member waits for a phone that nobody can add, and nobody can remove it, so each later team message ends `unconfirmed` (GR145, `removed_team_keeps_revocation.py`). Without the fix it was `delivered` only because the revoked phone got it.
 
 **Test.** `RemovedGroupTest`, with an expected failure for the connected phone; `deleted_team_drops_pending_removal.py`.

@@ -7,6 +7,7 @@ import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the author of a group message learns of a member's restore. */
 class GroupLossTest extends GroupFixture {
@@ -134,6 +135,24 @@ class GroupLossTest extends GroupFixture {
     setMembers("cai");
 
     assertThat(getState(alice, messageId)).isEqualTo(SentMessage.State.DELIVERED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "former members are excluded from the state only while the author is a member",
+      withExceptions = AssertionError.class)
+  void messageThatExpiredOnlyForAFormerMemberStaysDeliveredAfterItsAuthorLeaves() {
+    TestEndpoint cai = addContact("cai");
+    createGroup(false, "ben", "cai");
+    long messageId = cai.send("group", "hello");
+    exchangeAll(4 * 24, ben);
+    setMembers("cai");
+    exchangeAll(RECEIPT_HOURS, ben);
+    assertThat(getState(cai, messageId)).as("before").isEqualTo(SentMessage.State.DELIVERED);
+
+    cai.getMessenger().leaveGroup(cai.getContact("group").id());
+
+    assertThat(getState(cai, messageId)).as("after").isEqualTo(SentMessage.State.DELIVERED);
   }
 
   @Test

@@ -280,6 +280,46 @@ class MessageIdentityTest extends GroupFixture {
     assertThat(getState(alice, resendId)).isEqualTo(State.DELIVERED);
   }
 
+  @Test
+  void resendIsAcknowledgedWhileTheRetentionKeepsTheFirstSend() {
+    assertResendAfterTwoRestoresIsNotReceived(30);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a deletion copies the first send's acknowledgment to the pending resend",
+      withExceptions = AssertionError.class)
+  void resendKeepsTheAcknowledgmentOfASendThatTheRetentionErased() {
+    assertResendAfterTwoRestoresIsNotReceived(2);
+  }
+
+  private void assertResendAfterTwoRestoresIsNotReceived(int retentionDays) {
+    alice.getMessenger().setRetentionDays(retentionDays);
+    MemoryStorage backup = bob.storage.copy();
+    clock.advanceSeconds(HOUR_SECONDS);
+    long id = alice.send("bob", "send 20 doses");
+    meet();
+    assertThat(bob.receiveTexts()).containsExactly("send 20 doses");
+    restore(bob, backup);
+    meet();
+    meet();
+    clock.advanceSeconds(40L * HOUR_SECONDS);
+    alice.getMessenger().resendMessage(id);
+    for (int hour = 0; hour < 60; hour++) {
+      clock.advanceSeconds(HOUR_SECONDS);
+      alice.runDueTasks();
+    }
+
+    restore(bob, backup);
+    for (int hour = 0; hour < 3; hour++) {
+      clock.advanceSeconds(HOUR_SECONDS);
+      meet();
+    }
+
+    assertThat(bob.containsText("send 20 doses")).isTrue();
+    assertThat(bob.receiveTexts()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
   void acknowledgmentSurvivesRandomResendsDeletionsAndRestarts(int seed) {
