@@ -9,6 +9,7 @@
 **Fix.** Partly. In a team, the position is compared for the author's device. A packet's own ID is also compared, for a resend that was still pending.
 A further direct resend stays open: a packet has space for only one earlier ID, and the new contact's positions are unrelated to the removed one's.
 Matching only the sequence number and the text would hide a different message with the same text, and a lost message is worse than a repeated one.
+A direct message also repeats after a removal and a new invitation if the recipient deleted it on 0.3.0, or the sender deleted its first send there (`run_upgrade_resend_load.py 22 --reinvite`; no unit test).
 
 **Cost.** None.
 
