@@ -1,0 +1,70 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Contact.Membership;
+import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Which members a creator keeps if its backup predates their addition. */
+class RestoredCreatorRosterTest extends GroupFixture {
+  private final TestEndpoint ben = addContact("ben");
+
+  @Test
+  void memberThatAnswersBeforeTheCatchUpTimeoutStays() {
+    restoreCreatorWithOfflineMember(48);
+
+    assertThat(listMemberNames(alice)).containsExactly("ben");
+    assertThat(getMembership(ben)).isEqualTo(Membership.ACTIVE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "after the catch-up timeout, the creator removes each member without an entry",
+      withExceptions = AssertionError.class)
+  void memberThatAnswersAfterTheCatchUpTimeoutStays() {
+    restoreCreatorWithOfflineMember(96);
+
+    assertThat(getMembership(ben)).isEqualTo(Membership.ACTIVE);
+  }
+
+  @Test
+  void blockInTheBackupRemovesAMemberThatWasAddedAfterTheUnblock() {
+    TestEndpoint cai = addContact("cai");
+    createGroup(false, "ben");
+    long caiId = alice.getContact("cai").id();
+    alice.getMessenger().removeContact("cai");
+    MemoryStorage backup = alice.storage.copy();
+    alice.getMessenger().unblockContact(caiId);
+    exchangeAll(RECEIPT_HOURS);
+    setMembers("ben", "cai");
+    exchangeAll(2);
+    acceptGroup(cai);
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(listMemberNames(ben)).containsExactlyInAnyOrder("alice", "cai");
+
+    restore(alice, backup);
+    exchangeAll(24);
+
+    assertThat(alice.getMessenger().listBlockedContacts())
+        .extracting(Contact::id)
+        .containsExactly(caiId);
+    assertThat(listMemberNames(alice)).containsExactly("ben");
+    assertThat(listMemberNames(ben)).containsExactly("alice");
+  }
+
+  /** Ben is offline for {@code offlineHours} after his header has returned the team to alice. */
+  private void restoreCreatorWithOfflineMember(int offlineHours) {
+    MemoryStorage backup = alice.storage.copy();
+    createGroup(false, "ben");
+    restore(alice, backup);
+    for (int hour = 0; hour < 24 && alice.getMessenger().findContact("group") == null; hour++) {
+      exchangeAll(1);
+    }
+    alice.confirmContact("group");
+    exchangeAll(offlineHours, ben);
+    exchangeAll(48);
+  }
+}
