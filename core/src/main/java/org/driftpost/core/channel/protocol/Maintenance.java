@@ -128,6 +128,14 @@ public final class Maintenance implements ChannelService {
       }
       channels().save(channel);
     }
+    for (Channel removed : channels().getRemoved()) {
+      if (removed.group != null) {
+        store().commitIfStagingIsFull();
+        // A leave in the backup must not end a membership that the lost disk had accepted.
+        removed.group.members.forEach(member -> member.decided = false);
+        removed.group.save(store(), removed);
+      }
+    }
     // Last, so that a crash between the commits above repeats the restore.
     store().commitIfStagingIsFull();
     identity().finishRestore();
