@@ -13,3 +13,17 @@
 Nearly all of the fall is the cost of [K47](bugs/K47.md): a phone carries nothing out of a zone whose key it lacks. The second and third rows differ in
 `core` by that commit alone. An earlier trial of its main rule, on another seed, had cost other districts only 1.9 points.
 The quarantine of [CA27](bugs/CA27.md) cost them 2.4 points in a three-day run. Here it cannot be told from the other fixes between ef51d4d1 and 5287e0f8.
+
+## Processing time
+
+CPU milliseconds per encounter in `highlands` at scale 0.02, seed 7, `--hardware android`, on 32 idle cores: the median and range of three alternating runs of each pair.
+
+| Before | After | Change |
+|---|---|---|
+| d0eb1679: 5.9 (5.2-6.4) | 8941cac7: 10.1 (two runs; a third timed out on a contended host) | Salted offers |
+| 5287e0f8: 11.4 (10.2-12.3) | a800685a: 11.4 (11.2-12.1) | The summaries of [CA33](bugs/CA33.md), among others |
+
+The summaries were the first guess, from two replays on a shared machine, and that was wrong. In a profile at e699ecda, a quarter of the samples were in the scan that matches a salted offer.
+A repeated BLE encounter with 600,000 copies took 1.2 to 1.5 ms in 0.3.0, hardly more than with 6,000.
+
+Release 0.3.0's last comparison of replay speed, at scale 0.05 with the scenario's hardware, was 295 s (292-345) for c1cafcf and 213 s (210-225) for b8787c77.

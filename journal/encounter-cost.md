@@ -3,7 +3,7 @@
 ## Problem
 
 Release 0.2.0 scanned, hashed and sorted whole stores in every round. The goal was half its CPU on `highlands` 0.05, with delivery no lower.
-**It was missed.** An encounter with nothing new no longer follows the store's size ([figures](../docs/measurements.md#a-repeated-encounter)),
+**It was missed.** An encounter with nothing new no longer follows the store's size ([figures](cost-of-0.4.0.md#processing-time)),
 but on `highlands` 0.02 the new protocol sends 48 GB against 24, and stores 96 million envelopes against 58.
 
 ## Runs
@@ -59,5 +59,5 @@ took the share from 2.2% to 0.6%, and the total did not move (445 and 444 s).
 
 ## Result
 
-[Timed alternately](../docs/measurements.md#replay-speed) with c1cafcf, the CPU time is 1.12 times as long and the wall time 0.72 times, against goals of
+[Timed alternately](cost-of-0.4.0.md#processing-time) with c1cafcf, the CPU time is 1.12 times as long and the wall time 0.72 times, against goals of
 0.5 and 0.4. The threads are busy for 83% of the time instead of 50%, and a phone exchanges 12.3 MB a day instead of 8.8.

@@ -10,7 +10,7 @@ The contact's send chain began at 20834, so it sent in an epoch without a key un
 **Fix.** The chain also keeps the live epochs to which a correction can return the clock (`NodeClock.getIrrevocableSeconds`).
 Keeping all live epochs fixed the seed too, but adds two epochs of address tests to every update of every node.
 
-A lead that the clock record lacks, because the node was created under it, is not covered. I could not reproduce that case: the test's key update did not complete.
+A lead that the clock record lacks, because the node was created under it, is not covered. That case is open, and has no unit test. An independent test reproduced it on daemons: with a lead of 46 hours, messages waited about 15 hours.
 
 **Cost.** A node that has confirmed a lead or a downtime of over a day tests up to two more epochs of a new chain, for at most two days. Others are unchanged.
 
