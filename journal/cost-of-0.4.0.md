@@ -9,10 +9,14 @@
 | d0eb1679, with it | 46.3 | 86.1 | 11.3 | 71.3 | 9.7 |
 | ef51d4d1, before the quarantine | 46.2 | 86.0 | 11.4 | 71.1 | 9.7 |
 | 5287e0f8 | 46.5 | 86.3 | 11.5 | 71.4 | 9.9 |
+| 323a0052 | 46.3 | 86.3 | 11.2 | 71.7 | 10.0 |
 
 Nearly all of the fall is the cost of [K47](bugs/K47.md): a phone carries nothing out of a zone whose key it lacks. The second and third rows differ in
 `core` by that commit alone. An earlier trial of its main rule, on another seed, had cost other districts only 1.9 points.
 The quarantine of [CA27](bugs/CA27.md) cost them 2.4 points in a three-day run. Here it cannot be told from the other fixes between ef51d4d1 and 5287e0f8.
+
+From 74c6c8ee to e699ecda, delivery within 72 h went from 74.5 to 74.4 in `monsoon`, from 74.3 to 73.8 in `harvest`, and from 99.1 to 98.8 in `herders`.
+In `herders`, delivery to other districts within 24 h fell from 46.9 to 41.7.
 
 ## Processing time
 
