@@ -46,6 +46,6 @@ class AddressBudgetTest {
     }
 
     assertThat(hub.deliveredIds).hasSize(contactCount);
-    assertThat(hub.endpoint.addresses.rankingCount).isLessThan(contactCount / 8);
+    assertThat(hub.getInternals().getRankingCount()).isLessThan(contactCount / 8);
   }
 }

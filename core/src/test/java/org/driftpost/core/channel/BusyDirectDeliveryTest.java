@@ -15,7 +15,6 @@ import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.channel.direct.DirectExchange;
 import org.driftpost.core.channel.wire.DirectRecords;
 import org.driftpost.core.channel.wire.DirectSummary;
-import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,44 +133,17 @@ class BusyDirectDeliveryTest extends GroupFixture {
     assertThat(bob.receiveTexts()).containsExactly("hello");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void memberWithSixConnectingContactsGetsAListMessage(boolean hasSummaries) {
+  @Test
+  void memberWithSixConnectingContactsGetsAListMessage() {
     bob = addContact("bob");
     addContact("carol");
     createGroup(true, "bob", "carol");
     alice.send("group", "hello");
     addConnectingChannels(bob, 6);
 
-    runRound(hasSummaries);
+    TestEndpoint.exchangeDirectly(alice, bob);
 
     assertThat(bob.receiveTexts()).containsExactly("hello");
-  }
-
-  @Test
-  void peerWithoutSummariesIsRecognizedByItsOffer() {
-    bob = addContact("bob");
-    alice.send("bob", "to bob");
-    addPendingChannels(alice, OTHER_COUNT);
-    bob.send("alice", "to alice");
-
-    runRound(false);
-
-    assertThat(bob.receiveTexts()).containsExactly("to bob");
-  }
-
-  @Test
-  void peerWithoutSummariesGetsThreeOffers() {
-    bob = addContact("bob");
-    addPendingChannels(alice, 20);
-    for (int round = 0; round < 5; round++) {
-      alice.send("bob", "hello");
-      addPendingChannels(alice, 3);
-
-      runRound(false);
-
-      assertThat(bob.receiveTexts()).containsExactly("hello");
-    }
   }
 
   @Test
@@ -184,10 +156,10 @@ class BusyDirectDeliveryTest extends GroupFixture {
         alice.endpoint.startDirectExchange(new byte[1], new byte[2], alice.getLink());
     DirectExchange receiver =
         bob.endpoint.startDirectExchange(new byte[2], new byte[1], bob.getLink());
-    transferSlot(sender, receiver, true);
+    transferSlot(sender, receiver);
 
     alice.getMessenger().removeContact("bob");
-    finishRound(receiver, sender, true);
+    finishRound(receiver, sender);
 
     assertThat(bob.deliveredIds).isEmpty();
   }
@@ -294,38 +266,20 @@ class BusyDirectDeliveryTest extends GroupFixture {
     IntStream.range(0, roundCount).forEach(round -> TestEndpoint.exchangeDirectly(alice, bob));
   }
 
-  /** Runs a fast round. Release 0.3.0 neither sends nor reads summaries. */
-  private void runRound(boolean hasSummaries) {
-    DirectExchange first =
-        alice.endpoint.startDirectExchange(new byte[1], new byte[2], alice.getLink());
-    DirectExchange second =
-        bob.endpoint.startDirectExchange(new byte[2], new byte[1], bob.getLink());
-    finishRound(first, second, hasSummaries);
-  }
-
-  private static void finishRound(
-      DirectExchange first, DirectExchange second, boolean hasSummaries) {
+  private static void finishRound(DirectExchange first, DirectExchange second) {
     for (boolean isActive = true; isActive; ) {
-      isActive = transferSlot(first, second, hasSummaries);
-      isActive |= transferSlot(second, first, hasSummaries);
+      isActive = transferSlot(first, second);
+      isActive |= transferSlot(second, first);
     }
   }
 
   /** Returns false if {@code sender} has no slot. */
-  private static boolean transferSlot(
-      DirectExchange sender, DirectExchange receiver, boolean hasSummaries) {
+  private static boolean transferSlot(DirectExchange sender, DirectExchange receiver) {
     byte[] slot = sender.pollRecord();
     if (slot == null) {
       return false;
     }
-    ByteBuffer output = ByteBuffer.allocate(slot.length);
-    for (ByteBuffer record : splitRecords(slot)) {
-      if (hasSummaries || record.get(0) != DirectRecords.SUMMARY) {
-        output.putShort((short) record.remaining()).put(record);
-      }
-    }
-    byte[] filtered = Fields.toArray(output);
-    receiver.handleRecord(filtered, 0, filtered.length);
+    receiver.handleRecord(slot, 0, slot.length);
     return true;
   }
 

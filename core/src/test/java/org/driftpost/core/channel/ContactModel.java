@@ -13,8 +13,6 @@ import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Conversation;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
-import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 
@@ -50,13 +48,7 @@ final class ContactModel {
 
   /** Returns the hash of the device that gets the contact's private messages, or 0. */
   long findConfirmedDevice(long contactId) {
-    Channel channel = endpoint.endpoint.channels.findContact(contactId);
-    return channel == null
-            || channel.session.peerStaticKey == null
-            || channel.isIntroduced()
-            || channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)
-        ? 0
-        : channel.getDeviceHash();
+    return endpoint.getInternals().findConfirmedDevice(contactId);
   }
 
   List<Contact> listContactsOf(ContactModel peer) {

@@ -51,7 +51,7 @@ public final class DirectFuzzTarget implements FuzzTarget {
       FuzzedEndpoint node = new FuzzedEndpoint(new MemoryStorage(), new SettableClock(), side);
       node.messenger.importChannel("peer", new byte[32], side == 0, 0);
       node.messenger.send("peer", new byte[20], 3600, null);
-      SendChain chain = node.endpoint.channels.find("peer").session.sendChain;
+      SendChain chain = new EndpointInternals(node.endpoint).getSession("peer").sendChain;
       byte[] epochKey = chain.keys.deriveEpochKey(chain.getEpoch(node.nodeClock.getNowSeconds()));
       keys.add(DirectRecords.deriveKey(epochKey, SALT, SALT));
       sides.add(node.endpoint.startDirectExchange(SALT, SALT, TestEndpoint.createLink(20_000)));

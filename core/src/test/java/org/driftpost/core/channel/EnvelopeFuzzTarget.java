@@ -141,8 +141,6 @@ public final class EnvelopeFuzzTarget implements FuzzTarget {
   }
 
   private static List<ReceiveChain> listChains(FuzzedEndpoint endpoint) {
-    return endpoint.endpoint.channels.getAll().stream()
-        .flatMap(channel -> channel.session.receiveChains.stream())
-        .toList();
+    return new EndpointInternals(endpoint.endpoint).listReceiveChains();
   }
 }

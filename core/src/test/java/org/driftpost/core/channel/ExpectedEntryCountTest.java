@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -62,8 +61,7 @@ class ExpectedEntryCountTest extends GroupFixture {
     List<byte[]> envelopes = new ArrayList<>(alice.takeEnvelopes());
     cai.fetch(envelopes);
     ben.fetch(List.of());
-    envelopes.removeIf(
-        envelope -> ben.endpoint.addresses.find(Envelope.getAddress(envelope, 0)) == null);
+    envelopes.removeIf(envelope -> !ben.getInternals().isRecipientOf(envelope));
     // Ben gets the invitation and the entries of alice and ben, but not those of cai and dawa.
     envelopes.subList(2, 4).clear();
     ben.fetch(envelopes);

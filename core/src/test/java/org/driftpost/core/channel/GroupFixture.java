@@ -2,17 +2,12 @@ package org.driftpost.core.channel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.Packet;
-import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.testing.MemoryStorage;
 
@@ -103,28 +98,10 @@ abstract class GroupFixture extends EndpointPairFixture {
     clock.advanceSeconds(HOUR_SECONDS);
   }
 
-  /** Returns the envelope for {@code recipient} as release 0.3.0 seals it. */
-  static byte[] removeMergeTag(TestEndpoint recipient, byte[] envelope) {
-    return rewritePacket(recipient, envelope, packet -> packet.mergesContacts = false);
-  }
-
   /** Returns the envelope sealed again after {@code editor}, if it is for {@code recipient}. */
   static byte[] rewritePacket(TestEndpoint recipient, byte[] envelope, Consumer<Packet> editor) {
     recipient.fetch(List.of());
-    AddressTable.Match match = recipient.endpoint.addresses.find(Envelope.getAddress(envelope, 0));
-    if (match == null) {
-      return envelope;
-    }
-    byte[] key = KeyChain.deriveEnvelopeKey(match.window().deriveEpochKey());
-    byte[] header = Arrays.copyOf(envelope, Envelope.HEADER_BYTES);
-    byte[] plaintext =
-        Siv.open(key, header, Arrays.copyOfRange(envelope, header.length, envelope.length));
-    long expirySeconds = Envelope.getExpirySeconds(envelope, 0);
-    Packet packet = Packet.decode(ByteBuffer.wrap(plaintext), expirySeconds);
-    editor.accept(packet);
-    ByteBuffer output = ByteBuffer.allocate(plaintext.length);
-    packet.encode(output, expirySeconds);
-    return org.bouncycastle.util.Arrays.concatenate(header, Siv.seal(key, header, output.array()));
+    return recipient.getInternals().rewritePacket(envelope, editor);
   }
 
   static Contact.Membership getMembership(TestEndpoint endpoint) {

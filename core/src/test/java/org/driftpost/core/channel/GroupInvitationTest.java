@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Random;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.envelope.Envelope;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -115,9 +114,7 @@ class GroupInvitationTest extends GroupFixture {
 
   private static List<byte[]> listEnvelopesFor(TestEndpoint recipient, List<byte[]> envelopes) {
     recipient.fetch(List.of());
-    return envelopes.stream()
-        .filter(each -> recipient.endpoint.addresses.find(Envelope.getAddress(each, 0)) != null)
-        .toList();
+    return envelopes.stream().filter(each -> recipient.getInternals().isRecipientOf(each)).toList();
   }
 
   @Test

@@ -155,7 +155,7 @@ class GroupTest extends EndpointPairFixture {
     createList(4);
     alice.send("list", "genuine");
     byte[] genuine = alice.takeEnvelopes().get(0);
-    KeyChain keys = members.get(0).endpoint.channels.get("list").session.receiveChains.get(0).keys;
+    KeyChain keys = members.get(0).getInternals().getListKeys("list");
     byte[] key =
         KeyChain.deriveEnvelopeKey(
             keys.deriveEpochKey(Epochs.getEpoch(clock.getWallMillis() / 1000)));

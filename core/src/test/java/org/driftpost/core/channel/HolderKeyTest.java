@@ -118,7 +118,7 @@ class HolderKeyTest extends GroupFixture {
     restore(alice, backup);
     addContact("cai");
     long caiId = alice.getContact("cai").id();
-    byte[] caiKey = alice.endpoint.channels.get("cai").session.peerStaticKey;
+    byte[] caiKey = alice.getInternals().getSession("cai").peerStaticKey;
 
     alice.fetch(
         takeStatements(ben, packet -> System.arraycopy(caiKey, 0, packet.body, 0, caiKey.length)));

@@ -15,7 +15,7 @@ class ListAbsenceTest extends GroupFixture {
     addContact("dana");
     createGroup(true, "bob", "carol", "dana");
     // Bob's delay is so long that no copy for an overdue receipt could arrive in time.
-    alice.endpoint.channels.get("bob").delaySeconds = DAY_SECONDS;
+    alice.getInternals().setDelaySeconds("bob", DAY_SECONDS);
     setMembers("bob", "carol");
     alice.send("group", "first");
     exchangeAll(60, bob);

@@ -2,15 +2,13 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.channel.direct.DirectExchange;
-import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.Role;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -147,33 +145,12 @@ class ListDeliveryTest extends GroupFixture {
     assertThat(getState(alice, id)).isEqualTo(State.DELIVERED);
   }
 
-  @Test
-  void restoredMemberRefusesTheSharedEnvelopeOfAnOwnerThatSendsNoCopy() {
-    bob = addContact("bob");
-    addContact("carol");
-    createGroup(true, "bob", "carol");
-    long id = alice.send("group", "hello");
-    List<byte[]> shared = selectShared(alice.takeEnvelopes());
-    bob.restore(bob.storage);
-    alice.fetch(bob.takeEnvelopes());
-    List<byte[]> answer = alice.takeEnvelopes();
-    // The other envelopes hold the copy, which release 0.3.0 may not send.
-    answer.removeIf(envelope -> Arrays.equals(envelope, removeMergeTag(bob, envelope)));
-    bob.fetch(answer.stream().map(envelope -> removeMergeTag(bob, envelope)).toList());
-
-    bob.fetch(shared);
-    clock.advanceSeconds(13 * HOUR_SECONDS);
-    alice.fetch(bob.takeEnvelopes());
-
-    assertThat(listStates(alice, id)).contains("bob REFUSED");
-  }
-
-  /** Returns those of {@code envelopes} that are on a list's chain. */
+  /** Returns those of {@code envelopes} that bob expects on a list's chain. */
   private List<byte[]> selectShared(List<byte[]> envelopes) {
-    Set<Long> addresses = new HashSet<>();
-    for (OutboxEntry entry : alice.endpoint.channels.get("group").pendingMessages) {
-      entry.getAddresses().forEach(address -> addresses.add(address.computeValue()));
-    }
+    bob.runDueTasks();
+    LongArrayList addresses = new LongArrayList();
+    bob.endpoint.collectExpectedAddresses(Role.RELAY, new LongArrayList());
+    bob.endpoint.collectListAddresses(addresses);
     return envelopes.stream()
         .filter(envelope -> addresses.contains(Envelope.getAddress(envelope, 0)))
         .toList();

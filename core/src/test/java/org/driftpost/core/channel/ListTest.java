@@ -12,8 +12,6 @@ import java.util.Set;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,7 +108,9 @@ class ListTest extends GroupFixture {
     assertThat(describeInbox(ben)).containsExactly("alice: direct");
     Set<Long> keyedIds = new HashSet<>();
     for (int round = 0; round < 4; round++) {
-      acknowledgeNotices(keyedIds);
+      keyedIds.addAll(alice.getInternals().acknowledgeGroupNotices(alice.store::commit));
+      clock.advanceSeconds(HOUR_SECONDS);
+      alice.takeEnvelopes();
     }
     assertThat(keyedIds).hasSize(4000);
   }
@@ -334,20 +334,5 @@ class ListTest extends GroupFixture {
     setMembers("ben");
     ben.fetch(alice.takeEnvelopes());
     assertThat(listMemberNames(ben)).containsExactly("alice");
-  }
-
-  /** Gives each pending notice the vaccine of its envelope, and adds its recipient to the set. */
-  private void acknowledgeNotices(Set<Long> recipientIds) {
-    for (Channel contact : alice.endpoint.channels.getAll()) {
-      for (OutboxEntry entry : List.copyOf(contact.pendingMessages)) {
-        if (entry.transmission != null && entry.transmission.groupLink != null) {
-          recipientIds.add(contact.id);
-          alice.endpoint.handleVaccine(entry.transmission.addresses.get(0).computeValue());
-          alice.store.commit();
-        }
-      }
-    }
-    clock.advanceSeconds(HOUR_SECONDS);
-    alice.takeEnvelopes();
   }
 }

@@ -1,14 +1,12 @@
 package org.driftpost.core.channel;
 
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.Messenger;
-import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.OutboxEntry;
-import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.testing.SettableClock;
@@ -30,6 +28,7 @@ final class MessengerBenchmark {
     SettableClock clock = new SettableClock();
     NetworkFile network = TestEndpoint.createNetworkBuilder().build();
     TestEndpoint owner = new TestEndpoint(clock, network, 1, 128_000_000);
+    List<byte[]> envelopes = new ArrayList<>();
     for (int index = 0; index < contactCount; index++) {
       TestEndpoint contact = new TestEndpoint(clock, network, 2 + index, 200_000);
       TestEndpoint.importChannel(owner, "owner", contact, "contact " + index);
@@ -39,7 +38,10 @@ final class MessengerBenchmark {
               () ->
                   IntStream.range(0, messagesPerContact)
                       .forEach(number -> contact.send("owner", "x".repeat(100))));
-      owner.getMessenger().runBatch(() -> receiveAll(owner, contact));
+      envelopes.addAll(contact.takeEnvelopes());
+    }
+    for (byte[] envelope : envelopes) {
+      owner.carry(List.of(envelope));
     }
     Messenger messenger = owner.getMessenger();
     long contactId = owner.getContact("contact 0").id();
@@ -68,16 +70,6 @@ final class MessengerBenchmark {
         measureMillis(() -> messenger.listConversations(revision)),
         measureMillis(() -> messenger.listConversation(contactId, null, false, 50)),
         measureMillis(messenger::getUnreadCount));
-  }
-
-  /** Stores the contact's messages without the address ranking, which each new contact outdates. */
-  private static void receiveAll(TestEndpoint owner, TestEndpoint contact) {
-    List<Channel> channels = owner.endpoint.channels.getAll();
-    ReceiveChain chain = channels.get(channels.size() - 1).session.receiveChains.get(1);
-    for (OutboxEntry entry : contact.endpoint.channels.get("owner").pendingMessages) {
-      owner.endpoint.receiver.applyPacket(
-          chain, contact.endpoint.packets.createMessage(entry, new byte[100]));
-    }
   }
 
   /** Returns the median thread CPU time. */

@@ -64,7 +64,7 @@ class ReceiptTest extends GroupFixture {
     clock.advanceSeconds(RECEIPT_HOURS * HOUR_SECONDS);
     assertThat(bob.takeEnvelopes()).as("the receipt for the former home").hasSize(1);
     // With this delay, no copy for an overdue receipt could arrive in time.
-    alice.endpoint.channels.get("bob").delaySeconds = DAY_SECONDS;
+    alice.getInternals().setDelaySeconds("bob", DAY_SECONDS);
     if (isSecondZoneFirst) {
       alice.tripZone = 2;
       bob.fetch(alice.takeEnvelopes());

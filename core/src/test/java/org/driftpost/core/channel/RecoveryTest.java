@@ -258,7 +258,7 @@ class RecoveryTest extends EndpointPairFixture {
     assertThat(original.fetch(alice.takeEnvelopes())).isZero();
 
     // The original has missed its notice, and its own reset must not take the channel back.
-    original.endpoint.channels.get("alice").session.enter(Session.State.STALE);
+    original.getInternals().getSession("alice").enter(Session.State.STALE);
     original.endpoint.resealPending();
     TestEndpoint.exchangeEnvelopes(alice, original, 2);
     assertThat(original.getContact("alice").problem()).isEqualTo(Contact.Problem.SUPERSEDED);

@@ -15,12 +15,11 @@ class RefusalTest extends GroupFixture {
     restore(bob, bob.storage);
     exchangeAll(MAX_ROUND_TRIPS - 1);
     // With this delay, no copy for an overdue receipt could arrive in time.
-    alice.endpoint.channels.get("bob").delaySeconds = 2 * DAY_SECONDS;
+    alice.getInternals().setDelaySeconds("bob", 2 * DAY_SECONDS);
     clock.advanceSeconds(RECEIPT_HOURS * HOUR_SECONDS);
-    bob.takeEnvelopes();
+    assertThat(bob.takeEnvelopes()).as("the refusal").isNotEmpty();
     inFlight.clear();
     assertThat(alice.getOutboxStates()).containsExactly(State.SENT);
-    assertThat(bob.endpoint.channels.get("alice").pendingRefusals).isEmpty();
   }
 
   @Test

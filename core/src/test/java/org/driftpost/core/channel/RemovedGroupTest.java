@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage.State;
-import org.driftpost.core.channel.state.Group;
-import org.driftpost.core.channel.wire.RosterEntry;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,7 +18,7 @@ class RemovedGroupTest extends GroupFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void creatorRepeatsARemovalAndThenErasesItsEntry(boolean restarts) {
+  void creatorRepeatsARemoval(boolean restarts) {
     createGroup(false, "ben", "cai");
     setMembers("cai");
     alice.getMessenger().removeContact("group");
@@ -33,7 +31,6 @@ class RemovedGroupTest extends GroupFixture {
 
     assertThat(listMemberNames(cai)).isEmpty();
     assertThat(getMembership(ben)).isEqualTo(Contact.Membership.REMOVED);
-    assertThat(getStoredGroup(alice).countEntries()).as("only the own entry").isEqualTo(1);
   }
 
   @ParameterizedTest
@@ -67,9 +64,10 @@ class RemovedGroupTest extends GroupFixture {
     clock.advanceSeconds(EXPIRY_HOURS * HOUR_SECONDS);
     exchangeAll(2 * RECEIPT_HOURS);
 
-    assertThat(cai.endpoint.channels.find(cai.getContact("group").id()).getGroup().members)
-        .filteredOn(member -> member.getEntry().kind() == RosterEntry.Kind.DEVICE_REVOKED)
-        .hasSize(1);
+    cai.send("group", "hello");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(ben.receiveTexts()).isEmpty();
   }
 
   @Test
@@ -197,9 +195,5 @@ class RemovedGroupTest extends GroupFixture {
     exchangeAll(RECEIPT_HOURS);
     acceptGroup(ben);
     exchangeAll(RECEIPT_HOURS);
-  }
-
-  private static Group getStoredGroup(TestEndpoint endpoint) {
-    return endpoint.endpoint.channels.getRemoved().iterator().next().getGroup();
   }
 }

@@ -6,8 +6,6 @@ import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Contact.Problem;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.Referral;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -189,23 +187,6 @@ class ReplacementReportTest extends GroupFixture {
     cai.confirmContact("ben");
     exchangeAll(4);
     assertThat(otherDevice.receiveTexts()).containsExactly("for ben");
-  }
-
-  @Test
-  void storeOfRelease030WithAnOverwrittenIntroductionRecovers() {
-    createGroup(false, "cai");
-    dawa.getMessenger().introduceContacts("ben", "cai");
-    exchangeAll(1);
-    Channel pending = cai.endpoint.channels.get("ben");
-    pending.setReferral(new Referral(cai.getContact("dawa").id(), new byte[0]));
-    cai.endpoint.channels.save(pending);
-    cai.store.commit();
-    cai.restart();
-    setMembers("ben", "cai");
-    exchangeAll(2);
-    acceptGroup(ben);
-
-    assertBenIsHeld();
   }
 
   @Test

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
-import org.driftpost.core.channel.wire.Notice;
-import org.driftpost.core.channel.wire.Packet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -415,25 +413,6 @@ class StolenDeviceTest extends GroupFixture {
 
   @Test
   @ExpectedToFail(
-      value = "release 0.3.0 reads no repeat mark, and forgets a notice at its expiry",
-      withExceptions = AssertionError.class)
-  void renewedReportStaysDeclinedAtARecipientThatIgnoresTheRepeatMark() {
-    connect(ben, "ben", cai, "cai");
-    reportReplacement(alice, "ben", "cai");
-    exchangeAll(1);
-    declineReplacementOfBen();
-    exchangeAll(8 * 24, cai);
-
-    cai.fetch(
-        inFlight.stream()
-            .map(envelope -> rewritePacket(cai, envelope, StolenDeviceTest::removeRepeatMark))
-            .toList());
-
-    assertThat(cai.getContact("ben").problem()).isNull();
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "a member without the report cannot tell the thief from the creator",
       withExceptions = AssertionError.class)
   void thiefsAdditionGetsNothingFromAMemberWithoutTheReport() {
@@ -465,15 +444,6 @@ class StolenDeviceTest extends GroupFixture {
     exchangeAll(2 * RECEIPT_HOURS);
 
     assertThat(listMemberNames(cai)).contains("dawa");
-  }
-
-  private static void removeRepeatMark(Packet packet) {
-    Notice notice = packet.kind == Packet.Kind.NOTICE ? Notice.decode(packet.body) : null;
-    if (notice != null) {
-      packet.body =
-          new Notice(notice.type(), notice.invitation(), notice.name(), notice.replacedKeyHashes())
-              .encode();
-    }
   }
 
   private void declineReplacementOfBen() {

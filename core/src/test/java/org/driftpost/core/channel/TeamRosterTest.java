@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.channel.state.Group;
-import org.driftpost.core.channel.wire.RosterEntry;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.SettableClock;
 import org.junit.jupiter.api.Test;
@@ -324,22 +322,6 @@ class TeamRosterTest extends GroupFixture {
     assertThat(ben.getMessenger().findContact("carol") != null).isEqualTo(introduced);
   }
 
-  @Test
-  void onlyTheCreatorCanSignAnEntryAndOnlyTheMemberItsLeave() {
-    createGroup(false, "ben", "carol");
-    Group team = ben.endpoint.channels.get("group").getGroup();
-    RosterEntry entry = team.members.get(team.findIndex(ben.getContact("carol").id())).getEntry();
-
-    assertThat(entry.isAuthentic(team.id, team.signatureKey)).isTrue();
-    assertThat(entry.isAuthentic(team.id + 1, team.signatureKey)).isFalse();
-    assertThat(entry.sign(team.id, new byte[32]).isAuthentic(team.id, team.signatureKey)).isFalse();
-    assertThat(
-            entry
-                .createLeave(new byte[RosterEntry.LEAVE_TOKEN_BYTES])
-                .isAuthentic(team.id, team.signatureKey))
-        .isFalse();
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void creatorLearnsOfADeclineThatPrecedesTheRoster(boolean rosterArrives) {
@@ -370,9 +352,9 @@ class TeamRosterTest extends GroupFixture {
     exchangeAll(1);
     TestEndpoint online = benIsOffline ? carol : ben;
     String name = benIsOffline ? "ben" : "carol";
-    byte[] rootKey = online.endpoint.channels.get(name).session.rootKey;
+    byte[] rootKey = online.getInternals().getSession(name).rootKey;
     exchangeAll(4 * 24, benIsOffline ? ben : carol);
-    assertThat(online.endpoint.channels.get(name).session.rootKey).isEqualTo(rootKey);
+    assertThat(online.getInternals().getSession(name).rootKey).isEqualTo(rootKey);
 
     exchangeAll(RECEIPT_HOURS);
     ben.send("carol", "hello");

@@ -159,6 +159,10 @@ final class TestEndpoint implements Carrier, NodeListener {
     return endpoint.getMessenger();
   }
 
+  EndpointInternals getInternals() {
+    return new EndpointInternals(endpoint);
+  }
+
   long send(String name, String text) {
     return getMessenger().send(name, text.getBytes(UTF_8), TTL_SECONDS, null);
   }

@@ -25,11 +25,11 @@ class ZoneDigestTest extends EndpointPairFixture {
     clock.advanceSeconds(RECEIPT_HOURS * HOUR_SECONDS);
     assertThat(bob.takeEnvelopes()).as("the lost update").isNotEmpty();
     bob.carry(alice.takeEnvelopes());
-    assertThat(bob.endpoint.channels.get("alice").zones.isUpdatePending()).isTrue();
+    assertThat(bob.getInternals().getZones("alice").isUpdatePending()).isTrue();
 
     exchangeEnvelopes(4 * 24);
 
-    assertThat(bob.endpoint.channels.get("alice").zones.isUpdatePending()).isFalse();
+    assertThat(bob.getInternals().getZones("alice").isUpdatePending()).isFalse();
     assertChannelWorks();
   }
 
@@ -55,11 +55,11 @@ class ZoneDigestTest extends EndpointPairFixture {
     assertThat(bob.takeEnvelopes()).as("the lost update").isNotEmpty();
     bob.restart();
     bob.carry(alice.takeEnvelopes());
-    assertThat(bob.endpoint.channels.get("alice").zones.isUpdatePending()).isTrue();
+    assertThat(bob.getInternals().getZones("alice").isUpdatePending()).isTrue();
 
     exchangeEnvelopes(4 * 24);
 
-    assertThat(bob.endpoint.channels.get("alice").zones.isUpdatePending()).isFalse();
+    assertThat(bob.getInternals().getZones("alice").isUpdatePending()).isFalse();
     assertChannelWorks();
   }
 }
