@@ -1,4 +1,4 @@
-# SE37: the simulator forbids a first send that had left, because its resend is queued (open)
+# SE37: the simulator forbids a first send that had left, because its resend is queued
 
 **Found by.** The fault simulator, seed 5068897.
 
@@ -6,8 +6,6 @@
 
 **Cause.** The check is wrong. A carrier took the first send before the replacement of that phone, and the phone showed that send's ID. The resend was still queued at the replacement, and its copy was withdrawn. `Owners.cutOff` reads only the state of the latest send, and forbids the text.
 
-**Fix.** None yet. A check as strict must forbid message IDs: those of the queued send and of all later ones. Skipping resent messages would hide a resend that reaches the phone.
+**Fix.** The check forbids message IDs: those of the queued send and of all later ones. Skipping resent messages would have hidden a resend that reaches the phone.
 
-**Cost.** A rare false violation.
-
-**Test.** The seed.
+**Test.** `ExclusionCheckTest.replacementForbidsAQueuedResendButNotTheSendThatHadLeft`.

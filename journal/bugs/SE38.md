@@ -1,4 +1,4 @@
-# SE38: the simulator expects an introduction to connect a blocked contact's new phone (open)
+# SE38: the simulator expects an introduction to connect a blocked contact's new phone
 
 **Found by.** The fault simulator, seed 5010556.
 
@@ -6,8 +6,6 @@
 
 **Cause.** The check is wrong. Ben had blocked Cai, and a block extends to the phone that a team or an introducer names as the replacement. `Owners.introduce` asks `Phone.mayConnect`, which knows only blocked devices, and not `blockedOwners`.
 
-**Fix.** None yet. A check as strict must require that such a pair stays unconnected.
+**Fix.** An introduction is expected to connect only workers that block none of each other's phones. The check now also requires that such a pair stays unconnected.
 
-**Cost.** A rare false violation.
-
-**Test.** The seed. `BlockTest.noTeamIntroductionOrNewDeviceBringsARemovedContactBack` covers the node's behavior.
+**Test.** `ExclusionCheckTest.introductionMustNotConnectTheNextDeviceOfABlockedContact`. `BlockTest.noTeamIntroductionOrNewDeviceBringsARemovedContactBack` covers the node's behavior.

@@ -1,4 +1,4 @@
-# SE39: the simulator expects a member whose block the creator's restore has brought back (open)
+# SE39: the simulator expects a member whose block the creator's restore has brought back
 
 **Found by.** The fault simulator, seed 5021766.
 
@@ -6,8 +6,6 @@
 
 **Cause.** The check is wrong. The creator blocked Cai, made a backup, unblocked and added Cai, and restored the backup. A backup has the blocks of its time, and a creator removes a blocked contact from its teams. `Owners.restore` brings the block back, but still expects the addition, which Ben has witnessed.
 
-**Fix.** None yet. A check as strict must expect the removal in each group of that creator.
+**Fix.** A restore expects the removal of each member that the backup blocks, in each group of that creator. An unblock before the rosters converge may precede the signing, and then either roster is right.
 
-**Cost.** A rare false violation.
-
-**Test.** The seed. `RestoredCreatorRosterTest.blockInTheBackupRemovesAMemberThatWasAddedAfterTheUnblock` covers the node's behavior.
+**Test.** `ExclusionCheckTest.restoredBlockEndsTheExpectedMembership`. `RestoredCreatorRosterTest.blockInTheBackupRemovesAMemberThatWasAddedAfterTheUnblock` covers the node's behavior.

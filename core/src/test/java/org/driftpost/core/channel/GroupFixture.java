@@ -89,6 +89,20 @@ abstract class GroupFixture extends EndpointPairFixture {
     }
   }
 
+  /** Runs three direct exchanges, a second apart, between each two endpoints that are online. */
+  void meetAll(TestEndpoint... offline) {
+    List<TestEndpoint> online = new ArrayList<>(endpoints);
+    online.removeAll(List.of(offline));
+    for (int round = 0; round < 3; round++) {
+      clock.advanceSeconds(1);
+      for (int index = 0; index < online.size(); index++) {
+        for (TestEndpoint other : online.subList(0, index)) {
+          TestEndpoint.exchangeDirectly(other, online.get(index));
+        }
+      }
+    }
+  }
+
   /**
    * Restores a backup an hour later, and passes the time in which any message may be a duplicate.
    */

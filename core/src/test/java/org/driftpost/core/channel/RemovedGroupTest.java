@@ -1,9 +1,11 @@
 package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.model.RefusedException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,6 +101,39 @@ class RemovedGroupTest extends GroupFixture {
       withExceptions = AssertionError.class)
   void messageWrittenDuringABlockExcludesThatMemberAfterARejoinAndARestart() {
     assertRejoinExcludesBlockedMember(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "GR144: removing the team erases an addition that the others lack",
+      withExceptions = AssertionError.class)
+  void memberAddedJustBeforeTheRemovalOfTheTeamGetsItsMessages() {
+    TestEndpoint eve = addContact("eve");
+    createGroup(false, "ben", "cai");
+    setMembers("ben", "cai", "eve");
+    meetAll(ben, cai);
+    acceptGroup(eve);
+    alice.getMessenger().removeContact("group");
+    clock.advanceSeconds(74 * HOUR_SECONDS);
+    exchangeAll(4 * RECEIPT_HOURS);
+
+    long id = ben.send("group", "hello");
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(listStates(ben, id)).containsExactlyInAnyOrder("cai DELIVERED", "eve DELIVERED");
+    assertThat(eve.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void lastMemberSeesThatAllOthersHaveLeft() {
+    createGroup(false, "ben", "cai");
+    alice.getMessenger().removeContact("group");
+    cai.getMessenger().leaveGroup(cai.getContact("group").id());
+
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(listMemberNames(ben)).isEmpty();
+    assertThatThrownBy(() -> ben.send("group", "hello")).isInstanceOf(RefusedException.class);
   }
 
   private void assertRejoinExcludesBlockedMember(boolean restarts) {

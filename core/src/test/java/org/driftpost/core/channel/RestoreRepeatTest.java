@@ -434,6 +434,89 @@ class RestoreRepeatTest extends GroupFixture {
     assertThat(describeConversation(bob, "group")).containsExactly("ahead", "lost", "new");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "SE40: a restored node refuses a message that is dated ahead of its clock",
+      withExceptions = AssertionError.class)
+  void messageWrittenAfterTheRestoreIsShownDespiteASlowClock() {
+    bob.restore(bob.storage);
+    long slowMillis = clock.getWallMillis() + HOUR_SECONDS * 1000L;
+    clock.setWallMillis(slowMillis + 3 * HOUR_SECONDS * 1000L);
+    long id = alice.send("bob", "new");
+    inFlight.addAll(alice.takeEnvelopes());
+    clock.setWallMillis(slowMillis);
+    bob.fetch(inFlight);
+
+    exchangeAll(RECEIPT_HOURS + 3);
+
+    assertThat(describeConversation(bob, "alice")).containsExactly("new");
+    assertThat(getState(alice, id)).isEqualTo(State.DELIVERED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K23: the backup predates the cancellation, which never left",
+      withExceptions = AssertionError.class)
+  void messageThatWasCancelledAfterTheBackupIsNotSentByItself() {
+    long id = alice.send("bob", "cancelled");
+    MemoryStorage backup = alice.storage.copy();
+    alice.getMessenger().cancelMessage(id);
+
+    restore(alice, backup);
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(describeInbox(bob)).isEmpty();
+    alice.getMessenger().resendMessage(id);
+    exchangeAll(2);
+    assertThat(describeConversation(bob, "alice")).containsExactly("cancelled");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "PG43: a restore moves the positions of a team's later messages ahead",
+      withExceptions = AssertionError.class)
+  void newMembersMessageFollowsThoseWrittenAfterARestore() {
+    TestEndpoint cai = addContact("cai");
+    createGroup(false, "bob");
+    bob.restore(bob.storage);
+    meetAll();
+    bob.send("group", "restored");
+    meetAll();
+    alice.send("group", "reply");
+    meetAll();
+    setMembers("bob", "cai");
+    meetAll();
+    acceptGroup(cai);
+    meetAll();
+    clock.advanceSeconds(60);
+
+    cai.send("group", "newest");
+    meetAll();
+
+    assertThat(describeConversation(alice, "group")).containsExactly("restored", "reply", "newest");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the retention counts only the time that uptime has confirmed",
+      withExceptions = AssertionError.class)
+  void restoredBackupListsNothingPastItsRetentionOnceTheDateIsConfirmed() {
+    bob.getMessenger().setRetentionDays(1);
+    alice.send("bob", "received");
+    bob.send("alice", "sent");
+    meetAll();
+    MemoryStorage backup = bob.storage.copy();
+    clock.setWallMillis(clock.getWallMillis() + 40L * DAY_SECONDS * 1000);
+    bob.restore(backup);
+
+    bob.nodeClock.confirmWallClock();
+    bob.runDueTasks();
+
+    assertThat(describeInbox(bob)).isEmpty();
+    assertThat(bob.getOutboxStates()).isEmpty();
+    assertThat(describeConversation(bob, "alice")).isEmpty();
+  }
+
   /** Returns the cursor after the page, which must hold only {@code text}. */
   private long deliverAndPage(String text, long cursor) {
     for (int count = 0; count < 3; count++) {

@@ -37,6 +37,11 @@ final class ConvergenceChecker {
           addPending("contact", "%s has no channel to %s", phone, peer);
         }
       }
+      for (Phone successor : phone.blockedSuccessors) {
+        if (phone.isEstablished(successor)) {
+          addPending("block", "%s has a channel to %s, whose owner it blocks", phone, successor);
+        }
+      }
     }
     groups.forEach(this::checkRosters);
     posts.forEach(post -> checkDelivery(post, post.index >= firstProbeIndex));
@@ -99,6 +104,7 @@ final class ConvergenceChecker {
             Statistic.EXEMPT_REPLACEMENT_UNKNOWN_TO_THE_CREATOR);
         entry.pendingAuthors.clear();
         entry.additionPending = false;
+        entry.removalAwaitsCatchUp = false;
 
         if (entry.member == roster.contains(entry.owner)
             && !members.isEmpty()
@@ -146,7 +152,7 @@ final class ConvergenceChecker {
       Set<String> actual = accepted ? member.getRoster(group) : Set.of();
       // A member need not list a device to which it may have no channel.
       List<String> reachable =
-          members.stream().filter(member::mayConnectInGroup).map(other -> other.owner).toList();
+          members.stream().filter(member::mayConnectIndirectly).map(other -> other.owner).toList();
       expected.removeIf(owner -> !actual.contains(owner) && !reachable.contains(owner));
       if (!expected.equals(actual)) {
         addPending("roster", "%s has %s at %s; expected %s", group, actual, member, expected);
@@ -205,7 +211,7 @@ final class ConvergenceChecker {
     List<Phone> members = listMembers(post.group);
     return members.contains(author)
         && members.stream()
-            .anyMatch(member -> member.owner.equals(owner) && author.mayConnectInGroup(member));
+            .anyMatch(member -> member.owner.equals(owner) && author.mayConnectIndirectly(member));
   }
 
   /** A member must not be told that a cancelled message, or one that it has, is missing. */

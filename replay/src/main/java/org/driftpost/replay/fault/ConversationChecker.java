@@ -5,7 +5,7 @@ import static org.driftpost.replay.fault.Violation.failIf;
 
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,8 +28,8 @@ record ConversationChecker(
   }
 
   /** Returns the inbox, after checking the conversation, the author and the order of each entry. */
-  Set<Post> readInbox(Phone phone) {
-    Set<Post> inbox = new LinkedHashSet<>();
+  Map<Post, ReceivedMessage> readInbox(Phone phone) {
+    Map<Post, ReceivedMessage> inbox = new LinkedHashMap<>();
     Map<List<Object>, Post> latestPosts = new HashMap<>();
     for (ReceivedMessage message : phone.getMessenger().listInbox(null, Integer.MAX_VALUE)) {
       Post post = postsByText.get(new String(message.text(), UTF_8));
@@ -43,7 +43,7 @@ record ConversationChecker(
               && (post.group != null || post.target.equals(phone.owner)))) {
         throw new Violation("conversation", "%s shows %s under %s", phone, post, message.from());
       }
-      failIf(!inbox.add(post), "P3", "%s lists %s twice", phone, post);
+      failIf(inbox.put(post, message) != null, "P3", "%s lists %s twice", phone, post);
       Post previous = latestPosts.put(List.of(post.author, message.contactId()), post);
       if (previous != null && previous.index > post.index) {
         throw new Violation("order", "%s shows %s after %s", phone, post, previous.text);
@@ -53,8 +53,8 @@ record ConversationChecker(
   }
 
   private void checkInbox(Phone phone) {
-    Set<Post> inbox = readInbox(phone);
-    for (Post post : inbox) {
+    Map<Post, ReceivedMessage> inbox = readInbox(phone);
+    for (Post post : inbox.keySet()) {
       if (phone.inbox.contains(post)) {
         continue;
       }
@@ -66,7 +66,7 @@ record ConversationChecker(
         throw new Violation("P3", "%s shows %s a second time", phone, post);
       }
       failIf(post.cancelled, "cancellation", "%s shows %s, which was cancelled", phone, post);
-      if (post.forbiddenReaders.contains(phone)) {
+      if (post.isForbidden(phone, Objects.requireNonNull(inbox.get(post)).id())) {
         throw new Violation("removal", "%s reads %s, who knew of its removal", phone, post);
       }
       if (phone.distrusted.contains(post.author)) {
@@ -76,7 +76,7 @@ record ConversationChecker(
       Statistic shown = isList ? Statistic.LIST_MESSAGES_SHOWN : Statistic.TEAM_MESSAGES_SHOWN;
       context.count(post.group == null ? Statistic.DELIVERIES : shown);
     }
-    phone.inbox = inbox;
+    phone.inbox = inbox.keySet();
   }
 
   private void checkOutbox(Phone phone) {

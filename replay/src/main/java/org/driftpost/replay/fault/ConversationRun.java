@@ -217,8 +217,7 @@ final class ConversationRun {
             && phones.stream().noneMatch(other -> other.replaced)
             && phone.peers.contains(phones.get(0))
             && phones.get(0).findConnected(phone) != null) {
-          context.log("%s is replaced", phone);
-          owners.replacePhone(phone, createPhone(phone.owner, "-new"));
+          replacePhone(phone);
         }
       }
       case RESTORE -> {
@@ -255,10 +254,17 @@ final class ConversationRun {
     }
   }
 
+  Phone replacePhone(Phone phone) {
+    context.log("%s is replaced", phone);
+    Phone replacement = createPhone(phone.owner, "-new");
+    owners.replacePhone(phone, replacement);
+    return replacement;
+  }
+
   void restorePhone(Phone phone, Phone.Backup backup) {
     owners.restore(phone, backup);
     phone.inbox = Set.of();
-    phone.inbox = checker.readInbox(phone);
+    phone.inbox = checker.readInbox(phone).keySet();
   }
 
   /** Lets the confirmed time of some devices fall behind, since it advances only with uptime. */
@@ -300,7 +306,7 @@ final class ConversationRun {
       for (Phone author : group.announceOnly ? List.of(group.creator) : phones) {
         Post post = owners.send(author, group.name, group);
         if (post == null) {
-          if (members.contains(author) && members.stream().anyMatch(author::mayConnectInGroup)) {
+          if (members.contains(author) && members.stream().anyMatch(author::mayConnectIndirectly)) {
             throw new Violation("roster", "%s cannot write to %s", author, group);
           }
         } else if (members.contains(author)) {
@@ -369,12 +375,17 @@ final class ConversationRun {
   void meetCarriers() {
     for (int pass = 0; pass < 2; pass++) {
       for (Phone phone : phones) {
-        meet(phone.device, carriers.get(phone.device.site), LinkGroup.PERFECT);
+        meetCarrier(phone);
       }
       if (pass == 0) {
         meet(carriers.get(0), carriers.get(1), LinkGroup.PERFECT);
       }
     }
+  }
+
+  /** Lets {@code phone} alone meet its carrier. */
+  void meetCarrier(Phone phone) {
+    meet(phone.device, carriers.get(phone.device.site), LinkGroup.PERFECT);
   }
 
   /** Runs an encounter, if the run's topology lets these two meet. */
@@ -397,7 +408,7 @@ final class ConversationRun {
     }
   }
 
-  private void advanceTime(long millis) {
+  void advanceTime(long millis) {
     context.nowMillis += millis;
     devices.stream()
         .filter(device -> !poweredOff.contains(device))

@@ -122,22 +122,30 @@ final class Owners {
     }
     for (Post post : listPosts(post -> post.author == phone)) {
       SentMessage sent = phone.getMessenger().findSentMessage(post.id);
-      if (sent != null && sent.state() == SentMessage.State.QUEUED) {
-        post.forbiddenReaders.add(other);
+      if (sent != null
+          && sent.state() == SentMessage.State.QUEUED
+          && post.forbiddenReaders.add(other)) {
+        post.permittedSendIds.put(
+            other, sent.hasLeft() ? Set.copyOf(post.earlierSendIds) : Set.of());
       }
     }
   }
 
   void introduce(Phone phone) {
+    introduce(phone, context.drawOther(phones, phone));
+  }
+
+  void introduce(Phone phone, Phone other) {
     Phone office = phones.get(0);
-    Phone other = context.drawOther(phones, phone);
     Contact first = office.findConnected(phone);
     Contact second = office.findConnected(other);
     if (first != null
         && second != null
         && office.change(messenger -> messenger.introduceContacts(first.name(), second.name()))) {
       context.recordEvent(Statistic.INTRODUCTIONS, "%s introduces %s and %s", office, phone, other);
-      if (phone.mayConnect(other)
+      phone.recordIntroduction(other);
+      other.recordIntroduction(phone);
+      if (phone.mayConnectIndirectly(other)
           && Stream.of(phone, other)
               .allMatch(each -> office.peers.contains(each) && office.isEstablished(each))) {
         phone.addPeer(other);
@@ -148,7 +156,10 @@ final class Owners {
 
   /** Removes a contact, which also takes it out of the groups that {@code phone} created. */
   void block(Phone phone) {
-    Phone other = context.drawOther(phones, phone);
+    block(phone, context.drawOther(phones, phone));
+  }
+
+  void block(Phone phone, Phone other) {
     Contact contact = phone.findConnected(other);
     if (contact == null || !phone.peers.contains(other)) {
       return;
@@ -156,11 +167,7 @@ final class Owners {
     context.recordEvent(Statistic.BLOCKED_CONTACTS, "%s blocks %s", phone, other);
     cutOff(phone, other);
     phone.blockedOwners.add(other.owner);
-    for (GroupModel group : groups) {
-      if (group.creator == phone) {
-        recordChange(group, phone, other.owner, false);
-      }
-    }
+    listCreatedGroups(phone).forEach(group -> recordChange(group, phone, other.owner, false));
     phone.change(messenger -> messenger.removeContact(contact.name()));
     listPosts(post -> post.author == phone)
         .forEach(post -> post.requiredReaders.remove(other.owner));
@@ -179,6 +186,7 @@ final class Owners {
         phone.change(messenger -> messenger.unblockContact(contact.id()));
         phone.distrusted.remove(other);
         phone.blockedOwners.remove(owner);
+        listCreatedGroups(phone).forEach(group -> group.recordUnblock(owner));
 
         if (phone.mayConnect(other) && phone.findConnected(other) != null) {
           phone.addPeer(other);
@@ -339,6 +347,7 @@ final class Owners {
         context.recordEvent(
             Statistic.RESENT_MESSAGES, "%s was %s, and is sent again", post, sent.state());
         post.resent = true;
+        post.earlierSendIds.add(sent.id());
         post.forbiddenReaders.retainAll(listForbiddenReaders(post));
         post.cancelled = false;
       }
@@ -407,6 +416,7 @@ final class Owners {
         Statistic.EXEMPT_BLOCK_OR_REPORT_UNDONE_BY_A_RESTORE);
     phone.distrusted.clear();
     phone.distrusted.addAll(backup.distrusted());
+    phone.blockedSuccessors.clear();
     phone.blockedOwners.clear();
     phone.blockedOwners.addAll(backup.blockedOwners());
     phone.shownPosts.retainAll(backup.shownPosts());
@@ -417,6 +427,21 @@ final class Owners {
     }
     groups.forEach(group -> group.entries.values().forEach(entry -> entry.witnesses.remove(phone)));
     listPosts(post -> post.author == phone).forEach(post -> restorePost(post, backup));
+    listCreatedGroups(phone).forEach(this::expectRemovalOfBlockedMembers);
+  }
+
+  /** A backup has the blocks of its time, and a creator removes each contact that it blocks. */
+  private void expectRemovalOfBlockedMembers(GroupModel group) {
+    for (GroupModel.Entry entry : group.entries.values()) {
+      if (entry.member && group.creator.blockedOwners.contains(entry.owner)) {
+        recordChange(group, group.creator, entry.owner, false);
+        entry.removalAwaitsCatchUp = true;
+      }
+    }
+  }
+
+  private List<GroupModel> listCreatedGroups(Phone phone) {
+    return groups.stream().filter(group -> group.creator == phone).toList();
   }
 
   /** The office's lost disk may have had the only copy of an introduction after its backup. */

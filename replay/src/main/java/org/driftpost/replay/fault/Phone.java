@@ -40,6 +40,9 @@ final class Phone implements Device.Observer {
   /** The workers whom it has blocked. No group connects it to their next device either. */
   final Set<String> blockedOwners = new HashSet<>();
 
+  /** The next devices of those workers that were introduced to it, and must stay unconnected. */
+  final Set<Phone> blockedSuccessors = new LinkedHashSet<>();
+
   /** The devices to which a block or a second invitation has given it another session. */
   final Set<Phone> reconnectedPeers = new HashSet<>();
 
@@ -166,10 +169,19 @@ final class Phone implements Device.Observer {
         && !other.distrusted.contains(this);
   }
 
-  boolean mayConnectInGroup(Phone other) {
+  /** Through a team or an introduction, which a block of an earlier device prevents too. */
+  boolean mayConnectIndirectly(Phone other) {
     return mayConnect(other)
         && !blockedOwners.contains(other.owner)
         && !other.blockedOwners.contains(owner);
+  }
+
+  void recordIntroduction(Phone other) {
+    if (blockedOwners.contains(other.owner)
+        && !distrusted.contains(other)
+        && listContacts(other.owner).isEmpty()) {
+      blockedSuccessors.add(other);
+    }
   }
 
   void addPeer(Phone other) {

@@ -1,6 +1,8 @@
 package org.driftpost.replay.fault;
 
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +30,16 @@ final class Post {
   final Set<String> droppableReaders = new TreeSet<>();
 
   final Set<Phone> forbiddenReaders = new HashSet<>();
+
+  /** For a forbidden reader, the sends that had left before its exclusion. */
+  final Map<Phone, Set<Long>> permittedSendIds = new HashMap<>();
+
   final Set<Phone> readers = new HashSet<>();
 
   /** The ID of the latest send. */
   long id;
+
+  final Set<Long> earlierSendIds = new HashSet<>();
 
   /** Cleared when the author deletes it, or is restored to an earlier backup. */
   boolean inOutbox = true;
@@ -52,6 +60,11 @@ final class Post {
 
   Snapshot createSnapshot() {
     return new Snapshot(id, cancelled, Set.copyOf(forbiddenReaders));
+  }
+
+  boolean isForbidden(Phone reader, long sendId) {
+    return forbiddenReaders.contains(reader)
+        && !permittedSendIds.getOrDefault(reader, Set.of()).contains(sendId);
   }
 
   boolean wasReadBy(String owner) {
