@@ -2,6 +2,7 @@ package org.driftpost.core.channel.api;
 
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +22,17 @@ public interface Messenger {
 
   int MAX_URGENT_PER_DAY = 3;
 
+  int DEFAULT_TTL_SECONDS = 72 * 3600;
+
+  /** No envelope lives beyond the default TTL, so the node sends such a message repeatedly. */
+  int MAX_TTL_SECONDS = 14 * 24 * 3600;
+
+  int MAX_CURSOR_COUNT = 32;
+
   /** How long after it was written a message can be sent again. */
   int MAX_RESEND_DAYS = 30;
 
-  /** The default retention: 30 days beyond the longest TTL. */
+  /** The default retention. A resend ends at most this long after the writing. */
   int DEFAULT_RETENTION_DAYS = 33;
 
   /** Returns a single-use {@code driftpost:} URI; whoever accepts it becomes {@code name}. */
@@ -164,9 +172,27 @@ public interface Messenger {
 
   /**
    * Hands out up to {@code maxCount} unexpired messages, each at most once, and each contact's in
-   * the order of writing.
+   * the order of writing. It omits possible duplicates.
    */
-  List<ReceivedMessage> receive(int maxCount);
+  default List<ReceivedMessage> receive(int maxCount) {
+    return receive(maxCount, false);
+  }
+
+  List<ReceivedMessage> receive(int maxCount, boolean includePossibleDuplicates);
+
+  InboxStatus getInboxStatus();
+
+  /**
+   * Stores that the client {@code name} has processed the inbox up to {@code sequenceNumber}. A full
+   * inbox erases no later message early. Refuses more than {@link #MAX_CURSOR_COUNT} names.
+   */
+  void setCursor(String name, long sequenceNumber);
+
+  /** Refuses an unknown name with {@code unknown_cursor}. */
+  void deleteCursor(String name);
+
+  /** Returns the sequence number of each named cursor, by name. */
+  Map<String, Long> listCursors();
 
   /**
    * Returns the {@code maxCount} latest delivered messages, oldest first, and each contact's in the

@@ -13,6 +13,8 @@ import java.util.List;
  * @param unread whether it lacks a read mark
  * @param author the contact who wrote it, if {@code from} names a group; otherwise equal to {@code
  *     from}
+ * @param firstId the same in every arrival of the message, also after a restore
+ * @param possibleDuplicate whether the disk that a restore replaced may have handed it out
  */
 public record ReceivedMessage(
     long id,
@@ -27,7 +29,10 @@ public record ReceivedMessage(
     long missingBeforeCount,
     boolean late,
     boolean unread,
-    String author) {
+    String author,
+    long firstId,
+    boolean possibleDuplicate,
+    boolean urgent) {
   /** Returns {@code messages} with each contact's in the order of writing, at their indexes. */
   public static List<ReceivedMessage> sortByWriting(List<ReceivedMessage> messages) {
     return WritingOrder.sortWithinContacts(

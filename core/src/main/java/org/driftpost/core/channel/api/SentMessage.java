@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param missedCount the further present members of a group that it was for, but was not sent to
  * @param canResend whether it needs a resend that only a lack of space or an untrusted clock would
  *     prevent
+ * @param firstId the ID of the first send, under which the recipient lists the message
  */
 public record SentMessage(
     long id,
@@ -34,7 +35,8 @@ public record SentMessage(
     int refusedCount,
     boolean hasLeft,
     int missedCount,
-    boolean canResend) {
+    boolean canResend,
+    long firstId) {
   /**
    * The state of a message for one contact.
    *
@@ -49,11 +51,11 @@ public record SentMessage(
     SENT,
     /** An authenticated receipt or a vaccine arrived. */
     DELIVERED,
-    /** It expired without a receipt, and may still have arrived. */
+    /** It expired without a receipt, or was queued in a restored backup. It may have arrived. */
     UNCONFIRMED,
     /**
-     * The recipient will not deliver it: it restored a backup and cannot exclude a duplicate, or
-     * its invitation was used by someone else, or this node was removed from the team.
+     * The recipient will not deliver it: its inbox overflowed and it cannot exclude a duplicate,
+     * or its invitation was used by someone else, or this node was removed from the team.
      */
     REFUSED,
     /** It was withdrawn, or its contact or member was removed, before a copy left. */

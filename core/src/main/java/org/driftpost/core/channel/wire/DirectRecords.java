@@ -63,17 +63,18 @@ public final class DirectRecords {
     return hashes;
   }
 
-  public static void putPacket(ByteBuffer output, Packet packet) {
-    packet.encode(output.putInt((int) packet.getEndSeconds()), packet.getEndSeconds());
+  public static void putPacket(ByteBuffer output, Packet packet, long defaultStream) {
+    long endSeconds = packet.getEndSeconds();
+    packet.encode(output.putInt((int) endSeconds), endSeconds, defaultStream);
   }
 
   /** Returns the packet that fills the rest of {@code input}, or null if it is malformed. */
-  public static @Nullable Packet getPacket(ByteBuffer input) {
+  public static @Nullable Packet getPacket(ByteBuffer input, long defaultStream) {
     if (input.remaining() < REFERENCE_BYTES) {
       return null;
     }
     long referenceSeconds = Fields.getSeconds(input);
-    return Packet.decode(input, referenceSeconds);
+    return Packet.decode(input, referenceSeconds, defaultStream);
   }
 
   /** Returns the bytes after a 16-bit length, or null if that is 0 or exceeds the input. */

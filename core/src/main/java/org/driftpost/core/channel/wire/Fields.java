@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Fields {
   public static final int KEY_BYTES = 32;
   public static final int MAX_VARINT_BYTES = 5;
+  public static final int STREAM_BYTES = 6;
   public static final long[] NO_LONGS = new long[0];
 
   private static final int INITIAL_CAPACITY = 1024;
@@ -45,6 +46,14 @@ public final class Fields {
 
   public static long getSeconds(ByteBuffer input) {
     return input.getInt() & 0xffffffffL;
+  }
+
+  public static ByteBuffer putStream(ByteBuffer output, long stream) {
+    return output.putInt((int) (stream >>> Short.SIZE)).putShort((short) stream);
+  }
+
+  public static long getStream(ByteBuffer input) {
+    return Integer.toUnsignedLong(input.getInt()) << Short.SIZE | getUnsignedShort(input);
   }
 
   public static byte[] getBytes(ByteBuffer input, int length) {

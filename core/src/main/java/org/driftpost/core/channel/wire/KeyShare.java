@@ -10,8 +10,10 @@ import java.nio.ByteBuffer;
  */
 public record KeyShare(byte[] publicKey, int firstEpoch, int peerKeyCheck) {
 
-  /** With its tag. */
-  public static final int OPTION_BYTES = 1 + Fields.KEY_BYTES + 2 + 2;
+  static final int ENCODED_BYTES = Fields.KEY_BYTES + 2 + 2;
+
+  /** With its tag and length. */
+  public static final int OPTION_BYTES = PacketOption.getEncodedBytes(ENCODED_BYTES);
 
   /** Returns the value by which the contact confirms this share. */
   public int computeCheck() {

@@ -1,355 +1,209 @@
 package org.driftpost.core.channel.wire;
 
-import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.util.function.IntPredicate;
-import org.bouncycastle.util.Pack;
-import org.driftpost.core.channel.api.Messenger;
-import org.driftpost.core.crypto.Ed25519;
+import java.util.List;
+import java.util.Objects;
 import org.driftpost.core.envelope.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The plaintext of an envelope or of a direct slot; see docs/protocol/channels.md. A few mandatory
- * bytes are followed by tagged options, most of which use space that would otherwise be padding.
+ * What one end of a channel tells the other; see docs/protocol/messages.md. The plaintext of an
+ * envelope holds one or more packets. Immutable: no caller changes the arrays.
+ *
+ * <p>Each codec method takes the {@code defaultStream} of the chain that carries the packet, which
+ * is the stream that the chain's handshake, reset or list key has stated.
+ *
+ * @param sealedSeconds the sender's time when it created the packet
+ * @param message null unless the kind is {@code MESSAGE}
+ * @param signature by the owner of an announcement list
+ * @param acknowledgments the low 32 bits of the IDs of applied packets
+ * @param refusals the same for messages that the recipient will never deliver
  */
-public final class Packet {
+public record Packet(
+    Kind kind,
+    long sealedSeconds,
+    byte[] body,
+    @Nullable MessageHeader message,
+    @Nullable Status status,
+    boolean replyRequested,
+    @Nullable KeyShare keyShare,
+    byte @Nullable [] signature,
+    int[] acknowledgments,
+    int[] refusals) {
   /** What the body holds. The ordinal is the wire code. */
   public enum Kind {
     /** No body: only options. */
     RECEIPT,
     MESSAGE,
-    /** A message to the contact's node, which its owner does not read. */
+    /**
+     * For the node, not for its owner. The first byte is a code: 0-7 of the mailbox, 8-15 of the
+     * protocol, 16-47 of facts, 48-63 of lists.
+     */
     NOTICE,
     HANDSHAKE;
 
-    public boolean hasMessageId() {
+    public boolean hasId() {
       return this == MESSAGE || this == NOTICE;
     }
   }
 
   /**
-   * How far ahead of this node's clock a message may be dated and still be shown. A restored node
-   * can therefore tell which messages its earlier state may have shown.
+   * The zones of both ends, as the sender knows them.
+   *
+   * @param previousEpochCount the envelopes to this zone in the previous epoch, or {@link
+   *     #UNKNOWN_COUNT}
    */
-  public static final int MAX_LEAD_SECONDS = 15 * 60;
+  public record Status(int senderZones, int recipientZonesDigest, int previousEpochCount) {
+    public static final int UNKNOWN_COUNT = 255;
 
-  /** The {@link #previousEpochCount} that states nothing. */
-  public static final int UNKNOWN_COUNT = 255;
+    /** With its tag. */
+    public int getEncodedBytes() {
+      return 1 + 4 + (Zones.getTrip(senderZones) == Zones.NONE ? 0 : 2);
+    }
+  }
 
-  /** The largest {@link #sequence}, which takes 3 bytes. */
-  public static final int MAX_SEQUENCE = (1 << 21) - 1;
-
-  /** The longest text with every option that it cannot do without, unless it is signed. */
-  static final int MAX_BYTES =
-      (2 + 3 + 1 + Messenger.MAX_MESSAGE_BYTES)
-          + (4 + 5 + 9) // TTL, sealing time, ID
-          + (3 + 5 + 1 + 1) // stream, its time, former stream, repeat
-          + 5 // recipient's instance
-          + GroupOption.OPTION_BYTES
-          + Origin.OPTION_BYTES;
+  /** The longest message with every option that it cannot do without, unless it is signed. */
+  public static final int MAX_BYTES = 299;
 
   public static final int[] NO_IDS = new int[0];
 
-  private static final int SLACK_BITS = 14;
-  private static final int MAX_ID_COUNT = 63;
+  private static final int MAX_ID_COUNT = 255 / Integer.BYTES;
+  private static final byte[] NO_BODY = new byte[0];
 
-  private static final int TAG_STATUS = 1;
-  private static final int TAG_TRIP = 2;
-  private static final int TAG_REPLY_REQUESTED = 3;
-  private static final int TAG_TTL = 4;
-  private static final int TAG_SEALING_TIME = 5;
-  private static final int TAG_MESSAGE_ID = 6;
-  private static final int TAG_STREAM = 7;
-  private static final int TAG_KEY_SHARE = 8;
-  private static final int TAG_RECIPIENT_INSTANCE = 9;
-  private static final int TAG_GROUP = 10;
-  private static final int TAG_SIGNATURE = 11;
-  private static final int TAG_STREAM_TIME = 20;
-  private static final int TAG_REPEAT = 21;
-  private static final int TAG_ORIGIN = 28;
-  private static final int TAG_FORMER_STREAM = 29;
-  private static final int TAG_MERGES_CONTACTS = 30;
-  private static final int TAG_ACKNOWLEDGED_ORIGIN = 34;
-
-  // The low 6 bits of these tags count the IDs that follow.
-  private static final int TAG_ACKNOWLEDGMENTS = 0x80;
-  private static final int TAG_REFUSALS = 0xc0;
-
-  public final Kind kind;
-  public long sealedSeconds;
-  public boolean replyRequested;
-
-  /** Whether the next three fields are present. */
-  public boolean hasStatus;
-
-  public int senderZones = Zones.UNKNOWN;
-
-  /** The digest of the recipient's zones, as the sender knows them. */
-  public int recipientZonesDigest;
-
-  public int previousEpochCount = UNKNOWN_COUNT;
-
-  /** Whether {@link #messageId} is transmitted. Otherwise the recipient derives it. */
-  public boolean hasExplicitId;
-
-  public long messageId;
-
-  /** The sender's generation when it wrote the message; see {@link Generations}. */
-  public long stream;
-
-  /** Whether an earlier session of the channel numbered the message. */
-  public boolean hasFormerStream;
-
-  /** In a handshake, whether the sender keeps one contact for each device, unlike release 0.3.0. */
-  public boolean mergesContacts;
-
-  /** Set if the owner has sent the message before. */
-  public @Nullable Origin origin;
-
-  /** Whether {@link #origin} is itself a resend. Its time is then encoded as 0. */
-  public boolean isOriginAResend;
-
-  /** Whether the recipient's device has acknowledged an earlier send of the message. */
-  public boolean wasAcknowledged;
-
-  /** Whether the owner has sent the message at this position before. */
-  public boolean isRepeat;
-
-  /** The message's position in the order of writing, from 1; 0 if it has none. */
-  public int sequence;
-
-  /** The recipient's instance that the sender knew before any copy left, or 0. */
-  public int recipientInstance;
-
-  /** Not transmitted: whether it came under keys that an earlier disk of this node may have had. */
-  public boolean hasEarlierKeys;
-
-  /** Not transmitted: the most by which the sender's clock is ahead, as far as that matters. */
-  public long maxSenderLeadSeconds = MAX_LEAD_SECONDS;
-
-  public long createdSeconds;
-  public long expirySeconds;
-  public byte[] body = new byte[0];
-  public @Nullable KeyShare keyShare;
-
-  public @Nullable GroupOption group;
-
-  /** By the owner of an announcement list. */
-  public byte @Nullable [] signature;
-
-  /** Not transmitted: the epoch and index of the address of the packet's envelope. */
-  public int envelopeEpoch;
-
-  public int envelopeIndex;
-
-  /** The low 32 bits of the IDs of delivered messages. */
-  public int[] acknowledgments = NO_IDS;
-
-  /** The same for messages that the recipient will never deliver. */
-  public int[] refusals = NO_IDS;
-
-  public Packet(Kind kind) {
-    this.kind = kind;
+  public static Packet createReceipt(long sealedSeconds) {
+    return create(Kind.RECEIPT, sealedSeconds, NO_BODY, null);
   }
 
-  /** Returns the exact time at which the packet becomes useless. */
+  /** {@code sealedSeconds} must precede the header's expiry. */
+  public static Packet createMessage(MessageHeader header, byte[] text, long sealedSeconds) {
+    return create(Kind.MESSAGE, sealedSeconds, text, header);
+  }
+
+  public static Packet createNotice(byte[] body, long sealedSeconds) {
+    return create(Kind.NOTICE, sealedSeconds, body, null);
+  }
+
+  public static Packet createHandshake(byte[] body, long sealedSeconds) {
+    return create(Kind.HANDSHAKE, sealedSeconds, body, null);
+  }
+
+  private static Packet create(
+      Kind kind, long sealedSeconds, byte[] body, @Nullable MessageHeader message) {
+    return new Packet(kind, sealedSeconds, body, message, null, false, null, null, NO_IDS, NO_IDS);
+  }
+
+  public Packet withStatus(@Nullable Status newStatus) {
+    return copy(newStatus, replyRequested, keyShare, signature, acknowledgments, refusals);
+  }
+
+  public Packet withReplyRequested(boolean requested) {
+    return copy(status, requested, keyShare, signature, acknowledgments, refusals);
+  }
+
+  public Packet withKeyShare(@Nullable KeyShare share) {
+    return copy(status, replyRequested, share, signature, acknowledgments, refusals);
+  }
+
+  public Packet withSignature(byte @Nullable [] newSignature) {
+    return copy(status, replyRequested, keyShare, newSignature, acknowledgments, refusals);
+  }
+
+  /** Each array has at most as many IDs as {@link #getIdCapacity} allows. */
+  public Packet withAnswers(int[] acknowledgedIds, int[] refusedIds) {
+    return copy(status, replyRequested, keyShare, signature, acknowledgedIds, refusedIds);
+  }
+
+  private Packet copy(
+      @Nullable Status newStatus,
+      boolean requested,
+      @Nullable KeyShare share,
+      byte @Nullable [] newSignature,
+      int[] acknowledgedIds,
+      int[] refusedIds) {
+    return new Packet(
+        kind,
+        sealedSeconds,
+        body,
+        message,
+        newStatus,
+        requested,
+        share,
+        newSignature,
+        acknowledgedIds,
+        refusedIds);
+  }
+
+  public MessageHeader getMessage() {
+    return Objects.requireNonNull(message, "the packet is no message");
+  }
+
+  /** Returns the ID of a message or a notice. An answer carries its low 32 bits. */
+  public long getId() {
+    return message != null ? message.id() : computeNoticeId(body);
+  }
+
+  public static long computeNoticeId(byte[] body) {
+    return Fields.hash64(body);
+  }
+
+  /** Returns the first byte of a notice, or -1 for any other packet. */
+  public int getNoticeCode() {
+    return kind == Kind.NOTICE && body.length > 0 ? body[0] & 0xff : -1;
+  }
+
+  /** Returns the exact time at which the packet becomes useless. Its message may live longer. */
   public long getEndSeconds() {
-    return kind.hasMessageId() ? expirySeconds : sealedSeconds + Envelope.MAX_TTL_SECONDS;
-  }
-
-  /** Returns the ID of the message's first send. */
-  public long getFirstId() {
-    return origin == null ? messageId : origin.messageId();
-  }
-
-  /** Returns whether the packet is a resend that states the ID and the time of its first send. */
-  public boolean hasFirstSendAsOrigin() {
-    return origin != null && !isOriginAResend;
-  }
-
-  public long getWrittenSeconds() {
-    return origin == null ? createdSeconds : origin.createdSeconds();
+    long limitSeconds = sealedSeconds + Envelope.MAX_TTL_SECONDS;
+    return message == null ? limitSeconds : Math.min(limitSeconds, message.expirySeconds());
   }
 
   /** Returns how many IDs one list can hold in {@code spareBytes}. */
   public static int getIdCapacity(int spareBytes) {
-    return Math.max(0, Math.min(MAX_ID_COUNT, (spareBytes - 1) / Integer.BYTES));
+    int count = Math.max(0, Math.min(MAX_ID_COUNT, (spareBytes - 1) / Integer.BYTES));
+    return count > 0 && getIdListBytes(count) > spareBytes ? count - 1 : count;
   }
 
   public static int getIdListBytes(int count) {
-    return count == 0 ? 0 : 1 + count * Integer.BYTES;
+    return count == 0 ? 0 : PacketOption.getEncodedBytes(count * Integer.BYTES);
   }
 
-  public int getStatusBytes() {
-    return 1 + 4 + (hasTrip() ? 1 + 2 : 0);
+  public int getEncodedBytes(long defaultStream) {
+    return Fields.encode(output -> encode(output, getEndSeconds(), defaultStream)).length;
   }
 
-  public int getEncodedBytes() {
-    return Fields.encode(output -> encode(output, getEndSeconds())).length;
+  /** {@code referenceSeconds} follows {@link #getEndSeconds} by at most 16,383 s. */
+  public void encode(ByteBuffer output, long referenceSeconds, long defaultStream) {
+    PacketEncoder.encode(this, output, referenceSeconds, defaultStream);
   }
 
-  /** {@code referenceSeconds} follows {@link #getEndSeconds} by at most 4 hours. */
-  public void encode(ByteBuffer output, long referenceSeconds) {
-    long slackSeconds = referenceSeconds - getEndSeconds();
-    assert slackSeconds >>> SLACK_BITS == 0 : "slackSeconds " + slackSeconds + " exceeds its field";
-    output.putShort((short) (kind.ordinal() << SLACK_BITS | (int) slackSeconds));
-    if (kind.hasMessageId()) {
-      Fields.putVarint(output, sequence);
-    }
-    if (kind != Kind.RECEIPT) {
-      Fields.putVariable(output, body);
-    }
-    if (hasStatus) {
-      output.put((byte) TAG_STATUS).putShort((short) Zones.getHome(senderZones));
-      output.put((byte) recipientZonesDigest).put((byte) previousEpochCount);
-      if (hasTrip()) {
-        output.put((byte) TAG_TRIP).putShort((short) Zones.getTrip(senderZones));
+  /** Writes the plaintext of an envelope. Each packet but the first takes one further byte. */
+  public static void encodeAll(
+      List<Packet> packets, ByteBuffer output, long referenceSeconds, long defaultStream) {
+    for (int index = 0; index < packets.size(); index++) {
+      if (index > 0) {
+        PacketOption.NEXT_PACKET.putPrefix(output, 0);
       }
-    }
-    if (replyRequested) {
-      output.put((byte) TAG_REPLY_REQUESTED);
-    }
-    if (kind.hasMessageId()) {
-      encodeMessageOptions(output);
-    }
-    if (keyShare != null) {
-      keyShare.encode(output.put((byte) TAG_KEY_SHARE));
-    }
-    putIds(output, TAG_ACKNOWLEDGMENTS, acknowledgments);
-    putIds(output, TAG_REFUSALS, refusals);
-    // Release 0.3.0 stops reading at the first of the following tags.
-    if (origin != null) {
-      output.put((byte) (wasAcknowledged ? TAG_ACKNOWLEDGED_ORIGIN : TAG_ORIGIN));
-      (isOriginAResend ? new Origin(origin.messageId(), 0) : origin).encode(output);
-    }
-    if (hasFormerStream) {
-      output.put((byte) TAG_FORMER_STREAM);
-    }
-    if (mergesContacts) {
-      output.put((byte) TAG_MERGES_CONTACTS);
+      packets.get(index).encode(output, referenceSeconds, defaultStream);
     }
   }
 
-  /** Returns the packet that fills the rest of {@code input}, or null if it is malformed. */
-  public static @Nullable Packet decode(ByteBuffer input, long referenceSeconds) {
-    return decode(input, referenceSeconds, id -> false);
+  /** Returns the packets that fill the rest of {@code input}, or none if one is malformed. */
+  public static List<Packet> decodeAll(
+      ByteBuffer input, long referenceSeconds, long defaultStream) {
+    return PacketDecoder.decodeAll(input, referenceSeconds, defaultStream);
   }
 
-  /** Also reads a message that release 0.2.0 sealed for a team that passes the predicate. */
+  /** As {@link #decodeAll}, but returns null unless there is exactly one packet. */
   public static @Nullable Packet decode(
-      ByteBuffer input, long referenceSeconds, IntPredicate isShortTeamId) {
-    try {
-      int head = Fields.getUnsignedShort(input);
-      Packet packet = new Packet(Kind.values()[head >>> SLACK_BITS]);
-      packet.expirySeconds = referenceSeconds - (head & ((1 << SLACK_BITS) - 1));
-      packet.createdSeconds = packet.expirySeconds - Envelope.MAX_TTL_SECONDS;
-      if (packet.kind.hasMessageId()) {
-        packet.sequence = Fields.getVarint(input);
-      }
-      if (packet.kind != Kind.RECEIPT) {
-        packet.body = Fields.getVariable(input);
-      }
-      // Options end at the padding's first zero, or at a tag of a later release.
-      for (boolean known = true; known && input.hasRemaining(); ) {
-        known = packet.decodeOption(Fields.getUnsignedByte(input), input, isShortTeamId);
-      }
-      packet.sealedSeconds =
-          packet.sealedSeconds == 0 ? packet.createdSeconds : packet.sealedSeconds;
-      boolean valid =
-          packet.body.length <= Messenger.MAX_MESSAGE_BYTES
-              && packet.sequence >= 0
-              && packet.sequence <= MAX_SEQUENCE
-              && packet.createdSeconds > 0
-              && packet.expirySeconds - packet.createdSeconds <= Envelope.MAX_TTL_SECONDS;
-      return valid ? packet : null;
-    } catch (BufferUnderflowException e) {
-      return null;
-    }
+      ByteBuffer input, long referenceSeconds, long defaultStream) {
+    List<Packet> packets = decodeAll(input, referenceSeconds, defaultStream);
+    return packets.size() == 1 ? packets.get(0) : null;
   }
 
-  private void encodeMessageOptions(ByteBuffer output) {
-    if (expirySeconds - createdSeconds != Envelope.MAX_TTL_SECONDS) {
-      output.putInt(TAG_TTL << 24 | (int) (expirySeconds - createdSeconds));
-    }
-    if (sealedSeconds != createdSeconds) {
-      output.put((byte) TAG_SEALING_TIME).putInt((int) sealedSeconds);
-    }
-    if (hasExplicitId) {
-      output.put((byte) TAG_MESSAGE_ID).putLong(messageId);
-    }
-    if (stream != 0) {
-      output.put((byte) TAG_STREAM).putShort((short) stream);
-    }
-    if (Generations.getSeconds(stream) != 0) {
-      output.put((byte) TAG_STREAM_TIME).putInt((int) Generations.getSeconds(stream));
-    }
-    if (isRepeat) {
-      output.put((byte) TAG_REPEAT);
-    }
-    if (recipientInstance != 0) {
-      output.put((byte) TAG_RECIPIENT_INSTANCE).putInt(recipientInstance);
-    }
-    if (group != null) {
-      group.encode(output.put((byte) TAG_GROUP));
-    }
-    if (signature != null) {
-      output.put((byte) TAG_SIGNATURE).put(signature);
-    }
-  }
-
-  private boolean decodeOption(int tag, ByteBuffer input, IntPredicate isShortTeamId) {
-    switch (tag < TAG_ACKNOWLEDGMENTS ? tag : tag & ~MAX_ID_COUNT) {
-      case TAG_STATUS -> {
-        hasStatus = true;
-        senderZones = Zones.pack(Fields.getUnsignedShort(input), Zones.NONE);
-        recipientZonesDigest = Fields.getUnsignedByte(input);
-        previousEpochCount = Fields.getUnsignedByte(input);
-      }
-      case TAG_TRIP ->
-          senderZones = Zones.pack(Zones.getHome(senderZones), Fields.getUnsignedShort(input));
-      case TAG_REPLY_REQUESTED -> replyRequested = true;
-      case TAG_TTL ->
-          createdSeconds =
-              expirySeconds
-                  - (Fields.getUnsignedByte(input) << 16 | Fields.getUnsignedShort(input));
-      case TAG_SEALING_TIME -> sealedSeconds = Fields.getSeconds(input);
-      case TAG_MESSAGE_ID -> {
-        hasExplicitId = true;
-        messageId = input.getLong();
-      }
-      case TAG_STREAM -> stream |= Fields.getUnsignedShort(input);
-      case TAG_STREAM_TIME -> stream |= Fields.getSeconds(input) << Generations.RANDOM_BITS;
-      case TAG_REPEAT -> isRepeat = true;
-      case TAG_ORIGIN, TAG_ACKNOWLEDGED_ORIGIN -> {
-        Origin decoded = Origin.decode(input);
-        isOriginAResend = decoded.createdSeconds() == 0;
-        origin = isOriginAResend ? new Origin(decoded.messageId(), createdSeconds) : decoded;
-        wasAcknowledged = tag == TAG_ACKNOWLEDGED_ORIGIN;
-      }
-      case TAG_FORMER_STREAM -> hasFormerStream = true;
-      case TAG_MERGES_CONTACTS -> mergesContacts = true;
-      case TAG_RECIPIENT_INSTANCE -> recipientInstance = input.getInt();
-      case TAG_GROUP -> group = GroupOption.decode(input, isShortTeamId);
-      case TAG_SIGNATURE -> signature = Fields.getBytes(input, Ed25519.SIGNATURE_BYTES);
-      case TAG_KEY_SHARE -> keyShare = KeyShare.decode(input);
-      case TAG_ACKNOWLEDGMENTS -> acknowledgments = Fields.getInts(input, tag & MAX_ID_COUNT);
-      case TAG_REFUSALS -> refusals = Fields.getInts(input, tag & MAX_ID_COUNT);
-      default -> {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static void putIds(ByteBuffer output, int tag, int[] ids) {
-    assert ids.length <= MAX_ID_COUNT : ids.length + " IDs exceed one list";
-    if (ids.length > 0) {
-      output.put((byte) (tag | ids.length)).put(Pack.intToBigEndian(ids));
-    }
-  }
-
-  private boolean hasTrip() {
-    return Zones.getTrip(senderZones) != Zones.NONE;
+  /** Returns what a list's owner signs: all that a member takes from the packet. */
+  public byte[] encodeSignedContent() {
+    Packet content = create(kind, sealedSeconds, body, message);
+    return Fields.encode(
+        output -> content.encode(output.putInt((int) getEndSeconds()), getEndSeconds(), 0));
   }
 }
