@@ -14,9 +14,9 @@ SIGNATURE = 32
 TRANSFER = 64
 # The first byte of a phone's hello.
 PHONE = 0x30
-ENVELOPE_BYTES_BY_CLASS = [45, 82, 108, 135, 167, 207, 265, 340]
+ENVELOPE_BYTES_BY_CLASS = [45, 54, 63, 72, 82, 94, 108, 121, 135, 150, 167, 186, 207, 235, 265, 340]
 HEADER_BYTES = 13
-FIRST_ENVELOPE_BYTE = 0x18
+FIRST_ENVELOPE_BYTE = 0x80
 # 2025-01-01T00:00:00Z, in hours since 1970.
 FIRST_HOUR = 482_136
 MAX_BATCH_ITEMS = 24
@@ -42,13 +42,13 @@ def get_zone(envelope):
 
 
 def get_expiry_time(envelope):
-    high_bits = (envelope[0] - FIRST_ENVELOPE_BYTE) // 8
+    high_bits = (envelope[0] - FIRST_ENVELOPE_BYTE) // 16
     return (FIRST_HOUR + (high_bits << 16 | decode_integer(envelope[9:11]))) * 3600
 
 
 def encode_header(size_class, address, expiry_hour, zone):
     high_bits, low_bits = divmod(expiry_hour - FIRST_HOUR, 1 << 16)
-    first_byte = FIRST_ENVELOPE_BYTE + size_class + 8 * high_bits
+    first_byte = FIRST_ENVELOPE_BYTE + size_class + 16 * high_bits
     fields = [(first_byte, 1), (address, 8), (low_bits, 2), (zone, 2)]
     return b"".join(encode_integer(*field) for field in fields)
 
@@ -56,7 +56,7 @@ def encode_header(size_class, address, expiry_hour, zone):
 def read_item(reader):
     """Returns the envelope after a weight code and a progress hint."""
     reader.read_bytes(len(ITEM_PREFIX))
-    size_class = (reader.remaining[0] - FIRST_ENVELOPE_BYTE) % 8
+    size_class = (reader.remaining[0] - FIRST_ENVELOPE_BYTE) % 16
     return reader.read_bytes(ENVELOPE_BYTES_BY_CLASS[size_class])
 
 

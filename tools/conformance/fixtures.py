@@ -41,8 +41,8 @@ def create_envelopes(count, zone, lifetime_hours=24):
     """Returns envelopes of several size classes, with random addresses and ciphertexts."""
     expiry_hour, envelopes = int(time.time()) // 3600 + lifetime_hours, []
     for index in range(count):
-        header = encode_header(index % 7, secrets.randbits(64), expiry_hour, zone)
-        envelopes.append(header + os.urandom(ENVELOPE_BYTES_BY_CLASS[index % 7] - HEADER_BYTES))
+        header = encode_header(index % 15, secrets.randbits(64), expiry_hour, zone)
+        envelopes.append(header + os.urandom(ENVELOPE_BYTES_BY_CLASS[index % 15] - HEADER_BYTES))
     return envelopes
 
 

@@ -52,7 +52,7 @@ class ClockFaultTest {
     network.connect(alice, "alice", carol, "carol");
     for (int visit = 0; visit < 10; visit++) {
       new ScriptedPeer(network, Role.PHONE, TestLink.WIFI)
-          .offer(network.createEnvelopes(24, 6, 0), 1)
+          .offer(network.createEnvelopes(24, 14, 0), 1)
           .visit(carol);
     }
     assertThat(carol.node.getCounters().get(Counter.ENVELOPES_DECLINED)).isPositive();

@@ -206,7 +206,7 @@ class StorageFaultTest {
   private void fillWithStrangersEnvelopes(TestDevice device) {
     for (int visit = 0; visit < 12; visit++) {
       new ScriptedPeer(network, Role.PHONE, TestLink.WIFI)
-          .offer(network.createEnvelopes(24, 6, 0), 1)
+          .offer(network.createEnvelopes(24, 14, 0), 1)
           .visit(device);
     }
     assertThat(device.node.getCounters().get(Counter.ENVELOPES_DECLINED)).isPositive();

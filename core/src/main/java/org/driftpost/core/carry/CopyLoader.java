@@ -4,7 +4,6 @@ import java.util.function.IntToLongFunction;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.core.store.RecordBody;
 import org.driftpost.core.store.RecordType;
 
 /** Builds a {@link CopyStore} from the durable records, the cache files and the saved state. */
@@ -47,10 +46,6 @@ public final class CopyLoader {
   }
 
   private void loadCounted(int id, byte[] buffer, int offset, int length) {
-    if (length > 0) {
-      // The first byte holds the envelope's version, with its size class.
-      RecordBody.checkVersion(buffer[offset] & 0xff, 0, Envelope.FIRST_BYTE_LIMIT - 1);
-    }
     if (length == 0 || Envelope.getLength(buffer[offset]) != length) {
       throw new MalformedDataException("the length does not match the size class");
     }

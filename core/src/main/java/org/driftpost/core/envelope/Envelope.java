@@ -5,16 +5,13 @@ import org.bouncycastle.util.Pack;
 import org.driftpost.core.model.MalformedDataException;
 
 /**
- * The immutable bytes that carriers see: a header and a ciphertext, big-endian. The header of
- * version 2 is a byte (0x18, plus the size class, plus 8 times the expiry's high bits), the address
- * (8), the expiry's 16 low bits and the destination zone (2). The expiry counts hours since 2025.
- *
- * <p>The accessors also read version 1, whose first byte is 0x10 plus the size class, and whose
- * expiry has 3 bytes and counts from 1970.
+ * The immutable bytes that carriers see: a header and a ciphertext, big-endian. The header is a
+ * byte (a set bit, the expiry's 3 high bits and the size class), the address (8), the expiry's 16
+ * low bits and the destination zone (2). The expiry counts hours since 2025.
  */
 public final class Envelope {
   public static final int HEADER_BYTES = 1 + 8 + 2 + 2;
-  public static final int SIZE_CLASS_COUNT = 8;
+  public static final int SIZE_CLASS_COUNT = 16;
   public static final int MAX_BYTES = 340;
   public static final int MAX_TTL_SECONDS = 72 * 3600;
 
@@ -25,27 +22,24 @@ public final class Envelope {
   public static final int MAX_REMAINING_SECONDS =
       MAX_TTL_SECONDS + MAX_EXPIRY_SLACK_SECONDS + 24 * 3600;
 
-  /** A receipt, six classes fitted to text lengths, and the longest text with a signature. */
-  private static final int[] SIZE_CLASS_BYTES = {45, 82, 108, 135, 167, 207, 265, MAX_BYTES};
+  /** A receipt, classes about 15% apart, and the longest text with a signature. */
+  private static final int[] SIZE_CLASS_BYTES = {
+    45, 54, 63, 72, 82, 94, 108, 121, 135, 150, 167, 186, 207, 235, 265, MAX_BYTES
+  };
 
-  private static final int[] VERSION_1_SIZE_CLASS_BYTES = {112, 184, 288};
-  private static final int VERSION_1_FIRST_BYTE = 0x10;
-  private static final int VERSION_2_FIRST_BYTE = 0x18;
-
-  /** First bytes from this value on are free for other items that share a store or a link. */
-  public static final int FIRST_BYTE_LIMIT = 0x70;
+  /** First bytes without this bit are free for other items that share a store or a link. */
+  private static final int ENVELOPE_BIT = 0x80;
 
   private static final int SECONDS_PER_HOUR = 3600;
 
   /** 2025-01-01T00:00:00Z, in hours since 1970. */
   private static final int FIRST_HOUR = 482_136;
 
-  private static final int MAX_HOUR_OFFSET =
-      ((FIRST_BYTE_LIMIT - VERSION_2_FIRST_BYTE) / SIZE_CLASS_COUNT * 0x10000) - 1;
+  private static final int MAX_HOUR_OFFSET = ENVELOPE_BIT / SIZE_CLASS_COUNT * 0x10000 - 1;
 
   private Envelope() {}
 
-  /** Returns the length, header included, of every version 2 envelope of {@code sizeClass}. */
+  /** Returns the length, header included, of every envelope of {@code sizeClass}. */
   public static int getSizeClassBytes(int sizeClass) {
     return SIZE_CLASS_BYTES[sizeClass];
   }
@@ -61,22 +55,17 @@ public final class Envelope {
 
   /**
    * Returns an envelope with an all-zero ciphertext. The expiry is rounded up to an hour, and
-   * clamped to the years 2025 to 2107.
+   * clamped to the years 2025 to 2084.
    */
   public static byte[] create(int sizeClass, long address, long expirySeconds, int zone) {
     long hour = (expirySeconds + SECONDS_PER_HOUR - 1) / SECONDS_PER_HOUR;
     int hourOffset = (int) Math.max(0, Math.min(MAX_HOUR_OFFSET, hour - FIRST_HOUR));
     return ByteBuffer.allocate(SIZE_CLASS_BYTES[sizeClass])
-        .put((byte) (VERSION_2_FIRST_BYTE + sizeClass + SIZE_CLASS_COUNT * (hourOffset >>> 16)))
+        .put((byte) (ENVELOPE_BIT + sizeClass + SIZE_CLASS_COUNT * (hourOffset >>> 16)))
         .putLong(address)
         .putShort((short) hourOffset)
         .putShort((short) zone)
         .array();
-  }
-
-  /** Returns whether {@code firstByte} starts an envelope of the version that this build opens. */
-  public static boolean isCurrentVersion(byte firstByte) {
-    return firstByte >= VERSION_2_FIRST_BYTE && firstByte < FIRST_BYTE_LIMIT;
   }
 
   /** Returns the length of the envelope that starts with {@code firstByte}. */
@@ -91,13 +80,9 @@ public final class Envelope {
 
   /** As {@link #getLength}, but returns 0 if no envelope starts with {@code firstByte}. */
   public static int findLength(byte firstByte) {
-    if (isCurrentVersion(firstByte)) {
-      return SIZE_CLASS_BYTES[(firstByte - VERSION_2_FIRST_BYTE) % SIZE_CLASS_COUNT];
-    }
-    int sizeClass = (firstByte - VERSION_1_FIRST_BYTE) & 0xff;
-    return sizeClass < VERSION_1_SIZE_CLASS_BYTES.length
-        ? VERSION_1_SIZE_CLASS_BYTES[sizeClass]
-        : 0;
+    return (firstByte & ENVELOPE_BIT) == 0
+        ? 0
+        : SIZE_CLASS_BYTES[firstByte & (SIZE_CLASS_COUNT - 1)];
   }
 
   public static long getAddress(byte[] buffer, int offset) {
@@ -105,17 +90,13 @@ public final class Envelope {
   }
 
   public static long getExpirySeconds(byte[] buffer, int offset) {
-    long hour =
-        isCurrentVersion(buffer[offset])
-            ? FIRST_HOUR
-                + ((buffer[offset] - VERSION_2_FIRST_BYTE) / SIZE_CLASS_COUNT * 0x10000
-                    + getUnsignedShort(buffer, offset + 9))
-            : Pack.bigEndianToInt(buffer, offset + 8) & 0xffffff;
-    return hour * SECONDS_PER_HOUR;
+    long highBits = (buffer[offset] & (ENVELOPE_BIT - 1)) / SIZE_CLASS_COUNT;
+    return (FIRST_HOUR + (highBits << 16) + getUnsignedShort(buffer, offset + 9))
+        * SECONDS_PER_HOUR;
   }
 
   public static int getZone(byte[] buffer, int offset) {
-    return getUnsignedShort(buffer, offset + (isCurrentVersion(buffer[offset]) ? 11 : 12));
+    return getUnsignedShort(buffer, offset + 11);
   }
 
   private static int getUnsignedShort(byte[] buffer, int offset) {

@@ -28,7 +28,14 @@ public enum RecordType {
 
   /** The type code, the state and the body of a record that the node could not decode. */
   UNDECODABLE(31),
-  SENT_REPORTS(32);
+  SENT_REPORTS(32),
+
+  MAILBOX(40),
+  SENT_MESSAGE(41),
+  RECEIVED_MESSAGE(42),
+  HELD_MESSAGE(43),
+  LIST_STREAM(44),
+  CURSOR(45);
 
   final int code;
 

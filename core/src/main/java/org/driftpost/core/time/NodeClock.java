@@ -20,8 +20,8 @@ public final class NodeClock {
   /** How far a trusted wall clock may be behind the confirmed time. */
   public static final long BACKWARD_TOLERANCE_SECONDS = 15 * 60;
 
-  /** 2100-01-01T00:00:00Z. Later times do not fit the 32-bit fields of the wire formats. */
-  public static final long LATEST_SECONDS = 4_102_444_800L;
+  /** 2084-01-01T00:00:00Z. An expiry in the following year does not fit an envelope's header. */
+  public static final long LATEST_SECONDS = 3_597_523_200L;
 
   private static final long HOUR_MILLIS = 3_600_000;
 
@@ -185,7 +185,7 @@ public final class NodeClock {
     update();
     if (!isWallClockInRange()) {
       throw new RefusedException(
-          "The wall clock shows Unix time " + wallMillis / 1000 + ", outside the years 2025-2099");
+          "The wall clock shows Unix time " + wallMillis / 1000 + ", outside the years 2025-2083");
     }
     if (wallMillis < confirmedMillis) {
       correctionCount++;

@@ -28,7 +28,7 @@ import org.driftpost.core.testing.TestNetwork;
  */
 public final class BulkPathBenchmark {
   private static final int ENVELOPE_COUNT = 16_000;
-  private static final int SIZE_CLASS = 3;
+  private static final int SIZE_CLASS = 8;
   private static final int RUN_COUNT = 12;
   private static final int ENVELOPE_BYTES = Envelope.getSizeClassBytes(SIZE_CLASS);
 

@@ -59,7 +59,7 @@ class KillTest {
   private void giveCopies(int count) {
     network
         .createPeer(0, 0)
-        .sendCopies(network.createEnvelopes(count, 2, network.getZone(0)), 0.25f)
+        .sendCopies(network.createEnvelopes(count, 6, network.getZone(0)), 0.25f)
         .visit(phone);
   }
 

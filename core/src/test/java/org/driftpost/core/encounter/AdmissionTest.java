@@ -26,7 +26,7 @@ class AdmissionTest {
   }
 
   private int flood(TestDevice device, int site, int givenCount) {
-    List<byte[]> envelopes = network.createEnvelopes(1500, 2, network.getZone(site));
+    List<byte[]> envelopes = network.createEnvelopes(1500, 6, network.getZone(site));
     return new ScriptedPeer(network, Role.PHONE, TestLink.WIFI)
         .offer(envelopes, givenCount)
         .visit(device)
@@ -48,10 +48,10 @@ class AdmissionTest {
   @Test
   void copyThatArrivesOnAFullDiskDoesNotEvictTheCache() {
     TestDevice phone = network.addPhone(0);
-    network.createPeer(0, 0).sendCopies(network.createEnvelopes(20_000, 2, 0), 1).visit(phone);
+    network.createPeer(0, 0).sendCopies(network.createEnvelopes(20_000, 6, 0), 1).visit(phone);
     phone.storage.setLimitBytes(phone.storage.getTotalBytes());
 
-    network.createPeer(0, 0).sendCopies(network.createEnvelopes(1, 2, 0), 1).visit(phone);
+    network.createPeer(0, 0).sendCopies(network.createEnvelopes(1, 6, 0), 1).visit(phone);
 
     assertThat(phone.getCounts().size()).isGreaterThan(15_000);
   }

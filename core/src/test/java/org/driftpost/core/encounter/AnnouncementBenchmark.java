@@ -123,7 +123,7 @@ public final class AnnouncementBenchmark {
         }
       }
     }
-    envelopes.addAll(network.createEnvelopes(ENVELOPES_PER_STEP - envelopes.size(), 1, 0));
+    envelopes.addAll(network.createEnvelopes(ENVELOPES_PER_STEP - envelopes.size(), 4, 0));
     ScriptedUploader.upload(network, 0, relay, envelopes);
   }
 

@@ -78,7 +78,7 @@ class EncounterFaultTest {
     for (int i = 0; i < Node.MAX_ENCOUNTER_COUNT + 4; i++) {
       relayEnds.add(relay.node.startEncounter(TestLink.WIFI));
       ScriptedUploader uploader =
-          new ScriptedUploader(network, 0, network.createEnvelopes(720, 7, 0).iterator());
+          new ScriptedUploader(network, 0, network.createEnvelopes(720, 15, 0).iterator());
       TestLink link = new TestLink(network.clock, TestLink.WIFI, uploader, relayEnds.get(i));
       while (link.step()) {}
     }

@@ -70,7 +70,7 @@ class HandoffTest {
     boolean finished = false;
     for (int frameLimit = 0; !finished; frameLimit++) {
       TestNetwork network = createNetwork(1, frameLimit);
-      TestDevice giver = createHolder(network, network.createEnvelope(2, 0), START_COUNT);
+      TestDevice giver = createHolder(network, network.createEnvelope(6, 0), START_COUNT);
       TestDevice receiver = network.addPhone(0);
       finished = new TestLink(giver, receiver, TestLink.RADIO).runAndClose(frameLimit) < frameLimit;
       giver.restartAfterPowerLoss();
@@ -86,7 +86,7 @@ class HandoffTest {
   @Test
   void concurrentHandoffsDoNotOfferTheSameCopies() {
     TestNetwork network = createNetwork(0, 1);
-    TestDevice giver = createHolder(network, network.createEnvelope(2, 0), 4);
+    TestDevice giver = createHolder(network, network.createEnvelope(6, 0), 4);
     TestDevice first = network.addPhone(0);
     TestDevice second = network.addPhone(0);
     TestLink firstLink = new TestLink(giver, first, TestLink.RADIO);
@@ -103,7 +103,7 @@ class HandoffTest {
   @Test
   void declinedCopiesStayWithTheGiverAndAreForwardedUnchanged() {
     TestNetwork network = createNetwork(0, 1);
-    byte[] envelope = network.createEnvelope(1, 0);
+    byte[] envelope = network.createEnvelope(4, 0);
     TestDevice giver = createHolder(network, envelope, START_COUNT);
     ScriptedPeer decliner = new ScriptedPeer(network, Role.PHONE, TestLink.WIFI).visit(giver);
     assertThat(decliner.offeredEnvelopes).containsExactly(envelope);

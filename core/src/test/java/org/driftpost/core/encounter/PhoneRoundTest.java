@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What two phones exchange, in which order, and at what cost in bytes. */
 class PhoneRoundTest {
   private static final LinkProperties BLE = new LinkProperties(LinkKind.BLE, 1000, 22_000);
-  private static final int SIZE_CLASS = 3;
+  private static final int SIZE_CLASS = 8;
   private static final Share URGENT = new Share(1e-6f, false, true);
 
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(6).build(), 1);

@@ -35,7 +35,7 @@ class RelayCapacityTest {
   void relayWith60000EnvelopesServesA30SecondRadioEncounter() {
     TestDevice relay = network.addDevice(Role.RELAY, 0, 20_000_000, NodeListener.NONE);
     for (int day = 0; day < 3; day++) {
-      List<byte[]> envelopes = network.createEnvelopes(20_000, 1, network.getZone(0));
+      List<byte[]> envelopes = network.createEnvelopes(20_000, 4, network.getZone(0));
       if (day == 2) {
         envelopes.addAll(15_000, network.sealMessages(phone, 5, 2));
       }
@@ -59,7 +59,7 @@ class RelayCapacityTest {
     for (int visit = 0; visit < 60; visit++) {
       ScriptedUploader flooder =
           new ScriptedUploader(
-              network, 0, network.createEnvelopes(300, 7, network.getZone(0)).iterator());
+              network, 0, network.createEnvelopes(300, 15, network.getZone(0)).iterator());
       (withZoneKey ? flooder : flooder.removeSignature()).uploadAndClose(relay);
       network.clock.advanceMillis(500 - network.clock.getMonotonicMillis() % 500);
     }

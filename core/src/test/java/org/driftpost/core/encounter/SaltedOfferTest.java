@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SaltedOfferTest {
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(6).build(), 1);
   private final TestDevice phone = network.addPhone(0);
-  private final List<byte[]> envelopes = network.createEnvelopes(50, 2, network.getZone(0));
+  private final List<byte[]> envelopes = network.createEnvelopes(50, 6, network.getZone(0));
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

@@ -38,7 +38,7 @@ class ThroughputTest {
   @Test
   void relayStreamFills90PercentOfAWifiLink() {
     ScriptedUploader.upload(
-        network, 0, relay, network.createEnvelopes(12_000, 6, network.getZone(0)));
+        network, 0, relay, network.createEnvelopes(12_000, 14, network.getZone(0)));
 
     new TestLink(phone, relay, TestLink.WIFI).runFor(SECONDS, false);
 
@@ -49,7 +49,7 @@ class ThroughputTest {
   void copiesBetweenPhonesFill90PercentOfAWifiLink() {
     network
         .createPeer(0, 0)
-        .sendCopies(network.createEnvelopes(12_000, 6, network.getZone(0)), 1)
+        .sendCopies(network.createEnvelopes(12_000, 14, network.getZone(0)), 1)
         .visit(phone);
 
     new TestLink(phone, network.addPhone(0), TestLink.WIFI).runFor(SECONDS, false);

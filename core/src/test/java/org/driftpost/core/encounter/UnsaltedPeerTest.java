@@ -24,7 +24,7 @@ class UnsaltedPeerTest {
   void gatewayIsOfferedAddressPrefixes() {
     TestDevice hub = TestEnrollment.enrollCourier(network.addPhone(0), network.getZone(0));
     hub.moveTo(0);
-    List<byte[]> envelopes = network.createEnvelopes(5, 2, network.getZone(FAR_SITE));
+    List<byte[]> envelopes = network.createEnvelopes(5, 6, network.getZone(FAR_SITE));
     network.createPeer(0, 0).sendCopies(envelopes, 1).visit(hub);
 
     ScriptedPeer gateway =
@@ -44,7 +44,7 @@ class UnsaltedPeerTest {
     TestDevice holder = network.addPhone(0);
     network
         .createPeer(0, 0)
-        .offer(network.createEnvelopes(30, 2, network.getZone(0)), 2)
+        .offer(network.createEnvelopes(30, 6, network.getZone(0)), 2)
         .visit(holder);
     List<Long> pairAddresses =
         holder.getCounts().keySet().stream()

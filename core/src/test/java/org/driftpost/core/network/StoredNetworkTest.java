@@ -51,7 +51,7 @@ class StoredNetworkTest {
     RecordStore records = RecordStore.open(phone.storage, NodeListener.NONE);
     // Peers may fill the store up to this share.
     while (records.getLiveBytes() < records.getLiveLimitBytes() * 15 / 16) {
-      byte[] envelope = network.createEnvelope(2, 0);
+      byte[] envelope = network.createEnvelope(6, 0);
       records.insert(RecordType.ENVELOPE, envelope, 0, envelope.length, 1);
     }
     records.commit();

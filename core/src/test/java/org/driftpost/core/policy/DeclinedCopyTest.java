@@ -21,20 +21,20 @@ class DeclinedCopyTest {
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
   private final TestDevice carrier = network.addPhone(0);
   private final TestDevice bystander = network.addPhone(0);
-  private final byte[] envelope = network.createEnvelope(2, network.getZone(1));
+  private final byte[] envelope = network.createEnvelope(6, network.getZone(1));
 
   @BeforeEach
   void fillCarrier() {
     network
         .createPeer(0, 0)
-        .sendCopies(network.createEnvelopes(1000, 2, network.getZone(0)), 0.00001f)
+        .sendCopies(network.createEnvelopes(1000, 6, network.getZone(0)), 0.00001f)
         .sendCopies(List.of(envelope), 1)
         .visit(carrier);
   }
 
   @Test
   void phoneWithoutSpaceIsSentNoOrdinaryCopy() {
-    network.createPeer(0, 0).sendCopies(network.createEnvelopes(100, 2, 0), 0.25f).visit(carrier);
+    network.createPeer(0, 0).sendCopies(network.createEnvelopes(100, 6, 0), 0.25f).visit(carrier);
     bystander.storage.setLimitBytes(bystander.storage.getTotalBytes() + 2000);
 
     network.meet(carrier, bystander);
@@ -134,7 +134,7 @@ class DeclinedCopyTest {
     return LongStream.rangeClosed(1, 4)
         .mapToObj(
             bits ->
-                Envelope.create(2, Envelope.getAddress(envelope, 0) ^ bits, expirySeconds, zone))
+                Envelope.create(6, Envelope.getAddress(envelope, 0) ^ bits, expirySeconds, zone))
         .toList();
   }
 }

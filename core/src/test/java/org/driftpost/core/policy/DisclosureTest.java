@@ -29,7 +29,7 @@ class DisclosureTest {
 
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(6).build(), 1);
   private final TestDevice phone = network.addPhone(HOME_SITE);
-  private final byte[] envelope = network.createEnvelope(2, network.getZone(HOME_SITE));
+  private final byte[] envelope = network.createEnvelope(6, network.getZone(HOME_SITE));
 
   @ParameterizedTest
   @CsvSource({

@@ -125,8 +125,8 @@ class GatewayHubTest {
     TestDevice spoke = addGateway(1);
     linkGateways(1, LAST);
     depositCopies();
-    List<byte[]> envelopes = network.createEnvelopes(5, 2, network.getZone(1));
-    envelopes.addAll(network.createEnvelopes(5, 2, network.getZone(SITE_WITHOUT_GATEWAY)));
+    List<byte[]> envelopes = network.createEnvelopes(5, 6, network.getZone(1));
+    envelopes.addAll(network.createEnvelopes(5, 6, network.getZone(SITE_WITHOUT_GATEWAY)));
     network.createPeer(0, 0).sendCopies(envelopes, 1).visit(gateways.get(0));
     linkGateways(0, 1);
 
@@ -167,7 +167,7 @@ class GatewayHubTest {
     properties = CAPPED;
     TestDevice hub = addGateway(hubSite);
     linkGateways(hub, gateways.get(LAST));
-    List<byte[]> envelopes = network.createEnvelopes(1200, 2, network.getZone(LAST));
+    List<byte[]> envelopes = network.createEnvelopes(1200, 6, network.getZone(LAST));
     network.createPeer(0, 0).sendCopies(envelopes, 0.04f).visit(gateways.get(0));
 
     for (int round = 0; round < 8; round++) {
@@ -199,7 +199,7 @@ class GatewayHubTest {
     TestDevice fullGateway =
         enrollGateway(
             network.addDevice(Role.PHONE, LAST - 1, 1_000_000, NodeListener.NONE), LAST - 1);
-    List<byte[]> envelopes = network.createEnvelopes(6000, 2, network.getZone(LAST));
+    List<byte[]> envelopes = network.createEnvelopes(6000, 6, network.getZone(LAST));
     network.createPeer(0, 0).sendCopies(envelopes, 1).visit(gateways.get(0));
     long roundBytes = 0;
 
@@ -215,7 +215,7 @@ class GatewayHubTest {
   }
 
   private List<Long> depositCopies() {
-    List<byte[]> envelopes = network.createEnvelopes(5, 2, network.getZone(LAST));
+    List<byte[]> envelopes = network.createEnvelopes(5, 6, network.getZone(LAST));
     network.createPeer(0, 0).sendCopies(envelopes, 1).visit(gateways.get(0));
     return TestNetwork.getAddresses(envelopes);
   }

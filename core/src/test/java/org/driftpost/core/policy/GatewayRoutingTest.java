@@ -70,7 +70,7 @@ class GatewayRoutingTest {
 
   @Test
   void copiesOfAnEarlierStayCrossAGatewayLink() {
-    List<byte[]> envelopes = network.createEnvelopes(5, 2, network.getZone(FAR_SITE));
+    List<byte[]> envelopes = network.createEnvelopes(5, 6, network.getZone(FAR_SITE));
     nearGateway.moveTo(1);
     network.createPeer(1, 1).sendCopies(envelopes, 1).visit(nearGateway);
     nearGateway.moveTo(0);
@@ -102,7 +102,7 @@ class GatewayRoutingTest {
   @Test
   void cacheCopiesCrossAfterACrashHasLostTheirLabels() throws IOException {
     nearGateway.node.setStationary(true);
-    List<byte[]> envelopes = network.createEnvelopes(200, 2, network.getZone(FAR_SITE));
+    List<byte[]> envelopes = network.createEnvelopes(200, 6, network.getZone(FAR_SITE));
     network.createPeer(0, 0).sendCopies(envelopes, 1).visit(nearGateway);
     for (String name : nearGateway.storage.listFiles()) {
       if (name.startsWith(SharedStorage.CACHE_PREFIX + "state")) {
@@ -119,7 +119,7 @@ class GatewayRoutingTest {
   @Test
   void gatewayWhoseFixHasLapsedSendsWhatItHolds() {
     nearGateway.setFix(0);
-    List<byte[]> envelopes = network.createEnvelopes(5, 2, network.getZone(FAR_SITE));
+    List<byte[]> envelopes = network.createEnvelopes(5, 6, network.getZone(FAR_SITE));
     nearGateway.node.setMoving(true);
     network.clock.advanceSeconds(3600);
     network.createPeer(0, 0).sendCopies(envelopes, 1).visit(nearGateway);
@@ -148,7 +148,7 @@ class GatewayRoutingTest {
 
   @Test
   void backlogCrossesACappedLinkWithoutWaitingForIdleRounds() {
-    List<byte[]> envelopes = network.createEnvelopes(3000, 6, network.getZone(FAR_SITE));
+    List<byte[]> envelopes = network.createEnvelopes(3000, 14, network.getZone(FAR_SITE));
     network.createPeer(0, 0).sendCopies(envelopes, 1).visit(nearGateway);
     LinkProperties capped = new LinkProperties(LinkKind.GATEWAY, 4096, 125_000, 0.0001);
 
@@ -159,10 +159,10 @@ class GatewayRoutingTest {
 
   @Test
   void copyOutlastsLinksThatBreakWhileItIsInFlight() {
-    List<byte[]> envelopes = network.createEnvelopes(1, 2, network.getZone(FAR_SITE));
+    List<byte[]> envelopes = network.createEnvelopes(1, 6, network.getZone(FAR_SITE));
     network
         .createPeer(0, 0)
-        .sendCopies(network.createEnvelopes(1000, 2, network.getZone(0)), 0.00001f)
+        .sendCopies(network.createEnvelopes(1000, 6, network.getZone(0)), 0.00001f)
         .sendCopies(envelopes, 1)
         .visit(nearGateway);
     for (int attempt = 0; attempt < 16; attempt++) {
@@ -194,7 +194,7 @@ class GatewayRoutingTest {
   }
 
   private void assertBacklogCrosses(int linkBytes) {
-    List<byte[]> envelopes = network.createEnvelopes(400, 7, network.getZone(FAR_SITE));
+    List<byte[]> envelopes = network.createEnvelopes(400, 15, network.getZone(FAR_SITE));
     network.createPeer(0, 0).sendCopies(envelopes, 1).visit(nearGateway);
     LinkProperties properties = new LinkProperties(LinkKind.GATEWAY, 4096, 125_000);
 
@@ -232,8 +232,8 @@ class GatewayRoutingTest {
 
   @Test
   void gatewayLinkCarriesOnlyWhatItBringsNearer() {
-    List<byte[]> nearby = network.createEnvelopes(5, 2, network.getZone(1));
-    List<byte[]> distant = network.createEnvelopes(5, 2, network.getZone(FAR_SITE - 1));
+    List<byte[]> nearby = network.createEnvelopes(5, 6, network.getZone(1));
+    List<byte[]> distant = network.createEnvelopes(5, 6, network.getZone(FAR_SITE - 1));
     network.createPeer(0, 0).sendCopies(nearby, 1).sendCopies(distant, 1).visit(nearGateway);
 
     linkGateways(REMOTE);
@@ -245,7 +245,7 @@ class GatewayRoutingTest {
   void linkThatTheHostHasNotAuthenticatedIsATunnel() {
     network
         .createPeer(0, 0)
-        .sendCopies(network.createEnvelopes(5, 2, network.getZone(FAR_SITE)), 1)
+        .sendCopies(network.createEnvelopes(5, 6, network.getZone(FAR_SITE)), 1)
         .visit(nearGateway);
 
     linkGateways(TestLink.WIFI);

@@ -24,7 +24,7 @@ class LabelTest {
 
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(6).build(), 1);
   private final TestDevice phone = addPhone();
-  private final List<byte[]> envelopes = network.createEnvelopes(10, 2, network.getZone(0));
+  private final List<byte[]> envelopes = network.createEnvelopes(10, 6, network.getZone(0));
 
   @Test
   void savedLabelsApplyOnlyToTheirOwnStay() {
@@ -71,7 +71,7 @@ class LabelTest {
   void privateCountedCopiesDoNotReduceTheLocalCache() {
     TestDevice emptyPhone = addPhone();
     fillCountQuota(phone, 0);
-    List<byte[]> flood = network.createEnvelopes(1500, 5, 0);
+    List<byte[]> flood = network.createEnvelopes(1500, 12, 0);
     for (TestDevice device : List.of(phone, emptyPhone)) {
       device.moveTo(1);
       device.moveTo(0);
@@ -94,7 +94,7 @@ class LabelTest {
   @Test
   void newStayResetsTheUsageLimits() {
     phone.node.setUsageLimits(new UsageLimits(60, 2, 1_000_000));
-    network.createPeer(0, 0).sendCopies(network.createEnvelopes(3000, 5, 0), 4).visit(phone);
+    network.createPeer(0, 0).sendCopies(network.createEnvelopes(3000, 12, 0), 4).visit(phone);
     network.createPeer(0, 0).sendCopies(envelopes, 4).visit(phone);
     assertThat(phone.getCounts()).doesNotContainKeys(listAddresses());
     phone.moveTo(1);
@@ -139,7 +139,7 @@ class LabelTest {
 
   /** Offers more counted copies than fit, and returns the bytes of the local ones. */
   private long fillCountQuota(TestDevice device, int site) {
-    List<byte[]> offered = network.createEnvelopes(300, 5, network.getZone(2));
+    List<byte[]> offered = network.createEnvelopes(300, 12, network.getZone(2));
     network.createPeer(site, site).offer(offered, 2).visit(device);
     return getLocalCopies(device).getCountedBytes();
   }

@@ -26,7 +26,7 @@ class OpenLeakTest {
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(6).build(), 1);
   private final TestDevice neighbor = network.addPhone(1);
   private final TestDevice traveller = network.addPhone(0);
-  private final List<byte[]> envelopes = network.createEnvelopes(200, 2, network.getZone(1));
+  private final List<byte[]> envelopes = network.createEnvelopes(200, 6, network.getZone(1));
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)

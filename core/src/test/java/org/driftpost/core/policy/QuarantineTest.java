@@ -24,7 +24,7 @@ class QuarantineTest {
 
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(6).build(), 1);
   private final TestDevice phone = network.addPhone(SITE);
-  private final List<byte[]> envelopes = network.createEnvelopes(20, 7, network.getZone(SITE));
+  private final List<byte[]> envelopes = network.createEnvelopes(20, 15, network.getZone(SITE));
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

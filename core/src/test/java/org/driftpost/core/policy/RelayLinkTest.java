@@ -34,7 +34,7 @@ class RelayLinkTest {
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(6).build(), 1);
   private final RecordLog log = new RecordLog();
   private final TestDevice phone = network.addPhone(0);
-  private final List<byte[]> envelopes = network.createEnvelopes(20, 2, network.getZone(2));
+  private final List<byte[]> envelopes = network.createEnvelopes(20, 6, network.getZone(2));
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
@@ -72,7 +72,7 @@ class RelayLinkTest {
             .build();
     TestNetwork twoSites = new TestNetwork(file, 1);
     TestDevice carrier = twoSites.addPhone(0);
-    twoSites.createPeer(0, 0).sendCopies(twoSites.createEnvelopes(20, 2, 0), 4).visit(carrier);
+    twoSites.createPeer(0, 0).sendCopies(twoSites.createEnvelopes(20, 6, 0), 4).visit(carrier);
     twoSites.meet(carrier, twoSites.addDevice(Role.RELAY, 0, 1_000_000, log));
     assertThat(log.listUploadedEnvelopes(twoSites.createCipher(0))).hasSize(20);
     log.clear();
@@ -125,11 +125,11 @@ class RelayLinkTest {
 
   @Test
   void secondVisitUploadsOtherCopiesThoughThePagesEndBeforeTheFirstUpload() {
-    network.createPeer(0, 0).sendCopies(network.createEnvelopes(500, 2, 0), 4).visit(phone);
+    network.createPeer(0, 0).sendCopies(network.createEnvelopes(500, 6, 0), 4).visit(phone);
     TestDevice relay = network.addDevice(Role.RELAY, 0, 32_000_000, log);
     new TestLink(phone, relay, TestLink.RADIO).runFor(60, false).close();
     List<byte[]> firstEnvelopes = log.listUploadedEnvelopes(network.createCipher(0));
-    ScriptedUploader.upload(network, 0, relay, network.createEnvelopes(140_000, 2, 0));
+    ScriptedUploader.upload(network, 0, relay, network.createEnvelopes(140_000, 6, 0));
     log.clear();
 
     new TestLink(phone, relay, TestLink.RADIO).runFor(60, false).close();
@@ -180,7 +180,7 @@ class RelayLinkTest {
 
     for (int hour = 0; hour < 10; hour++) {
       network.clock.advanceSeconds(HOUR_SECONDS);
-      ScriptedUploader.upload(network, 0, relay, network.createEnvelopes(500, 6, 0));
+      ScriptedUploader.upload(network, 0, relay, network.createEnvelopes(500, 14, 0));
     }
     log.clear();
     network.meet(phone, relay);
@@ -190,7 +190,7 @@ class RelayLinkTest {
 
   @Test
   void ownUrgentMessageLeadsAnUploadAndStaysUrgent() {
-    network.createPeer(0, 0).sendCopies(network.createEnvelopes(500, 2, 0), 4).visit(phone);
+    network.createPeer(0, 0).sendCopies(network.createEnvelopes(500, 6, 0), 4).visit(phone);
     network.connect(phone, "phone", network.addPhone(1), "friend");
     phone.node.getMessenger().send("friend", new byte[200], 3600, null, true);
 

@@ -37,7 +37,7 @@ class StayTest {
 
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(6).build(), 1);
   private final TestDevice phone = network.addPhone(0);
-  private final List<byte[]> envelopes = network.createEnvelopes(10, 2, network.getZone(0));
+  private final List<byte[]> envelopes = network.createEnvelopes(10, 6, network.getZone(0));
 
   @BeforeEach
   void giveLocalCopies() {
@@ -66,7 +66,7 @@ class StayTest {
     assertThat(
             network
                 .createPeer(0, 0)
-                .sendCopies(network.createEnvelopes(1, 2, 0), 1)
+                .sendCopies(network.createEnvelopes(1, 6, 0), 1)
                 .visit(phone)
                 .offeredEnvelopes)
         .isEmpty();
@@ -253,7 +253,7 @@ class StayTest {
     TestDevice carrier = oneZone.addPhone(0);
     carrier.setFix(0);
     carrier.restart();
-    oneZone.createPeer(0, 0).sendCopies(oneZone.createEnvelopes(3, 2, 0), 4).visit(carrier);
+    oneZone.createPeer(0, 0).sendCopies(oneZone.createEnvelopes(3, 6, 0), 4).visit(carrier);
     TestDevice relay = oneZone.addRelay(0);
 
     TestDevice neighbor = oneZone.addPhone(0);
@@ -299,7 +299,7 @@ class StayTest {
     phone.send("contact", "hello");
     network
         .createPeer(0, 0)
-        .offer(network.createEnvelopes(5, 2, 0), 4)
+        .offer(network.createEnvelopes(5, 6, 0), 4)
         .sendVaccines(envelopes.subList(0, 2))
         .visit(phone);
     Set<Long> carried = phone.getCounts().keySet();
@@ -321,7 +321,7 @@ class StayTest {
     TestDevice traveller = network.addDevice(Role.PHONE, 0, SMALL_STORE_BYTES, NodeListener.NONE);
     CopyIndex privateCopies = getLoadedNode(traveller).copies.getCopies(Label.PRIVATE);
     for (int stay = 0; stay < 4; stay++) {
-      List<byte[]> offered = network.createEnvelopes(200, 5, network.getZone(2));
+      List<byte[]> offered = network.createEnvelopes(200, 12, network.getZone(2));
       network.createPeer(stay % 2, stay % 2).offer(offered, 2).visit(traveller);
       traveller.moveTo(1 - stay % 2);
     }
@@ -332,7 +332,7 @@ class StayTest {
   @Test
   void admissionValueOfAnEarlierStayIsReset() {
     TestDevice traveller = network.addDevice(Role.PHONE, 0, SMALL_STORE_BYTES, NodeListener.NONE);
-    network.createPeer(0, 0).sendCopies(network.createEnvelopes(1500, 5, 0), 4).visit(traveller);
+    network.createPeer(0, 0).sendCopies(network.createEnvelopes(1500, 12, 0), 4).visit(traveller);
     assertThat(network.createPeer(0, 0).visit(traveller).claims.get(0).admissionValue())
         .isPositive();
 

@@ -178,7 +178,7 @@ class UsageLimitsTest {
       network
           .createPeer(0, 0)
           .sendCopies(
-              network.createEnvelopes(link.isFast() ? 400 : 100, 6, network.getZone(0)), 0.25f)
+              network.createEnvelopes(link.isFast() ? 400 : 100, 14, network.getZone(0)), 0.25f)
           .visit(peer);
       new TestLink(phone, peer, link).runFor(30, true).close();
       network.clock.advanceSeconds(24 * 3600 / ENCOUNTERS_PER_DAY);

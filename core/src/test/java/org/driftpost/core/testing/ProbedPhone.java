@@ -51,7 +51,7 @@ public final class ProbedPhone {
   private final Random random;
   private final boolean quiet;
   private final List<byte[]> envelopes = new ArrayList<>();
-  private final List<byte[]> reports = network.createEnvelopes(8, 2, 0);
+  private final List<byte[]> reports = network.createEnvelopes(8, 6, 0);
   private final List<byte[]> uploads = new ArrayList<>();
   private final List<Encounter> concurrentEnds = new ArrayList<>();
   private int site;
@@ -188,7 +188,7 @@ public final class ProbedPhone {
         List<byte[]> delivered = drawEnvelopes(300);
         neighbor.sendCopies(delivered, 1).sendVaccines(delivered).visit(device);
       }
-      case 3 -> neighbor.sendCopies(network.createEnvelopes(3000, 7, 0), 1).visit(device);
+      case 3 -> neighbor.sendCopies(network.createEnvelopes(3000, 15, 0), 1).visit(device);
       case 4 -> device.send("friend", "hello");
       case 5 -> device.restartAfterProcessKill();
       case 6 -> {

@@ -18,7 +18,7 @@ class RestingVisitTest {
     TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
     TestDevice phone = network.addPhone(0);
     TestDevice relay = network.addRelay(0);
-    ScriptedUploader.upload(network, 0, relay, network.createEnvelopes(10_000, 3, 0));
+    ScriptedUploader.upload(network, 0, relay, network.createEnvelopes(10_000, 8, 0));
     SimulatedAir air = new SimulatedAir(1);
     long busyMillis = 0;
 

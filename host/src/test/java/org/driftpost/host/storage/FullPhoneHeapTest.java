@@ -70,7 +70,7 @@ class FullPhoneHeapTest {
     phone.node.setUsageLimits(new UsageLimits(86_400, 86_400, Long.MAX_VALUE));
     phone.moveTo(0);
     for (int batch = 0; batch < 400; batch++) {
-      List<byte[]> envelopes = network.createEnvelopes(2000, 2, network.getZone(0));
+      List<byte[]> envelopes = network.createEnvelopes(2000, 6, network.getZone(0));
       network.createPeer(0, 0).ignoreOffers().sendCopies(envelopes, 0.1f).visit(phone);
     }
     assertThat(phone.node.getCounters().get(Counter.ENVELOPES_EVICTED)).isPositive();

@@ -21,7 +21,7 @@ final class SharedEnvelopes {
   /** Leaves 26 bits for the chunk. The last slot is unused, so that no reference is -1. */
   private static final int SLOT_BITS = 6;
 
-  private static final int SIZE_CLASS_BITS = 3;
+  private static final int SIZE_CLASS_BITS = 4;
   private static final int COUNT_BYTES = Integer.BYTES;
 
   /** The envelope's address, which follows its first byte, is uniformly distributed. */

@@ -65,7 +65,7 @@ final class SimulatedFile {
         !opaque && body < literalEnd; ) {
       int length = CacheItem.getLength(source[body]);
       if ((cacheFile || source[body - TYPE_TO_BODY_BYTES] == ENVELOPE_TYPE_CODE)
-          && Envelope.isCurrentVersion(source[body])
+          && CacheItem.isEnvelope(source[body])
           && length <= end - body
           && (cacheFile || getLengthField(source, body) == length)) {
         reference = envelopes.acquire(Envelope.selectSizeClass(length), source, body);

@@ -14,7 +14,7 @@ final class TokenBuffer {
   static final int MAX_LITERAL_BYTES = 1024;
   static final int NO_ENVELOPE = -1;
 
-  private static final int LENGTH_BITS = 12;
+  private static final int LENGTH_BITS = 11;
   private static final int MAX_TOKEN_BYTES = Short.BYTES + Integer.BYTES + MAX_LITERAL_BYTES;
   private static final ThreadLocal<TokenBuffer> INSTANCES =
       ThreadLocal.withInitial(TokenBuffer::new);

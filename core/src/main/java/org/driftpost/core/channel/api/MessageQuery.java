@@ -10,7 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param includePossibleDuplicates whether a page of the inbox has them
  */
 public record MessageQuery(
-    @Nullable String contactName, long cursor, boolean forward, int maxCount, boolean includePossibleDuplicates) {
+    @Nullable String contactName,
+    long cursor,
+    boolean forward,
+    int maxCount,
+    boolean includePossibleDuplicates) {
   /** A client that pages forward gets each message at most once, and so no possible duplicate. */
   public MessageQuery(@Nullable String contactName, long cursor, boolean forward, int maxCount) {
     this(contactName, cursor, forward, maxCount, !forward);

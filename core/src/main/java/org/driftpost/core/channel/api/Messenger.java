@@ -183,8 +183,8 @@ public interface Messenger {
   InboxStatus getInboxStatus();
 
   /**
-   * Stores that the client {@code name} has processed the inbox up to {@code sequenceNumber}. A full
-   * inbox erases no later message early. Refuses more than {@link #MAX_CURSOR_COUNT} names.
+   * Stores that the client {@code name} has processed the inbox up to {@code sequenceNumber}. A
+   * full inbox erases no later message early. Refuses more than {@link #MAX_CURSOR_COUNT} names.
    */
   void setCursor(String name, long sequenceNumber);
 

@@ -54,8 +54,8 @@ public record SentMessage(
     /** It expired without a receipt, or was queued in a restored backup. It may have arrived. */
     UNCONFIRMED,
     /**
-     * The recipient will not deliver it: its inbox overflowed and it cannot exclude a duplicate,
-     * or its invitation was used by someone else, or this node was removed from the team.
+     * The recipient will not deliver it: its inbox overflowed and it cannot exclude a duplicate, or
+     * its invitation was used by someone else, or this node was removed from the team.
      */
     REFUSED,
     /** It was withdrawn, or its contact or member was removed, before a copy left. */

@@ -109,15 +109,10 @@ final class BlockLog {
 
   private static final class Segment {
     final Period period;
-    String blockFile;
+    final String blockFile;
     final String indexFile;
     final List<Entry> entries = new ArrayList<>();
     int blockCount;
-
-    /** Where the blocks of a converted file lie, which are stored without their padding. */
-    int @Nullable [] wrappedOffsets;
-
-    long omittedBytes;
 
     Segment(Period period, long number) {
       this.period = period;
@@ -140,15 +135,10 @@ final class BlockLog {
   private int blockCount;
   private int indexCount;
 
-  /** What the converted files lack of their blocks' and indexes' full size. */
-  private long omittedBytes;
-
   /** Loads the files of earlier runs, which get no further appends. */
   BlockLog(NodeParts node, SharedStorage storage) {
     this.node = node;
     this.storage = storage;
-    WrappedItemMigration.migrate(storage, getPeriodNumber());
-    storage.listCacheFiles(WrappedItemMigration.FILE_PREFIX).forEach(this::loadWrappedSegment);
     Set<String> unusedNames = new TreeSet<>(storage.listCacheFiles(BLOCK_PREFIX));
     for (String name : storage.listCacheFiles(INDEX_PREFIX)) {
       unusedNames.add(name);
@@ -161,26 +151,6 @@ final class BlockLog {
       }
     }
     unusedNames.forEach(storage::tryDelete);
-  }
-
-  private void loadWrappedSegment(String name) {
-    byte[] packed = storage.readFile(name);
-    if (packed.length <= Integer.BYTES) {
-      storage.tryDelete(name);
-      return;
-    }
-    int[] offsets = WrappedItemMigration.findBlockOffsets(packed);
-    // The number -1 is that of no index file.
-    Segment segment = addSegment(ByteBuffer.wrap(packed).getInt(), -1);
-    segment.blockFile = name;
-    segment.wrappedOffsets = offsets;
-    for (int slot = 1; slot < offsets.length; slot++) {
-      addEntry(segment, 0, new byte[INDEX_BYTES], 0);
-      changeBlockCount(segment, 1);
-    }
-    segment.omittedBytes =
-        (long) segment.blockCount * (BLOCK_BYTES + INDEX_RECORD_BYTES) - packed.length;
-    omittedBytes += segment.omittedBytes;
   }
 
   private @Nullable Segment loadSegment(String indexFile) {
@@ -206,7 +176,7 @@ final class BlockLog {
   }
 
   long getBytes() {
-    return (long) blockCount * BLOCK_BYTES + (long) indexCount * INDEX_RECORD_BYTES - omittedBytes;
+    return (long) blockCount * BLOCK_BYTES + (long) indexCount * INDEX_RECORD_BYTES;
   }
 
   /** Returns whether {@code addedCount} blocks fit without displacing any. */
@@ -336,14 +306,7 @@ final class BlockLog {
   }
 
   private boolean tryReadBlock(Segment segment, int slot, byte[] target, int offset) {
-    int[] offsets = segment.wrappedOffsets;
-    if (offsets == null) {
-      return storage.tryRead(segment.blockFile, slot * BLOCK_BYTES, target, offset, BLOCK_BYTES);
-    }
-    Arrays.fill(target, offset, offset + BLOCK_BYTES, (byte) 0);
-    int length = offsets[slot + 1] - offsets[slot];
-    return storage.tryRead(
-        segment.blockFile, offsets[slot], target, offset + BlockFormat.NONCE_BYTES, length);
+    return storage.tryRead(segment.blockFile, slot * BLOCK_BYTES, target, offset, BLOCK_BYTES);
   }
 
   private long getMonotonicMillis() {
@@ -422,8 +385,6 @@ final class BlockLog {
     head = segment == head ? null : head;
     storage.tryDelete(segment.blockFile);
     changeBlockCount(segment, -segment.blockCount);
-    omittedBytes -= segment.omittedBytes;
-    segment.omittedBytes = 0;
     droppedSegments.add(segment);
   }
 

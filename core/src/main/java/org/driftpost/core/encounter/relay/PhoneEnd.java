@@ -161,9 +161,6 @@ final class PhoneEnd implements RelaySession {
   private void handleBlock(BlockCipher siteCipher, ByteBuffer body) {
     int streamCount = body.get() & 0xff;
     byte[] content = siteCipher.openBlock(body.array(), body.position());
-    if (content == null && body.getLong() == 0) {
-      content = WrappedItemMigration.unwrap(body, getZoneKeys(), findSite());
-    }
     if (content != null) {
       getDownloader().handleBlock(content, streamCount);
     }
@@ -253,11 +250,5 @@ final class PhoneEnd implements RelaySession {
   private List<ZoneKey> getZoneKeys() {
     return node.keyring()
         .getZoneKeys(node.movement().getCurrentZone(), node.clock().getNowSeconds());
-  }
-
-  /** Returns the site of the phone's own fix, or 0 without one. */
-  private int findSite() {
-    Position position = node.movement().getSite();
-    return position == null ? 0 : node.network().getZoneMap().findStableSiteId(position);
   }
 }

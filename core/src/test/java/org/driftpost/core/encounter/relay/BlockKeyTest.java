@@ -100,7 +100,7 @@ class BlockKeyTest {
     TestNetwork uploaders = new TestNetwork(uploaderFile, 1);
     TestDevice carrier = uploaders.addPhone(0);
     carrier.node.setPosition(MARKET.position());
-    List<byte[]> envelopes = uploaders.createEnvelopes(3, 2, 0);
+    List<byte[]> envelopes = uploaders.createEnvelopes(3, 6, 0);
     uploaders.createPeer(0, 0).sendCopies(envelopes, 4).visit(carrier);
     TestDevice relay = uploaders.addRelay(0);
     uploaders.meet(carrier, relay);

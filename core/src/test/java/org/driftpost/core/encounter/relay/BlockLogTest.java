@@ -2,12 +2,8 @@ package org.driftpost.core.encounter.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import org.bouncycastle.util.Pack;
-import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counter;
@@ -198,43 +194,6 @@ class BlockLogTest {
   }
 
   @Test
-  void upgradeOfAFullRelayKeepsEachWrappedEnvelope() throws IOException {
-    int messageCount = 200;
-    List<byte[]> envelopes = new ArrayList<>(network.sealMessages(phone, 10, messageCount / 10));
-    int site = network.file.getZoneMap().findStableSiteId(TestNetwork.getPosition(0));
-    byte[] key =
-        network
-            .createKeyring(Role.PHONE, 0)
-            .getZoneKeys(network.getZone(0), network.clock.getWallMillis() / 1000)
-            .get(0)
-            .deriveKey("driftpost/2/relay/wrap", Pack.intToBigEndian(site));
-    relay.node.close();
-    ByteArrayOutputStream file = new ByteArrayOutputStream();
-    for (int index = 0; relay.storage.getTotalBytes() < 0.85 * CAPACITY_BYTES; index++) {
-      byte[] envelope =
-          index < envelopes.size() ? envelopes.get(index) : network.createEnvelope(6, 0);
-      file.write(envelope[0] | 0x80);
-      file.write(new byte[10]);
-      file.write(Siv.seal(key, new byte[0], envelope));
-      if (file.size() > 16_000) {
-        String name = String.format("cache-%010d.log", index);
-        relay.storage.append(name, file.toByteArray(), 0, file.size());
-        file.reset();
-      }
-    }
-
-    relay.restartAfterProcessKill();
-    relay.restartAfterProcessKill();
-    network.meet(phone, relay);
-    assertThat(phone.receiveTexts()).hasSize(messageCount);
-    assertThat(relay.storage.getPeakBytes()).isLessThanOrEqualTo(CAPACITY_BYTES);
-
-    network.clock.advanceSeconds(80 * 3600);
-    relay.node.runDueTasks();
-    assertThat(listFiles("cache-wrapped-")).isEmpty();
-  }
-
-  @Test
   void lastUploadUnderADateThatIsTooLateIsDeletedDespiteDailyRestarts() {
     long wallMillis = network.clock.getWallMillis();
     network.clock.setWallMillis(wallMillis + 365 * 86_400_000L);
@@ -273,7 +232,7 @@ class BlockLogTest {
   }
 
   private void uploadOthers(int envelopeCount) {
-    ScriptedUploader.upload(network, 0, relay, network.createEnvelopes(envelopeCount, 6, 0));
+    ScriptedUploader.upload(network, 0, relay, network.createEnvelopes(envelopeCount, 14, 0));
   }
 
   private List<String> listFiles(String prefix) {

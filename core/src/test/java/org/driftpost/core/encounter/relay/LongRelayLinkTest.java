@@ -48,7 +48,7 @@ class LongRelayLinkTest {
 
   @Test
   void holderUploadsAgainWhatTheFirstRoundDoesNotStream() {
-    List<byte[]> envelopes = network.createEnvelopes(1, 2, 0);
+    List<byte[]> envelopes = network.createEnvelopes(1, 6, 0);
     network.createPeer(0, 0).sendCopies(envelopes, 4).visit(phone);
     ScriptedUploader.upload(network, 0, relay, envelopes);
     uploadOtherBlocks(2400);
@@ -72,7 +72,7 @@ class LongRelayLinkTest {
         0,
         relay,
         addresses.stream()
-            .map(address -> Envelope.create(2, address ^ 1, expirySeconds, 0))
+            .map(address -> Envelope.create(6, address ^ 1, expirySeconds, 0))
             .toList());
     log.clear();
 
@@ -104,11 +104,11 @@ class LongRelayLinkTest {
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void heaviestCopyOfAFullUploadIsUploadedDespiteAPrefixCollision() {
-    List<byte[]> envelopes = network.createEnvelopes(1, 2, 0);
+    List<byte[]> envelopes = network.createEnvelopes(1, 6, 0);
     network
         .createPeer(0, 0)
         .sendCopies(envelopes, 4)
-        .sendCopies(network.createEnvelopes(1000, 7, 0), 0.1f)
+        .sendCopies(network.createEnvelopes(1000, 15, 0), 0.1f)
         .visit(phone);
     ScriptedUploader.upload(network, 0, relay, List.of(createCollision(envelopes.get(0))));
     log.clear();
@@ -277,7 +277,7 @@ class LongRelayLinkTest {
     assertThat(log.listIndexedEnvelopes(network.createCipher(0))).isEmpty();
 
     for (int i = 0; i < 6; i++) {
-      ScriptedUploader.upload(network, 0, smallRelay, network.createEnvelopes(600, 7, 0));
+      ScriptedUploader.upload(network, 0, smallRelay, network.createEnvelopes(600, 15, 0));
       link.runFor(5, false);
     }
     log.clear();
@@ -305,7 +305,7 @@ class LongRelayLinkTest {
   void burstOnAnOpenLinkReachesTheRelay() {
     TestDevice gateway = network.addPhone(0);
     TestLink link = new TestLink(gateway, relay, UDP).runFor(5, false);
-    List<byte[]> envelopes = network.createEnvelopes(300, 2, 0);
+    List<byte[]> envelopes = network.createEnvelopes(300, 6, 0);
     network.createPeer(0, 0).sendCopies(envelopes, 1).visit(gateway);
 
     link.runFor(660, false);
@@ -322,7 +322,7 @@ class LongRelayLinkTest {
 
   /** A block has space for 6 envelopes of the largest size. */
   private void uploadOtherBlocks(int blockCount) {
-    ScriptedUploader.upload(network, 0, relay, network.createEnvelopes(6 * blockCount, 7, 0));
+    ScriptedUploader.upload(network, 0, relay, network.createEnvelopes(6 * blockCount, 15, 0));
   }
 
   private long getStreamedBytes() {

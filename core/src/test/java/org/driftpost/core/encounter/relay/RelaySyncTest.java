@@ -43,7 +43,7 @@ class RelaySyncTest {
     List<byte[]> envelopes =
         new ArrayList<>(
             network.sealMessages(activity == Activity.RECEIVES ? phone : neighbor, 1, 1));
-    envelopes.addAll(network.createEnvelopes(properties.isFast() ? 30 : 3, 7, 0));
+    envelopes.addAll(network.createEnvelopes(properties.isFast() ? 30 : 3, 15, 0));
     ScriptedUploader.upload(network, 0, relay, envelopes);
     network.meet(phone, network.addRelay(0));
     if (activity == Activity.SENDS) {
