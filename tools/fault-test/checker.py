@@ -4,6 +4,7 @@ import math
 import re
 
 from contact_checks import check_contacts
+from duplicate_checks import check_duplicates
 from group_checks import GroupChecker
 from handoff_checks import HandoffChecker
 from history import History, Report
@@ -35,6 +36,7 @@ def check_records(records_directory, requirements):
         history = histories[directory.name]
         _check_daemon(history, report)
         _check_store(history, report)
+        check_duplicates(history, report)
         _replay_audit_logs(history, directory, handoffs.add_node(history.name), vaccines)
         _check_log(history, directory / "daemon.log", report)
     handoffs.check_handoffs()

@@ -3,7 +3,13 @@
 import collections
 import math
 
-from message_checks import KEY_LENGTH, RESOLUTION_SECONDS, check_order, load_messages
+from message_checks import (
+    KEY_LENGTH,
+    RESOLUTION_SECONDS,
+    check_order,
+    load_messages,
+    may_await_resend,
+)
 
 
 class GroupChecker:
@@ -45,10 +51,8 @@ class GroupChecker:
     def _check_deliveries(self, history):
         listings = [call.response for call in history.list_successful_calls("/v1/inbox")]
         listings += [event["messages"] for event in history.list_events("old_inbox")]
-        handouts = history.list_successful_calls("/v1/receive")
-        for entries in [*listings, [entry for call in handouts for entry in call.response]]:
-            if len({entry["text"] for entry in entries}) < len(entries):
-                self._add_violation("duplicate", f"{history.name} got a message twice")
+        listings += [call.response for call in history.list_successful_calls("/v1/receive")]
+        for entries in listings:
             for entry in entries:
                 self._check_entry(history, entry)
 
@@ -66,8 +70,8 @@ class GroupChecker:
         time = history.parse_node_time(entry["delivered"])
         if time >= history.parse_node_time(entry["expires"]):
             self._add_violation("late", f"{history.name} got {message} after its expiry")
-        if self._delivery_times[key].setdefault(history.name, time) != time:
-            self._add_violation("duplicate", f"{history.name} has two deliveries of {message}")
+        times = self._delivery_times[key]
+        times[history.name] = min(time, times.get(history.name, math.inf))
 
     def _check_exclusions(self, message, delivery_times):
         """Neither a member whose removal the sender knew nor one that had left gets message."""
@@ -121,8 +125,8 @@ class GroupChecker:
         if is_erased or message.get_earliest_expiry() <= sender.get_set_up()["end_time"]:
             return
         for name in self._permanent_names - {message.sender, *delivery_times}:
-            if states.get(name) == "refused" and self._histories[name].restores:
-                figures["group_copies_reported_as_refused"] += 1
+            if states.get(name) == "unconfirmed" and may_await_resend(sender, message, math.inf):
+                figures["group_copies_awaiting_resend"] += 1
             elif self._is_cut_off(message, states.get(name)):
                 figures["group_copies_from_former_members"] += 1
             else:

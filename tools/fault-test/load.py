@@ -13,6 +13,8 @@ SHORT_TTL_PROBABILITY = 0.3
 MAX_SHORT_TTL_SECONDS = 40
 MAX_SEND_ATTEMPTS = 5
 URGENT_PROBABILITY = 0.02
+# The share of receive calls that ask for possible duplicates.
+INCLUDE_PROBABILITY = 0.2
 BATCH_PROBABILITY = 0.1
 BATCH_MESSAGE_COUNT = 4
 # Multi-byte characters, and characters that JSON escapes.
@@ -75,7 +77,8 @@ class LoadClient:
         end_seconds = self._plan.fault_seconds + self._plan.calm_seconds
         while self._plan.list_contacts(self._index) and self._get_elapsed_seconds() < end_seconds:
             self._daemon.ready.wait()
-            self._daemon.call_api("POST", "/v1/receive", {})
+            body = {"include_possible_duplicates": random.random() < INCLUDE_PROBABILITY}
+            self._daemon.call_api("POST", "/v1/receive", body)
             # The long intervals let some messages expire in the inbox.
             time.sleep(random.choice((0.1, 0.1, 0.5, 3)))
 

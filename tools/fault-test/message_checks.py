@@ -9,7 +9,7 @@ RESOLUTION_SECONDS = 1
 # The most that two machines' clocks may differ.
 CLOCK_SKEW_SECONDS = 0.25
 MAX_EXPIRY_MARGIN_SECONDS = 900
-# The lead of a sender's clock that a recipient allows for, in showing and in refusing a message.
+# The lead of a sender's clock that a recipient allows for, in showing a message.
 MAX_LEAD_SECONDS = 900
 # In 24 hours, which no run lasts.
 MAX_URGENT_COUNT = 3
@@ -25,6 +25,7 @@ class Message:
     handouts: list = dataclasses.field(default_factory=list)
     delivery_times: set = dataclasses.field(default_factory=set)
     final_state: str | None = None
+    is_marked: bool = False
 
     @property
     def delivery_time(self):
@@ -68,6 +69,26 @@ def load_messages(histories):
     return messages
 
 
+def may_await_resend(sender, message, observation_time):
+    """Returns whether sender has restored a snapshot in which message can have been queued."""
+    departure_time = min(
+        (
+            listing.end
+            for listing in sender.list_successful_calls("/v1/outbox")
+            for entry in listing.response
+            if entry["id"] in message.ids
+            and entry.get("state") in ("sent", "delivered")
+            and not sender.is_rolled_back(listing, observation_time)
+        ),
+        default=math.inf,
+    )
+    return any(
+        message.attempts[0].start <= restore.snapshot_time < departure_time
+        and restore.begin_time <= observation_time
+        for restore in sender.restores
+    )
+
+
 def check_order(history, messages, report):
     """A message must not precede one that was acknowledged before it was written."""
     for listing in history.list_successful_calls("/v1/inbox"):
@@ -100,8 +121,6 @@ class MessageChecker:
         for message in self._messages.values():
             if len(message.ids) > 1:
                 self._report.add_violation("duplicate", f"{message} has the IDs {message.ids}")
-            if len(message.delivery_times) > 1:
-                self._report.add_violation("duplicate", f"{message} has two delivery times")
             self._check_outcome(message)
 
     def get_delivery_times(self):
@@ -146,9 +165,8 @@ class MessageChecker:
                 if delivery_time >= expiry - message.get_expiry_margin():
                     self._report.add_violation("late", f"{message} was delivered expired: {entry}")
                 message.delivery_times.add(delivery_time)
+                message.is_marked |= entry["possible_duplicate"]
                 deliveries.append((message, entry))
-        if len({entry["id"] for entry in entries}) < len(entries):
-            self._report.add_violation("duplicate", f"{history.name} lists an ID twice")
         return deliveries
 
     def _check_inboxes(self, history):
@@ -179,8 +197,6 @@ class MessageChecker:
         for call in history.list_successful_calls("/v1/receive"):
             for message, entry in self._check_deliveries(history, call.response):
                 message.handouts.append(call)
-                if len(message.handouts) > 1:
-                    self._report.add_violation("duplicate", f"{message} was handed out again")
                 expiry = history.parse_node_time(entry["expires"])
                 release_time = history.parse_node_time(entry["created"]) - MAX_LEAD_SECONDS
                 if call.end < release_time - history.clock_error_seconds:
@@ -190,12 +206,13 @@ class MessageChecker:
 
     def _check_cursors(self, history):
         """A client that keeps the highest sequence_number must miss no later delivery."""
-        cursor, seen_ids = 0, set()
+        cursor, seen = 0, set()
         for listing in history.list_successful_calls("/v1/inbox"):
             for entry in listing.response:
-                if (entry["id"] in seen_ids) != (entry["sequence_number"] <= cursor):
+                is_seen = (entry["id"], entry["delivered"]) in seen
+                if is_seen != (entry["sequence_number"] <= cursor):
                     self._report.add_violation("cursor", f"{history.name} has {entry} at {cursor}")
-            seen_ids.update(entry["id"] for entry in listing.response)
+            seen.update((entry["id"], entry["delivered"]) for entry in listing.response)
             cursor = max([cursor, *(entry["sequence_number"] for entry in listing.response)])
 
     def _check_outboxes(self, history):
@@ -213,7 +230,9 @@ class MessageChecker:
                     if message.delivery_time > listing.end + CLOCK_SKEW_SECONDS:
                         self._report.add_violation("false_receipt", f"{message} at {listing.end}")
                 elif message and entry["state"] == "unconfirmed":
-                    if listing.end < message.get_earliest_expiry():
+                    if listing.end < message.get_earliest_expiry() and not (
+                        entry["can_resend"] and may_await_resend(history, message, listing.end)
+                    ):
                         self._report.add_violation("outbox_loss", f"{message} is unconfirmed early")
             listed_keys = {entry["text"][:KEY_LENGTH] for entry in listing.response}
             for message in sent:
@@ -231,7 +250,7 @@ class MessageChecker:
             self._report.add_violation("outbox_loss", f"{message} is absent at {listing.start}")
 
     def _check_outcome(self, message):
-        """After the calm phase, each acknowledged, unexpired message has arrived or been refused."""
+        """After the calm phase, each acknowledged, unexpired message has arrived or is reported."""
         figures = self._report.figures
         acknowledgment = message.get_acknowledgment()
         if acknowledgment is None:
@@ -245,13 +264,14 @@ class MessageChecker:
         lead_seconds = max(0, recipient.clock_offset_seconds - sender.clock_offset_seconds)
         end_of_delivery = message.get_earliest_expiry() - message.get_expiry_margin() - lead_seconds
         has_expired = end_of_delivery <= schedule["end_time"]
-        latest_refusal = max((restore.ready_time for restore in recipient.restores), default=0)
-        latest_refusal += lead_seconds + RESOLUTION_SECONDS
-        is_refusable = bool(recipient.restores) and message.attempts[0].start <= latest_refusal
-        if message.attempts[0].start <= latest_refusal + MAX_LEAD_SECONDS:
-            is_refusable |= self._precedes_restore_notice(sender, recipient, message)
-        if message.final_state == "refused" and not is_refusable:
+        if message.final_state == "refused":
             self._report.add_violation("false_refusal", f"{message} was refused without a cause")
+        if message.is_marked and recipient.restores and self._follows_notice(sender, message):
+            self._report.add_violation("false_mark", f"{message} follows the notice of a restore")
+        # A restore hands out nothing of the old inbox.
+        is_in_old_inbox = any(
+            message.delivery_time <= restore.begin_time for restore in recipient.restores
+        )
         if message.delivery_time < math.inf:
             figures["messages_delivered"] += 1
             calm_time = schedule["calm_time"] - RESOLUTION_SECONDS
@@ -263,25 +283,28 @@ class MessageChecker:
                 self._report.add_violation("missing_receipt", f"{message} is {message.final_state}")
             if message.handouts:
                 figures["messages_handed_out"] += 1
-            elif has_expired or is_refusable or self._has_lost_handout(recipient, message):
+            elif has_expired or is_in_old_inbox or self._has_lost_handout(recipient, message):
                 figures["messages_only_in_inbox"] += 1
             else:
                 self._report.add_violation("not_handed_out", f"{message} is only in the inbox")
         elif has_expired:
             figures["messages_expired"] += 1
         elif message.final_state == "refused":
-            figures["messages_reported_as_refused"] += 1
+            figures["messages_refused"] += 1
+        elif message.final_state == "unconfirmed" and may_await_resend(sender, message, math.inf):
+            figures["messages_awaiting_resend"] += 1
         elif sender.is_rolled_back(acknowledgment, math.inf):
             figures["messages_erased_by_restore_of_sender"] += 1
         else:
             self._report.add_violation("undelivered", f"{message} sent at {acknowledgment.end}")
 
-    @staticmethod
-    def _precedes_restore_notice(sender, recipient, message):
-        """Only a message written after its sender learned of a restore is provably new."""
-        return bool(recipient.restores) and any(
-            message.attempts[0].start
-            <= sender.parse_node_time(contact["restored"]) + RESOLUTION_SECONDS
+    def _follows_notice(self, sender, message):
+        """Returns whether message was written after its sender knew of the latest restore."""
+        recipient = self._histories[message.request["to"]]
+        return any(
+            recipient.restores[-1].begin_time
+            <= sender.parse_node_time(contact["restored"])
+            < message.attempts[0].start - RESOLUTION_SECONDS
             for contact in sender.list_successful_calls("/v1/contacts")[-1].response
             if contact["name"] == recipient.name and contact["restored"]
         )
@@ -291,6 +314,8 @@ class MessageChecker:
         """Returns whether a receive failed before the first one that had to return the message."""
         available_time = message.delivery_time
         for call in recipient.list_calls("/v1/receive"):
+            if message.is_marked and not (call.request or {}).get("include_possible_duplicates"):
+                continue
             if call.status == 200 and call.start > available_time + RESOLUTION_SECONDS:
                 return False
             if call.status != 200 and call.end >= available_time - recipient.clock_error_seconds:

@@ -253,7 +253,8 @@ class NodeRunner:
 
     def _finish_run(self):
         """Lists the final state after one more kill, so that it comes from the disk."""
-        self._daemon.call_api("POST", "/v1/receive", {"limit": 1_000_000})
+        body = {"limit": 1_000_000, "include_possible_duplicates": True}
+        self._daemon.call_api("POST", "/v1/receive", body)
         self._daemon.end_process()
         self._start_daemon()
         list_group_state(self._daemon, self._groups)

@@ -99,14 +99,15 @@ class MessageTest(CheckerTestCase):
         created = 10 + self.alice.events[0]["clock_offset_seconds"]
         entry = {"id": "1", "text": TEXT, "created": format_time(created)}
         entry["expires"] = format_time(created + ttl_seconds)
-        self.sent = {**entry, "to": "bob", "state": "sent"}
+        self.sent = {**entry, "to": "bob", "state": "sent", "can_resend": False}
         self.received = {**entry, "from": "alice", "delivered": format_time(20)}
-        self.received["sequence_number"] = 5
+        self.received.update(sequence_number=5, possible_duplicate=False)
         self.alice.final_listings["outbox"] = [self.sent]
 
-    def deliver_message(self, receive_time=30):
+    def deliver_message(self, receive_time=30, includes_marked=False):
         self.bob.final_listings["inbox"] = [self.received]
-        self.bob.add_call(receive_time, "receive", [self.received])
+        request = {"include_possible_duplicates": includes_marked}
+        self.bob.add_call(receive_time, "receive", [self.received], request)
         self.sent["state"] = "delivered"
 
     def test_delivery_with_receipt_passes(self):
@@ -132,33 +133,65 @@ class MessageTest(CheckerTestCase):
         self.deliver_message(receive_time=21)
         self.assert_violations("late")
 
-    def test_refusal_within_lead_of_restored_recipient_passes(self):
-        self.bob.set_clock_offset(7)
-        self.bob.add_restore(1, 2)
+    def test_refusal_fails_even_after_restore(self):
         self.send_message()
+        self.bob.add_restore(1, 15)
         self.sent["state"] = "refused"
-        self.assert_violations()
+        self.assert_violations("false_refusal")
 
-    def refuse_message_after_restore(self, notice_time):
+    def deliver_marked_message(self, notice_time, includes_marked=True):
         self.bob.add_restore(1, 2)
         self.alice.contact["restored"] = format_time(notice_time)
         self.send_message()
-        self.sent["state"] = "refused"
+        self.received["possible_duplicate"] = True
+        self.deliver_message(includes_marked=includes_marked)
 
-    def test_refusal_of_send_before_notice_of_restore_passes(self):
-        self.refuse_message_after_restore(notice_time=12)
+    def test_mark_on_send_before_notice_of_restore_passes(self):
+        self.deliver_marked_message(notice_time=12)
         self.assert_violations()
 
-    def test_refusal_of_send_after_notice_of_restore_fails(self):
-        self.refuse_message_after_restore(notice_time=8)
-        self.assert_violations("false_refusal")
+    def test_mark_on_send_after_notice_of_restore_fails(self):
+        self.deliver_marked_message(notice_time=8)
+        self.assert_violations("false_mark")
 
-    def test_refusal_of_send_over_15_minutes_after_restore_fails(self):
-        self.bob.add_restore(-901, -900)
-        self.alice.contact["restored"] = format_time(12)
+    def test_handout_of_marked_message_without_request_fails(self):
+        self.deliver_marked_message(notice_time=12, includes_marked=False)
+        self.assert_violations("duplicate")
+
+    def test_mark_without_restore_fails(self):
         self.send_message()
-        self.sent["state"] = "refused"
-        self.assert_violations("false_refusal")
+        self.received["possible_duplicate"] = True
+        self.deliver_message(includes_marked=True)
+        self.assert_violations("false_mark")
+
+    def deliver_again_with_mark(self, snapshot_time):
+        self.send_message()
+        self.deliver_message()
+        self.bob.add_restore(snapshot_time, 40)
+        self.received = {**self.received, "delivered": format_time(50), "possible_duplicate": True}
+        self.deliver_message(receive_time=60, includes_marked=True)
+
+    def test_marked_repeat_of_lost_message_passes(self):
+        self.deliver_again_with_mark(snapshot_time=15)
+        self.assert_violations()
+
+    def test_marked_repeat_of_message_in_snapshot_fails(self):
+        self.deliver_again_with_mark(snapshot_time=35)
+        self.assert_violations("duplicate")
+
+    def restore_unconfirmed_message(self, earlier_state):
+        self.send_message()
+        self.alice.add_call(11, "outbox", [{**self.sent, "state": earlier_state}])
+        self.alice.add_restore(12, 15)
+        self.sent.update(state="unconfirmed", can_resend=True)
+
+    def test_message_that_was_queued_in_snapshot_may_await_resend(self):
+        self.restore_unconfirmed_message("queued")
+        self.assert_violations()
+
+    def test_message_that_had_left_before_snapshot_must_arrive(self):
+        self.restore_unconfirmed_message("sent")
+        self.assert_violations("outbox_loss", "undelivered")
 
     def test_unreported_loss_by_restore_of_recipient_fails(self):
         self.send_message()
@@ -386,7 +419,7 @@ class GroupTest(CheckerTestCase):
         self.recipient = {"name": "bob", "state": "delivered"}
         self.alice.final_listings["messages/recipients?id=1"] = [self.recipient]
         self.received = {**entry, "from": "team-0", "author": "alice", "sequence_number": 5}
-        self.received["delivered"] = format_time(20)
+        self.received.update(delivered=format_time(20), possible_duplicate=False)
         self.bob.final_listings["inbox"] = [self.received]
 
     def test_delivery_passes(self):

@@ -222,11 +222,7 @@ final class ConvergenceChecker {
           posts.stream()
               .filter(post -> post.group == group && !member.inbox.contains(post))
               .filter(
-                  post ->
-                      post.resent
-                          || !post.cancelled
-                          || !post.inOutbox
-                          || !isReachable(post, member.owner))
+                  post -> post.mayBeGap() || !isReachable(post, member.owner))
               .count();
       if (contact != null && contact.missingCount() > absentCount) {
         addPending("gap", "%s reports over %s missing messages in %s", member, absentCount, group);
@@ -252,7 +248,7 @@ final class ConvergenceChecker {
       if (phone.shownPosts.contains(post)) {
         requiredCount = expiredCount;
         precedingCount = unconfirmedCount;
-      } else if (post.resent || !post.cancelled || !post.inOutbox) {
+      } else if (post.mayBeGap()) {
         absentCount++;
         unconfirmedCount += isUnconfirmed(post) ? 1 : 0;
         expiredCount += post.hadEstablishedChannel && !post.resent && isUnconfirmed(post) ? 1 : 0;

@@ -59,14 +59,16 @@ record ConversationChecker(
         continue;
       }
       context.log("%s shows %s", phone, post);
+      ReceivedMessage message = Objects.requireNonNull(inbox.get(post));
       boolean isNewToDisk = phone.shownPosts.add(post);
-      if (!post.readers.add(phone)
-          && !context.countIf(
-              post.resent && isNewToDisk, Statistic.EXEMPT_RESEND_SHOWN_AGAIN_AFTER_A_RESTORE)) {
+      if (!post.readers.add(phone) && !(isNewToDisk && message.possibleDuplicate())) {
         throw new Violation("P3", "%s shows %s a second time", phone, post);
       }
+      if (context.countIf(message.possibleDuplicate(), Statistic.POSSIBLE_DUPLICATES)) {
+        failIf(phone.restoreMillis == 0, "P3", "%s marks %s without a restore", phone, post);
+      }
       failIf(post.cancelled, "cancellation", "%s shows %s, which was cancelled", phone, post);
-      if (post.isForbidden(phone, Objects.requireNonNull(inbox.get(post)).id())) {
+      if (post.isForbidden(phone, message.expirySeconds())) {
         throw new Violation("removal", "%s reads %s, who knew of its removal", phone, post);
       }
       if (phone.distrusted.contains(post.author)) {

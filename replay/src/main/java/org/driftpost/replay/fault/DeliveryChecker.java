@@ -1,5 +1,6 @@
 package org.driftpost.replay.fault;
 
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.driftpost.replay.fault.Violation.failIf;
 
@@ -24,6 +25,10 @@ final class DeliveryChecker implements Device.Observer {
   private final Map<Long, Long> uncertainDeliveries = new HashMap<>();
 
   private final Map<Long, Long> committedDeliveries = new HashMap<>();
+
+  /** The messages that were shown, and arrived again after a loss of data. */
+  private final Set<Long> repeatedIds = new HashSet<>();
+
   private boolean inboxChanged;
 
   /** The most messages that the interrupted calls of {@code receive} can have consumed. */
@@ -54,13 +59,16 @@ final class DeliveryChecker implements Device.Observer {
             .filter(sent -> sent.id == messageId)
             .reduce((earlier, later) -> later)
             .orElse(null);
-    // A held message that a restore removed before it was shown may be stored again.
-    if (repeated
-        && (message == null || message.delivered || !message.held || !message.recipientLostData)) {
-      if (message == null || !message.mayBeRepeated()) {
-        throw new Violation("P3", "%s delivers message %s twice", device, messageId);
+    if (repeated) {
+      failIf(
+          message == null || !message.recipientLostData,
+          "P3",
+          "%s delivers message %s twice",
+          device,
+          messageId);
+      if (Objects.requireNonNull(message).delivered) {
+        repeatedIds.add(messageId);
       }
-      device.context.count(Statistic.EXEMPT_REPEAT_AFTER_DATA_LOSS_AND_A_CLOCK_SET_BACK);
     }
     if (message != null) {
       message.held |= message.createdSeconds > wallMillis / 1000 + Message.MAX_LEAD_SECONDS;
@@ -90,6 +98,7 @@ final class DeliveryChecker implements Device.Observer {
         message.handedOut &= loss != Device.DataLoss.NEW_IDENTITY;
       }
     }
+    repeatedIds.clear();
     if (loss == Device.DataLoss.NEW_IDENTITY) {
       stagedDeliveries.clear();
       committedDeliveries.clear();
@@ -120,18 +129,30 @@ final class DeliveryChecker implements Device.Observer {
     }
   }
 
-  void receiveMessages(int maxCount) {
-    device.getMessenger().receive(maxCount).forEach(this::checkHandedOut);
-    device.lowerRestoreSeconds();
+  void receiveMessages(int maxCount, boolean includePossibleDuplicates) {
+    for (ReceivedMessage received :
+        device.getMessenger().receive(maxCount, includePossibleDuplicates)) {
+      failIf(
+          received.possibleDuplicate() && !includePossibleDuplicates,
+          "P3",
+          "%s hands out the possible duplicate %s unasked",
+          device,
+          received.id());
+      checkHandedOut(received);
+    }
   }
 
   private void checkHandedOut(ReceivedMessage received) {
     Message message = findMessage(received);
-    failIf(message.handedOut && !message.mayBeRepeated(), "P3", "%s is handed out twice", message);
+    // A damaged disk loses its records when the node finds the damage, which may be later.
+    boolean mayRepeat =
+        received.possibleDuplicate() && (device.damaged || !message.handedOutByPresentDisk);
+    failIf(message.handedOut && !mayRepeat, "P3", "%s is handed out twice", message);
     if (device.clock.getWallMillis() / 1000 >= message.getDeadlineSeconds()) {
       throw new Violation("P3", "%s is handed out after its expiry", message);
     }
     message.handedOut = true;
+    message.handedOutByPresentDisk = true;
   }
 
   void handleInterruptedReceive(int maxCount) {
@@ -150,9 +171,8 @@ final class DeliveryChecker implements Device.Observer {
     Set<Message> listed = new HashSet<>();
     for (ReceivedMessage received : node.getMessenger().listInbox(null, Integer.MAX_VALUE)) {
       Message message = findMessage(received);
-      if (!listed.add(message) && !message.mayBeRepeated()) {
-        throw new Violation("P3", "%s is in the inbox twice", message);
-      }
+      failIf(!listed.add(message), "P3", "%s is in the inbox twice", message);
+      checkMark(message, received.possibleDuplicate());
       Long uncertainSeconds = uncertainDeliveries.get(received.id());
       if (uncertainSeconds != null && !stagedDeliveries.containsKey(received.id())) {
         committedDeliveries.putIfAbsent(received.id(), uncertainSeconds);
@@ -168,6 +188,21 @@ final class DeliveryChecker implements Device.Observer {
     }
     inboxChanged = false;
     return listed;
+  }
+
+
+  private void checkMark(Message message, boolean possibleDuplicate) {
+    if (possibleDuplicate) {
+      failIf(
+          !device.restored && !device.damaged,
+          "P3",
+          "%s is a possible duplicate at a node that has lost no data",
+          message);
+      device.context.countIf(!message.possibleDuplicate, Statistic.POSSIBLE_DUPLICATES);
+    } else {
+      failIf(repeatedIds.contains(message.id), "P3", "%s is shown again without a mark", message);
+    }
+    message.possibleDuplicate = possibleDuplicate;
   }
 
   private Message findMessage(ReceivedMessage received) {

@@ -76,11 +76,8 @@ final class Device {
   /** Whether the disk has had a damaged region. A disk has at most one. */
   boolean damaged;
 
-  /**
-   * An upper bound on the time of the last restore by the node's own clock, or 0 without one. The
-   * node may refuse messages created up to then. Unbounded until it trusts its clock.
-   */
-  long restoreSeconds;
+  /** Whether this identity has been restored from a backup. */
+  boolean restored;
 
   /** How many of the run's messages had been sent when this device's backup was taken. */
   int backupMessageCount;
@@ -252,6 +249,7 @@ final class Device {
   void restoreFrom(FaultyStorage backup) {
     storage = backup.copy();
     restorePending = true;
+    restored = true;
     reportDataLoss(DataLoss.RESTORE);
     recover();
     for (Contact contact : getMessenger().listContacts()) {
@@ -259,22 +257,8 @@ final class Device {
         unansweredInRestoredDisk.add(contact.name());
       }
     }
-
-    restoreSeconds = Long.MAX_VALUE;
-    lowerRestoreSeconds();
-    // The node refuses messages from the second of the restore too.
-    context.nowMillis += 1000;
   }
 
-  /** Call it after a call that finishes a pending restore, or corrects its time, if it can. */
-  void lowerRestoreSeconds() {
-    if (restoreSeconds > context.nowMillis / 1000 && getNode().getStatus().clockTrusted()) {
-      // The node uses its confirmed time if that is later than the wall clock.
-      NodeClock nodeClock = new NodeClock(clock, openDiskImage());
-      nodeClock.update();
-      restoreSeconds = Math.min(restoreSeconds, nodeClock.getNowSeconds());
-    }
-  }
 
   /** Replaces the disk by an empty one, on which the node must not start by itself. */
   void replaceDisk() {
@@ -284,7 +268,7 @@ final class Device {
       throw new Violation("store", "%s opened an empty disk", name);
     } catch (StorageException expected) {
       damaged = false;
-      restoreSeconds = 0;
+      restored = false;
       reportDataLoss(DataLoss.NEW_IDENTITY);
       createNode();
     }

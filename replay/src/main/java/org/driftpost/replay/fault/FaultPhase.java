@@ -20,7 +20,7 @@ final class FaultPhase {
   private static final int STEP_COUNT = 28;
   private static final int FLOOD_ENCOUNTER_COUNT = 8;
   private static final List<Integer> TTLS_SECONDS =
-      List.of(20, 600, 3 * 3600, Envelope.MAX_TTL_SECONDS, Envelope.MAX_TTL_SECONDS);
+      List.of(20, 600, 3 * 3600, Messenger.DEFAULT_TTL_SECONDS, Messenger.DEFAULT_TTL_SECONDS, Messenger.MAX_TTL_SECONDS);
 
   private final SimulationContext context;
   private final Population population;

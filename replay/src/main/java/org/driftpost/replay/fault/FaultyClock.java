@@ -14,7 +14,6 @@ final class FaultyClock implements Clock {
   private double driftRate;
   private long aheadMillis;
   private long maxWallMillis;
-  private long setBackMillis = -1;
 
   FaultyClock(SimulationContext context) {
     this.context = context;
@@ -33,10 +32,6 @@ final class FaultyClock implements Clock {
     this.offsetMillis = offsetMillis;
     this.driftRate = driftRate;
     driftStartMillis = context.nowMillis;
-
-    if (getWallMillis() > 0 && getWallMillis() < maxWallMillis) {
-      setBackMillis = context.nowMillis;
-    }
   }
 
   /** Returns whether a lead reached {@code seconds}, and lasted long enough to be confirmed. */
@@ -44,9 +39,6 @@ final class FaultyClock implements Clock {
     return aheadMillis >= CONFIRMATION_MILLIS && maxWallMillis / 1000 >= seconds;
   }
 
-  boolean wasSetBackSince(long trueMillis) {
-    return setBackMillis >= trueMillis;
-  }
 
   @Override
   public long getWallMillis() {

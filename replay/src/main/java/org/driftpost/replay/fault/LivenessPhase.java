@@ -1,5 +1,6 @@
 package org.driftpost.replay.fault;
 
+import org.driftpost.core.channel.api.Messenger;
 import static org.driftpost.replay.fault.Violation.failIf;
 
 import java.util.ArrayList;
@@ -36,18 +37,8 @@ record LivenessPhase(SimulationContext context, Population population) {
       }
       device.enrollIfNeeded();
       device.moveTo(device.homeSite);
-      if (device.damaged) {
-        // Damage counts as a restore, and the restart may just have found it.
-        device.restoreSeconds = Long.MAX_VALUE;
-      }
       population.receiveMessages(device);
     }
-    // A restored node refuses messages up to its own time of the restore, which may be ahead.
-    boolean skewed =
-        population.phones.stream()
-            .anyMatch(phone -> phone.restoreSeconds > context.nowMillis / 1000);
-    context.nowMillis +=
-        (skewed ? 4 * SimulationContext.HOUR_MILLIS : 1000) + Message.MAX_LEAD_SECONDS * 1000L;
     List<Message> required = new ArrayList<>(population.messagesByText.values());
     long endSeconds = context.nowMillis / 1000 + MIN_REMAINING_SECONDS;
     required.removeIf(message -> !isRequired(message, endSeconds));
@@ -62,8 +53,9 @@ record LivenessPhase(SimulationContext context, Population population) {
     if (population.topology.network.getInt(Setting.RECEIPTS) == 1) {
       meetUntil(probes, LivenessPhase::hasReceipt, "has no receipt");
     }
+    checkMarksEnd(probes);
     for (Device device : population.devices) {
-      population.receiveMessages(device, Integer.MAX_VALUE);
+      population.receiveMessages(device, Integer.MAX_VALUE, true);
       device.cyclePower();
     }
     population.messagesByText.values().forEach(this::checkHandedOut);
@@ -81,22 +73,41 @@ record LivenessPhase(SimulationContext context, Population population) {
     }
   }
 
+
+  /** Once a restored node's channel has carried a message, new ones need no mark. */
+  private void checkMarksEnd(List<Message> probes) {
+    List<Message> later = new ArrayList<>();
+    for (Message probe : probes) {
+      if (probe.recipient.restored || probe.recipient.damaged) {
+        LinkGroup.meetReliably(probe.sender, probe.recipient);
+        later.add(
+            population.sendMessage(probe.sender, probe.recipient, Messenger.DEFAULT_TTL_SECONDS));
+      }
+    }
+    later.removeIf(message -> !message.acknowledged);
+    meetUntil(later, message -> message.delivered, "is undelivered");
+    for (Message message : later) {
+      failIf(message.possibleDuplicate, "liveness", "%s is marked after the recovery", message);
+    }
+  }
+
   private static boolean hasReceipt(Message message) {
     SentMessage sent = message.sender.getMessenger().findSentMessage(message.id);
     return sent == null || sent.state() == SentMessage.State.DELIVERED;
   }
 
-  /** A recipient that lost data may refuse a message, but the sender must learn of that. */
+  /** A message that was queued when its sender lost data waits for a resend, and must show that. */
   private boolean isDeliveredOrReported(Message message) {
     if (message.delivered || (message.held && message.recipientLostData)) {
       return true;
     }
     SentMessage sent = message.sender.getMessenger().findSentMessage(message.id);
     return context.countIf(
-        (message.recipientLostData || message.predatesRestore)
+        (message.precedesSenderLoss || message.sender.damaged)
             && sent != null
-            && sent.state() == SentMessage.State.REFUSED,
-        Statistic.REFUSALS_REPORTED_TO_THE_SENDER);
+            && sent.state() == SentMessage.State.UNCONFIRMED
+            && sent.canResend(),
+        Statistic.RESTORED_MESSAGES_THAT_AWAIT_A_RESEND);
   }
 
   /** The owners accept a backup that is too old to recover its channels by itself. */
@@ -166,7 +177,7 @@ record LivenessPhase(SimulationContext context, Population population) {
         if (sender == recipient || (sender.damaged && sender.findContact(recipient).isEmpty())) {
           continue;
         }
-        Message probe = population.sendMessage(sender, recipient, Envelope.MAX_TTL_SECONDS);
+        Message probe = population.sendMessage(sender, recipient, Messenger.DEFAULT_TTL_SECONDS);
         if (probe.acknowledged) {
           probes.add(probe);
         } else if (!String.valueOf(probe.refusal).contains("await a receipt")

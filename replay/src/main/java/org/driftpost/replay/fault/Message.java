@@ -18,11 +18,6 @@ final class Message {
   /** By the sender's wall clock. */
   final long createdSeconds;
 
-  /** Whether the recipient's latest restore may make it refuse the message. */
-  final boolean predatesRestore;
-
-  private final long sentMillis;
-
   /** 0 until the send returns or the message arrives. */
   long id;
 
@@ -47,8 +42,14 @@ final class Message {
   /** Set if it was in the recipient's inbox at that loss, or that disk is damaged. */
   boolean lostAfterDelivery;
 
-  /** The least wall clock of the recipient at such a loss. Unknown for damage, so 0. */
-  long recipientLossSeconds = Long.MAX_VALUE / 2;
+  /** Set if the sender lost any data after the send, also if it kept this message. */
+  boolean precedesSenderLoss;
+
+  /** Set if the recipient's latest record of it is a possible duplicate. */
+  boolean possibleDuplicate;
+
+  /** Set if the recipient has handed it out since it last lost data. */
+  boolean handedOutByPresentDisk;
 
   Message(Device sender, Device recipient, String text, int ttlSeconds) {
     this.sender = sender;
@@ -59,26 +60,16 @@ final class Message {
     if (recipient.damaged) {
       recordRecipientLoss();
     }
-    sentMillis = sender.context.nowMillis;
-    predatesRestore = createdSeconds - MAX_LEAD_SECONDS <= recipient.restoreSeconds;
   }
 
   void recordRecipientLoss() {
     recipientLostData = true;
+    handedOutByPresentDisk = false;
     // A node finds damage, and finishes a restore under a clock that it does not trust, later.
-    boolean isTimeKnown = !recipient.damaged && recipient.clock.getWallMillis() > 0;
-    lostAfterDelivery |= delivered || held || !isTimeKnown;
-    recipientLossSeconds =
-        Math.min(recipientLossSeconds, isTimeKnown ? recipient.clock.getWallMillis() / 1000 : 0);
+    lostAfterDelivery |=
+        delivered || held || recipient.damaged || recipient.clock.getWallMillis() <= 0;
   }
 
-  /** Returns whether P3's limit applies: a clock was set back, and dates it after a data loss. */
-  boolean mayBeRepeated() {
-    return recipientLostData
-        && createdSeconds > recipientLossSeconds + MAX_LEAD_SECONDS
-        && (recipient.clock.wasSetBackSince(sentMillis)
-            || sender.clock.wasSetBackSince(sentMillis));
-  }
 
   /** Returns the time from which the recipient neither delivers the message nor hands it out. */
   long getDeadlineSeconds() {

@@ -16,6 +16,7 @@ record OutboxChecker(Device device, Map<String, Message> messagesByText)
     messagesByText.values().stream()
         .skip(loss == Device.DataLoss.RESTORE ? device.backupMessageCount : 0)
         .forEach(message -> message.senderLostData |= message.sender == device);
+    messagesByText.values().forEach(message -> message.precedesSenderLoss |= message.sender == device);
   }
 
   @Override

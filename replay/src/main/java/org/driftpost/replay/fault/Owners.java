@@ -1,5 +1,6 @@
 package org.driftpost.replay.fault;
 
+import org.driftpost.core.channel.api.Messenger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -125,8 +126,8 @@ final class Owners {
       if (sent != null
           && sent.state() == SentMessage.State.QUEUED
           && post.forbiddenReaders.add(other)) {
-        post.permittedSendIds.put(
-            other, sent.hasLeft() ? Set.copyOf(post.earlierSendIds) : Set.of());
+        post.permittedExpiries.put(
+            other, sent.hasLeft() ? Set.copyOf(post.earlierExpiries) : Set.of());
       }
     }
   }
@@ -300,7 +301,7 @@ final class Owners {
     byte[] text = post.text.getBytes(UTF_8);
     String name = author.getContactName(target);
     if (!author.change(
-        messenger -> post.id = messenger.send(name, text, Envelope.MAX_TTL_SECONDS, post.text))) {
+        messenger -> post.id = messenger.send(name, text, Messenger.DEFAULT_TTL_SECONDS, post.text))) {
       return null;
     }
     context.recordEvent(
@@ -337,21 +338,29 @@ final class Owners {
     }
   }
 
-  /** Sends each message of {@code phone} again that someone refused, or is in {@code states}. */
+  /** Sends each message of {@code phone} again that is refused, lost, held back by a restore, or in {@code states}. */
   void resend(Phone phone, Set<SentMessage.State> states) {
     for (Post post : listPosts(post -> post.author == phone)) {
       SentMessage sent = phone.getMessenger().findSentMessage(post.id);
       if (sent != null
-          && (sent.refusedCount() > 0 || states.contains(sent.state()))
+          && (sent.refusedCount() > 0 || states.contains(sent.state()) || awaitsResend(post, sent))
           && phone.change(messenger -> post.id = messenger.resendMessage(sent.id()))) {
         context.recordEvent(
             Statistic.RESENT_MESSAGES, "%s was %s, and is sent again", post, sent.state());
         post.resent = true;
-        post.earlierSendIds.add(sent.id());
+        post.earlierExpiries.add(sent.expirySeconds());
         post.forbiddenReaders.retainAll(listForbiddenReaders(post));
         post.cancelled = false;
+        post.restored = false;
       }
     }
+  }
+
+  private boolean awaitsResend(Post post, SentMessage sent) {
+    return post.restored
+        && !post.cancelled
+        && sent.state() == SentMessage.State.UNCONFIRMED
+        && sent.expirySeconds() * 1000 > context.nowMillis;
   }
 
   /** Deletes a sent or received message, whose text must then be gone from the disk. */
@@ -457,7 +466,7 @@ final class Owners {
     introducedPairs.retainAll(backup.introducedPairs());
   }
 
-  /** The backup may predate the message, its cancellation, or the exclusion of a reader. */
+  /** The backup may predate the message, its latest send or its cancellation. */
   private void restorePost(Post post, Phone.Backup backup) {
     Post.Snapshot snapshot = backup.ownPosts().get(post);
     if (snapshot == null) {
@@ -466,13 +475,8 @@ final class Owners {
       return;
     }
     post.id = snapshot.id();
-    if (post.cancelled && !snapshot.cancelled()) {
-      context.count(Statistic.EXEMPT_CANCELLATION_UNDONE_BY_A_RESTORE);
-      post.cancelled = false;
-    }
-    context.countIf(
-        post.forbiddenReaders.retainAll(snapshot.forbiddenReaders()),
-        Statistic.EXEMPT_EXCLUSION_UNDONE_BY_A_RESTORE);
+    post.restored = true;
+    post.cancellationLost |= post.cancelled && !snapshot.cancelled();
   }
 
   List<Post> listPosts(Predicate<Post> filter) {

@@ -106,13 +106,13 @@ final class Population {
   }
 
   void receiveMessages(Device phone) {
-    receiveMessages(phone, context.random.nextInt(1, 5));
+    receiveMessages(phone, context.random.nextInt(1, 5), context.drawChance(0.3));
   }
 
-  void receiveMessages(Device phone, int maxCount) {
+  void receiveMessages(Device phone, int maxCount, boolean includePossibleDuplicates) {
     DeliveryChecker checker = phone.getObserver(DeliveryChecker.class);
     try {
-      if (!phone.callNode(node -> checker.receiveMessages(maxCount))) {
+      if (!phone.callNode(node -> checker.receiveMessages(maxCount, includePossibleDuplicates))) {
         checker.handleInterruptedReceive(maxCount);
       }
     } catch (RefusedException e) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** A message of a {@link ConversationRun}, with who must and who must not read it. */
 final class Post {
   /** What a backup of its author's disk knows of it. */
-  record Snapshot(long id, boolean cancelled, Set<Phone> forbiddenReaders) {}
+  record Snapshot(long id, boolean cancelled) {}
 
   final int index;
   final Phone author;
@@ -31,15 +31,15 @@ final class Post {
 
   final Set<Phone> forbiddenReaders = new HashSet<>();
 
-  /** For a forbidden reader, the sends that had left before its exclusion. */
-  final Map<Phone, Set<Long>> permittedSendIds = new HashMap<>();
+  /** For a forbidden reader, the expiry times of the sends that preceded its exclusion. */
+  final Map<Phone, Set<Long>> permittedExpiries = new HashMap<>();
 
   final Set<Phone> readers = new HashSet<>();
 
   /** The ID of the latest send. */
   long id;
 
-  final Set<Long> earlierSendIds = new HashSet<>();
+  final Set<Long> earlierExpiries = new HashSet<>();
 
   /** Cleared when the author deletes it, or is restored to an earlier backup. */
   boolean inOutbox = true;
@@ -48,6 +48,13 @@ final class Post {
   boolean hadEstablishedChannel;
 
   boolean cancelled;
+
+  /** Whether a restore has lost its cancellation. It stays unsent, and may be shown as a gap. */
+  boolean cancellationLost;
+
+  /** Whether its author was restored after its latest send. */
+  boolean restored;
+
   boolean resent;
 
   Post(int index, Phone author, String target, @Nullable GroupModel group) {
@@ -59,12 +66,17 @@ final class Post {
   }
 
   Snapshot createSnapshot() {
-    return new Snapshot(id, cancelled, Set.copyOf(forbiddenReaders));
+    return new Snapshot(id, cancelled);
   }
 
-  boolean isForbidden(Phone reader, long sendId) {
+  boolean isForbidden(Phone reader, long expirySeconds) {
     return forbiddenReaders.contains(reader)
-        && !permittedSendIds.getOrDefault(reader, Set.of()).contains(sendId);
+        && !permittedExpiries.getOrDefault(reader, Set.of()).contains(expirySeconds);
+  }
+
+
+  boolean mayBeGap() {
+    return resent || !cancelled || cancellationLost || !inOutbox;
   }
 
   boolean wasReadBy(String owner) {

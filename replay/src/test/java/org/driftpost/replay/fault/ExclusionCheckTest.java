@@ -29,15 +29,15 @@ class ExclusionCheckTest {
   @Test
   void replacementForbidsAQueuedResendButNotTheSendThatHadLeft() {
     Post post = owners.send(office, cai.owner, null);
-    long firstId = post.id;
+    long firstExpirySeconds = getExpirySeconds(post);
     run.meetCarrier(office);
     run.advanceTime(4 * SimulationContext.DAY_MILLIS);
     owners.resend(office, EnumSet.allOf(SentMessage.State.class));
 
     run.replacePhone(cai);
 
-    assertThat(post.isForbidden(cai, firstId)).isFalse();
-    assertThat(post.isForbidden(cai, post.id)).isTrue();
+    assertThat(post.isForbidden(cai, firstExpirySeconds)).isFalse();
+    assertThat(post.isForbidden(cai, getExpirySeconds(post))).isTrue();
     run.checkFinalState();
   }
 
@@ -71,6 +71,11 @@ class ExclusionCheckTest {
 
     assertThat(team.isKnownAs(cai.owner, false)).isTrue();
     run.checkFinalState();
+  }
+
+
+  private static long getExpirySeconds(Post post) {
+    return post.author.getMessenger().findSentMessage(post.id).expirySeconds();
   }
 
   private void converge() {

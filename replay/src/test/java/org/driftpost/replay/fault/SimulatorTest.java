@@ -20,10 +20,7 @@ class SimulatorTest {
   private static final EnumSet<Statistic> RARE_STATISTICS =
       EnumSet.of(
           Statistic.RESTORES_CONFIRMED_BY_THE_CONTACT,
-          Statistic.EXEMPT_REPEAT_AFTER_DATA_LOSS_AND_A_CLOCK_SET_BACK,
           Statistic.EXEMPT_REPLACEMENT_UNKNOWN_TO_THE_CREATOR,
-          Statistic.EXEMPT_CANCELLATION_UNDONE_BY_A_RESTORE,
-          Statistic.EXEMPT_EXCLUSION_UNDONE_BY_A_RESTORE,
           Statistic.EXEMPT_LAST_COPY_AFTER_DATA_LOSS_OR_A_LYING_PEER,
           Statistic.EXEMPT_LAST_COPY_AFTER_AN_EVICTION,
           Statistic.EXEMPT_FIRST_FIX_ON_A_FULL_DISK,
