@@ -241,7 +241,7 @@ class MessageTest(CheckerTestCase):
         self.send_message()
         self.bob.add_call(25, "inbox", [self.received])
         self.bob.add_restore(15, 40)
-        self.received = {**self.received, "delivered": format_time(50)}
+        self.received = {**self.received, "delivered": format_time(50), "sequence_number": 6}
         self.deliver_message(receive_time=60)
         self.assert_violations("duplicate")
 
