@@ -3,6 +3,7 @@ package org.driftpost.core.channel.fact;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.driftpost.core.channel.wire.Fields;
 
@@ -36,17 +37,27 @@ public final class PositionSet {
     return index >= 0 || (-index - 1) % 2 == 1;
   }
 
-  public long getCount() {
-    return selectBounds(1).sum() - selectBounds(0).sum() + getRangeCount();
+  /** Returns true if {@code last} is below {@code first}. */
+  public boolean containsRange(long first, long last) {
+    return last < first || countUpTo(last) - countUpTo(first - 1) == last - first + 1;
   }
 
-  public int getRangeCount() {
+  public boolean containsAll(PositionSet other) {
+    return IntStream.range(0, other.getRangeCount())
+        .allMatch(range -> containsRange(other.bounds[2 * range], other.bounds[2 * range + 1]));
+  }
+
+  /** Returns how many of the positions are at most {@code last}. */
+  public long countUpTo(long last) {
+    long count = 0;
+    for (int index = 0; index < bounds.length && bounds[index] <= last; index += 2) {
+      count += Math.min(last, bounds[index + 1]) - bounds[index] + 1;
+    }
+    return count;
+  }
+
+  private int getRangeCount() {
     return bounds.length / 2;
-  }
-
-  /** Returns the first {@code rangeCount} ranges. */
-  public PositionSet limit(int rangeCount) {
-    return new PositionSet(Arrays.copyOf(bounds, Math.min(bounds.length, 2 * rangeCount)));
   }
 
   /** Writes the number of ranges, and each bound as its distance from the one before. */

@@ -1,0 +1,142 @@
+package org.driftpost.core.channel.fact;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * The logs of all issuers, and what they say together about a device: the merge rules 4 to 6 of
+ * docs/protocol/groups.md. No result depends on the order in which facts have arrived.
+ */
+public final class FactIndex {
+  private static final Comparator<LogId> LOG_ORDER =
+      Comparator.comparingLong(LogId::issuerId).thenComparingLong(LogId::id);
+
+  private final Map<LogId, FactLog> logs = new HashMap<>();
+  private final Map<Long, Set<LogId>> logIdsByDevice = new HashMap<>();
+
+  /** Adds authentic facts of the log {@code id}. */
+  public void merge(LogId id, List<Fact> facts) {
+    logs.put(id, getLog(id).merge(facts));
+    for (Fact fact : facts) {
+      if (fact.getDeviceId() != 0) {
+        logIdsByDevice.computeIfAbsent(fact.getDeviceId(), key -> new TreeSet<>(LOG_ORDER)).add(id);
+      }
+    }
+  }
+
+  /** Returns an empty log if {@code id} is unknown. */
+  public FactLog getLog(LogId id) {
+    FactLog log = logs.get(id);
+    return log != null ? log : FactLog.createEmpty(id);
+  }
+
+  public boolean hasLog(LogId id) {
+    return logs.containsKey(id);
+  }
+
+  /** Returns the logs of which any fact names the device. */
+  public Set<LogId> listLogs(long deviceId) {
+    return Collections.unmodifiableSet(logIdsByDevice.getOrDefault(deviceId, Set.of()));
+  }
+
+  /** Returns the subjects, of all logs, of which any fact names the device. */
+  public List<Member> listMembers(long deviceId) {
+    List<Member> members = new ArrayList<>(0);
+    for (LogId id : listLogs(deviceId)) {
+      members.addAll(getLog(id).listMembers(deviceId));
+    }
+    return members;
+  }
+
+  /** Returns the retirements of the device that are in force, and that this disk has not issued. */
+  public List<Fact> listRetirements(long deviceId) {
+    List<Fact> retirements = new ArrayList<>(0);
+    for (Member member : listMembers(deviceId)) {
+      for (Fact retire : member.getRetirements()) {
+        if (retire.getDeviceId() == deviceId && !retire.isLocal()) {
+          retirements.add(retire);
+        }
+      }
+    }
+    return retirements;
+  }
+
+  /** Returns the retirements that hold the contact. */
+  public List<Fact> listHolds(Binding contact) {
+    List<Fact> holds = listRetirements(contact.deviceId());
+    holds.removeIf(retire -> contact.isDismissed(retire) || contact.isExemptFrom(retire));
+    return holds;
+  }
+
+  /**
+   * Returns the undismissed Bind facts that name a successor of the contact's present or former
+   * device. A successor that is itself retired leads to its own successors.
+   */
+  public List<Fact> listOffers(Binding contact) {
+    Deque<Fact> successors = new ArrayDeque<>(0);
+    collectSuccessors(contact, contact.deviceId(), retire -> true, successors);
+    for (long formerId : contact.formerDeviceIds()) {
+      // A device with several users does not tell which of them this contact is.
+      collectSuccessors(contact, formerId, retire -> !retire.hasEarlierUser(), successors);
+    }
+    List<Fact> offers = new ArrayList<>(0);
+    Set<Fact> visited = new HashSet<>();
+    while (!successors.isEmpty()) {
+      Fact bind = successors.remove();
+      if (bind.getDeviceId() == contact.deviceId() || !visited.add(bind)) {
+        continue;
+      }
+      Binding next = new Binding(bind.getDeviceId(), List.of(), contact.dismissedHashes(), bind);
+      if (!listHolds(next).isEmpty()) {
+        collectSuccessors(next, next.deviceId(), retire -> true, successors);
+      } else if (!contact.formerDeviceIds().contains(bind.getDeviceId())
+          || getMember(bind).isRetired(contact.deviceId())) {
+        offers.add(bind);
+      }
+    }
+    return offers;
+  }
+
+  /** A dismissed Retire leads only to the Bind that directly follows it. */
+  private void collectSuccessors(
+      Binding contact, long deviceId, Predicate<Fact> filter, Deque<Fact> successors) {
+    for (Fact retire : listRetirements(deviceId)) {
+      Fact bind = getMember(retire).findBind();
+      if (bind != null
+          && filter.test(retire)
+          && !contact.isExemptFrom(retire)
+          && !contact.isDismissed(bind)
+          && !bind.isLocal()
+          && (!contact.isDismissed(retire) || bind.hasParent(retire))) {
+        successors.add(bind);
+      }
+    }
+  }
+
+  /** Returns the devices that share a subject with {@code deviceId}, and that device. */
+  public Set<Long> listRelatedDevices(long deviceId) {
+    Set<Long> deviceIds = new TreeSet<>();
+    deviceIds.add(deviceId);
+    for (Member member : listMembers(deviceId)) {
+      member.getFacts().forEach(fact -> deviceIds.add(fact.getDeviceId()));
+    }
+    deviceIds.remove(0L);
+    return deviceIds;
+  }
+
+  /** Returns the subject of a fact that was merged. */
+  public Member getMember(Fact fact) {
+    return Objects.requireNonNull(getLog(fact.getLog()).findMember(fact.getSubject()));
+  }
+}

@@ -1,0 +1,108 @@
+package org.driftpost.core.channel.fact;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongFunction;
+import org.driftpost.core.channel.fact.Fact.Header;
+import org.driftpost.core.channel.fact.Fact.Kind;
+import org.driftpost.core.channel.fact.Fact.Profile;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Generations;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the next facts of one log, with their numbers and parents. It changes no log. */
+public final class FactIssuer {
+  private final FactLog log;
+  private final byte @Nullable [] privateKey;
+  private final List<Fact> issued = new ArrayList<>();
+  private final Map<Long, Member> changedMembers = new HashMap<>();
+
+  /** {@link Position#PROVISIONAL} for ever if the facts are provisional. */
+  private long nextPosition;
+
+  private FactIssuer(FactLog log, long nextPosition, byte @Nullable [] privateKey) {
+    this.log = log;
+    this.nextPosition = nextPosition;
+    this.privateKey = privateKey;
+  }
+
+  /** {@code privateKey} is null for a log that only the issuer's channel carries. */
+  public static FactIssuer create(FactLog log, long incarnation, byte @Nullable [] privateKey) {
+    long last = log.getLastPosition();
+    long lastIncarnation = Position.getIncarnation(last);
+    if (lastIncarnation < incarnation) {
+      last = Position.pack(incarnation, 0);
+    } else if (Generations.getRandomBits(lastIncarnation) != Generations.getRandomBits(incarnation)) {
+      // A clock has drawn both incarnations, and a new fact must follow every known one.
+      last = Position.pack(Generations.exceed(lastIncarnation, incarnation), 0);
+    }
+    return new FactIssuer(log, last + 1, privateKey);
+  }
+
+  public static FactIssuer createProvisional(FactLog log) {
+    return new FactIssuer(log, Position.PROVISIONAL, null);
+  }
+
+  public List<Fact> getIssued() {
+    return issued;
+  }
+
+  /** Returns the subject with the facts that were issued so far, or null if it has none. */
+  public @Nullable Member findMember(long subject) {
+    return changedMembers.getOrDefault(subject, log.findMember(subject));
+  }
+
+  /** {@code profileFactory} takes the position of the Bind, from which a leave token derives. */
+  public Fact bind(long subject, long deviceId, LongFunction<Profile> profileFactory, long... earlierUsers) {
+    Header header = createHeader(subject, deviceId, earlierUsers);
+    return add(Fact.createBind(header, profileFactory.apply(header.position())));
+  }
+
+  /** The device 0 makes a subject that has had none await one. */
+  public Fact retire(long subject, long deviceId, long... earlierUsers) {
+    return add(Fact.createRetire(createHeader(subject, 0, earlierUsers), Kind.RETIRE, deviceId));
+  }
+
+  public Fact suspend(long subject, long deviceId, long... earlierUsers) {
+    return add(Fact.createRetire(createHeader(subject, 0, earlierUsers), Kind.SUSPEND, deviceId));
+  }
+
+  public Fact remove(long subject) {
+    return add(Fact.createRemove(createHeader(subject, 0, Fields.NO_LONGS)));
+  }
+
+  /** The parents are the heads, and the retirements of {@code boundDeviceId} that are in force. */
+  private Header createHeader(long subject, long boundDeviceId, long[] earlierUsers) {
+    Member member = findMember(subject);
+    Set<Fact> parents = new LinkedHashSet<>();
+    if (member != null) {
+      parents.addAll(member.getHeads());
+      member.getRetirements().stream()
+          .filter(retire -> boundDeviceId != 0 && retire.getDeviceId() == boundDeviceId)
+          .forEach(parents::add);
+    }
+    long position = nextPosition;
+    if (position != Position.PROVISIONAL) {
+      if (Position.getNumber(position) == 0) {
+        throw new IllegalStateException("log " + log.getId() + " has used all its numbers");
+      }
+      parents.removeIf(Fact::isProvisional);
+      nextPosition++;
+    }
+    return new Header(log.getId(), position, subject, new ArrayList<>(parents), earlierUsers);
+  }
+
+  private Fact add(Fact unsigned) {
+    Fact fact = privateKey == null ? unsigned : unsigned.sign(privateKey);
+    Member member = findMember(fact.getSubject());
+    List<Fact> facts = member == null ? new ArrayList<>() : new ArrayList<>(member.getFacts());
+    facts.add(fact);
+    changedMembers.put(fact.getSubject(), new Member(facts));
+    issued.add(fact);
+    return fact;
+  }
+}

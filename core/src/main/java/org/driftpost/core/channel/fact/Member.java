@@ -1,0 +1,177 @@
+package org.driftpost.core.channel.fact;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.driftpost.core.channel.fact.Fact.Kind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The facts of one subject in one log, and what follows from them by the merge rules 1 to 3 of
+ * docs/protocol/groups.md. Immutable.
+ */
+public final class Member {
+  /** The result of rule 3. */
+  public enum Status {
+    ACTIVE,
+    AWAITING_DEVICE,
+    LEFT,
+    /** It was removed, or its heads conflict. */
+    OUT
+  }
+
+  private final List<Fact> facts;
+  private final List<Fact> heads;
+  private final List<Fact> retirements;
+  private final Status status;
+
+  /** {@code facts} is not empty. */
+  Member(Collection<Fact> facts) {
+    List<Fact> sorted = new ArrayList<>(facts);
+    sorted.sort(Fact.ORDER);
+    this.facts = Collections.unmodifiableList(sorted);
+    List<Fact> issued = select(fact -> fact.getKind().compareTo(Kind.LEAVE) < 0);
+    heads = select(fact -> issued.contains(fact) && !isSuperseded(fact, issued));
+    retirements = select(fact -> fact.isRetire() && !isUndone(fact));
+    status = computeStatus();
+  }
+
+  private static boolean isSuperseded(Fact fact, List<Fact> others) {
+    long incarnation = Position.getIncarnation(fact.getPosition());
+    for (Fact other : others) {
+      if (other.hasParent(fact)
+          || (other.getPosition() > fact.getPosition()
+              && (fact.isProvisional()
+                  || Position.getIncarnation(other.getPosition()) == incarnation))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** No issuer can name a provisional fact. */
+  private boolean isUndone(Fact retire) {
+    return facts.stream()
+        .anyMatch(
+            bind ->
+                bind.getKind() == Kind.BIND
+                    && bind.getDeviceId() == retire.getDeviceId()
+                    && (bind.hasParent(retire) || (retire.isProvisional() && !bind.isProvisional())));
+  }
+
+  private Status computeStatus() {
+    if (heads.isEmpty()) {
+      return Status.OUT;
+    }
+    if (heads.stream().allMatch(Fact::isRetire)) {
+      return Status.AWAITING_DEVICE;
+    }
+    long deviceId = heads.get(0).getDeviceId();
+    if (isRetired(deviceId)
+        || heads.stream()
+            .anyMatch(head -> head.getKind() != Kind.BIND || head.getDeviceId() != deviceId)) {
+      return Status.OUT;
+    }
+    return heads.stream().allMatch(this::hasLeave) ? Status.LEFT : Status.ACTIVE;
+  }
+
+  public long getSubject() {
+    return facts.get(0).getSubject();
+  }
+
+  public LogId getLog() {
+    return facts.get(0).getLog();
+  }
+
+  /** Returns its facts by position. */
+  public List<Fact> getFacts() {
+    return facts;
+  }
+
+  public List<Fact> getHeads() {
+    return heads;
+  }
+
+  /** Returns the Retire and Suspend facts that are in force. */
+  public List<Fact> getRetirements() {
+    return retirements;
+  }
+
+  public Status getStatus() {
+    return status;
+  }
+
+  /** Returns whether it is active, or awaits a device. */
+  public boolean isPresent() {
+    return status == Status.ACTIVE || status == Status.AWAITING_DEVICE;
+  }
+
+  /** Returns the latest head if the member is active or has left, or else null. */
+  public @Nullable Fact findBind() {
+    return status == Status.ACTIVE || status == Status.LEFT ? heads.get(heads.size() - 1) : null;
+  }
+
+  /** Returns the Bind with the highest position, whatever follows it, or null. */
+  public @Nullable Fact findLatestBind() {
+    List<Fact> binds = select(fact -> fact.getKind() == Kind.BIND);
+    return binds.isEmpty() ? null : binds.get(binds.size() - 1);
+  }
+
+  public boolean isActiveOn(long deviceId) {
+    return status == Status.ACTIVE && heads.get(0).getDeviceId() == deviceId;
+  }
+
+  public boolean isRetired(long deviceId) {
+    return retirements.stream().anyMatch(retire -> retire.getDeviceId() == deviceId);
+  }
+
+  public boolean hasLeave(Fact bind) {
+    return facts.stream().anyMatch(fact -> fact.getKind() == Kind.LEAVE && fact.hasParent(bind));
+  }
+
+  /** Returns whether no fact names a parent that is unknown. */
+  public boolean isComplete() {
+    return facts.stream()
+        .flatMapToLong(fact -> Arrays.stream(fact.getParents()))
+        .allMatch(hash -> facts.stream().anyMatch(fact -> fact.getHash() == hash));
+  }
+
+  public boolean isRemovedAfter(long position) {
+    return facts.stream()
+        .anyMatch(fact -> fact.getKind() == Kind.REMOVE && fact.getPosition() > position);
+  }
+
+  /** Returns whether it was removed, or added again after a leave, beyond {@code position}. */
+  public boolean isInterruptedAfter(long position) {
+    return isRemovedAfter(position)
+        || facts.stream()
+            .filter(fact -> fact.getKind() == Kind.BIND && fact.getPosition() > position)
+            .anyMatch(
+                bind -> facts.stream().anyMatch(left -> bind.hasParent(left) && hasLeave(left)));
+  }
+
+  /** Returns the member as it was at {@code head}, or null if it had no fact. */
+  public @Nullable Member restrictTo(LogHead head) {
+    List<Fact> selected =
+        select(
+            fact ->
+                fact.getPosition() <= head.position()
+                    && (fact.getKind() != Kind.LEAVE
+                        || fact.isProvisional()
+                        || head.leaves().contains(fact.getPosition())));
+    return selected.size() == facts.size() ? this : selected.isEmpty() ? null : new Member(selected);
+  }
+
+  public List<Fact> select(Predicate<Fact> filter) {
+    return facts.stream().filter(filter).collect(Collectors.toList());
+  }
+
+  @Override
+  public String toString() {
+    return status + " " + facts;
+  }
+}
