@@ -221,7 +221,7 @@ public final class RecordStore {
       throw new RefusedException("The store is full: it holds " + id + " records");
     }
     checkSpace(type.code, length, 0, 0);
-    if ((type == RecordType.ENVELOPE || (type == RecordType.OUTBOX && !isOffsetByRemovals(length)))
+    if ((type == RecordType.ENVELOPE || (type == RecordType.SENT_MESSAGE && !isOffsetByRemovals(length)))
         && !hasDiskSpace()) {
       throw new RefusedException("The disk is full");
     }

@@ -28,7 +28,28 @@ public enum RecordType {
 
   /** The type code, the state and the body of a record that the node could not decode. */
   UNDECODABLE(31),
-  SENT_REPORTS(32);
+  SENT_REPORTS(32),
+
+  DEVICE_IDENTITY(33),
+  DEVICE(34),
+  INVITATION(35),
+  ACKNOWLEDGMENTS(36),
+  TRANSMISSION(37),
+  LIST_KEY(38),
+  LIST_SUBSCRIPTION(39),
+  LIST_ENVELOPES(40),
+
+  CONTACT(41),
+  FACT(42),
+  GROUP_STATE(43),
+
+  SENT_MESSAGE(47),
+  RECEIVED_MESSAGE(48),
+  MAILBOX(49),
+  MESSAGE_DRAFT(50),
+  HELD_MESSAGE(51),
+
+  UPGRADE(55);
 
   final int code;
 
@@ -42,6 +63,7 @@ public enum RecordType {
         || code == NETWORK.code
         || code == NETWORK_PART.code
         || code == IDENTITY.code
+        || code == DEVICE_IDENTITY.code
         || code == ENROLLMENT.code
         || code == RELAY_CREDENTIAL.code;
   }

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param peerId the recipient's latest reset that the sender knows
  * @param firstEpoch the first epoch of the chains that {@code publicKey} keys
- * @param lastSequence the number of the latest message that the sender wrote in {@code stream}
  */
 public record Reset(
     Type type,
@@ -20,8 +19,7 @@ public record Reset(
     ResetId peerId,
     byte[] publicKey,
     int firstEpoch,
-    long stream,
-    int lastSequence) {
+    SenderState sender) {
   /** The ordinal is the wire code. */
   public enum Type {
     /** The sender uses the early chain of its share. */
@@ -33,7 +31,7 @@ public record Reset(
   }
 
   private static final int CONTENT_BYTES =
-      1 + 2 * ResetId.ENCODED_BYTES + Fields.KEY_BYTES + 2 + Generations.ENCODED_BYTES + 4;
+      1 + 2 * ResetId.ENCODED_BYTES + Fields.KEY_BYTES + 2 + SenderState.ENCODED_BYTES;
   private static final int TAG_BYTES = 16;
 
   /** Returns the fields and their tag under {@code recoveryKey}. */
@@ -41,8 +39,7 @@ public record Reset(
     ByteBuffer output = ByteBuffer.allocate(CONTENT_BYTES + TAG_BYTES).put((byte) type.ordinal());
     id.encode(output);
     peerId.encode(output);
-    Generations.encode(output.put(publicKey).putShort((short) firstEpoch), stream)
-        .putInt(lastSequence);
+    sender.encode(output.put(publicKey).putShort((short) firstEpoch));
     return output.put(computeTag(output.array(), recoveryKey)).array();
   }
 
@@ -58,8 +55,7 @@ public record Reset(
         ResetId.decode(input),
         Fields.getBytes(input, Fields.KEY_BYTES),
         Fields.getUnsignedShort(input),
-        Generations.decode(input),
-        input.getInt() & Packet.MAX_SEQUENCE);
+        SenderState.decode(input));
   }
 
   public static boolean isAuthentic(byte[] body, byte[] recoveryKey) {

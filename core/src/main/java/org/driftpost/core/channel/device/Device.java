@@ -1,0 +1,314 @@
+package org.driftpost.core.channel.device;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.SenderState;
+import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.store.RecordType;
+import org.jspecify.annotations.Nullable;
+
+/** Another node, identified by its static key. It knows no contact and no name. */
+public final class Device extends Channel {
+  /** What only the owner can resolve. */
+  public enum Problem {
+    /** It has lost its keys, and asks for new ones with no proof that it is no stolen copy. */
+    RECONNECT_REQUESTED,
+    /** It now writes to another incarnation of this node. */
+    SUPERSEDED,
+    /** It has restored a backup that is too old to prove that it is no stolen copy. */
+    RESTORE_UNCONFIRMED
+  }
+
+  /** A pair handshake that needs the owner's consent. */
+  public record ReconnectRequest(long sessionId, int zone, boolean isDeclined) {}
+
+  /** After this time without an answer, a device counts as silent. */
+  public static final int SILENCE_SECONDS = 7 * Epochs.EPOCH_SECONDS;
+
+  private static final int VERSION = 1;
+  private static final int IMPORTED = 1;
+  private static final int HAS_STATED_INCARNATION = 2;
+  private static final int KEYS_ERASED = 4;
+  private static final int HAS_REQUEST = 8;
+  private static final int REQUEST_DECLINED = 16;
+  private static final int BLOCKED = 32;
+  private static final int MAX_REMEMBERED_HANDSHAKE_COUNT = 8;
+
+  private final byte[] key;
+  private final boolean isImported;
+  private final Replies replies = new Replies();
+
+  SendStream sendStream;
+  ReceivedRanges receivedRanges = new ReceivedRanges();
+  AcknowledgedFacts acknowledgedFacts = new AcknowledgedFacts();
+  boolean isBlocked;
+  long blockIncarnation;
+
+  /** Whether this node has erased keys that the device may still use. */
+  boolean hasErasedKeys;
+
+  private boolean hasStatedIncarnation;
+
+  /** The stated incarnation that has the label 0. */
+  private long baseIncarnation;
+
+  private long peerIncarnation;
+  private long restoreNoticeSeconds;
+  private @Nullable ReconnectRequest reconnectRequest;
+
+  /** The latest handshakes that this node answered, and whose sessions it has ended. */
+  private long[] abandonedSessionIds = Fields.NO_LONGS;
+
+  /** The hashes of the latest pair probes that were dated in the future when they arrived. */
+  private long[] futureProbeHashes = Fields.NO_LONGS;
+
+  // The remaining fields are not stored.
+  /** Its invitations that this node has accepted, and that it has not answered. */
+  final List<PendingInvitation> acceptedInvitations = new ArrayList<>(0);
+
+  /** The last sequence number in the record's body. The state word has those after it. */
+  int savedSequence;
+
+  Device(byte[] key, boolean isImported, SendStream sendStream) {
+    super(computeId(key));
+    this.key = key;
+    this.isImported = isImported;
+    this.sendStream = sendStream;
+  }
+
+  public static long computeId(byte[] key) {
+    return Fields.hash64(key);
+  }
+
+  /** Returns its static key. That of an imported device only identifies it. */
+  public byte[] getKey() {
+    return key;
+  }
+
+  /** Returns whether its keys came from a shared secret. It cannot be introduced or reconnected. */
+  public boolean isImported() {
+    return isImported;
+  }
+
+  /** Returns what {@link #getKey} returns for this node at that device. */
+  public byte[] getOwnKey(Identity identity) {
+    if (!isImported) {
+      return identity.getPublicKey();
+    }
+    byte[] ownKey = key.clone();
+    ownKey[0] ^= 1;
+    return ownKey;
+  }
+
+  @Override
+  public Device findDevice() {
+    return this;
+  }
+
+  /** Returns its last known home zone, or {@link Zones#NONE}. */
+  public int getHomeZone() {
+    return Zones.getHome(getZones().peer);
+  }
+
+  /** Returns whether a handshake has begun. Messages can then be sealed, unless it is superseded. */
+  public boolean hasKeys() {
+    return getSession().rootKey != null;
+  }
+
+  /** Returns whether it has taken part in the latest handshake or reset. */
+  public boolean isConnected() {
+    Session.State state = getSession().state;
+    return state == Session.State.ANSWERED || state == Session.State.ESTABLISHED;
+  }
+
+  /** Returns whether it has yet to answer an invitation that this node has accepted. */
+  public boolean hasAcceptedInvitation() {
+    return !acceptedInvitations.isEmpty();
+  }
+
+  /** Returns the channel that carries its traffic: until it has keys, an accepted invitation. */
+  public Channel getSendingChannel() {
+    return hasKeys() || acceptedInvitations.isEmpty() ? this : acceptedInvitations.get(0);
+  }
+
+  public boolean isSilent(long nowSeconds) {
+    return getSendingChannel().isUnansweredSince(nowSeconds - SILENCE_SECONDS);
+  }
+
+  public @Nullable Problem getProblem() {
+    if (reconnectRequest != null && !reconnectRequest.isDeclined()) {
+      return Problem.RECONNECT_REQUESTED;
+    }
+    if (getSession().state == Session.State.SUPERSEDED) {
+      return Problem.SUPERSEDED;
+    }
+    return getSession().recovery.awaitsDecision ? Problem.RESTORE_UNCONFIRMED : null;
+  }
+
+  public boolean isBlocked() {
+    return isBlocked;
+  }
+
+  /** Returns the incarnation of this node that has set the latest block. */
+  public long getBlockIncarnation() {
+    return blockIncarnation;
+  }
+
+  /**
+   * Returns a label of its present incarnation, which only equality compares. It is 0 at first, and
+   * stays 0 unless an earlier incarnation may have read what was sent before its first answer.
+   */
+  public long getPeerIncarnation() {
+    return peerIncarnation;
+  }
+
+  /** Returns when this node last learned that it has another incarnation, or 0. */
+  public long getRestoreNoticeSeconds() {
+    return restoreNoticeSeconds;
+  }
+
+  /** Returns the label of an incarnation that it has stated. */
+  public long getLabel(long incarnation) {
+    return incarnation ^ baseIncarnation;
+  }
+
+  /** Applies the handshake that this node now sends under; returns whether it shows a restore. */
+  boolean acceptSender(SenderState sender, long nowSeconds) {
+    if (!hasStatedIncarnation && sender.isSettled()) {
+      baseIncarnation = sender.incarnation();
+    }
+    boolean isKnown = hasStatedIncarnation;
+    hasStatedIncarnation = true;
+    receivedRanges.addDefaultStream(sender.stream(), sender.lastSequence());
+    if (peerIncarnation == getLabel(sender.incarnation())) {
+      return false;
+    }
+    peerIncarnation = getLabel(sender.incarnation());
+    // The owner is not told of a restore from before the first handshake.
+    restoreNoticeSeconds = isKnown ? nowSeconds : 0;
+    acknowledgedFacts.clear();
+    return true;
+  }
+
+
+  public SendStream getSendStream() {
+    return sendStream;
+  }
+
+  /** After a change, the caller calls {@link Devices#save}. */
+  public ReceivedRanges getReceivedRanges() {
+    return receivedRanges;
+  }
+
+  /** After a change, the caller calls {@link Devices#save}. */
+  public AcknowledgedFacts getAcknowledgedFacts() {
+    return acknowledgedFacts;
+  }
+
+  public Replies getReplies() {
+    return replies;
+  }
+
+  public @Nullable ReconnectRequest getReconnectRequest() {
+    return reconnectRequest;
+  }
+
+  public void setReconnectRequest(ReconnectRequest request) {
+    reconnectRequest = request;
+  }
+
+  public boolean hasAbandonedSession(long sessionId) {
+    return org.bouncycastle.util.Arrays.contains(abandonedSessionIds, sessionId);
+  }
+
+  public boolean hasFutureProbe(long probeHash) {
+    return org.bouncycastle.util.Arrays.contains(futureProbeHashes, probeHash);
+  }
+
+  public void addFutureProbe(long probeHash) {
+    futureProbeHashes = prepend(LongStream.of(probeHash), futureProbeHashes);
+  }
+
+  @Override
+  void forgetSession() {
+    abandonedSessionIds = prepend(getSession().streamAnsweredIds(), abandonedSessionIds);
+    super.forgetSession();
+    reconnectRequest = null;
+    replies.setReplyPending(false);
+  }
+
+  private static long[] prepend(LongStream latest, long[] earlier) {
+    return LongStream.concat(latest, Arrays.stream(earlier))
+        .distinct()
+        .limit(MAX_REMEMBERED_HANDSHAKE_COUNT)
+        .toArray();
+  }
+
+  @Override
+  public void resetTimers(long nowSeconds, long limitSeconds) {
+    super.resetTimers(nowSeconds, limitSeconds);
+    replies.schedule(resetBeyond(replies.getDueSeconds(), limitSeconds));
+  }
+
+  @Override
+  protected RecordType getRecordType() {
+    return RecordType.DEVICE;
+  }
+
+  @Override
+  protected void encode(ByteBuffer output) {
+    ReconnectRequest request = reconnectRequest;
+    int flags =
+        (isImported ? IMPORTED : 0)
+            | (hasStatedIncarnation ? HAS_STATED_INCARNATION : 0)
+            | (hasErasedKeys ? KEYS_ERASED : 0)
+            | (request != null ? HAS_REQUEST : 0)
+            | (request != null && request.isDeclined() ? REQUEST_DECLINED : 0)
+            | (isBlocked ? BLOCKED : 0);
+    sendStream.encode(output.put((byte) VERSION).put((byte) flags).put(key));
+    Fields.putVarints(
+        output, blockIncarnation, baseIncarnation, peerIncarnation, restoreNoticeSeconds);
+    if (request != null) {
+      output.putLong(request.sessionId()).putShort((short) request.zone());
+    }
+    Fields.putLongList(output, abandonedSessionIds);
+    Fields.putLongList(output, futureProbeHashes);
+    encodeChannel(output);
+    replies.encode(output);
+    receivedRanges.encode(output);
+    acknowledgedFacts.encode(output);
+  }
+
+  static Device decode(ByteBuffer input) {
+    Fields.getVersion(input, VERSION);
+    int flags = input.get();
+    byte[] key = Fields.getBytes(input, Fields.KEY_BYTES);
+    Device device = new Device(key, (flags & IMPORTED) != 0, SendStream.decode(input));
+    device.savedSequence = device.sendStream.lastSequence();
+    device.hasStatedIncarnation = (flags & HAS_STATED_INCARNATION) != 0;
+    device.hasErasedKeys = (flags & KEYS_ERASED) != 0;
+    device.isBlocked = (flags & BLOCKED) != 0;
+    device.blockIncarnation = Fields.getLongVarint(input);
+    device.baseIncarnation = Fields.getLongVarint(input);
+    device.peerIncarnation = Fields.getLongVarint(input);
+    device.restoreNoticeSeconds = Fields.getLongVarint(input);
+    if ((flags & HAS_REQUEST) != 0) {
+      device.reconnectRequest =
+          new ReconnectRequest(
+              input.getLong(), Fields.getUnsignedShort(input), (flags & REQUEST_DECLINED) != 0);
+    }
+    device.abandonedSessionIds = Fields.getLongList(input);
+    device.futureProbeHashes = Fields.getLongList(input);
+    device.decodeChannel(input);
+    device.replies.decode(input);
+    device.receivedRanges = ReceivedRanges.decode(input);
+    device.acknowledgedFacts = AcknowledgedFacts.decode(input);
+    return device;
+  }
+}

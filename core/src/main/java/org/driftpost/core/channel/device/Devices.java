@@ -1,0 +1,151 @@
+package org.driftpost.core.channel.device;
+
+import java.util.List;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.platform.RandomSource;
+import org.jspecify.annotations.Nullable;
+
+/** The devices that this node knows. Every change only stages; the caller has reserved space. */
+public final class Devices {
+  private static final int MIN_SECRET_BYTES = 16;
+
+  private final Channels channels;
+  private final Identity identity;
+  private final RandomSource random;
+  private final ZoneResolver zones;
+  private final Handshaker handshaker;
+
+  public Devices(
+      Channels channels,
+      Identity identity,
+      RandomSource random,
+      ZoneResolver zones,
+      Handshaker handshaker) {
+    this.channels = channels;
+    this.identity = identity;
+    this.random = random;
+    this.zones = zones;
+    this.handshaker = handshaker;
+  }
+
+  public @Nullable Device find(long deviceId) {
+    return channels.find(deviceId) instanceof Device device ? device : null;
+  }
+
+  public @Nullable Device find(byte[] key) {
+    return find(Device.computeId(key));
+  }
+
+  public List<Device> list() {
+    return channels.list(Device.class);
+  }
+
+  /**
+   * Returns the device with {@code key}. It takes {@code zone} as its home unless it has keys, by
+   * which it states its zones itself. It is connected only once something needs its keys.
+   */
+  public Device getOrCreate(byte[] key, int zone) {
+    Device known = find(key);
+    Device device =
+        known != null ? known : new Device(key, false, SendStream.create(random.nextLong()));
+    boolean hasMoved = !device.hasKeys() && device.getZones().setPeerZones(Zones.pack(zone, -1));
+    if (known == null || hasMoved) {
+      channels.save(device);
+      channels.markStatus(device);
+    }
+    return device;
+  }
+
+  /** Returns the device with which {@code secret} was agreed elsewhere, at {@code agreedSeconds}. */
+  public Device importDevice(byte[] secret, boolean isInitiator, int zone, long agreedSeconds) {
+    if (secret.length < MIN_SECRET_BYTES) {
+      throw new RefusedException(
+          "secret has " + secret.length + " bytes, expected at least " + MIN_SECRET_BYTES);
+    }
+    if (zone < 0 || zone >= Zones.NONE) {
+      throw new RefusedException("peerZone " + zone + " is not a zone");
+    }
+    byte[] rootKey = HandshakeKeys.deriveRootKey(secret);
+    byte[] key = HandshakeKeys.deriveImportedDeviceKey(rootKey, !isInitiator);
+    Device known = find(key);
+    Device device =
+        known != null
+            ? known
+            : new Device(key, true, HandshakeKeys.deriveStream(rootKey, isInitiator));
+    if (!device.hasKeys()) {
+      device.getZones().startWithZones(zones.getOwnZones());
+      device.getZones().setPeerZones(Zones.pack(zone, -1));
+      handshaker.importSecret(device, secret, isInitiator, Epochs.getEpoch(agreedSeconds) - 1);
+      channels.save(device);
+    }
+    return device;
+  }
+
+  /** Stages a change of its received ranges or its acknowledged facts. */
+  public void save(Device device) {
+    channels.save(device);
+  }
+
+  /** Stages the device's stream. A higher sequence number alone rewrites no record. */
+  public void setSendStream(Device device, SendStream stream) {
+    boolean isSameStream = stream.id() == device.sendStream.id();
+    device.sendStream = stream;
+    if (isSameStream) {
+      channels.saveSequence(device);
+    } else {
+      channels.save(device);
+    }
+  }
+
+  /** The block is only a record of the owner's decision: keys follow {@code needsKeys}. */
+  public void setBlocked(Device device, boolean isBlocked) {
+    if (isBlocked != device.isBlocked) {
+      device.isBlocked = isBlocked;
+      device.blockIncarnation = isBlocked ? identity.getIncarnation() : device.blockIncarnation;
+      if (isBlocked) {
+        // Without its keys the record shrinks, so a full store accepts it.
+        forgetKeys(device);
+      }
+      channels.save(device);
+      channels.markStatus(device);
+    }
+  }
+
+  /** Stages that the device has no keys. The daily erasure removes them from the disk. */
+  public void eraseKeys(Device device) {
+    forgetKeys(device);
+    channels.save(device);
+  }
+
+  private void forgetKeys(Device device) {
+    device.hasErasedKeys |= device.hasKeys();
+    device.forgetSession();
+    identity.requestErasure();
+    channels.markRekeyed(device);
+  }
+
+  /**
+   * Makes the next or the pending handshake go to the zones around the device's home at once,
+   * because either end may have left the zone that a fact names.
+   */
+  public void requestSearch(Device device) {
+    if (!device.isConnected()) {
+      device.getZones().markPeerOutdated();
+      channels.save(device);
+      channels.schedule(device, 0);
+    }
+  }
+
+  /** Stages the removal of a device to which nothing refers, not even a deduplication record. */
+  public void remove(Device device) {
+    channels.remove(device);
+  }
+
+  /** Returns 30 digits that are equal on both sides. */
+  public String formatSafetyNumber(Device device) {
+    return StaticKeys.formatSafetyNumber(device, identity);
+  }
+}

@@ -1,0 +1,240 @@
+package org.driftpost.core.channel.device;
+
+import java.util.Objects;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Generations;
+import org.driftpost.core.channel.wire.Initiation;
+import org.driftpost.core.channel.wire.Invitation;
+import org.driftpost.core.channel.wire.KeyChain;
+import org.driftpost.core.channel.wire.Reset;
+import org.driftpost.core.channel.wire.SenderState;
+import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.crypto.NoiseHandshake;
+import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.time.NodeClock;
+
+/**
+ * The steps that key a session: its first Noise IKpsk1 handshake, and its resets. The protocol's
+ * handlers choose among them. The caller reserves space and saves the channel.
+ */
+public record Handshaker(
+    Channels channels, Identity identity, NodeClock clock, RandomSource random, ZoneResolver zones) {
+  /** After this time, no message that preceded a restore can be sent again. */
+  private static final int SETTLING_SECONDS =
+      Messenger.DEFAULT_RETENTION_DAYS * Epochs.EPOCH_SECONDS;
+
+  /** Returns whether nothing that an earlier incarnation has read can still be sent again. */
+  public boolean isSettled() {
+    return identity.getIncarnation() == 0
+        || identity.getRestoreSeconds() + SETTLING_SECONDS < clock.getConfirmedSeconds();
+  }
+
+  private SenderState describeSelf(Session session) {
+    SendStream stream = getDevice(session).sendStream;
+    return new SenderState(
+        identity.getIncarnation(), isSettled(), stream.id(), stream.lastSequence());
+  }
+
+  private static Device getDevice(Session session) {
+    return Objects.requireNonNull(session.channel.findDevice(), "the peer is not known yet");
+  }
+
+  /** Applies what the handshake of the present keys has stated; returns whether it shows a restore. */
+  public boolean acceptSender(Device device, SenderState sender) {
+    channels.markStatus(device);
+    return device.acceptSender(sender, clock.getNowSeconds());
+  }
+
+  /** Drops the device's keys for a new first handshake. */
+  public void restartSession(Device device) {
+    device.forgetSession();
+    device.getZones().startWithZones(zones.getOwnZones());
+    if (device.hasErasedKeys) {
+      // Its earlier handshakes and zone updates belong to the session that this node has erased.
+      device.getZones().ignorePacketsBefore(clock.getNowSeconds());
+      device.getZones().markPeerOutdated();
+      device.hasErasedKeys = false;
+    }
+    channels.markRekeyed(device);
+  }
+
+
+  /** Returns the first epoch of new chains. It leaves a day for a contact's slow clock. */
+  public int getFirstEpoch() {
+    return Epochs.getEpoch(clock.getConfirmedSeconds()) - 1;
+  }
+
+  /** Listens for the holder of {@code invitation}. */
+  public void awaitInitiation(Session session, Invitation invitation) {
+    session.awaitInitiation(identity.getPrivateKey(), invitation);
+    channels.markRekeyed(session.channel);
+  }
+
+  /** Starts the first handshake, with an invitation whose key is valid. */
+  public void acceptInvitation(Session session, Invitation invitation) {
+    session.acceptInvitation(identity.getPrivateKey(), invitation);
+    Initiation initiation = new Initiation(random.nextBytes(Fields.KEY_BYTES), getFirstEpoch(), describeSelf(session));
+    byte[] secrets =
+        org.bouncycastle.util.Arrays.concatenate(
+            random.nextBytes(Fields.KEY_BYTES),
+            HandshakeKeys.deriveInvitationPresharedKey(invitation.secret()),
+            initiation.encode());
+    byte[] message =
+        HandshakeKeys.createInitiator(session, secrets).writeMessage(initiation.encode());
+    long sessionId = HandshakeKeys.getSessionId(message);
+    SendChain chain = new SendChain(invitation.createKeyChain());
+    queueHandshake(
+        session,
+        new PendingHandshake(ReceiveChain.Kind.INVITATION, sessionId, chain, message, secrets));
+    enterEarlyState(session, sessionId, initiation.createEarlyChain());
+    session.addReceiveChain(ReceiveChain.Kind.REPLY, sessionId, initiation.createReplyChain());
+    
+    HandshakeKeys.setRootKey(session, initiation.earlySecret(), true);
+  }
+
+  /** Keys a device from a secret that both sides agreed on in {@code epoch}. */
+  void importSecret(Device device, byte[] secret, boolean initiator, int epoch) {
+    Session session = device.getSession();
+    long sessionId = HandshakeKeys.getSessionId(Kdf.derive(secret, "driftpost import session"));
+    HandshakeKeys.setRootKey(session, secret, initiator);
+    long peerStream = HandshakeKeys.deriveStream(session.getRootKey(), !initiator).id();
+    SenderState peer = new SenderState(0, true, peerStream, 0);
+    byte[][] keys = HandshakeKeys.splitSecret(session, secret);
+    enterFinalState(session, Session.State.ESTABLISHED, sessionId, keys, epoch, peer);
+    acceptSender(device, peer);
+  }
+
+  /** Follows a restore, which may have rolled every counter back. */
+  public void handleRestore(Channel channel) {
+    SendStream stream = SendStream.create(random.nextLong());
+    if (channel instanceof Device device) {
+      device.sendStream = stream;
+    } else if (channel instanceof PendingInvitation invitation) {
+      invitation.sendStream = stream;
+      invitation.isFromBackup |= invitation.state == PendingInvitation.State.OPEN;
+    }
+    channel.getSession().receiveChains.forEach(ReceiveChain::markFromBackup);
+    startGeneration(channel.getSession());
+  }
+
+  /** Makes this end's next reset displace those of every other incarnation. */
+  public void startGeneration(Session session) {
+    long stored = session.recovery.ownId.generation();
+    session.recovery.startGeneration(Generations.drawNext(stored, clock.getNowSeconds(), random));
+    session.recoveryKeys.acceptRoot();
+  }
+
+  /** Abandons the send chain, and repeats a reset with a new share until the contact answers. */
+  public void startRecovery(Session session) {
+    byte[] privateKey = random.nextBytes(Fields.KEY_BYTES);
+    session.markKeysFresh();
+    session.recovery.startReset(clock.getNowSeconds());
+    // The contact lacks the root key until the first handshake has reached it.
+    session.handshakes.removeIf(handshake -> handshake.kind != ReceiveChain.Kind.INVITATION);
+    Reset reset = queueReset(session, Reset.Type.REQUEST, privateKey, getFirstEpoch());
+    KeyChain keys = HandshakeKeys.createOwnResetChain(session, privateKey, reset.firstEpoch());
+    enterEarlyState(session, HandshakeKeys.getSessionId(reset.publicKey()), keys);
+  }
+
+  /**
+   * Combines the share of {@code peer} with the pending one, or else a new one. Returns false if
+   * the session already has these keys.
+   */
+  public boolean answerReset(Session session, Reset peer) {
+    if (session.findHandshake(ReceiveChain.Kind.RECOVERY) == null) {
+      startRecovery(session);
+    }
+    PendingHandshake pending =
+        Objects.requireNonNull(session.findHandshake(ReceiveChain.Kind.RECOVERY));
+    byte[] secret =
+        HandshakeKeys.deriveResetSecret(session, pending.initiatorSecrets, peer.publicKey());
+    long sessionId = HandshakeKeys.getSessionId(Kdf.derive(secret, "driftpost import session"));
+    if (session.sendsOn(sessionId)) {
+      return false;
+    }
+    int ownEpoch = Objects.requireNonNull(Reset.decode(pending.message)).firstEpoch();
+    session.handshakes.clear();
+    session.receiveChains.removeIf(chain -> chain.kind == ReceiveChain.Kind.REJECTION);
+    queueReset(session, Reset.Type.ANSWER, pending.initiatorSecrets, ownEpoch);
+    byte[][] keys = HandshakeKeys.splitSecret(session, secret);
+    int firstEpoch = Math.min(ownEpoch, peer.firstEpoch());
+    enterFinalState(session, Session.State.ANSWERED, sessionId, keys, firstEpoch, peer.sender());
+    identity.requestErasure();
+    return true;
+  }
+
+  public Reset createReset(Session session, Reset.Type type, byte[] publicKey, int firstEpoch) {
+    
+    return new Reset(
+        type,
+        session.recovery.ownId,
+        session.recovery.peerId,
+        publicKey,
+        firstEpoch,
+        describeSelf(session));
+  }
+
+  private Reset queueReset(Session session, Reset.Type type, byte[] privateKey, int firstEpoch) {
+    Reset reset = createReset(session, type, X25519.generatePublicKey(privateKey), firstEpoch);
+    byte[] body = reset.encode(session.recoveryKeys.getCurrentKey(session.getRootKey()));
+    queueHandshake(
+        session,
+        new PendingHandshake(
+            ReceiveChain.Kind.RECOVERY, 0, session.getRecoverySendChain(), body, privateKey));
+    return reset;
+  }
+
+  /** Abandons this node's handshakes, and queues message 2. */
+  public void answerInitiation(
+      Session session, long sessionId, NoiseHandshake noise, Initiation initiation) {
+    session.handshakes.clear();
+    byte[] message = noise.writeMessage(Fields.encode(describeSelf(session)::encode));
+    enterFinalState(
+        session, Session.State.ANSWERED, sessionId, noise.splitKeys(), initiation.firstEpoch(), initiation.sender());
+    SendChain replyChain = new SendChain(initiation.createReplyChain());
+    queueHandshake(
+        session,
+        new PendingHandshake(ReceiveChain.Kind.REPLY, sessionId, replyChain, message, new byte[0]));
+  }
+
+  /** {@code keys} holds the sending transport key, then the receiving one. */
+  public void enterFinalState(
+      Session session, Session.State state, long sessionId, byte[][] keys, int firstEpoch, SenderState peer) {
+    session.enter(state, sessionId, HandshakeKeys.createFinalChain(keys[0], firstEpoch));
+    session.addReceiveChain(
+        ReceiveChain.Kind.FINAL, sessionId, HandshakeKeys.createFinalChain(keys[1], firstEpoch)).setSender(peer.incarnation(), peer.stream());
+
+    // An early update ends the time in which a recovery accepts older keys.
+    session.scheduleKeyUpdate(
+        session.recoveryKeys.hasUpdated()
+            ? 0
+            : clock.getNowSeconds() + KeyUpdate.PERIOD_SECONDS);
+    channels.markRekeyed(session.channel);
+    
+  }
+
+  /** Makes {@code handshake} pending and due now. */
+  public void queueHandshake(Session session, PendingHandshake handshake) {
+    if (!session.handshakes.contains(handshake)) {
+      session.handshakes.add(handshake);
+    }
+    handshake.schedule(clock.getNowSeconds());
+    channels.markActive(session.channel, handshake.dueSeconds);
+  }
+
+  private void enterEarlyState(Session session, long sessionId, KeyChain keys) {
+    session.enter(Session.State.INITIATED, sessionId, keys);
+    session.channel.markUnanswered(clock.getNowSeconds());
+    channels.markRekeyed(session.channel);
+  }
+
+  /** Ends the session until the owner acts, because another incarnation has it. */
+  public void stopSession(Session session) {
+    session.enter(Session.State.SUPERSEDED);
+    channels.markRekeyed(session.channel);
+  }
+}

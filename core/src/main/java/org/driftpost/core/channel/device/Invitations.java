@@ -1,0 +1,207 @@
+package org.driftpost.core.channel.device;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Invitation;
+import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/** The pending invitations. Every change only stages, and a refusal precedes every change. */
+public final class Invitations {
+  private final ChannelStore store;
+  private final Channels channels;
+  private final Devices devices;
+  private final Identity identity;
+  private final NodeClock clock;
+  private final RandomSource random;
+  private final ZoneResolver zones;
+  private final Handshaker handshaker;
+  private final int networkId;
+
+  public Invitations(ChannelStore store, Devices devices, Handshaker handshaker, int networkId) {
+    this.store = store;
+    this.devices = devices;
+    this.handshaker = handshaker;
+    this.networkId = networkId;
+    channels = handshaker.channels();
+    identity = handshaker.identity();
+    clock = handshaker.clock();
+    random = handshaker.random();
+    zones = handshaker.zones();
+  }
+
+  public @Nullable PendingInvitation find(long invitationId) {
+    return channels.find(invitationId) instanceof PendingInvitation invitation ? invitation : null;
+  }
+
+  public List<PendingInvitation> list() {
+    return channels.list(PendingInvitation.class);
+  }
+
+  /** Refuses unless a handshake can start now: it needs a home zone and space. */
+  public void requireHandshake() {
+    if (Zones.getHome(zones.getOwnZones()) == Zones.NONE) {
+      throw new RefusedException(
+          "zone_unknown",
+          "the home zone is unknown, so a contact could not reply; set a position first");
+    }
+    store.requireSpace(0);
+  }
+
+  /** Returns an open invitation; {@link #findUri} has its text. */
+  public PendingInvitation create(long contactId) {
+    requireHandshake();
+    PendingInvitation invitation = createRecord(contactId, PendingInvitation.State.OPEN);
+    byte[] secret = random.nextBytes(Fields.KEY_BYTES);
+    handshaker.awaitInitiation(
+        invitation.getSession(), describe(invitation, secret, handshaker.getFirstEpoch()));
+    channels.save(invitation);
+    return invitation;
+  }
+
+  /** Returns the URI of an open invitation, or null. */
+  public @Nullable String findUri(PendingInvitation invitation) {
+    Session session = invitation.getSession();
+    return session.invitationSecret == null || session.invitationEpoch == 0
+        ? null
+        : describe(invitation, session.invitationSecret, session.invitationEpoch).toUri();
+  }
+
+  /** Refuses an invitation that this node cannot accept. It changes nothing. */
+  public void check(Invitation invitation) {
+    requireHandshake();
+    if (Arrays.equals(invitation.staticKey(), identity.getPublicKey())) {
+      throw new RefusedException(
+          "invitation_own", "this node created the invitation; the contact must accept it");
+    }
+    if (invitation.networkId() != 0 && invitation.networkId() != networkId) {
+      throw new RefusedException(
+          "invitation_other_network",
+          "the invitation is for another network; both devices must join the same one");
+    }
+    if (!zones.isInNetwork(invitation.zone())) {
+      throw new RefusedException(
+          "invitation_other_network",
+          "the invitation names zone "
+              + invitation.zone()
+              + ", which this node's network file lacks: it is for another network, or the file is"
+              + " out of date");
+    }
+    if (!Invitation.isValidKey(invitation.staticKey())) {
+      throw Invitation.createRefusal("the invitation's key is invalid: it is a low-order point");
+    }
+  }
+
+  /** Returns whether the inviter's present keys, or a pending handshake, come from it. */
+  public boolean wasAccepted(Invitation invitation) {
+    Device device = devices.find(invitation.staticKey());
+    long hash = Fields.hash64(invitation.secret());
+    return device != null
+        && Stream.concat(Stream.of(device), list().stream())
+            .anyMatch(channel -> channel.getSession().acceptedInvitationHash == hash);
+  }
+
+  /**
+   * Starts the handshake. The inviter's device exists from now on, and keeps any keys that it has
+   * until it answers, because an invitation may be used, withdrawn or forged.
+   */
+  public PendingInvitation accept(long contactId, Invitation invitation) {
+    check(invitation);
+    Device device = devices.getOrCreate(invitation.staticKey(), invitation.zone());
+    PendingInvitation accepted = createRecord(contactId, PendingInvitation.State.ACCEPTED);
+    setDevice(accepted, device);
+    device.acceptedInvitations.add(accepted);
+    handshaker.acceptInvitation(accepted.getSession(), invitation);
+    // The first epoch precedes the day of the invitation, and a move takes about a day.
+    if (invitation.firstEpoch() + 1 < Epochs.getEpoch(clock.getNowSeconds())) {
+      accepted.getZones().markPeerOutdated();
+    }
+    channels.save(accepted);
+    return accepted;
+  }
+
+  public void setSendStream(PendingInvitation invitation, SendStream stream) {
+    invitation.sendStream = stream;
+    channels.save(invitation);
+  }
+
+  /** Stages its removal in any state. An unanswered message 1 would use it up, and is withdrawn. */
+  public void remove(PendingInvitation invitation) {
+    PendingHandshake initiation =
+        invitation.getSession().findHandshake(ReceiveChain.Kind.INVITATION);
+    if (initiation != null) {
+      initiation.chain.forEachUsedAddress(clock.getNowSeconds(), zones.carrier()::removeOwnEnvelope);
+    }
+    detach(invitation);
+    channels.remove(invitation);
+    identity.requestErasure();
+  }
+
+  /**
+   * Records that the device with {@code key} has used an open invitation, and returns it. A new
+   * device continues the invitation's stream.
+   */
+  public Device recordUse(PendingInvitation invitation, byte[] key, int zone) {
+    boolean isNew = devices.find(key) == null;
+    Device device = devices.getOrCreate(key, zone);
+    if (isNew) {
+      devices.setSendStream(device, invitation.sendStream);
+    }
+    setDevice(invitation, device);
+    return device;
+  }
+
+  /** Replaces the session of the invitation's device by the invitation's. */
+  public void passKeys(PendingInvitation invitation) {
+    Device device = Objects.requireNonNull(invitation.device);
+    device.forgetSession();
+    device.takeSession(invitation);
+    channels.markRekeyed(device);
+    finish(invitation, PendingInvitation.State.SUCCEEDED);
+  }
+
+  /** Stages the invitation's final state, without keys. */
+  public void finish(PendingInvitation invitation, PendingInvitation.State state) {
+    long secretHash = invitation.getSession().acceptedInvitationHash;
+    invitation.state = state;
+    invitation.forgetSession();
+    invitation.getSession().acceptedInvitationHash = secretHash;
+    detach(invitation);
+    identity.requestErasure();
+    channels.save(invitation);
+    channels.markRekeyed(invitation);
+  }
+
+  private static void detach(PendingInvitation invitation) {
+    if (invitation.device != null) {
+      invitation.device.acceptedInvitations.remove(invitation);
+    }
+  }
+
+  private static void setDevice(PendingInvitation invitation, Device device) {
+    invitation.device = device;
+    invitation.deviceId = device.getId();
+  }
+
+  private PendingInvitation createRecord(long contactId, PendingInvitation.State state) {
+    PendingInvitation invitation =
+        new PendingInvitation(
+            random.nextLong() | 1, contactId, state, SendStream.create(random.nextLong()));
+    invitation.getZones().startWithZones(zones.getOwnZones());
+    return invitation;
+  }
+
+  private Invitation describe(PendingInvitation invitation, byte[] secret, int firstEpoch) {
+    int zone = Zones.getHome(invitation.getZones().announced);
+    return new Invitation(identity.getPublicKey(), secret, zone, firstEpoch, networkId);
+  }
+}

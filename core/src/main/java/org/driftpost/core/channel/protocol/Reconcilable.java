@@ -1,0 +1,41 @@
+package org.driftpost.core.channel.protocol;
+
+import org.driftpost.core.channel.device.Device;
+
+/**
+ * A package above the protocol, as the reconciler drives it. Every method only stages, and may call
+ * {@code ChannelStore.commitIfStagingIsFull}. One that is refused for lack of space is called again
+ * later. Run twice, a method must change nothing the second time.
+ */
+public interface Reconcilable {
+  /** Marks all its contacts and groups, at a start and after a restore or a clock correction. */
+  default void markAll() {}
+
+  default void reconcileContact(long contactId) {}
+
+  default void reconcileGroup(long groupId) {}
+
+  /** Follows {@code Changes.markDeviceStatus}: marks whatever depends on the device. */
+  default void handleDeviceStatus(Device device) {}
+
+  /**
+   * Returns whether this node should have keys with the device. If any part says so, it connects by
+   * a pair handshake when it has none and no accepted invitation is pending. Otherwise they are
+   * erased.
+   */
+  default boolean needsKeys(Device device) {
+    return false;
+  }
+
+  /** Called when a restore is detected, possibly on a full disk and without a trusted clock. */
+  default void handleRestoreRequest() {}
+
+  /** Called once {@code Identity} has the new incarnation, and again if a crash interrupts that. */
+  default void handleRestore() {}
+
+  /** Called before each command, packet and encounter, so it must be cheap if nothing is due. */
+  default void runDueTasks() {}
+
+  /** Called at a start, and when the confirmed time enters another day. */
+  default void runDailyTasks() {}
+}
