@@ -73,8 +73,7 @@ public final class Channels {
       chain.setCount((int) (state >>> Integer.SIZE), (int) state & COUNT_MASK);
     }
     if (channel instanceof Device device) {
-      int lastSequence = device.savedSequence + ((int) state >>> COUNT_BITS);
-      device.sendStream = new SendStream(device.sendStream.id(), lastSequence);
+      device.getSendStream().skip((int) state >>> COUNT_BITS);
     }
     index(channel);
   }
@@ -115,7 +114,9 @@ public final class Channels {
 
   /** Returns whether packets may pass in either direction. */
   public boolean isOpen(Channel channel) {
-    return !channel.getSession().isStopped() && !suspensions.isSuspended(channel.getId());
+    return !channel.getSession().isStopped()
+        && !(channel instanceof Device device && device.isPaused)
+        && !suspensions.isSuspended(channel.getId());
   }
 
   /** Stages the whole record. The caller has reserved space for its growth. */
@@ -124,7 +125,7 @@ public final class Channels {
     byte[] body = Fields.encode(channel::encode);
     channel.recordId = store.put(channel.recordId, channel.getRecordType(), body, 0);
     if (channel instanceof Device device) {
-      device.savedSequence = device.sendStream.lastSequence();
+      device.savedSequence = device.getSendStream().getLastSequence();
     }
     index(channel);
   }
@@ -149,7 +150,7 @@ public final class Channels {
 
   /** Stages a change of nothing but the last sequence number of the device's stream. */
   void saveSequence(Device device) {
-    long unsavedCount = device.sendStream.lastSequence() - device.savedSequence;
+    long unsavedCount = device.getSendStream().getLastSequence() - device.savedSequence;
     if (unsavedCount >= 0 && unsavedCount <= MAX_UNSAVED_SEQUENCES) {
       long otherBits = ~((long) MAX_UNSAVED_SEQUENCES << COUNT_BITS);
       long state = store.records.getState(device.recordId);

@@ -37,18 +37,14 @@ public final class Device extends Channel {
   private static final int KEYS_ERASED = 4;
   private static final int HAS_REQUEST = 8;
   private static final int REQUEST_DECLINED = 16;
-  private static final int BLOCKED = 32;
   private static final int MAX_REMEMBERED_HANDSHAKE_COUNT = 8;
 
   private final byte[] key;
   private final boolean isImported;
   private final Replies replies = new Replies();
 
-  SendStream sendStream;
-  ReceivedRanges receivedRanges = new ReceivedRanges();
-  AcknowledgedFacts acknowledgedFacts = new AcknowledgedFacts();
-  boolean isBlocked;
-  long blockIncarnation;
+  private final SendStream sendStream;
+  private ReceivedRanges receivedRanges = new ReceivedRanges();
 
   /** Whether this node has erased keys that the device may still use. */
   boolean hasErasedKeys;
@@ -75,6 +71,9 @@ public final class Device extends Channel {
   /** The last sequence number in the record's body. The state word has those after it. */
   int savedSequence;
 
+  /** Whether its {@link KeyPolicy} lets nothing pass. */
+  boolean isPaused;
+
   Device(byte[] key, boolean isImported, SendStream sendStream) {
     super(computeId(key));
     this.key = key;
@@ -97,7 +96,7 @@ public final class Device extends Channel {
   }
 
   /** Returns what {@link #getKey} returns for this node at that device. */
-  public byte[] getOwnKey(Identity identity) {
+  byte[] getOwnKey(Identity identity) {
     if (!isImported) {
       return identity.getPublicKey();
     }
@@ -116,7 +115,9 @@ public final class Device extends Channel {
     return Zones.getHome(getZones().peer);
   }
 
-  /** Returns whether a handshake has begun. Messages can then be sealed, unless it is superseded. */
+  /**
+   * Returns whether a handshake has begun. Messages can then be sealed, unless it is superseded.
+   */
   public boolean hasKeys() {
     return getSession().rootKey != null;
   }
@@ -151,15 +152,6 @@ public final class Device extends Channel {
     return getSession().recovery.awaitsDecision ? Problem.RESTORE_UNCONFIRMED : null;
   }
 
-  public boolean isBlocked() {
-    return isBlocked;
-  }
-
-  /** Returns the incarnation of this node that has set the latest block. */
-  public long getBlockIncarnation() {
-    return blockIncarnation;
-  }
-
   /**
    * Returns a label of its present incarnation, which only equality compares. It is 0 at first, and
    * stays 0 unless an earlier incarnation may have read what was sent before its first answer.
@@ -179,24 +171,24 @@ public final class Device extends Channel {
   }
 
   /** Applies the handshake that this node now sends under; returns whether it shows a restore. */
-  boolean acceptSender(SenderState sender, long nowSeconds) {
+  boolean acceptSender(SenderState sender, long sealedSeconds, long nowSeconds) {
     if (!hasStatedIncarnation && sender.isSettled()) {
       baseIncarnation = sender.incarnation();
     }
     boolean isKnown = hasStatedIncarnation;
     hasStatedIncarnation = true;
-    receivedRanges.addDefaultStream(sender.stream(), sender.lastSequence());
+    receivedRanges.markStated(sender.stream(), sender.lastSequence(), sealedSeconds);
     if (peerIncarnation == getLabel(sender.incarnation())) {
       return false;
     }
     peerIncarnation = getLabel(sender.incarnation());
     // The owner is not told of a restore from before the first handshake.
     restoreNoticeSeconds = isKnown ? nowSeconds : 0;
-    acknowledgedFacts.clear();
+
     return true;
   }
 
-
+  /** After a number is taken, the caller calls {@link Devices#saveStream}. */
   public SendStream getSendStream() {
     return sendStream;
   }
@@ -204,11 +196,6 @@ public final class Device extends Channel {
   /** After a change, the caller calls {@link Devices#save}. */
   public ReceivedRanges getReceivedRanges() {
     return receivedRanges;
-  }
-
-  /** After a change, the caller calls {@link Devices#save}. */
-  public AcknowledgedFacts getAcknowledgedFacts() {
-    return acknowledgedFacts;
   }
 
   public Replies getReplies() {
@@ -269,11 +256,9 @@ public final class Device extends Channel {
             | (hasStatedIncarnation ? HAS_STATED_INCARNATION : 0)
             | (hasErasedKeys ? KEYS_ERASED : 0)
             | (request != null ? HAS_REQUEST : 0)
-            | (request != null && request.isDeclined() ? REQUEST_DECLINED : 0)
-            | (isBlocked ? BLOCKED : 0);
+            | (request != null && request.isDeclined() ? REQUEST_DECLINED : 0);
     sendStream.encode(output.put((byte) VERSION).put((byte) flags).put(key));
-    Fields.putVarints(
-        output, blockIncarnation, baseIncarnation, peerIncarnation, restoreNoticeSeconds);
+    Fields.putVarints(output, baseIncarnation, peerIncarnation, restoreNoticeSeconds);
     if (request != null) {
       output.putLong(request.sessionId()).putShort((short) request.zone());
     }
@@ -282,7 +267,6 @@ public final class Device extends Channel {
     encodeChannel(output);
     replies.encode(output);
     receivedRanges.encode(output);
-    acknowledgedFacts.encode(output);
   }
 
   static Device decode(ByteBuffer input) {
@@ -290,11 +274,9 @@ public final class Device extends Channel {
     int flags = input.get();
     byte[] key = Fields.getBytes(input, Fields.KEY_BYTES);
     Device device = new Device(key, (flags & IMPORTED) != 0, SendStream.decode(input));
-    device.savedSequence = device.sendStream.lastSequence();
+    device.savedSequence = device.sendStream.getLastSequence();
     device.hasStatedIncarnation = (flags & HAS_STATED_INCARNATION) != 0;
     device.hasErasedKeys = (flags & KEYS_ERASED) != 0;
-    device.isBlocked = (flags & BLOCKED) != 0;
-    device.blockIncarnation = Fields.getLongVarint(input);
     device.baseIncarnation = Fields.getLongVarint(input);
     device.peerIncarnation = Fields.getLongVarint(input);
     device.restoreNoticeSeconds = Fields.getLongVarint(input);
@@ -308,7 +290,7 @@ public final class Device extends Channel {
     device.decodeChannel(input);
     device.replies.decode(input);
     device.receivedRanges = ReceivedRanges.decode(input);
-    device.acknowledgedFacts = AcknowledgedFacts.decode(input);
+
     return device;
   }
 }

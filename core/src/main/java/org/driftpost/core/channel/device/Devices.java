@@ -1,6 +1,7 @@
 package org.driftpost.core.channel.device;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Zones;
@@ -48,9 +49,12 @@ public final class Devices {
    * which it states its zones itself. It is connected only once something needs its keys.
    */
   public Device getOrCreate(byte[] key, int zone) {
+    return getOrCreate(key, zone, () -> SendStream.create(random));
+  }
+
+  Device getOrCreate(byte[] key, int zone, Supplier<SendStream> newStream) {
     Device known = find(key);
-    Device device =
-        known != null ? known : new Device(key, false, SendStream.create(random.nextLong()));
+    Device device = known != null ? known : new Device(key, false, newStream.get());
     boolean hasMoved = !device.hasKeys() && device.getZones().setPeerZones(Zones.pack(zone, -1));
     if (known == null || hasMoved) {
       channels.save(device);
@@ -59,7 +63,9 @@ public final class Devices {
     return device;
   }
 
-  /** Returns the device with which {@code secret} was agreed elsewhere, at {@code agreedSeconds}. */
+  /**
+   * Returns the device with which {@code secret} was agreed elsewhere, at {@code agreedSeconds}.
+   */
   public Device importDevice(byte[] secret, boolean isInitiator, int zone, long agreedSeconds) {
     if (secret.length < MIN_SECRET_BYTES) {
       throw new RefusedException(
@@ -74,7 +80,8 @@ public final class Devices {
     Device device =
         known != null
             ? known
-            : new Device(key, true, HandshakeKeys.deriveStream(rootKey, isInitiator));
+            : new Device(
+                key, true, new SendStream(HandshakeKeys.deriveStream(rootKey, isInitiator), 0, 0));
     if (!device.hasKeys()) {
       device.getZones().startWithZones(zones.getOwnZones());
       device.getZones().setPeerZones(Zones.pack(zone, -1));
@@ -84,47 +91,30 @@ public final class Devices {
     return device;
   }
 
-  /** Stages a change of its received ranges or its acknowledged facts. */
+  /** Stages a change of its received ranges . */
   public void save(Device device) {
     channels.save(device);
   }
 
-  /** Stages the device's stream. A higher sequence number alone rewrites no record. */
-  public void setSendStream(Device device, SendStream stream) {
-    boolean isSameStream = stream.id() == device.sendStream.id();
-    device.sendStream = stream;
-    if (isSameStream) {
-      channels.saveSequence(device);
-    } else {
-      channels.save(device);
-    }
-  }
-
-  /** The block is only a record of the owner's decision: keys follow {@code needsKeys}. */
-  public void setBlocked(Device device, boolean isBlocked) {
-    if (isBlocked != device.isBlocked) {
-      device.isBlocked = isBlocked;
-      device.blockIncarnation = isBlocked ? identity.getIncarnation() : device.blockIncarnation;
-      if (isBlocked) {
-        // Without its keys the record shrinks, so a full store accepts it.
-        forgetKeys(device);
-      }
-      channels.save(device);
-      channels.markStatus(device);
-    }
+  /** Stages that a number of the device's stream is taken, without rewriting its record. */
+  public void saveStream(Device device) {
+    channels.saveSequence(device);
   }
 
   /** Stages that the device has no keys. The daily erasure removes them from the disk. */
   public void eraseKeys(Device device) {
-    forgetKeys(device);
-    channels.save(device);
-  }
-
-  private void forgetKeys(Device device) {
     device.hasErasedKeys |= device.hasKeys();
     device.forgetSession();
     identity.requestErasure();
     channels.markRekeyed(device);
+    channels.save(device);
+  }
+
+  public void setPaused(Device device, boolean isPaused) {
+    if (device.isPaused != isPaused) {
+      device.isPaused = isPaused;
+      channels.markRekeyed(device);
+    }
   }
 
   /**

@@ -2,9 +2,9 @@ package org.driftpost.core.channel.device;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
-import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Initiation;
 import org.driftpost.core.channel.wire.KeyChain;
@@ -16,7 +16,6 @@ import org.driftpost.core.crypto.X25519;
 /** Derives the keys, identifiers and Noise states of a channel's handshakes. */
 public final class HandshakeKeys {
   private static final byte[] PROLOGUE = "driftpost channel 1".getBytes(UTF_8);
-
 
   private HandshakeKeys() {}
 
@@ -34,7 +33,6 @@ public final class HandshakeKeys {
   public static byte[] deriveInvitationPresharedKey(byte[] invitationSecret) {
     return Kdf.derive(invitationSecret, "driftpost invitation psk");
   }
-
 
   /** {@code secrets} holds the ephemeral private key, the pre-shared key and the payload. */
   public static NoiseHandshake createInitiator(Session session, byte[] secrets) {
@@ -112,7 +110,8 @@ public final class HandshakeKeys {
   }
 
   private static KeyChain createResetChain(byte[] recoveryKey, byte[] agreed, int firstEpoch) {
-    return Initiation.createEarlyChain(Kdf.derive(recoveryKey, "driftpost reset early", agreed), firstEpoch);
+    return Initiation.createEarlyChain(
+        Kdf.derive(recoveryKey, "driftpost reset early", agreed), firstEpoch);
   }
 
   static byte[] deriveRootKey(byte[] secret) {
@@ -127,8 +126,9 @@ public final class HandshakeKeys {
   }
 
   /** Returns the default stream of one end of a session whose handshake has stated none. */
-  public static SendStream deriveStream(byte[] rootKey, boolean isInitiator) {
+  public static long deriveStream(byte[] rootKey, boolean isInitiator) {
     byte[] digest = Kdf.derive(rootKey, "driftpost stream");
-    return SendStream.create(Pack.bigEndianToLong(digest, isInitiator ? 0 : Long.BYTES));
+    return Fields.getStream(
+        ByteBuffer.wrap(digest, isInitiator ? 0 : Fields.STREAM_BYTES, Fields.STREAM_BYTES));
   }
 }

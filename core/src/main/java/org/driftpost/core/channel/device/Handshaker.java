@@ -22,7 +22,11 @@ import org.driftpost.core.time.NodeClock;
  * handlers choose among them. The caller reserves space and saves the channel.
  */
 public record Handshaker(
-    Channels channels, Identity identity, NodeClock clock, RandomSource random, ZoneResolver zones) {
+    Channels channels,
+    Identity identity,
+    NodeClock clock,
+    RandomSource random,
+    ZoneResolver zones) {
   /** After this time, no message that preceded a restore can be sent again. */
   private static final int SETTLING_SECONDS =
       Messenger.DEFAULT_RETENTION_DAYS * Epochs.EPOCH_SECONDS;
@@ -34,19 +38,21 @@ public record Handshaker(
   }
 
   private SenderState describeSelf(Session session) {
-    SendStream stream = getDevice(session).sendStream;
+    SendStream stream = getDevice(session).getSendStream();
     return new SenderState(
-        identity.getIncarnation(), isSettled(), stream.id(), stream.lastSequence());
+        identity.getIncarnation(), isSettled(), stream.getId(), stream.getLastSequence());
   }
 
   private static Device getDevice(Session session) {
     return Objects.requireNonNull(session.channel.findDevice(), "the peer is not known yet");
   }
 
-  /** Applies what the handshake of the present keys has stated; returns whether it shows a restore. */
-  public boolean acceptSender(Device device, SenderState sender) {
+  /**
+   * Applies what the handshake of the present keys has stated; returns whether it shows a restore.
+   */
+  public boolean acceptSender(Device device, SenderState sender, long sealedSeconds) {
     channels.markStatus(device);
-    return device.acceptSender(sender, clock.getNowSeconds());
+    return device.acceptSender(sender, sealedSeconds, clock.getNowSeconds());
   }
 
   /** Drops the device's keys for a new first handshake. */
@@ -62,7 +68,6 @@ public record Handshaker(
     channels.markRekeyed(device);
   }
 
-
   /** Returns the first epoch of new chains. It leaves a day for a contact's slow clock. */
   public int getFirstEpoch() {
     return Epochs.getEpoch(clock.getConfirmedSeconds()) - 1;
@@ -77,7 +82,8 @@ public record Handshaker(
   /** Starts the first handshake, with an invitation whose key is valid. */
   public void acceptInvitation(Session session, Invitation invitation) {
     session.acceptInvitation(identity.getPrivateKey(), invitation);
-    Initiation initiation = new Initiation(random.nextBytes(Fields.KEY_BYTES), getFirstEpoch(), describeSelf(session));
+    Initiation initiation =
+        new Initiation(random.nextBytes(Fields.KEY_BYTES), getFirstEpoch(), describeSelf(session));
     byte[] secrets =
         org.bouncycastle.util.Arrays.concatenate(
             random.nextBytes(Fields.KEY_BYTES),
@@ -92,7 +98,7 @@ public record Handshaker(
         new PendingHandshake(ReceiveChain.Kind.INVITATION, sessionId, chain, message, secrets));
     enterEarlyState(session, sessionId, initiation.createEarlyChain());
     session.addReceiveChain(ReceiveChain.Kind.REPLY, sessionId, initiation.createReplyChain());
-    
+
     HandshakeKeys.setRootKey(session, initiation.earlySecret(), true);
   }
 
@@ -101,20 +107,20 @@ public record Handshaker(
     Session session = device.getSession();
     long sessionId = HandshakeKeys.getSessionId(Kdf.derive(secret, "driftpost import session"));
     HandshakeKeys.setRootKey(session, secret, initiator);
-    long peerStream = HandshakeKeys.deriveStream(session.getRootKey(), !initiator).id();
+    long peerStream = HandshakeKeys.deriveStream(session.getRootKey(), !initiator);
     SenderState peer = new SenderState(0, true, peerStream, 0);
     byte[][] keys = HandshakeKeys.splitSecret(session, secret);
     enterFinalState(session, Session.State.ESTABLISHED, sessionId, keys, epoch, peer);
-    acceptSender(device, peer);
+    acceptSender(device, peer, 0);
   }
 
   /** Follows a restore, which may have rolled every counter back. */
   public void handleRestore(Channel channel) {
-    SendStream stream = SendStream.create(random.nextLong());
+
     if (channel instanceof Device device) {
-      device.sendStream = stream;
+      device.getSendStream().restart(random, clock.getNowSeconds());
     } else if (channel instanceof PendingInvitation invitation) {
-      invitation.sendStream = stream;
+      invitation.getSendStream().restart(random, clock.getNowSeconds());
       invitation.isFromBackup |= invitation.state == PendingInvitation.State.OPEN;
     }
     channel.getSession().receiveChains.forEach(ReceiveChain::markFromBackup);
@@ -168,7 +174,7 @@ public record Handshaker(
   }
 
   public Reset createReset(Session session, Reset.Type type, byte[] publicKey, int firstEpoch) {
-    
+
     return new Reset(
         type,
         session.recovery.ownId,
@@ -194,7 +200,12 @@ public record Handshaker(
     session.handshakes.clear();
     byte[] message = noise.writeMessage(Fields.encode(describeSelf(session)::encode));
     enterFinalState(
-        session, Session.State.ANSWERED, sessionId, noise.splitKeys(), initiation.firstEpoch(), initiation.sender());
+        session,
+        Session.State.ANSWERED,
+        sessionId,
+        noise.splitKeys(),
+        initiation.firstEpoch(),
+        initiation.sender());
     SendChain replyChain = new SendChain(initiation.createReplyChain());
     queueHandshake(
         session,
@@ -203,18 +214,22 @@ public record Handshaker(
 
   /** {@code keys} holds the sending transport key, then the receiving one. */
   public void enterFinalState(
-      Session session, Session.State state, long sessionId, byte[][] keys, int firstEpoch, SenderState peer) {
+      Session session,
+      Session.State state,
+      long sessionId,
+      byte[][] keys,
+      int firstEpoch,
+      SenderState peer) {
     session.enter(state, sessionId, HandshakeKeys.createFinalChain(keys[0], firstEpoch));
-    session.addReceiveChain(
-        ReceiveChain.Kind.FINAL, sessionId, HandshakeKeys.createFinalChain(keys[1], firstEpoch)).setSender(peer.incarnation(), peer.stream());
+    session
+        .addReceiveChain(
+            ReceiveChain.Kind.FINAL, sessionId, HandshakeKeys.createFinalChain(keys[1], firstEpoch))
+        .setSender(peer.incarnation(), peer.stream());
 
     // An early update ends the time in which a recovery accepts older keys.
     session.scheduleKeyUpdate(
-        session.recoveryKeys.hasUpdated()
-            ? 0
-            : clock.getNowSeconds() + KeyUpdate.PERIOD_SECONDS);
+        session.recoveryKeys.hasUpdated() ? 0 : clock.getNowSeconds() + KeyUpdate.PERIOD_SECONDS);
     channels.markRekeyed(session.channel);
-    
   }
 
   /** Makes {@code handshake} pending and due now. */

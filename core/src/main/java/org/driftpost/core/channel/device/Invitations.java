@@ -129,8 +129,8 @@ public final class Invitations {
     return accepted;
   }
 
-  public void setSendStream(PendingInvitation invitation, SendStream stream) {
-    invitation.sendStream = stream;
+  /** Stages that a number of the invitation's stream is taken. */
+  public void saveStream(PendingInvitation invitation) {
     channels.save(invitation);
   }
 
@@ -139,7 +139,8 @@ public final class Invitations {
     PendingHandshake initiation =
         invitation.getSession().findHandshake(ReceiveChain.Kind.INVITATION);
     if (initiation != null) {
-      initiation.chain.forEachUsedAddress(clock.getNowSeconds(), zones.carrier()::removeOwnEnvelope);
+      initiation.chain.forEachUsedAddress(
+          clock.getNowSeconds(), zones.carrier()::removeOwnEnvelope);
     }
     detach(invitation);
     channels.remove(invitation);
@@ -151,11 +152,7 @@ public final class Invitations {
    * device continues the invitation's stream.
    */
   public Device recordUse(PendingInvitation invitation, byte[] key, int zone) {
-    boolean isNew = devices.find(key) == null;
-    Device device = devices.getOrCreate(key, zone);
-    if (isNew) {
-      devices.setSendStream(device, invitation.sendStream);
-    }
+    Device device = devices.getOrCreate(key, zone, invitation::getSendStream);
     setDevice(invitation, device);
     return device;
   }
@@ -194,8 +191,7 @@ public final class Invitations {
 
   private PendingInvitation createRecord(long contactId, PendingInvitation.State state) {
     PendingInvitation invitation =
-        new PendingInvitation(
-            random.nextLong() | 1, contactId, state, SendStream.create(random.nextLong()));
+        new PendingInvitation(random.nextLong() | 1, contactId, state, SendStream.create(random));
     invitation.getZones().startWithZones(zones.getOwnZones());
     return invitation;
   }

@@ -55,7 +55,7 @@ public final class PendingHandshake {
             Fields.getVariable(input));
     handshake.dueSeconds = Fields.getSeconds(input);
     handshake.sendCount = input.get();
-    
+
     return handshake;
   }
 

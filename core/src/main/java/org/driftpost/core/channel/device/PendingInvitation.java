@@ -30,7 +30,7 @@ public final class PendingInvitation extends Channel {
   State state;
   long deviceId;
   boolean isFromBackup;
-  SendStream sendStream;
+  private final SendStream sendStream;
 
   /** The device with {@link #deviceId}. Not stored. */
   @Nullable Device device;
@@ -83,7 +83,10 @@ public final class PendingInvitation extends Channel {
     Fields.getVersion(input, VERSION);
     PendingInvitation invitation =
         new PendingInvitation(
-            input.getLong(), input.getLong(), State.values()[input.get()], SendStream.decode(input));
+            input.getLong(),
+            input.getLong(),
+            State.values()[input.get()],
+            SendStream.decode(input));
     invitation.deviceId = input.getLong();
     invitation.isFromBackup = input.get() != 0;
     invitation.decodeChannel(input);

@@ -180,7 +180,7 @@ public final class ReceiveChain {
   static ReceiveChain decode(ByteBuffer input, Channel channel) {
     Kind kind = Kind.values()[input.get()];
     long sessionId = input.getLong();
-    int updateCount =  Fields.getVarint(input);
+    int updateCount = Fields.getVarint(input);
     ReceiveChain chain =
         new ReceiveChain(channel, kind, sessionId, updateCount, KeyChain.decode(input));
     chain.lastEpoch = Fields.getVarint(input);

@@ -15,7 +15,6 @@ public final class Recovery {
 
   private static final byte[] NO_RESET = new byte[0];
 
-
   public ResetId ownId = ResetId.NONE;
 
   /** The highest reset of the contact since this node's last restore. */
@@ -33,19 +32,11 @@ public final class Recovery {
   /** The random bits of the generation that this one last exceeded, or -1. */
   private int exceededBits = -1;
 
-
-
-
-
   /** The latest reset whose recovery key this node lacks, and its sender's zones. */
   private byte[] unverifiedReset = NO_RESET;
 
   public int unverifiedZones;
   public boolean awaitsDecision;
-
-
-
-
 
   /** The contact's stored generation may be a lost disk's, which its present one never exceeded. */
   public void startGeneration(long generation) {
@@ -53,7 +44,6 @@ public final class Recovery {
     peerId = ResetId.NONE;
     staleUntilSeconds = Epochs.NEVER;
     exceededBits = -1;
-    
   }
 
   /** The time keeps the serial growing across a rollback that this node has not detected. */
@@ -65,9 +55,6 @@ public final class Recovery {
   public boolean isUnconfirmed() {
     return staleUntilSeconds == Epochs.NEVER;
   }
-
-
-
 
   public void confirmGeneration(long nowSeconds) {
     awaitsDecision = false;
@@ -103,8 +90,6 @@ public final class Recovery {
   public long getPeerGeneration() {
     return peerGeneration;
   }
-
-
 
   public void requestDecision(byte[] reset, int senderZones) {
     unverifiedReset = reset;

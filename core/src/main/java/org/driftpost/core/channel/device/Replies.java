@@ -67,7 +67,8 @@ public final class Replies {
   public void markRefusalsSent(int count, long nowSeconds) {
     sentRefusals =
         IntStream.concat(
-                Arrays.stream(pendingRefusals, 0, count), Arrays.stream(getSentRefusals(nowSeconds)))
+                Arrays.stream(pendingRefusals, 0, count),
+                Arrays.stream(getSentRefusals(nowSeconds)))
             .distinct()
             .limit(MAX_REFUSAL_COUNT)
             .toArray();

@@ -132,15 +132,15 @@ public final class SendChain {
     markers.values().forEach(MarkerSchedule::forgetLatest);
   }
 
-  /**
-   * Returns the next index of {@code space}, and states the previous epoch's count in the packet.
-   */
-  public int takeIndex(int space, Packet packet) {
+  public int takeIndex(int space) {
     int index = getCount(space);
     setCount(space, index + 1);
-    int previousCount = getCount(AddressSpace.addEpochs(space, -1));
-    packet.previousEpochCount = Math.min(previousCount, Packet.UNKNOWN_COUNT);
     return index;
+  }
+
+  /** Returns what a status in {@code space} states about the previous epoch. */
+  public int getPreviousEpochCount(int space) {
+    return Math.min(getCount(AddressSpace.addEpochs(space, -1)), Packet.Status.UNKNOWN_COUNT);
   }
 
   /** Returns {@code space}, or the next epoch's if only that has an unused recovery index. */

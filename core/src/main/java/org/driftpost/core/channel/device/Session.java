@@ -42,7 +42,6 @@ public final class Session {
         case ANSWERED -> next == ANSWERED || next == ESTABLISHED || ESTABLISHED.canEnter(next);
         case ESTABLISHED -> next == INITIATED || next == STALE || next == SUPERSEDED;
         case STALE, SUPERSEDED -> next == INITIATED || next == STALE;
-        
       };
     }
 
@@ -129,12 +128,10 @@ public final class Session {
     this.channel = channel;
   }
 
-
   /** Omits the chain of an invitation that another holder has, or may have, used first. */
   public List<SendChain> listHolderKeyChains() {
     PendingHandshake initiation = findHandshake(ReceiveChain.Kind.INVITATION);
-    boolean isUnconfirmed =
-        initiation != null && initiation.chain.keys.isRatcheted();
+    boolean isUnconfirmed = initiation != null && initiation.chain.keys.isRatcheted();
     return isUnconfirmed && !holderKeyChains.isEmpty()
         ? holderKeyChains.subList(1, holderKeyChains.size())
         : holderKeyChains;
@@ -268,8 +265,7 @@ public final class Session {
     id = 0;
     keyUpdate = null;
     // The contact lacks the root key until the first handshake has reached it.
-    handshakes.removeIf(
-        handshake -> handshake.kind != ReceiveChain.Kind.INVITATION);
+    handshakes.removeIf(handshake -> handshake.kind != ReceiveChain.Kind.INVITATION);
   }
 
   /** Enters a state that sends with the {@code keys} of the handshake {@code sessionId}. */
@@ -279,7 +275,6 @@ public final class Session {
     id = sessionId;
     updateCount = 0;
     keyUpdate = null;
-    
   }
 
   /** Ends the state {@link State#ANSWERED}: the contact has proved that it has the final keys. */
@@ -326,15 +321,21 @@ public final class Session {
     receiveChains.removeIf(chain -> chain.kind == kind);
   }
 
-  /** Listens on the chain that the running key update has derived as the successor of {@code current}. */
+  /**
+   * Listens on the chain that the running key update has derived as the successor of {@code
+   * current}.
+   */
   public void addNextReceiveChain(ReceiveChain current, KeyChain keys) {
     dropChainIfFull(ReceiveChain.Kind.FINAL);
-    ReceiveChain next = new ReceiveChain(channel, ReceiveChain.Kind.FINAL, id, updateCount + 1, keys);
+    ReceiveChain next =
+        new ReceiveChain(channel, ReceiveChain.Kind.FINAL, id, updateCount + 1, keys);
     next.setSender(current.getSenderIncarnation(), current.getDefaultStream());
     receiveChains.add(next);
   }
 
-  /** Returns the handshakes that this node has answered, as far as their message 1 can still arrive. */
+  /**
+   * Returns the handshakes that this node has answered, as far as their message 1 can still arrive.
+   */
   LongStream streamAnsweredIds() {
     PendingHandshake reply = findHandshake(ReceiveChain.Kind.REPLY);
     return LongStream.concat(
@@ -371,9 +372,6 @@ public final class Session {
     }
     return null;
   }
-
-
-
 
   /** Tells apart the send chains of one handshake: the early one, and each final one. */
   public int getSendChainNumber() {
@@ -497,7 +495,7 @@ public final class Session {
   }
 
   private void dropChainIfFull(ReceiveChain.Kind addedKind) {
- boolean isList = addedKind == ReceiveChain.Kind.LIST;
+    boolean isList = addedKind == ReceiveChain.Kind.LIST;
     if (receiveChains.size() >= (isList ? MAX_LIST_CHAINS : MAX_RECEIVE_CHAINS)) {
       receiveChains.stream().filter(this::isDroppable).findFirst().ifPresent(receiveChains::remove);
     }

@@ -48,7 +48,10 @@ public record Timeouts(
     return (long) (roundTripSeconds * roundTripCount) + Durations.HOUR_SECONDS;
   }
 
-  /** Returns when to re-send for a missing receipt: never, if it would arrive after {@code endSeconds}. */
+  /**
+   * Returns when to re-send for a missing receipt: never, if it would arrive after {@code
+   * endSeconds}.
+   */
   public long getOverdueSeconds(
       Channel recipient, long sealedSeconds, int timeoutCount, long endSeconds) {
     if (!policy.sendsReceipts() || timeoutCount >= policy.maxResendCount()) {

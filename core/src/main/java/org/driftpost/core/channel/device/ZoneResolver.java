@@ -15,7 +15,8 @@ import org.driftpost.core.policy.AddressingPolicy;
  *
  * @param isOperator tells the channel that a blind relay reports on
  */
-public record ZoneResolver(AddressingPolicy policy, ZoneMap map, Carrier carrier, Predicate<Channel> isOperator) {
+public record ZoneResolver(
+    AddressingPolicy policy, ZoneMap map, Carrier carrier, Predicate<Channel> isOperator) {
 
   /** A restored contact finds this node from an earlier zone by a search. */
   private static final int MAX_BACKUP_ZONE_COUNT = 2;

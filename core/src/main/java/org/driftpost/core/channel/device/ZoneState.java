@@ -14,6 +14,9 @@ import org.driftpost.core.envelope.Envelope;
 
 /** What the two ends of a channel know of each other's packed {@link Zones}. */
 public final class ZoneState {
+  /** A packet that is dated further ahead comes from a wrong clock, which may be corrected. */
+  public static final int MAX_LEAD_SECONDS = 15 * 60;
+
   private static final int MAX_FORMER_COUNT = 8;
 
   /**
@@ -23,7 +26,6 @@ public final class ZoneState {
 
   /** The last epoch of a former home that the contact may still use. */
   private static final int UNLIMITED_EPOCH = 0xffff;
-
 
   private static final int HOME_UNCONFIRMED = 1;
   private static final int PEER_OUTDATED = 2;
@@ -209,9 +211,6 @@ public final class ZoneState {
     formerSpaces = Fields.getIntList(input);
   }
 
-
-
-
   /** Sets the zones that a new device of the contact is told. */
   public void startWithZones(int ownZones) {
     announced = ownZones;
@@ -238,7 +237,7 @@ public final class ZoneState {
    * Forgets the time of an earlier packet if the contact's clock now reads {@code sealedSeconds}.
    */
   public void handlePeerClock(long sealedSeconds) {
-    if (peerSeconds > sealedSeconds + Packet.MAX_LEAD_SECONDS) {
+    if (peerSeconds > sealedSeconds + MAX_LEAD_SECONDS) {
       peerSeconds = sealedSeconds - 1;
     }
   }

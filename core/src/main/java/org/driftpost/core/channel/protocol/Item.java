@@ -1,7 +1,7 @@
 package org.driftpost.core.channel.protocol;
 
 import org.driftpost.core.channel.wire.Epochs;
-import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Packet;
 
 /**
  * Something that is due to a device until its {@link Traffic} says otherwise.
@@ -29,13 +29,8 @@ public record Item(long id, int revision, long endSeconds, Kind kind) {
     }
   }
 
-  /** Returns the ID of the notice with {@code body}, at its sender and at its recipient. */
-  public static long computeNoticeId(byte[] body) {
-    return Fields.hash64(body);
-  }
-
   /** Returns a notice that is repeated for as long as it is due. */
   public static Item createNotice(byte[] body, Kind kind) {
-    return new Item(computeNoticeId(body), 0, Epochs.NEVER, kind);
+    return new Item(Packet.computeNoticeId(body), 0, Epochs.NEVER, kind);
   }
 }

@@ -18,15 +18,6 @@ public interface Reconcilable {
   /** Follows {@code Changes.markDeviceStatus}: marks whatever depends on the device. */
   default void handleDeviceStatus(Device device) {}
 
-  /**
-   * Returns whether this node should have keys with the device. If any part says so, it connects by
-   * a pair handshake when it has none and no accepted invitation is pending. Otherwise they are
-   * erased.
-   */
-  default boolean needsKeys(Device device) {
-    return false;
-  }
-
   /** Called when a restore is detected, possibly on a full disk and without a trusted clock. */
   default void handleRestoreRequest() {}
 

@@ -20,12 +20,8 @@ public interface Traffic {
   /** Appends what needs no envelope, because a shared one covers it, but may pass directly. */
   default void collectCovered(Device device, List<Item> covered) {}
 
-  /**
-   * Returns a new packet for a due or covered item, with its kind, body and the options of its
-   * content. The caller adds the sealing time, the status and the answers. The stream of {@link
-   * Device#getSendStream} is the default one.
-   */
-  Packet createPacket(Device device, Item item);
+  /** Returns the packet of a due or covered item. The caller adds the status and the answers. */
+  Packet createPacket(Device device, Item item, long sealedSeconds);
 
   /**
    * Stages that a copy has left for that incarnation of the device, in the commit of the handoff.

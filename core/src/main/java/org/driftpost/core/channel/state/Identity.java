@@ -29,7 +29,9 @@ public final class Identity {
   private long incarnation;
   private long restoreSeconds;
 
-  /** Loads the record. Without one, it stages {@code newKey}, and a restore unless {@code create}. */
+  /**
+   * Loads the record. Without one, it stages {@code newKey}, and a restore unless {@code create}.
+   */
   public Identity(ChannelStore store, boolean create, Supplier<byte[]> newKey) {
     this.store = store;
     store.forEach(RecordType.DEVICE_IDENTITY, this::decode);

@@ -24,8 +24,8 @@ public final class Suspensions {
   }
 
   /**
-   * Returns the result of {@code task}, or {@code fallback} if {@code id} is suspended. A bug in the
-   * task may have left any state half changed, so it aborts the store as a crash would, and the
+   * Returns the result of {@code task}, or {@code fallback} if {@code id} is suspended. A bug in
+   * the task may have left any state half changed, so it aborts the store as a crash would, and the
    * reloaded node suspends {@code id}.
    */
   public <T> T callIsolated(long id, T fallback, Supplier<T> task) {

@@ -3,7 +3,7 @@ package org.driftpost.core.channel.wire;
 import java.nio.ByteBuffer;
 
 /**
- * The payload of handshake message 1. 
+ * The payload of handshake message 1.
  *
  * @param earlySecret keys the initiator's packets until message 2 arrives
  * @param firstEpoch the first epoch of the session's chains
@@ -13,11 +13,15 @@ public record Initiation(byte[] earlySecret, int firstEpoch, SenderState sender)
 
   public static Initiation decode(byte[] payload) {
     ByteBuffer input = ByteBuffer.wrap(payload);
-    return new Initiation(Fields.getBytes(input, Fields.KEY_BYTES), Fields.getUnsignedShort(input), SenderState.decode(input));
+    return new Initiation(
+        Fields.getBytes(input, Fields.KEY_BYTES),
+        Fields.getUnsignedShort(input),
+        SenderState.decode(input));
   }
 
   public byte[] encode() {
-    return Fields.encode(output -> sender.encode(output.put(earlySecret).putShort((short) firstEpoch)));
+    return Fields.encode(
+        output -> sender.encode(output.put(earlySecret).putShort((short) firstEpoch)));
   }
 
   public KeyChain createEarlyChain() {

@@ -14,12 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstEpoch the first epoch of the chains that {@code publicKey} keys
  */
 public record Reset(
-    Type type,
-    ResetId id,
-    ResetId peerId,
-    byte[] publicKey,
-    int firstEpoch,
-    SenderState sender) {
+    Type type, ResetId id, ResetId peerId, byte[] publicKey, int firstEpoch, SenderState sender) {
   /** The ordinal is the wire code. */
   public enum Type {
     /** The sender uses the early chain of its share. */

@@ -10,19 +10,19 @@ import java.nio.ByteBuffer;
  * @param lastSequence the number of the latest message in {@code stream}
  */
 public record SenderState(long incarnation, boolean isSettled, long stream, int lastSequence) {
-  public static final int ENCODED_BYTES = 2 * Generations.ENCODED_BYTES + 3;
-  private static final int SETTLED = 1 << 23;
+  public static final int ENCODED_BYTES = Generations.ENCODED_BYTES + Fields.STREAM_BYTES + 4;
+  private static final int SETTLED = 1 << 31;
 
   public void encode(ByteBuffer output) {
-    int word = (isSettled ? SETTLED : 0) | lastSequence;
-    Generations.encode(Generations.encode(output, incarnation), stream);
-    output.put((byte) (word >>> Short.SIZE)).putShort((short) word);
+    Fields.putStream(Generations.encode(output, incarnation), stream)
+        .putInt((isSettled ? SETTLED : 0) | lastSequence);
   }
 
   public static SenderState decode(ByteBuffer input) {
     long incarnation = Generations.decode(input);
-    long stream = Generations.decode(input);
-    int word = Fields.getUnsignedByte(input) << Short.SIZE | Fields.getUnsignedShort(input);
-    return new SenderState(incarnation, (word & SETTLED) != 0, stream, word & Packet.MAX_SEQUENCE);
+    long stream = Fields.getStream(input);
+    int word = input.getInt();
+    return new SenderState(
+        incarnation, (word & SETTLED) != 0, stream, word & MessageHeader.MAX_SEQUENCE);
   }
 }
