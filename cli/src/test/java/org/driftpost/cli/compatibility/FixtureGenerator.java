@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.driftpost.cli.node.TestNode;
-import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.host.api.StatedPosition;
 import org.driftpost.host.storage.PrivateFiles;
 
@@ -41,12 +40,18 @@ public final class FixtureGenerator {
     try (FixtureNode plain = new FixtureNode(root.resolve("plain-phone"), wallMillis);
         FixtureNode encrypted = new FixtureNode(root.resolve("encrypted-phone"), wallMillis);
         FixtureNode carrier = new FixtureNode(root.resolve("carrier"), wallMillis);
+        FixtureNode inviter = new FixtureNode(root.resolve("inviter"), wallMillis);
         FixtureNode relay = new FixtureNode(root.resolve("relay"), wallMillis)) {
       for (FixtureNode phone : List.of(plain, encrypted, carrier)) {
         StatedPosition.setPosition(phone.node, -3.37, 36.68);
       }
       createGroups(plain, carrier);
       exchangeMessages(plain, encrypted, carrier, relay);
+      plain
+          .node
+          .getMessenger()
+          .acceptInvitation("connecting", inviter.node.getMessenger().createInvitation("other"));
+      plain.sendText("connecting", "queued");
       Files.writeString(
           root.resolve("invitation.txt"), plain.node.getMessenger().createInvitation("invited"));
       Files.writeString(root.resolve("one-time.code"), plain.node.createOneTimeCode().toText());
@@ -60,6 +65,7 @@ public final class FixtureGenerator {
         .run(
             "backup", "export", root.resolve("phone.backup").toString(), getPassphraseOption(root));
     PrivateFiles.deleteTree(root.resolve("carrier"));
+    PrivateFiles.deleteTree(root.resolve("inviter"));
     deleteDisposableFiles(root);
   }
 
@@ -104,6 +110,7 @@ public final class FixtureGenerator {
     String enrollment = "--enrollment=" + code;
     TestNode.create(root, "plain-phone", enrollment, "--no-encrypt");
     TestNode.create(root, "carrier", enrollment, "--no-encrypt");
+    TestNode.create(root, "inviter", enrollment, "--no-encrypt");
     TestNode.create(root, "encrypted-phone", enrollment, passphrase);
   }
 
@@ -126,10 +133,7 @@ public final class FixtureGenerator {
     runEncounter(encrypted.node, carrier.node);
     runEncounter(carrier.node, relay.node);
 
-    Messenger messenger = plain.node.getMessenger();
-    messenger.setDraft(plain.getContactId("encrypted"), "draft".getBytes(UTF_8));
-    messenger.acceptInvitation("connecting", carrier.node.getMessenger().createInvitation("other"));
-    plain.sendText("connecting", "queued");
+    plain.node.getMessenger().setDraft(plain.getContactId("encrypted"), "draft".getBytes(UTF_8));
   }
 
   /** Gives {@code plain} a team of its own and a list of {@code carrier}. */
@@ -158,7 +162,7 @@ public final class FixtureGenerator {
       for (Path file : files.toList()) {
         if (String.valueOf(file.getFileName())
             .matches(
-                "reserve|lock|api-.*|zones\\.html|\\.anchor-.*|\\.restore-marker|\\.watermark-.*")) {
+                "reserve|lock|api-.*|metrics-token|zones\\.html|\\.anchor-.*|\\.restore-marker|\\.watermark-.*")) {
           Files.delete(file);
         }
       }

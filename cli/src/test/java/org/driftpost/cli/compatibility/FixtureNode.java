@@ -92,8 +92,9 @@ final class FixtureNode implements Closeable {
     return Long.parseLong(Files.readString(root.resolve("wall-millis.txt")).strip()) + 60_000;
   }
 
-  void sendText(String name, String text) {
-    node.getMessenger().send(name, text.getBytes(UTF_8), Envelope.MAX_TTL_SECONDS, text);
+  /** Sends {@code text}, which is also the idempotency key, and returns the message's ID. */
+  long sendText(String name, String text) {
+    return node.getMessenger().send(name, text.getBytes(UTF_8), Envelope.MAX_TTL_SECONDS, text);
   }
 
   byte[] createArchive() throws IOException {
@@ -111,6 +112,13 @@ final class FixtureNode implements Closeable {
   List<String> receiveTexts() {
     return node.getMessenger().receive(100).stream()
         .map(message -> new String(message.text(), UTF_8))
+        .toList();
+  }
+
+  List<String> listInboxTexts() {
+    return node.getMessenger().listInbox(null, 100).stream()
+        .map(message -> new String(message.text(), UTF_8))
+        .sorted()
         .toList();
   }
 
@@ -197,7 +205,7 @@ final class FixtureNode implements Closeable {
     }
   }
 
-  private static String formatLine(Object... fields) {
+  static String formatLine(Object... fields) {
     return Arrays.toString(fields);
   }
 }

@@ -1,6 +1,5 @@
 package org.driftpost.cli.compatibility;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.cli.compatibility.PendingFixtureGenerator.STAGES;
 
@@ -14,13 +13,17 @@ import org.driftpost.core.channel.api.SentMessage;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Each message that release 0.3.0 left on its way arrives once through a carrier. If this fails,
- * fix the code, never the fixture; {@link PendingFixtureGenerator} describes it.
+ * Each message that a release left on its way arrives once through a carrier. If this fails, fix
+ * the code, never the fixture; {@link PendingFixtureGenerator} describes it.
  */
+@ParameterizedClass
+@ValueSource(strings = {"0.3.0", "0.4.0"})
 class PendingDataTest {
   private static final Map<String, List<String>> ROUTES_BY_RECIPIENT =
       Map.of(
@@ -34,8 +37,8 @@ class PendingDataTest {
 
   private final FixtureNetwork network;
 
-  PendingDataTest(@TempDir Path root) throws IOException {
-    FixtureNode.copyRelease(Path.of("src/test/pending-data/0.3.0"), root);
+  PendingDataTest(String release, @TempDir Path root) throws IOException {
+    FixtureNode.copyRelease(Path.of("src/test/pending-data", release), root);
     network = new FixtureNetwork(root, FixtureNode.readOpeningMillis(root));
   }
 
@@ -124,9 +127,6 @@ class PendingDataTest {
   }
 
   private List<String> listInbox(String name) throws IOException {
-    return network.getMessenger(name).listInbox(null, 100).stream()
-        .map(message -> new String(message.text(), UTF_8))
-        .sorted()
-        .toList();
+    return network.getNode(name).listInboxTexts();
   }
 }
