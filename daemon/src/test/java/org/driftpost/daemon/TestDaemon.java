@@ -15,15 +15,15 @@ import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.SecretSource;
 
 /** A new phone whose daemon runs in the test's process, on loopback. */
-record TestDaemon(DataDirectory directory, Daemon daemon, StringWriter log)
+public record TestDaemon(DataDirectory directory, Daemon daemon, StringWriter log)
     implements AutoCloseable {
-  static TestDaemon start(Path path, NetworkFile network, Daemon.Extension... extensions)
+  public static TestDaemon start(Path path, NetworkFile network, Daemon.Extension... extensions)
       throws IOException {
     return start(
         HostedNode.create(path, null, Role.PHONE, 1_000_000, network, node -> {}), extensions);
   }
 
-  static TestDaemon start(DataDirectory directory, Daemon.Extension... extensions)
+  public static TestDaemon start(DataDirectory directory, Daemon.Extension... extensions)
       throws IOException {
     InetSocketAddress loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     StringWriter log = new StringWriter();

@@ -86,10 +86,7 @@ public final class MailboxCommands {
         createObject().put("text", words.get(batch ? 0 : 1)).put("ttl_seconds", ttlSeconds);
     // With a key, the client can safely repeat a request whose answer was lost.
     request.put("idempotency_key", key == null ? UUID.randomUUID().toString() : key);
-    // A daemon of an earlier release refuses the field.
-    if (urgent) {
-      request.put("urgent", true);
-    }
+    request.put("urgent", urgent);
     if (!batch) {
       request.put("to", words.get(0));
       node.printFields(node.execute(Route.SEND_MESSAGE, request), "%s", "id");

@@ -1,6 +1,5 @@
 package org.driftpost.cli.compatibility;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.driftpost.cli.compatibility.FixtureGenerator.runOperatorCommand;
@@ -8,10 +7,7 @@ import static org.driftpost.cli.node.InProcessLink.runEncounter;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,7 +19,6 @@ import org.driftpost.daemon.api.NodeClient;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.api.StatedPosition;
 import org.driftpost.host.storage.DataDirectory;
-import org.driftpost.host.storage.DirectoryLock;
 import org.driftpost.host.storage.SecretSource;
 import org.driftpost.operator.directory.NetworkDirectory;
 import org.driftpost.operator.directory.OperatorNode;
@@ -125,29 +120,6 @@ class UpgradeTest {
     assertThat(node.run("status"))
         .contains("version 2", "enrolled in Market")
         .doesNotContain("position set");
-  }
-
-  @Test
-  void commandNamesADaemonOfTheEarlierRelease() throws IOException {
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    byte[] response = "{\"error\":\"unknown path\"}".getBytes(UTF_8);
-    server.createContext(
-        "/",
-        exchange -> {
-          exchange.sendResponseHeaders(404, response.length);
-          exchange.getResponseBody().write(response);
-          exchange.close();
-        });
-    server.start();
-    TestNode phone = new TestNode(root.resolve("plain-phone"));
-    DataDirectory directory = DataDirectory.find(phone.directory());
-    try (DirectoryLock unused = directory.tryLock()) {
-      directory.writeApiAddress("http://127.0.0.1:" + server.getAddress().getPort());
-      phone.checkFailure(1, "earlier release; restart it", "network", "invite");
-    } finally {
-      server.stop(0);
-    }
   }
 
   private EnrollmentCode readCode(String name) throws IOException {

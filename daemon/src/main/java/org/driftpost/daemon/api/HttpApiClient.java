@@ -14,7 +14,6 @@ import java.net.Proxy;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.util.StringJoiner;
-import org.driftpost.core.model.RefusedException;
 import org.driftpost.host.api.ApiError;
 import org.driftpost.host.api.Json;
 import org.driftpost.host.api.Route;
@@ -24,13 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** Calls a daemon's API through HttpURLConnection, which loads few classes and no TLS. */
 final class HttpApiClient {
   private static final int TIMEOUT_MILLIS = 30_000;
-
-  static {
-    // A silent second attempt could hand out messages, or change the node, twice.
-    System.setProperty("sun.net.http.retryPost", "false");
-    // On a reused connection, a daemon that was already dead looks like one that died mid-request.
-    System.setProperty("http.keepAlive", "false");
-  }
 
   private HttpApiClient() {}
 
@@ -45,15 +37,17 @@ final class HttpApiClient {
         (HttpURLConnection) URI.create(target).toURL().openConnection(Proxy.NO_PROXY);
     connection.setRequestMethod(route.getMethod());
     connection.setRequestProperty("Authorization", "Bearer " + token);
-
+    // On a reused connection, a daemon that was already dead looks like one that died mid-request.
+    connection.setRequestProperty("Connection", "close");
     connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout(TIMEOUT_MILLIS);
     connection.setReadTimeout(TIMEOUT_MILLIS);
     connection.setRequestProperty("Content-Type", "application/json");
     connection.setDoOutput(!route.getMethod().equals("GET"));
     byte[] request = route.hasBody() ? Json.getMapper().writeValueAsBytes(parameters) : new byte[0];
-    // Only streaming stops the silent second attempt of the other methods.
-    if (connection.getDoOutput() && !route.getMethod().equals("POST")) {
+    // Streaming stops the JDK's silent retry, which could hand out messages or change the node
+    // twice.
+    if (connection.getDoOutput()) {
       connection.setFixedLengthStreamingMode(request.length);
     }
     try {
@@ -96,11 +90,6 @@ final class HttpApiClient {
       return route.isBinary() ? new BinaryNode(body) : Json.getMapper().readTree(body);
     }
     JsonNode error = Json.getMapper().readTree(body);
-    // Only the errors of release 0.1.0 have no code.
-    if (statusCode == HttpURLConnection.HTTP_NOT_FOUND && !error.has("code")) {
-      throw new RefusedException(
-          "the running daemon is of an earlier release; restart it, and repeat the command");
-    }
     throw new ApiError(
         statusCode,
         error.path("code").asText(),
