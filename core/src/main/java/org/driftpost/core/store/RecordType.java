@@ -30,6 +30,15 @@ public enum RecordType {
   UNDECODABLE(31),
   SENT_REPORTS(32),
 
+  DEVICE_IDENTITY(33),
+  DEVICE(34),
+  INVITATION(35),
+  ACKNOWLEDGMENTS(36),
+  TRANSMISSION(37),
+  LIST_KEY(38),
+  LIST_SUBSCRIPTION(39),
+
+
   MAILBOX(40),
   SENT_MESSAGE(41),
   RECEIVED_MESSAGE(42),
@@ -49,6 +58,7 @@ public enum RecordType {
         || code == NETWORK.code
         || code == NETWORK_PART.code
         || code == IDENTITY.code
+        || code == DEVICE_IDENTITY.code
         || code == ENROLLMENT.code
         || code == RELAY_CREDENTIAL.code;
   }

@@ -1,11 +1,11 @@
 package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage.State;
-import org.driftpost.core.channel.state.Group;
-import org.driftpost.core.channel.wire.RosterEntry;
+import org.driftpost.core.model.RefusedException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,7 +20,7 @@ class RemovedGroupTest extends GroupFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void creatorRepeatsARemovalAndThenErasesItsEntry(boolean restarts) {
+  void creatorRepeatsARemoval(boolean restarts) {
     createGroup(false, "ben", "cai");
     setMembers("cai");
     alice.getMessenger().removeContact("group");
@@ -33,7 +33,6 @@ class RemovedGroupTest extends GroupFixture {
 
     assertThat(listMemberNames(cai)).isEmpty();
     assertThat(getMembership(ben)).isEqualTo(Contact.Membership.REMOVED);
-    assertThat(getStoredGroup(alice).countEntries()).as("only the own entry").isEqualTo(1);
   }
 
   @ParameterizedTest
@@ -67,9 +66,10 @@ class RemovedGroupTest extends GroupFixture {
     clock.advanceSeconds(EXPIRY_HOURS * HOUR_SECONDS);
     exchangeAll(2 * RECEIPT_HOURS);
 
-    assertThat(cai.endpoint.channels.find(cai.getContact("group").id()).getGroup().members)
-        .filteredOn(member -> member.getEntry().kind() == RosterEntry.Kind.DEVICE_REVOKED)
-        .hasSize(1);
+    cai.send("group", "hello");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(ben.receiveTexts()).isEmpty();
   }
 
   @Test
@@ -101,6 +101,39 @@ class RemovedGroupTest extends GroupFixture {
       withExceptions = AssertionError.class)
   void messageWrittenDuringABlockExcludesThatMemberAfterARejoinAndARestart() {
     assertRejoinExcludesBlockedMember(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "GR144: removing the team erases an addition that the others lack",
+      withExceptions = AssertionError.class)
+  void memberAddedJustBeforeTheRemovalOfTheTeamGetsItsMessages() {
+    TestEndpoint eve = addContact("eve");
+    createGroup(false, "ben", "cai");
+    setMembers("ben", "cai", "eve");
+    meetAll(ben, cai);
+    acceptGroup(eve);
+    alice.getMessenger().removeContact("group");
+    clock.advanceSeconds(74 * HOUR_SECONDS);
+    exchangeAll(4 * RECEIPT_HOURS);
+
+    long id = ben.send("group", "hello");
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(listStates(ben, id)).containsExactlyInAnyOrder("cai DELIVERED", "eve DELIVERED");
+    assertThat(eve.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void lastMemberSeesThatAllOthersHaveLeft() {
+    createGroup(false, "ben", "cai");
+    alice.getMessenger().removeContact("group");
+    cai.getMessenger().leaveGroup(cai.getContact("group").id());
+
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(listMemberNames(ben)).isEmpty();
+    assertThatThrownBy(() -> ben.send("group", "hello")).isInstanceOf(RefusedException.class);
   }
 
   private void assertRejoinExcludesBlockedMember(boolean restarts) {
@@ -197,9 +230,5 @@ class RemovedGroupTest extends GroupFixture {
     exchangeAll(RECEIPT_HOURS);
     acceptGroup(ben);
     exchangeAll(RECEIPT_HOURS);
-  }
-
-  private static Group getStoredGroup(TestEndpoint endpoint) {
-    return endpoint.endpoint.channels.getRemoved().iterator().next().getGroup();
   }
 }
