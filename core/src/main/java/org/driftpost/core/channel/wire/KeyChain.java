@@ -79,7 +79,7 @@ public final class KeyChain {
   }
 
   public static byte[] deriveEnvelopeKey(byte[] epochKey) {
-    return Kdf.derive(epochKey, "driftpost envelope");
+    return Kdf.derive(epochKey, "driftpost envelope 3");
   }
 
   /** Erases the keys before {@code epoch}, and returns whether there were any. */
