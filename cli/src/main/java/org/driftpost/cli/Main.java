@@ -1,5 +1,6 @@
 package org.driftpost.cli;
 
+import org.driftpost.cli.node.CursorCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.FileDescriptor;
@@ -65,6 +66,7 @@ public final class Main {
     MailboxCommands.class,
     MessageCommand.class,
     ConversationCommand.class,
+    CursorCommand.class,
     StatusCommand.class,
     SettingsCommand.class,
     ChatCommand.class,

@@ -1,5 +1,6 @@
 package org.driftpost.cli.node;
 
+import org.driftpost.core.channel.api.Messenger;
 import static org.driftpost.host.api.Json.createObject;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -60,7 +61,7 @@ public final class MailboxCommands {
               names = "--ttl",
               paramLabel = "DURATION",
               defaultValue = "72h",
-              description = "The time until expiry, such as 30m or 2d. Default and maximum: 72h.")
+              description = "The time until expiry, such as 30m or 2d. Default: 72h. At most 14d.")
           Duration timeToLive,
       @Option(
               names = "--idempotency-key",
@@ -79,8 +80,8 @@ public final class MailboxCommands {
         "expected %s, but got %s arguments; put the text in quotes"
             .formatted(batch ? "TEXT" : "NAME and TEXT", words.size()));
     long ttlSeconds = timeToLive.toSeconds();
-    if (ttlSeconds < 1 || ttlSeconds > Envelope.MAX_TTL_SECONDS) {
-      throw new RefusedException("--ttl must be from 1s to 72h, but is " + ttlSeconds + "s");
+    if (ttlSeconds < 1 || ttlSeconds > Messenger.MAX_TTL_SECONDS) {
+      throw new RefusedException("--ttl must be from 1s to 14d, but is " + ttlSeconds + "s");
     }
     ObjectNode request =
         createObject().put("text", words.get(batch ? 0 : 1)).put("ttl_seconds", ttlSeconds);
@@ -113,10 +114,11 @@ public final class MailboxCommands {
               paramLabel = "DURATION",
               defaultValue = "0s",
               description = "If there is no message, wait this long for one, such as 30s.")
-          Duration timeout)
+          Duration timeout,
+ @Mixin DuplicateOption duplicates)
       throws IOException {
     NodeClient client = node.getClient();
-    ObjectNode parameters = createObject().put("limit", RECEIVE_BATCH_SIZE);
+    ObjectNode parameters = duplicates.createParameters().put("limit", RECEIVE_BATCH_SIZE);
     RetryTimer timer = new RetryTimer(timeout.toMillis());
     JsonNode batch = node.execute(Route.RECEIVE_MESSAGES, parameters);
     // A reader of the output may block for any time, and must not keep the node locked.
@@ -133,6 +135,9 @@ public final class MailboxCommands {
       client.releaseNode();
       printReceived(node, batch);
     }
+    JsonNode warnings = node.execute(Route.GET_INBOX_STATUS).path("warnings");
+    client.releaseNode();
+    warnings.forEach(warning -> node.printDiagnostic(warning.path("message").asText()));
   }
 
   private static void printReceived(NodeSession node, JsonNode batch) throws IOException {
@@ -142,7 +147,7 @@ public final class MailboxCommands {
         node.printDiagnostic(gap);
       }
       node.printRecord(
-          message, OutputLines.formatSender(message) + ": " + message.path("text").asText());
+          message, OutputLines.formatSender(message) + OutputLines.formatDuplicateMark(message) + ": " + message.path("text").asText());
     }
     if (node.getCommandLine().getOut().checkError()) {
       throw new IOException("cannot write to standard output; 'inbox' shows the messages");
@@ -153,9 +158,9 @@ public final class MailboxCommands {
       name = "inbox",
       description =
           "Print the delivered messages, each contact's in the order of writing. Changes nothing.")
-  static void showInbox(@Mixin ListingSession node) throws IOException {
+  static void showInbox(@Mixin ListingSession node, @Mixin DuplicateOption duplicates) throws IOException {
     String order = node.cursor == null ? "writing" : "delivery";
-    node.listMessages(Route.LIST_INBOX, createObject().put("order", order));
+    node.listMessages(Route.LIST_INBOX, duplicates.createParameters().put("order", order));
   }
 
   @Command(
@@ -163,9 +168,9 @@ public final class MailboxCommands {
       description = "Print the sent messages and their states.",
       footer = {
         "%nStates: queued (still only here), sent (another device has a copy),",
-        "delivered (a receipt came back), unconfirmed (expired without a receipt),",
-        "refused (their device lacks it, but may have shown it before a restore;",
-        "see 'message resend'), cancelled."
+        "delivered (a receipt came back), unconfirmed (expired without a receipt, or",
+        "was queued in a restored backup), refused (their device will not show it),",
+        "cancelled. 'message resend' sends the last three again."
       })
   static void showOutbox(
       @Mixin ListingSession node,
@@ -177,6 +182,18 @@ public final class MailboxCommands {
     node.listMessages(
         Route.LIST_OUTBOX,
         createObject().put("id", id).put("state", state == null ? null : state.name()));
+  }
+
+  static final class DuplicateOption {
+    @Option(
+        names = "--include-possible-duplicates",
+        description =
+            "Also the messages that this node may have had before a restore. Compare their first_id.")
+    private boolean includesPossibleDuplicates;
+
+    ObjectNode createParameters() {
+      return createObject().put("include_possible_duplicates", includesPossibleDuplicates);
+    }
   }
 
   static final class ListingSession extends NodeSession {

@@ -75,15 +75,21 @@ public final class MessageCommand {
               paramLabel = "NAME",
               description = "Each refused message to this contact.")
           @Nullable String name,
-      @Option(names = "--all", description = "Each refused message.") boolean all) {
+      @Option(names = "--all", description = "Each refused message.") boolean all,
+      @Option(
+              names = "--include-unconfirmed",
+              description =
+                  "Also each unconfirmed one, such as those that were queued in a restored backup.")
+          boolean includesUnconfirmed) {
     long givenCount = Stream.of(id, name).filter(Objects::nonNull).count() + (all ? 1 : 0);
     node.checkUsage(givenCount == 1, "give exactly one of ID, --contact and --all");
+    ObjectNode request = createObject().put("id", id).put("contact", name).put("include_unconfirmed", includesUnconfirmed);
     int resentCount = 0;
     JsonNode messages;
     // A call that has sent some messages leaves the refusal of the others to the next one.
     do {
       messages =
-          node.execute(Route.RESEND_MESSAGES, createObject().put("id", id).put("contact", name));
+          node.execute(Route.RESEND_MESSAGES, request);
       messages.forEach(message -> node.printFields(message, "%s  %s", "id", "to"));
       resentCount += messages.size();
     } while (id == null && !messages.isEmpty());

@@ -155,6 +155,9 @@ public final class JsonViews {
         .put("missing_before_count", message.missingBeforeCount())
         .put("late", message.late())
         .put("unread", message.unread())
+        .put("first_id", formatId(message.firstId()))
+        .put("possible_duplicate", message.possibleDuplicate())
+        .put("urgent", message.urgent())
         .put("author", message.author().equals(message.from()) ? null : message.author());
   }
 
@@ -170,6 +173,7 @@ public final class JsonViews {
         .put("contact_id", formatId(message.contactId()))
         .put("queued_reason", formatOptionalName(message.queuedReason()))
         .put("resent", message.resent())
+        .put("first_id", formatId(message.firstId()))
         .put("recipient_count", message.recipientCount())
         .put("delivered_count", message.deliveredCount())
         .put("refused_count", message.refusedCount())

@@ -59,7 +59,7 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
   JsonNode sendMessage() {
     String text = parameters.getText("text");
     int ttlSeconds =
-        parameters.getCount("ttl_seconds", Envelope.MAX_TTL_SECONDS, Envelope.MAX_TTL_SECONDS);
+        parameters.getCount("ttl_seconds", Messenger.MAX_TTL_SECONDS, Messenger.DEFAULT_TTL_SECONDS);
     String key = parameters.getOptionalText("idempotency_key");
     if ("".equals(key)) {
       // An unset shell variable would make each repeat of a text vanish.
@@ -106,12 +106,13 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
     boolean all = !parameters.has("contact") && !parameters.has("contact_id");
     String name = all ? null : parameters.getContact(messenger, "contact", "contact_id").name();
     List<SentMessage> originals = messenger.listOutbox(name, Integer.MAX_VALUE);
+    boolean includesUnconfirmed = parameters.getFlag("include_unconfirmed");
     List<RefusedException> refusals = new ArrayList<>();
     messenger.runBatch(
         () -> {
           for (SentMessage original : originals) {
             try {
-              if (original.refusedCount() > 0 && !original.resent()) {
+              if (needsResend(original, includesUnconfirmed)) {
                 results.add(resendMessage(original));
               }
             } catch (RefusedException refusal) {
@@ -127,6 +128,12 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
     return results;
   }
 
+
+  private static boolean needsResend(SentMessage message, boolean includesUnconfirmed) {
+    return (message.refusedCount() > 0 && !message.resent())
+        || (includesUnconfirmed && message.state() == State.UNCONFIRMED && message.canResend());
+  }
+
   JsonNode cancelMessage() {
     messenger.cancelMessage(parameters.getId("id"));
     return Json.createObject();
@@ -139,7 +146,7 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
 
   JsonNode receiveMessages() {
     int limit = parameters.getCount("limit", Integer.MAX_VALUE, DEFAULT_RECEIVE_LIMIT);
-    return toArray(messenger.receive(limit), JsonViews::toJson);
+    return toArray(messenger.receive(limit, parameters.includesPossibleDuplicates()), JsonViews::toJson);
   }
 
   JsonNode listInbox() {

@@ -13,9 +13,14 @@ public interface MessageListing {
   }
 
   /** Starts the listing that {@code request} asks for. */
-  static MessageListing open(ApiRequest request, Source source) throws IOException {
+  static MessageListing open(ApiRequest request, Source pages) throws IOException {
     Parameters parameters = new Parameters(request.route(), request.parameters());
     MessageQuery query = parameters.getMessageQuery();
+    // The pagers also read forward where the request does not.
+    Source source =
+        request.route() == Route.LIST_INBOX && query.includePossibleDuplicates()
+            ? page -> pages.listMessages(page.put(Parameters.POSSIBLE_DUPLICATES_FLAG, true))
+            : pages;
     boolean onePage = query.maxCount() <= MessagePager.PAGE_MESSAGE_COUNT;
     if (request.route() == Route.LIST_INBOX && parameters.isWritingOrder() && !onePage) {
       // A parsed message takes up to 2 KB, so this is at most an eighth of the heap.

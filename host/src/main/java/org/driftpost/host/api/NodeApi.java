@@ -73,6 +73,7 @@ public final class NodeApi {
     ContactHandlers contacts = new ContactHandlers(messenger, parameters);
     MessageHandlers messages = new MessageHandlers(messenger, parameters);
     ConversationHandlers conversations = new ConversationHandlers(messenger, parameters);
+    CursorHandlers cursors = new CursorHandlers(messenger, parameters);
     return switch (route) {
       case GET_STATUS -> statusReport.createReport();
       case LIST_CONTACTS -> toArray(messenger.listContacts(), JsonViews::toJson);
@@ -103,6 +104,10 @@ public final class NodeApi {
       case EXECUTE_BATCH -> executeBatch(messenger, RequestBatch.parse(parameters));
       case RECEIVE_MESSAGES -> messages.receiveMessages();
       case LIST_INBOX -> messages.listInbox();
+      case GET_INBOX_STATUS -> new InboxReport(messenger.getInboxStatus()).toJsonWithWarnings();
+      case LIST_CURSORS -> cursors.listCursors();
+      case SET_CURSOR -> cursors.setCursor();
+      case DELETE_CURSOR -> cursors.deleteCursor();
       case LIST_OUTBOX -> messages.listOutbox();
       case LIST_CONVERSATIONS -> conversations.listConversations();
       case GET_CONVERSATION -> conversations.getConversation();

@@ -28,6 +28,8 @@ public final class Parameters {
   // The largest integer that a JavaScript number holds exactly.
   private static final long MAX_SEQUENCE_NUMBER = (1L << 53) - 1;
 
+  static final String POSSIBLE_DUPLICATES_FLAG = "include_possible_duplicates";
+
   private static final Pattern ID = Pattern.compile("\\p{XDigit}{16}");
 
   private enum InboxOrder {
@@ -96,11 +98,21 @@ public final class Parameters {
     int limit = getCount("limit", Integer.MAX_VALUE, Integer.MAX_VALUE);
     checkExclusive("before", "after");
     if (has("after")) {
-      return MessageQuery.selectAfter(contactName, getLong("after", 0, MAX_SEQUENCE_NUMBER), limit);
+      MessageQuery query = MessageQuery.selectAfter(contactName, getSequenceNumber("after"), limit);
+      return includesPossibleDuplicates() ? query.withPossibleDuplicates() : query;
     }
     return has("before")
-        ? MessageQuery.selectBefore(contactName, getLong("before", 0, MAX_SEQUENCE_NUMBER), limit)
+        ? MessageQuery.selectBefore(contactName, getSequenceNumber("before"), limit)
         : MessageQuery.selectNewest(contactName, limit);
+  }
+
+
+  boolean includesPossibleDuplicates() {
+    return getFlag(POSSIBLE_DUPLICATES_FLAG);
+  }
+
+  long getSequenceNumber(String name) {
+    return getLong(name, 0, MAX_SEQUENCE_NUMBER);
   }
 
   /**

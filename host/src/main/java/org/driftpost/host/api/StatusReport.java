@@ -62,11 +62,14 @@ final class StatusReport {
     }
     ArrayNode warnings = report.putArray("warnings");
     addDeviceWarnings(warnings, status);
+    InboxReport inbox = new InboxReport(node.getMessenger().getInboxStatus());
+    inbox.addWarnings(warnings);
     addEnrollmentWarnings(warnings, status);
     contactWarnings.addWarnings(node.getMessenger(), warnings);
     report.put("current_village", Villages.formatZone(network, status.currentZone()));
     report.put("home_village", Villages.formatZone(network, status.homeZone()));
     report.set("enrollment", JsonViews.toJson(status.enrollment()));
+    report.set("inbox", inbox.toJson());
     report.set("settings", JsonViews.describeSettings(node, status));
     Trip trip = status.trip();
     report.set("trip", trip == null ? null : JsonViews.describeTrip(network, trip));

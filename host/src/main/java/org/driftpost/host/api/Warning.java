@@ -5,6 +5,12 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 /** A condition that needs the owner's attention. Its lower-case name is its code in the API. */
 enum Warning {
   OUTBOX_FULL("The outbox is nearly full. New messages may be refused."),
+  INBOX_FULL(
+      "The inbox is %s%% full, and at 100%% new messages wait in the network until they expire."
+          + " %s, or run 'driftpost settings --storage-bytes N'."),
+  POSSIBLE_DUPLICATES(
+      "%s messages may have been received before the restore. 'driftpost inbox' shows them, and"
+          + " 'receive' and 'inbox --after' omit them without --include-possible-duplicates."),
   DISK_FULL("The disk is nearly full. Free some space."),
   STORAGE_DAMAGED("Part of the store was damaged, and its records are lost."),
   RECORDS_UNDECODABLE(
@@ -15,7 +21,8 @@ enum Warning {
       "The clock is untrusted, so nothing is sent or delivered. Run 'driftpost clock set'."),
   CLOCK_DIFFERS("Nearby devices show another time. Check the clock."),
   RESTORED(
-      "The data directory is a copy, or was damaged, so its latest changes may be missing. Your contacts are told which messages to send again."),
+      "The data directory is a copy, or was damaged, so its latest changes may be missing. Your contacts are told which messages to send again."
++ " Your messages that were queued in the copy are unconfirmed, and wait for 'driftpost message resend'."),
   ZONE_UNKNOWN("The zone is unknown. %s"),
   POSITION_NEEDED(
       "Without a recent position, this phone only receives, carries, and delivers directly. %s"),

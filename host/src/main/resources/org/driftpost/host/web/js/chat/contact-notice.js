@@ -64,6 +64,7 @@ const BUTTON_FACTORIES = {
   read_only: () => null,
   group_left: () => null,
   group_removed: () => null,
+  group_deserted: () => null,
   invited: createInvitationButton,
   connecting: () => null,
   unanswered: createInvitationButton,

@@ -55,7 +55,9 @@ function createMessage(message) {
       total: message.recipient_count,
     });
   const time = (message.hasOwnDay ? formatDayAndTime : formatTime)(message.created);
-  const meta = [time, message.urgent && translate('composer.urgent'), label, progress].filter(Boolean).join(' · ');
+  const mark = message.possible_duplicate && translate('chat.possible_duplicate');
+  const urgency = message.urgent && translate('composer.urgent');
+  const meta = [time, urgency, label, mark, progress].filter(Boolean).join(' · ');
   const element = createElement(
     isOutgoing ? `li.message.outgoing.${state}` : 'li.message.incoming',
     { onclick: (event) => event.target.closest('button.secondary') || openMessageMenu(message) },

@@ -9,7 +9,14 @@ import { createParagraph } from '../widgets/controls.js';
 import { openFormDialog, openMenuDialog } from '../widgets/dialog.js';
 import { createIcon } from '../widgets/icons.js';
 import { showToast } from '../widgets/toast.js';
-import { MESSAGE_STATE_ICONS, getQueuedReasonKey, getShownState, getStateKey } from './states.js';
+import {
+  MESSAGE_STATE_ICONS,
+  getQueuedReasonKey,
+  getShownState,
+  getStateKey,
+  hasUsedInvitation,
+  isStoppedEarly,
+} from './states.js';
 
 const MAX_LISTED_RECIPIENT_COUNT = 64;
 
@@ -69,6 +76,12 @@ function getStateTextKey(message, recipients) {
   if (state === 'queued') {
     return getQueuedReasonKey(message);
   }
+  if (hasUsedInvitation(message)) {
+    return 'state.refused.invitation.text';
+  }
+  if (isStoppedEarly(message)) {
+    return 'state.unconfirmed.stopped.text';
+  }
   if (state === 'unconfirmed' && !message.has_left) {
     return 'state.unconfirmed.unsent';
   }
@@ -91,6 +104,7 @@ function describeMessage(message, recipients) {
     createUserText('p.text.quote', text),
     createParagraph('message.written', { time: formatDayAndTime(message.created) }),
     isOutgoing && createParagraph(getStateTextKey(message, recipients)),
+    message.possible_duplicate && createParagraph('chat.possible_duplicate.text'),
     ['queued', 'sent'].includes(state) &&
       createParagraph('message.expires', { time: formatDayAndTime(message.expires) }),
     recipients && createRecipientList(recipients),

@@ -1,6 +1,6 @@
 // What the states of messages and contacts mean for the page.
 
-import { getConversation } from '../store.js';
+import { getConversation, getStatus } from '../store.js';
 
 export const MESSAGE_STATE_ICONS = {
   queued: 'clock',
@@ -22,7 +22,23 @@ export function getStateKey(message, isGroup) {
   if (isGroup && state === 'refused') {
     return 'state.refused.some';
   }
+  if (hasUsedInvitation(message)) {
+    return 'state.refused.invitation';
+  }
+  if (isStoppedEarly(message)) {
+    return 'state.unconfirmed.stopped';
+  }
   return state === 'delivered' && message.missed_count > 0 ? 'state.delivered.some' : `state.${state}`;
+}
+
+/** Returns whether `message` is refused because someone else used its contact's invitation. */
+export function hasUsedInvitation({ state, contact_id }) {
+  return state === 'refused' && (getConversation(contact_id) || {}).problem === 'invitation_used';
+}
+
+/** Returns whether `message` is unconfirmed before its expiry, as after a restore. */
+export function isStoppedEarly({ state, expires }) {
+  return state === 'unconfirmed' && Date.parse(expires) > Date.parse(getStatus().time);
 }
 
 export function isFailedState(messageState) {
@@ -32,7 +48,11 @@ export function isFailedState(messageState) {
 /** Returns a group's ended membership, or else the contact's problem, or else its state. */
 export function getCondition(contact) {
   const { problem, state, group } = contact;
-  return hasEndedMembership(contact) ? `group_${group.membership}` : problem || state;
+  if (hasEndedMembership(contact)) {
+    return `group_${group.membership}`;
+  }
+  const isDeserted = group && !group.owned && state === 'established' && group.member_ids.length === 0;
+  return isDeserted ? 'group_deserted' : problem || state;
 }
 
 /** Returns whether the contact is another person's announcement list. */

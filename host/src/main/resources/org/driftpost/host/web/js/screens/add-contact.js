@@ -17,6 +17,11 @@ import {
 import { createPage } from '../widgets/layout.js';
 import { showToast } from '../widgets/toast.js';
 
+/** A name that is in use often means that its contact has a new phone. */
+function explainTakenName(error) {
+  throw error.code === 'name_taken' ? new ApiError('name_taken_by_phone') : error;
+}
+
 export function createAddScreen() {
   const createEntry = (name, icon) =>
     createMenuItem(`${name}.title`, icon, () => openScreen(name), {
@@ -37,7 +42,7 @@ export function createInviteScreen() {
   const createInvitation = async () => {
     const { contact_id: contactId } = await changeNode('POST', '/v1/invitations', {
       name: getName(nameInput),
-    });
+    }).catch(explainTakenName);
     await openTopScreen('chat', contactId);
     openScreen('invitation', contactId);
   };
@@ -56,7 +61,7 @@ export function createAcceptScreen() {
     const contact = await changeNode('POST', '/v1/contacts', {
       name: getName(nameInput),
       uri: code.input.value,
-    });
+    }).catch(explainTakenName);
     await openTopScreen('chat', contact.contact_id);
     if (knownIds.includes(contact.contact_id)) {
       showToast(translate('accept.known', contact));
