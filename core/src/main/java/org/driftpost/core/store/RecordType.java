@@ -44,7 +44,13 @@ public enum RecordType {
   RECEIVED_MESSAGE(42),
   HELD_MESSAGE(43),
   LIST_STREAM(44),
-  CURSOR(45);
+  CURSOR(45),
+
+  CONTACT(48),
+  GROUP_STATE(49),
+  FACT(50),
+  PEER_LOG(51),
+  EARLY_NOTICE(52);
 
   final int code;
 

@@ -8,18 +8,18 @@ import org.jspecify.annotations.Nullable;
  * What the owner has decided about one contact's devices.
  *
  * @param deviceId 0 while it has none
- * @param dismissedHashes the facts that the owner has answered
+ * @param dismissedIds the facts that the owner has answered
  * @param origin the Bind from which the contact has its device, or null
  */
 public record Binding(
-    long deviceId, List<Long> formerDeviceIds, Set<Long> dismissedHashes, @Nullable Fact origin) {
+    long deviceId, List<Long> formerDeviceIds, Set<Long> dismissedIds, @Nullable Fact origin) {
   /** Returns what applies to a member's device that has no contact. */
   public static Binding of(Fact bind) {
     return new Binding(bind.getDeviceId(), List.of(), Set.of(), bind);
   }
 
-  boolean isDismissed(Fact fact) {
-    return dismissedHashes.contains(fact.getHash());
+  public boolean isDismissed(Fact fact) {
+    return dismissedIds.contains(fact.getId());
   }
 
   /** Returns whether {@code retire} is about an earlier user of the contact's device. */

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One statement about a subject, which is its issuer's ID for a person; see
  * docs/protocol/groups.md. Immutable: no caller changes the arrays. Two facts are equal if their
- * hashes are.
+ * IDs are.
  */
 public final class Fact {
   /** The ordinal is the wire code. */
@@ -86,7 +86,7 @@ public final class Fact {
     this.content = content;
     this.signature = signature;
     this.isLocal = isLocal;
-    hash = readHash(ByteBuffer.wrap(Sha256.hash(Pack.longToBigEndian(issuerId), content)));
+    hash = readHash(ByteBuffer.wrap(Sha256.hash(content)));
     ByteBuffer input = ByteBuffer.wrap(content);
     log = new LogId(issuerId, input.getLong());
     kind = Kind.values()[Math.min(Fields.getUnsignedByte(input), Kind.UNKNOWN.ordinal())];
@@ -237,9 +237,14 @@ public final class Fact {
     return log;
   }
 
-  /** Returns 48 bits that identify the fact among those of all issuers. */
+  /** Returns 48 bits that identify the fact in its log. */
   public long getHash() {
     return hash;
+  }
+
+  /** Returns a value that identifies the fact among those of all issuers. */
+  public long getId() {
+    return hash ^ log.issuerId();
   }
 
   public Kind getKind() {
@@ -290,12 +295,12 @@ public final class Fact {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof Fact fact && hash == fact.hash;
+    return other instanceof Fact fact && getId() == fact.getId();
   }
 
   @Override
   public int hashCode() {
-    return Long.hashCode(hash);
+    return Long.hashCode(getId());
   }
 
   @Override

@@ -3,7 +3,6 @@ package org.driftpost.core.channel.fact;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,18 +18,21 @@ import java.util.function.Predicate;
  * docs/protocol/groups.md. No result depends on the order in which facts have arrived.
  */
 public final class FactIndex {
-  private static final Comparator<LogId> LOG_ORDER =
-      Comparator.comparingLong(LogId::issuerId).thenComparingLong(LogId::id);
-
   private final Map<LogId, FactLog> logs = new HashMap<>();
   private final Map<Long, Set<LogId>> logIdsByDevice = new HashMap<>();
+  private final Map<Long, Set<LogId>> logIdsByIssuer = new HashMap<>();
+  private final Map<Long, Set<LogId>> returnedLogIdsByIssuer = new HashMap<>();
 
   /** Adds authentic facts of the log {@code id}. */
   public void merge(LogId id, List<Fact> facts) {
     logs.put(id, getLog(id).merge(facts));
+    logIdsByIssuer.computeIfAbsent(id.issuerId(), key -> new TreeSet<>()).add(id);
     for (Fact fact : facts) {
+      if (fact.getKind() == Fact.Kind.BIND && !fact.isLocal()) {
+        returnedLogIdsByIssuer.computeIfAbsent(id.issuerId(), key -> new TreeSet<>()).add(id);
+      }
       if (fact.getDeviceId() != 0) {
-        logIdsByDevice.computeIfAbsent(fact.getDeviceId(), key -> new TreeSet<>(LOG_ORDER)).add(id);
+        logIdsByDevice.computeIfAbsent(fact.getDeviceId(), key -> new TreeSet<>()).add(id);
       }
     }
   }
@@ -48,6 +50,15 @@ public final class FactIndex {
   /** Returns the logs of which any fact names the device. */
   public Set<LogId> listLogs(long deviceId) {
     return Collections.unmodifiableSet(logIdsByDevice.getOrDefault(deviceId, Set.of()));
+  }
+
+  public Set<LogId> listIssuedLogs(long issuerId) {
+    return Collections.unmodifiableSet(logIdsByIssuer.getOrDefault(issuerId, Set.of()));
+  }
+
+  /** Returns the issuer's logs that have a Bind which this disk has not issued. */
+  public Set<LogId> listReturnedLogs(long issuerId) {
+    return Collections.unmodifiableSet(returnedLogIdsByIssuer.getOrDefault(issuerId, Set.of()));
   }
 
   /** Returns the subjects, of all logs, of which any fact names the device. */
@@ -97,7 +108,7 @@ public final class FactIndex {
       if (bind.getDeviceId() == contact.deviceId() || !visited.add(bind)) {
         continue;
       }
-      Binding next = new Binding(bind.getDeviceId(), List.of(), contact.dismissedHashes(), bind);
+      Binding next = new Binding(bind.getDeviceId(), List.of(), contact.dismissedIds(), bind);
       if (!listHolds(next).isEmpty()) {
         collectSuccessors(next, next.deviceId(), retire -> true, successors);
       } else if (!contact.formerDeviceIds().contains(bind.getDeviceId())

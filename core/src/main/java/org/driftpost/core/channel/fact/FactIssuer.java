@@ -47,6 +47,11 @@ public final class FactIssuer {
     return new FactIssuer(log, Position.PROVISIONAL, null);
   }
 
+  /** Returns the size of the log with the facts that were issued so far. */
+  public int getFactCount() {
+    return log.getFacts().size() + issued.size();
+  }
+
   public List<Fact> getIssued() {
     return issued;
   }

@@ -121,6 +121,21 @@ public final class Member {
     return binds.isEmpty() ? null : binds.get(binds.size() - 1);
   }
 
+  /** Returns the first Bind of the device, or null. */
+  public @Nullable Fact findFirstBind(long deviceId) {
+    for (Fact fact : facts) {
+      if (fact.getKind() == Kind.BIND && fact.getDeviceId() == deviceId) {
+        return fact;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether no issuer has sent any of its facts. */
+  public boolean isProvisional() {
+    return facts.get(facts.size() - 1).isProvisional();
+  }
+
   public boolean isActiveOn(long deviceId) {
     return status == Status.ACTIVE && heads.get(0).getDeviceId() == deviceId;
   }

@@ -1,0 +1,208 @@
+package org.driftpost.core.channel.contact;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Invitations;
+import org.driftpost.core.channel.device.PendingInvitation;
+import org.driftpost.core.channel.device.PendingInvitation.State;
+import org.driftpost.core.channel.fact.Fact;
+import org.driftpost.core.channel.state.Changes;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes the device of a contact. Only the owner's commands and invitations lead here, and no fact
+ * does. The caller has reserved space, and saves unless a method says otherwise.
+ */
+record ContactBinder(
+    ChannelStore store, Changes changes, Invitations invitations, DeviceRules rules) {
+  /** Bounds the record. A device beyond it is no longer known as replaced. */
+  private static final int MAX_FORMER_DEVICES = 32;
+
+  List<PendingInvitation> listInvitations(ContactRecord contact) {
+    List<PendingInvitation> pending = new ArrayList<>(0);
+    for (long id : contact.namesByInvitationId.keySet()) {
+      PendingInvitation invitation = invitations.find(id);
+      if (invitation != null) {
+        pending.add(invitation);
+      }
+    }
+    return pending;
+  }
+
+  @Nullable PendingInvitation findInvitation(ContactRecord contact, State state) {
+    for (PendingInvitation invitation : listInvitations(contact)) {
+      if (invitation.getState() == state) {
+        return invitation;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the invitation that someone else has used, if it is the contact's only connection. */
+  @Nullable PendingInvitation findRejectedInvitation(ContactRecord contact) {
+    PendingInvitation invitation = findInvitation(contact, State.REJECTED);
+    Device device = invitation == null ? null : invitation.findDevice();
+    return device == null || device.hasKeys() || device.hasAcceptedInvitation() ? null : invitation;
+  }
+
+  /**
+   * Returns a used invitation from a backup, or null. The lost disk may have replaced or blocked
+   * its device, so the owner decides.
+   */
+  @Nullable PendingInvitation findUnconfirmedInvitation(ContactRecord contact) {
+    PendingInvitation invitation = findInvitation(contact, State.SUCCEEDED);
+    return invitation != null && invitation.isFromBackup() && contact.deviceId == 0
+        ? invitation
+        : null;
+  }
+
+  /** Follows the contact's invitations that have ended, and saves. */
+  void reconcileInvitations(ContactRecord contact) {
+    for (PendingInvitation invitation : listInvitations(contact)) {
+      if (invitation.getState() == State.SUCCEEDED) {
+        if (!invitation.equals(findUnconfirmedInvitation(contact))) {
+          finishInvitation(contact, invitation);
+          return;
+        }
+      } else if (invitation.getState() == State.TIMED_OUT
+          || (invitation.getState() == State.REJECTED && findRejectedInvitation(contact) == null)) {
+        contact.namesByInvitationId.remove(invitation.getId());
+        invitations.remove(invitation);
+        rules.contacts().save(contact);
+      }
+    }
+  }
+
+  /** Binds the device that has used or answered the invitation, and saves. */
+  void finishInvitation(ContactRecord contact, PendingInvitation invitation) {
+    Device device = invitation.findDevice();
+    String name = contact.namesByInvitationId.remove(invitation.getId());
+    invitations.remove(invitation);
+    contact.idempotencyKey = "";
+    if (device == null) {
+      rules.contacts().save(contact);
+      return;
+    }
+    store.reserveSpace(0);
+    // The older contact stays, unless this one has had an earlier device.
+    ContactRecord holder = rules.findUsableContact(device.getId());
+    ContactRecord primary =
+        holder != null && contact.deviceId == 0 && contact.formerDeviceIds.isEmpty()
+            ? holder
+            : contact;
+    String nextName = name == null || name.isEmpty() ? contact.name : name;
+    if (!primary.equals(contact)) {
+      merge(contact, primary);
+    }
+    bind(primary, device.getId(), null);
+    ContactRecord namesake = rules.contacts().findByName(nextName);
+    if (namesake == null || namesake.equals(primary) || primary.aliasIds.contains(namesake.id)) {
+      renameKeepingName(primary, nextName);
+    }
+    rules.contacts().save(primary);
+  }
+
+  /**
+   * Gives the contact a device, and merges into it the other contacts of that device that are not
+   * held. What the owner knew of the contact's other devices is thereby answered.
+   *
+   * @param origin null if the owner has the key from the device itself
+   */
+  void bind(ContactRecord contact, long deviceId, @Nullable Fact origin) {
+    if (contact.deviceId != deviceId) {
+      contact.dismiss(rules.listHolds(contact));
+      contact.dismiss(rules.listSuccessors(contact));
+      retireDevice(contact);
+      contact.deviceId = deviceId;
+      contact.formerDeviceIds.remove((Long) deviceId);
+      // Others' reports also hold a device that an invitation has connected: a thief can use one.
+      List<Fact> retirements = rules.facts().listRetirements(deviceId);
+      retirements.removeIf(retire -> retire.getLog().issuerId() != rules.ownId());
+      contact.dismiss(retirements);
+    }
+    for (ContactRecord other : new ArrayList<>(rules.contacts().listByDevice(deviceId))) {
+      if (other.equals(contact)) {
+        continue;
+      }
+      if (other.isBlocked() && origin == null) {
+        other.unblockSerial = rules.contacts().getBlockSerial() + 1;
+        rules.contacts().save(other);
+      } else if (other.isPending() || (other.isAccepted() && !rules.isHeld(other))) {
+        merge(other, contact);
+      }
+    }
+    contact.status = ContactRecord.Status.ACCEPTED;
+    if (origin != null || contact.origin == null || !contact.origin.hasEarlierUser()) {
+      contact.origin = origin;
+    }
+    ContactRecord issuer = origin == null ? null : rules.findContact(origin.getLog().issuerId());
+    contact.introducerId = issuer == null ? 0 : issuer.id;
+  }
+
+  /** Records the contact's device as replaced, and withdraws its invitations. */
+  void retireDevice(ContactRecord contact) {
+    removeInvitations(contact);
+    if (contact.deviceId != 0) {
+      addFormerDevice(contact, contact.deviceId);
+    }
+    contact.deviceId = 0;
+    contact.introducerId = 0;
+  }
+
+  /** Opens an invitation for a contact that has no device, saves, and returns its URI. */
+  String invite(ContactRecord contact) {
+    PendingInvitation invitation = invitations.create(contact.id);
+    contact.namesByInvitationId.put(invitation.getId(), "");
+    rules.contacts().save(contact);
+    return Objects.requireNonNull(invitations.findUri(invitation));
+  }
+
+  void removeInvitations(ContactRecord contact) {
+    for (PendingInvitation invitation : listInvitations(contact)) {
+      Device device = invitation.findDevice();
+      changes.markDevice(device == null ? 0 : device.getId());
+      invitations.remove(invitation);
+    }
+    contact.namesByInvitationId.clear();
+    contact.idempotencyKey = "";
+  }
+
+  /** The names that programs may still use go on finding the contact. */
+  void renameKeepingName(ContactRecord contact, String name) {
+    if (contact.isListed() && !contact.name.equals(name)) {
+      contact.formerNames.add(contact.name);
+    }
+    contact.name = name;
+  }
+
+  private static void addFormerDevice(ContactRecord contact, long deviceId) {
+    contact.formerDeviceIds.remove((Long) deviceId);
+    contact.formerDeviceIds.add(0, deviceId);
+    if (contact.formerDeviceIds.size() > MAX_FORMER_DEVICES) {
+      contact.formerDeviceIds.remove(MAX_FORMER_DEVICES);
+    }
+  }
+
+  /** No message moves: the ID of {@code duplicate} becomes an alias. */
+  private void merge(ContactRecord duplicate, ContactRecord primary) {
+    // An accepted invitation goes on, because its inviter may have switched to it.
+    primary.namesByInvitationId.putAll(duplicate.namesByInvitationId);
+    primary.aliasIds.add(duplicate.id);
+    primary.aliasIds.addAll(duplicate.aliasIds);
+    primary.subjects.addAll(duplicate.subjects);
+    primary.dismissedFactIds.addAll(duplicate.dismissedFactIds);
+    primary.formerNames.addAll(duplicate.formerNames);
+    if (duplicate.isListed()) {
+      primary.formerNames.add(duplicate.name);
+    }
+    for (long formerId : duplicate.formerDeviceIds) {
+      if (!primary.listDeviceIds().contains(formerId)) {
+        addFormerDevice(primary, formerId);
+      }
+    }
+    rules.contacts().delete(duplicate);
+  }
+}

@@ -1,0 +1,421 @@
+package org.driftpost.core.channel.contact;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.driftpost.core.channel.contact.ContactRecord.Status;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Devices;
+import org.driftpost.core.channel.device.Invitations;
+import org.driftpost.core.channel.device.PendingInvitation;
+import org.driftpost.core.channel.fact.Fact;
+import org.driftpost.core.channel.fact.FactIssuer;
+import org.driftpost.core.channel.fact.Member;
+import org.driftpost.core.channel.protocol.Connections;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.wire.Invitation;
+import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.platform.RandomSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner's changes to contacts and groups, as {@code Messenger} describes them. Every method only
+ * stages, and a refusal precedes every change.
+ */
+public final class ContactCommands {
+  private static final int MAX_IDEMPOTENCY_KEY_BYTES = 255;
+
+  private final ChannelStore store;
+  private final RandomSource random;
+  private final Connections connections;
+  private final FactStore facts;
+  private final GroupCommands groups;
+  private final MemberContacts memberContacts;
+  private final StoredDirectory directory;
+  private final GroupSigner signer;
+  private final DeviceRules rules;
+  private final ContactStore contacts;
+  private final ContactBinder binder;
+  private final Devices devices;
+  private final Invitations invitations;
+
+  ContactCommands(Connections connections, GroupCommands groups, StoredDirectory directory) {
+    this.connections = connections;
+    this.groups = groups;
+    this.directory = directory;
+    memberContacts = groups.reconciler().memberContacts();
+    facts = groups.reconciler().facts();
+    store = memberContacts.store();
+    random = memberContacts.random();
+    signer = memberContacts.signer();
+    binder = memberContacts.binder();
+    rules = signer.rules();
+    contacts = rules.contacts();
+    devices = signer.devices();
+    invitations = binder.invitations();
+  }
+
+  /** A repeated {@code idempotencyKey} returns the same URI while that invitation is open. */
+  public String createInvitation(String name, @Nullable String idempotencyKey) {
+    ContactRecord earlier = idempotencyKey == null ? null : contacts.findByIdempotencyKey(idempotencyKey);
+    PendingInvitation open =
+        earlier == null ? null : binder.findInvitation(earlier, PendingInvitation.State.OPEN);
+    String uri = open == null ? null : invitations.findUri(open);
+    if (uri != null) {
+      return uri;
+    }
+    if (idempotencyKey != null
+        && idempotencyKey.getBytes(UTF_8).length > MAX_IDEMPOTENCY_KEY_BYTES) {
+      throw new RefusedException(
+          "the idempotency key has more than " + MAX_IDEMPOTENCY_KEY_BYTES + " bytes");
+    }
+    invitations.requireHandshake();
+    ContactRecord contact = groups.createContact(name);
+    contact.idempotencyKey = idempotencyKey == null ? "" : idempotencyKey;
+    return binder.invite(contact);
+  }
+
+  /** Returns the ID of the new contact, or of the one that has the inviter's device. */
+  public long acceptInvitation(String typedName, Invitation invitation) {
+    invitations.check(invitation);
+    long deviceId = Device.computeId(invitation.staticKey());
+    ContactRecord known = findInviter(typedName, deviceId);
+    Device device = devices.find(deviceId);
+    ContactRecord holder = known != null ? known : rules.findContact(deviceId);
+    if (holder != null && invitations.wasAccepted(invitation)) {
+      throw new RefusedException(
+          "invitation_used", "the invitation was already accepted as '" + holder.name + "'");
+    }
+    if (holder != null && device != null && device.hasAcceptedInvitation() && !device.hasKeys()) {
+      throw new RefusedException(
+          "contact_connecting",
+          "another invitation of this device was accepted as '"
+              + holder.name
+              + "', which is still connecting; remove that contact to use this one instead");
+    }
+    String name = contacts.checkName(typedName, known);
+    ContactRecord contact = known != null ? known : groups.createContact(name);
+    // Anyone can forge an invitation, so the name must lead to no other channel before the answer.
+    boolean takesEffectAtOnce = known == null || device == null || !device.hasKeys();
+    if (takesEffectAtOnce && (known == null || known.deviceId == deviceId)) {
+      binder.removeInvitations(contact);
+      binder.renameKeepingName(contact, name);
+      contact.status = Status.ACCEPTED;
+      contact.deviceId = deviceId;
+      contact.introducerId = 0;
+    }
+    contact.namesByInvitationId.put(
+        invitations.accept(contact.id, invitation).getId(), name.equals(contact.name) ? "" : name);
+    contacts.releaseFormerName(name, contact);
+    contacts.save(contact);
+    return contact.id;
+  }
+
+  /** A held contact's device may be another person's by now, unless the owner names that contact. */
+  private @Nullable ContactRecord findInviter(String name, long deviceId) {
+    ContactRecord named = contacts.find(name);
+    Fact offer = named == null ? null : rules.findOffer(named);
+    if (named != null
+        && (named.deviceId == deviceId || (offer != null && offer.getDeviceId() == deviceId))) {
+      return named;
+    }
+    ContactRecord usable = rules.findUsableContact(deviceId);
+    return usable != null
+        ? usable
+        : contacts.listByDevice(deviceId).stream()
+            .filter(ContactRecord::isPending)
+            .findFirst()
+            .orElse(null);
+  }
+
+  public void importChannel(
+      String name, byte[] secret, boolean isInitiator, int peerZone, long agreedSeconds) {
+    store.requireSpace(0);
+    ContactRecord contact = groups.createContact(name);
+    binder.bind(
+        contact, devices.importDevice(secret, isInitiator, peerZone, agreedSeconds).getId(), null);
+    contacts.save(contact);
+  }
+
+  public void renameContact(long contactId, String newName) {
+    ContactRecord contact = contacts.get(contactId);
+    groups.checkRename(contact, newName);
+    store.requireSpace(0);
+    contact.name = contacts.checkName(newName, contact);
+    contact.formerNames.clear();
+    contacts.save(contact);
+  }
+
+  public void removeContact(String name) {
+    ContactRecord contact = contacts.get(name);
+    if (!groups.tryRemove(contact)) {
+      remove(contact);
+    }
+  }
+
+  private void remove(ContactRecord contact) {
+    store.reserveSpaceForDeletion();
+    // The holder of a used invitation has never had a channel to the inviter's device.
+    if (binder.findRejectedInvitation(contact) != null) {
+      contact.deviceId = 0;
+    }
+    PendingInvitation unconfirmed = binder.findUnconfirmedInvitation(contact);
+    Device user = unconfirmed == null ? null : unconfirmed.findDevice();
+    if (user != null && rules.findContact(user.getId()) == null) {
+      contact.deviceId = user.getId();
+    }
+    binder.removeInvitations(contact);
+    contact.status = Status.REMOVED;
+    contact.formerNames.clear();
+    if (!contact.listDeviceIds().isEmpty()) {
+      contact.blockSerial = contacts.getBlockSerial() + 1;
+      contact.unblockSerial = ContactRecord.STILL_BLOCKED;
+      contact.blockIncarnation = signer.identity().getIncarnation();
+    }
+    contacts.save(contact);
+    groups.removeFromOwnGroups(contact);
+  }
+
+  public void unblockContact(long contactId) {
+    ContactRecord contact = contacts.getIncludingRemoved(contactId);
+    if (!rules.isBlockInForce(contact)) {
+      throw Refusals.create("nothing_pending", contact, "is not blocked");
+    }
+    invitations.requireHandshake();
+    contact.name = contacts.selectUnusedName(contact.name.isEmpty() ? "contact" : contact.name);
+    contact.status = Status.ACCEPTED;
+    contact.unblockSerial = contacts.getBlockSerial() + 1;
+    Device device = devices.find(contact.deviceId);
+    if (device == null || device.isImported() || device.getHomeZone() == Zones.NONE) {
+      contact.deviceId = 0;
+      binder.invite(contact);
+    } else {
+      // Its zone updates belong to the channel that this node has erased.
+      devices.requestSearch(device);
+      contacts.save(contact);
+    }
+  }
+
+  public String replaceContact(String name) {
+    ContactRecord contact = contacts.get(name);
+    if (groups.isGroup(contact)) {
+      throw new RefusedException(
+          "contact_blocked", "'" + contact.name + "' is a group, and has no device");
+    }
+    invitations.requireHandshake();
+    // The owner knows better than whoever has named another device so far.
+    contact.dismiss(rules.listSuccessors(contact));
+    binder.retireDevice(contact);
+    contact.status = Status.ACCEPTED;
+    return binder.invite(contact);
+  }
+
+  public void reportReplacement(long replacedId, long recipientId) {
+    ContactRecord replaced = contacts.get(replacedId);
+    ContactRecord recipient = contacts.get(recipientId);
+    if (replaced.formerDeviceIds.isEmpty() || replaced.equals(recipient)) {
+      throw Refusals.create(
+          "nothing_pending",
+          replaced,
+          "has no replaced device to report to '" + recipient.name + "'");
+    }
+    FactIssuer issuer = createIssuer(recipient);
+    long subject = replaced.getSubject();
+    Member member = issuer.findMember(subject);
+    if (member != null && member.isActiveOn(replaced.deviceId)) {
+      // A Retire alone would supersede the introduction of the new device.
+      signer.bind(issuer, null, subject, replaced);
+    } else {
+      GroupSigner.listFormerDevices(replaced)
+          .forEach(deviceId -> signer.retire(issuer, subject, replaced, deviceId));
+    }
+    facts.add(issuer.getIssued());
+  }
+
+  /** The two run their own handshake, so the introducer cannot read the new channel. */
+  public void introduceContacts(String firstName, String secondName) {
+    ContactRecord first = contacts.get(firstName);
+    ContactRecord second = contacts.get(secondName);
+    if (first.equals(second)) {
+      throw new RefusedException("contact '" + first.name + "' cannot be introduced to itself");
+    }
+    for (ContactRecord contact : List.of(second, first)) {
+      if (!signer.canName(contact)) {
+        throw Refusals.create(
+            "contact_blocked", contact, "cannot be introduced: its static key is not known");
+      }
+    }
+    FactIssuer toFirst = createIssuer(first);
+    FactIssuer toSecond = createIssuer(second);
+    signer.bind(toFirst, null, second.getSubject(), second);
+    signer.bind(toSecond, null, first.getSubject(), first);
+    facts.add(toFirst.getIssued());
+    facts.add(toSecond.getIssued());
+  }
+
+  private FactIssuer createIssuer(ContactRecord recipient) {
+    directory.checkPrivate(recipient);
+    if (directory.getRoute(recipient.id) == Directory.Route.HELD) {
+      throw Refusals.createNotWritable(recipient, "its replacement awaits a decision");
+    }
+    store.requireSpace(2 * (1 + GroupSigner.MAX_NAMED_FORMER_DEVICES) * FactStore.RECORD_BYTES);
+    FactIssuer issuer =
+        signer.createIssuer(recipient.deviceId != 0 ? recipient.deviceId : recipient.id);
+    if (issuer.getFactCount() >= FactReceiver.MAX_CONTACT_FACTS) {
+      throw Refusals.createNotWritable(recipient, "it takes no further introduction or report");
+    }
+    return issuer;
+  }
+
+  public void confirmContact(long contactId) {
+    ContactRecord contact = contacts.get(contactId);
+    if (groups.tryAccept(contact)) {
+      return;
+    }
+    invitations.requireHandshake();
+    PendingInvitation unconfirmed = binder.findUnconfirmedInvitation(contact);
+    Fact bind = findAcceptableBind(contact);
+    Device device = devices.find(contact.deviceId);
+    if (unconfirmed != null) {
+      binder.finishInvitation(contact, unconfirmed);
+    } else if (bind != null) {
+      acceptBind(contact, bind);
+    } else if (rules.isHeld(contact)) {
+      throw new RefusedException(
+          "nothing_pending",
+          "the device of '"
+              + contact.name
+              + "' is reported as replaced, and no new one is offered for this contact");
+    } else if (device != null && device.getProblem() != null) {
+      connections.confirm(device);
+    } else {
+      throw Refusals.createNothingPending(contact);
+    }
+  }
+
+  private @Nullable Fact findAcceptableBind(ContactRecord contact) {
+    Fact bind =
+        contact.isPending()
+            ? contact.origin
+            : binder.findRejectedInvitation(contact) != null
+                ? memberContacts.findIntroduction(contact)
+                : rules.findOffer(contact);
+    return bind != null && MemberContacts.isConnectable(bind) ? bind : null;
+  }
+
+  private void acceptBind(ContactRecord contact, Fact bind) {
+    Device device = memberContacts.addAcceptedDevice(bind);
+    if (!contact.isListed()) {
+      contact.name = contacts.selectUnusedName(contact.name);
+    }
+    binder.removeInvitations(contact);
+    binder.bind(contact, device.getId(), bind);
+    contacts.save(contact);
+    groups.trustDevice(device.getId());
+  }
+
+  public void declineContact(long contactId) {
+    ContactRecord contact = contacts.get(contactId);
+    if (groups.tryDecline(contact)) {
+      return;
+    }
+    store.requireSpace(0);
+    PendingInvitation unconfirmed = binder.findUnconfirmedInvitation(contact);
+    Device device = devices.find(contact.deviceId);
+    if (unconfirmed != null) {
+      declineInvitationUse(contact, unconfirmed);
+    } else if (contact.isPending()
+        || (binder.findRejectedInvitation(contact) != null && findAcceptableBind(contact) != null)) {
+      contact.dismiss(memberContacts.listBinds(contact.deviceId));
+      contacts.save(contact);
+    } else if (rules.isHeld(contact)) {
+      declineReplacement(contact);
+    } else if (device != null
+        && device.getProblem() != null
+        && device.getProblem() != Device.Problem.SUPERSEDED) {
+      connections.decline(device);
+    } else {
+      throw Refusals.createNothingPending(contact);
+    }
+  }
+
+  /** A device that is another contact's, or is blocked, leaves this one to its next device. */
+  private void declineInvitationUse(ContactRecord contact, PendingInvitation invitation) {
+    Device user = invitation.findDevice();
+    if (user != null && rules.findContact(user.getId()) == null) {
+      remove(contact);
+    } else {
+      invitations.requireHandshake();
+      binder.removeInvitations(contact);
+      binder.invite(contact);
+    }
+  }
+
+  private void declineReplacement(ContactRecord contact) {
+    ContactRecord nextUser = rules.findUsableContact(contact.deviceId);
+    if (nextUser != null) {
+      invitations.requireHandshake();
+    }
+    List<Fact> answered = new ArrayList<>(rules.listHolds(contact));
+    answered.addAll(rules.listSuccessors(contact));
+    contact.dismiss(answered);
+    // A dismissed Retire can uncover an offer that a later one had hidden.
+    contact.dismiss(rules.listSuccessors(contact));
+    if (nextUser == null) {
+      contacts.save(contact);
+    } else {
+      // Its device is another contact's by now, so it awaits its next one.
+      binder.removeInvitations(contact);
+      contact.deviceId = 0;
+      binder.invite(contact);
+    }
+  }
+
+  public long createGroup(String name, List<String> memberNames, boolean isList) {
+    return groups.create(name, memberNames, isList);
+  }
+
+  public void setGroupMembers(long groupId, List<String> memberNames) {
+    groups.setMembers(contacts.get(groupId), memberNames);
+  }
+
+  public void leaveGroup(long groupId) {
+    groups.leave(contacts.get(groupId));
+  }
+
+  /** Returns the ID of the list. */
+  public long importOwnedList(String name, byte[] secret, List<String> memberNames) {
+    return groups.importList(name, null, memberNames, secret);
+  }
+
+  /** Returns the ID of the list. */
+  public long importJoinedList(String name, String ownerName, byte[] secret) {
+    return groups.importList(name, contacts.get(ownerName), List.of(), secret);
+  }
+
+  /** Erases the name of a removed contact, whose block or group outlives its history. */
+  public void eraseName(long contactId) {
+    ContactRecord contact = contacts.getIncludingRemoved(contactId);
+    if (contact.status == Status.REMOVED && store.reserveSpaceForDeletion()) {
+      contact.name = "";
+      contacts.save(contact);
+    }
+  }
+
+  /** Deletes each removed contact that labels no message, blocks no device and is no group. */
+  public void forgetUnused(LongPredicate hasMessages) {
+    for (ContactRecord contact : contacts.listRemoved()) {
+      if (hasMessages.test(contact.id)) {
+        continue;
+      }
+      if (contact.blockSerial == 0 && !groups.isGroup(contact)) {
+        contacts.delete(contact);
+      } else if (binder.changes().getRevision(contact.id) != 0) {
+        binder.changes().markConversationRemoved(contact.id);
+      }
+    }
+  }
+}

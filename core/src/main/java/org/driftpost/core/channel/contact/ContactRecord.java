@@ -1,0 +1,161 @@
+package org.driftpost.core.channel.contact;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.driftpost.core.channel.fact.Binding;
+import org.driftpost.core.channel.fact.Fact;
+import org.driftpost.core.channel.wire.Fields;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner's label for a person or a group, and the owner's decisions about it. {@link
+ * ContactStore#save} follows each change.
+ */
+final class ContactRecord {
+  /** The ordinal is stored. */
+  enum Status {
+    /** Only facts name it, and it has no question for the owner. Its name is not reserved. */
+    UNLISTED,
+    /** Only facts name it, and the owner can accept it. */
+    INTRODUCED,
+    ACCEPTED,
+    /** It labels a history, and may block a device. */
+    REMOVED
+  }
+
+  /** The {@link #unblockSerial} while the block lasts. */
+  static final int STILL_BLOCKED = Integer.MAX_VALUE;
+
+  private static final int VERSION = 1;
+
+  /** Random and nonzero. Messages and drafts refer to it. */
+  final long id;
+
+  Status status;
+  String name;
+
+  /** The names from before a reconnection or a merge, which commands still accept. */
+  final List<String> formerNames = new ArrayList<>(0);
+
+  /** The IDs of the contacts that were merged into this one. */
+  final List<Long> aliasIds = new ArrayList<>(0);
+
+  /** What this node's facts call the person. New facts use the first. */
+  final List<Long> subjects = new ArrayList<>(1);
+
+  /** 0 while it has none. */
+  long deviceId;
+
+  /** The devices that the owner has replaced, the latest first. */
+  final List<Long> formerDeviceIds = new ArrayList<>(0);
+
+  /** The Bind from which it has its device; null after an invitation. */
+  @Nullable Fact origin;
+
+  /** The contact that vouched for its device or offered the group, or 0. */
+  long introducerId;
+
+  final Set<Long> dismissedFactIds = new LinkedHashSet<>(0);
+
+  /** Its pending invitations by ID, each with the name that the contact takes if it succeeds. */
+  final Map<Long, String> namesByInvitationId = new LinkedHashMap<>(0);
+
+  /** Of the request that created its invitation; empty for none. */
+  String idempotencyKey = "";
+
+  /** The node's count of blocks and unblocks after the latest of each; 0 if it was never blocked. */
+  int blockSerial;
+
+  int unblockSerial;
+
+  /** This node's incarnation at the latest block. */
+  long blockIncarnation;
+
+  ContactRecord(long id, Status status, String name) {
+    this.id = id;
+    this.status = status;
+    this.name = name;
+    subjects.add(id);
+  }
+
+  boolean isAccepted() {
+    return status == Status.ACCEPTED;
+  }
+
+  boolean isPending() {
+    return status == Status.UNLISTED || status == Status.INTRODUCED;
+  }
+
+  boolean isListed() {
+    return status == Status.INTRODUCED || status == Status.ACCEPTED;
+  }
+
+  boolean isBlocked() {
+    return unblockSerial == STILL_BLOCKED;
+  }
+
+  long getSubject() {
+    return subjects.get(0);
+  }
+
+  Binding getBinding() {
+    return new Binding(deviceId, formerDeviceIds, dismissedFactIds, origin);
+  }
+
+  void dismiss(Collection<Fact> facts) {
+    facts.forEach(fact -> dismissedFactIds.add(fact.getId()));
+  }
+
+  /** Returns its present and former devices. */
+  List<Long> listDeviceIds() {
+    List<Long> deviceIds = new ArrayList<>(formerDeviceIds);
+    if (deviceId != 0) {
+      deviceIds.add(0, deviceId);
+    }
+    return deviceIds;
+  }
+
+  void encode(ByteBuffer output) {
+    output.put((byte) VERSION).putLong(id).put((byte) status.ordinal());
+    Fields.putString(output, name);
+    output.putLong(deviceId).putLong(introducerId);
+    Fields.putVarints(output, blockSerial, unblockSerial, blockIncarnation, formerNames.size());
+    formerNames.forEach(formerName -> Fields.putString(output, formerName));
+    List.of(aliasIds, subjects, formerDeviceIds, dismissedFactIds, namesByInvitationId.keySet())
+        .forEach(ids -> Ids.encode(output, ids));
+    namesByInvitationId.values().forEach(nextName -> Fields.putString(output, nextName));
+    Fields.putString(output, idempotencyKey);
+    if (origin != null) {
+      origin.encodeStored(output);
+    }
+  }
+
+  static ContactRecord decode(ByteBuffer input) {
+    Fields.getVersion(input, VERSION);
+    ContactRecord contact =
+        new ContactRecord(input.getLong(), Status.values()[input.get()], Fields.getString(input));
+    contact.deviceId = input.getLong();
+    contact.introducerId = input.getLong();
+    contact.blockSerial = Fields.getVarint(input);
+    contact.unblockSerial = Fields.getVarint(input);
+    contact.blockIncarnation = Fields.getLongVarint(input);
+    for (int count = Fields.getVarint(input); count > 0; count--) {
+      contact.formerNames.add(Fields.getString(input));
+    }
+    contact.subjects.clear();
+    List.of(contact.aliasIds, contact.subjects, contact.formerDeviceIds, contact.dismissedFactIds)
+        .forEach(ids -> ids.addAll(Ids.decode(input)));
+    for (long invitationId : Ids.decode(input)) {
+      contact.namesByInvitationId.put(invitationId, Fields.getString(input));
+    }
+    contact.idempotencyKey = Fields.getString(input);
+    contact.origin = input.hasRemaining() ? Fact.decodeStored(input) : null;
+    return contact;
+  }
+}

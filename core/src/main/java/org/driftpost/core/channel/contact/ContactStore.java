@@ -1,0 +1,280 @@
+package org.driftpost.core.channel.contact;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.driftpost.core.channel.api.ContactNames;
+import org.driftpost.core.channel.state.Changes;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.store.RecordType;
+import org.jspecify.annotations.Nullable;
+
+/** The contact records, and their indexes. Every change only stages, and marks what it affects. */
+final class ContactStore {
+  /** Leaves space for a numeric suffix within both limits of a name. */
+  private static final int MAX_SUFFIXED_NAME_BYTES = ContactNames.MAX_CHARACTERS - 8;
+
+  /** The kinds of value by which a contact is found. */
+  private enum Field {
+    ID,
+    SUBJECT,
+    DEVICE,
+    FORMER_DEVICE,
+    NAME,
+    FORMER_NAME,
+    INVITED_NAME,
+    IDEMPOTENCY_KEY
+  }
+
+  private record Key(Field field, Object value) {}
+
+  /** A contact's record, and the keys that it had when it was saved. */
+  private record Entry(int recordId, List<Key> keys) {}
+
+  private final ChannelStore store;
+  private final Changes changes;
+  private final LongConsumer deviceMarker;
+  private final Map<ContactRecord, Entry> entries = new LinkedHashMap<>();
+  private final Map<Key, List<ContactRecord>> byKey = new HashMap<>();
+  private final Set<ContactRecord> removed = new LinkedHashSet<>(0);
+  private int blockSerial;
+
+  /** {@code deviceMarker} marks whatever depends on the contacts of a device. */
+  ContactStore(ChannelStore store, Changes changes, LongConsumer deviceMarker) {
+    this.store = store;
+    this.changes = changes;
+    this.deviceMarker = deviceMarker;
+    store.forEach(
+        RecordType.CONTACT,
+        (input, recordId) -> {
+          ContactRecord contact = ContactRecord.decode(input);
+          if (contact.isListed() && findByName(contact.name) != null) {
+            // Damage has undone the change that freed the name.
+            contact.name = selectUnusedName(contact.name);
+          }
+          index(contact, recordId);
+        });
+  }
+
+  Collection<ContactRecord> getAll() {
+    return Collections.unmodifiableSet(entries.keySet());
+  }
+
+  List<ContactRecord> listRemoved() {
+    return new ArrayList<>(removed);
+  }
+
+  /** Also finds a removed contact, and the one that {@code id} was merged into. */
+  @Nullable ContactRecord find(long id) {
+    return findFirst(Field.ID, id);
+  }
+
+  @Nullable ContactRecord findBySubject(long subject) {
+    return findFirst(Field.SUBJECT, subject);
+  }
+
+  @Nullable ContactRecord findByIdempotencyKey(String key) {
+    return findFirst(Field.IDEMPOTENCY_KEY, key);
+  }
+
+  /** Finds a listed contact by its present name. */
+  @Nullable ContactRecord findByName(String name) {
+    return findFirst(Field.NAME, ContactNames.getKey(name));
+  }
+
+  /** Finds a listed contact by its present or a former name. */
+  @Nullable ContactRecord find(String name) {
+    ContactRecord contact = findByName(name);
+    return contact != null ? contact : findFirst(Field.FORMER_NAME, ContactNames.getKey(name));
+  }
+
+  /** Returns the contacts of any status that are bound to the device, by ID. */
+  List<ContactRecord> listByDevice(long deviceId) {
+    return list(Field.DEVICE, deviceId);
+  }
+
+  List<ContactRecord> listByFormerDevice(long deviceId) {
+    return list(Field.FORMER_DEVICE, deviceId);
+  }
+
+  /** Returns the contacts that have or had the device. */
+  List<ContactRecord> listUsers(long deviceId) {
+    List<ContactRecord> users = new ArrayList<>(listByDevice(deviceId));
+    users.addAll(listByFormerDevice(deviceId));
+    return users;
+  }
+
+  ContactRecord get(String name) {
+    ContactRecord contact = find(name);
+    if (contact == null) {
+      throw new RefusedException("unknown_contact", "there is no contact named '" + name + "'");
+    }
+    return contact;
+  }
+
+  ContactRecord get(long id) {
+    ContactRecord contact = getIncludingRemoved(id);
+    if (contact.status == ContactRecord.Status.REMOVED) {
+      throw Refusals.create("unknown_contact", contact, "was removed");
+    }
+    return contact;
+  }
+
+  ContactRecord getIncludingRemoved(long id) {
+    ContactRecord contact = find(id);
+    if (contact == null) {
+      throw new RefusedException(
+          "unknown_contact", "there is no contact with the ID " + Long.toHexString(id));
+    }
+    return contact;
+  }
+
+  /** Returns how many blocks and unblocks the owner has made. */
+  int getBlockSerial() {
+    return blockSerial;
+  }
+
+  /** Returns the stored form of a name, or refuses an invalid one, or that of another contact. */
+  String checkName(String typedName, @Nullable ContactRecord owner) {
+    String name = ContactNames.normalize(typedName);
+    if (!ContactNames.isValid(name)) {
+      throw new RefusedException(
+          "name_invalid",
+          "a contact name must have 1 to "
+              + ContactNames.MAX_CHARACTERS
+              + " characters and no control characters");
+    }
+    ContactRecord holder = findByName(name);
+    if (holder != null && !holder.equals(owner)) {
+      throw new RefusedException(
+          "name_taken",
+          "a contact named '"
+              + holder.name
+              + "' exists; use another name, or rename or remove that contact first. If this is"
+              + " their new phone, replace the contact's phone instead");
+    }
+    return name;
+  }
+
+  /** Returns {@code name}, with a numeric suffix if it finds a contact, or is about to. */
+  String selectUnusedName(String name) {
+    String candidate = name;
+    for (int number = 2; isNameInUse(candidate); number++) {
+      candidate = name + "-" + number;
+      if (!ContactNames.isValid(candidate)) {
+        candidate = ContactNames.truncate(name, MAX_SUFFIXED_NAME_BYTES) + "-" + number;
+      }
+    }
+    return candidate;
+  }
+
+  private boolean isNameInUse(String name) {
+    return find(name) != null || findFirst(Field.INVITED_NAME, ContactNames.getKey(name)) != null;
+  }
+
+  /** A name that passes to {@code contact} must not find its former holder again later. */
+  void releaseFormerName(String name, ContactRecord contact) {
+    String key = ContactNames.getKey(name);
+    for (ContactRecord holder : new ArrayList<>(list(Field.FORMER_NAME, key))) {
+      holder.formerNames.removeIf(former -> key.equals(ContactNames.getKey(former)));
+      if (!holder.equals(contact)) {
+        save(holder);
+      }
+    }
+  }
+
+  /** The caller has reserved space for the record's growth. */
+  void save(ContactRecord contact) {
+    if (contact.isListed()) {
+      releaseFormerName(contact.name, contact);
+    }
+    Entry previous = entries.get(contact);
+    byte[] body = Fields.encode(contact::encode);
+    int recordId = store.put(previous == null ? -1 : previous.recordId(), RecordType.CONTACT, body, 0);
+    unindex(contact);
+    index(contact, recordId);
+    changes.markContact(contact.id);
+    changes.markConversation(contact.id);
+    contact.listDeviceIds().forEach(deviceMarker::accept);
+  }
+
+  void delete(ContactRecord contact) {
+    unindex(contact);
+    Entry entry = entries.remove(contact);
+    if (entry != null) {
+      store.records.remove(entry.recordId());
+    }
+    changes.markContact(contact.id);
+    changes.markConversationRemoved(contact.id);
+  }
+
+  private void index(ContactRecord contact, int recordId) {
+    List<Key> keys = listKeys(contact);
+    entries.put(contact, new Entry(recordId, keys));
+    for (Key key : keys) {
+      List<ContactRecord> matches = byKey.computeIfAbsent(key, absent -> new ArrayList<>(1));
+      matches.add(contact);
+      matches.sort(Comparator.comparingLong(match -> match.id));
+    }
+    if (contact.status == ContactRecord.Status.REMOVED) {
+      removed.add(contact);
+    }
+    blockSerial =
+        Math.max(blockSerial, contact.isBlocked() ? contact.blockSerial : contact.unblockSerial);
+  }
+
+  private void unindex(ContactRecord contact) {
+    Entry entry = entries.get(contact);
+    removed.remove(contact);
+    for (Key key : entry == null ? List.<Key>of() : entry.keys()) {
+      byKey.computeIfPresent(
+          key, (present, matches) -> matches.remove(contact) && matches.isEmpty() ? null : matches);
+      if (key.field() == Field.DEVICE) {
+        deviceMarker.accept((Long) key.value());
+      }
+    }
+  }
+
+  private static List<Key> listKeys(ContactRecord contact) {
+    List<Key> keys = new ArrayList<>(4);
+    keys.add(new Key(Field.ID, contact.id));
+    contact.aliasIds.forEach(id -> keys.add(new Key(Field.ID, id)));
+    contact.subjects.forEach(subject -> keys.add(new Key(Field.SUBJECT, subject)));
+    contact.formerDeviceIds.forEach(id -> keys.add(new Key(Field.FORMER_DEVICE, id)));
+    if (contact.deviceId != 0) {
+      keys.add(new Key(Field.DEVICE, contact.deviceId));
+    }
+    if (contact.isListed()) {
+      keys.add(new Key(Field.NAME, ContactNames.getKey(contact.name)));
+      for (String name : contact.formerNames) {
+        keys.add(new Key(Field.FORMER_NAME, ContactNames.getKey(name)));
+      }
+      for (String name : contact.namesByInvitationId.values()) {
+        keys.add(new Key(Field.INVITED_NAME, ContactNames.getKey(name)));
+      }
+      if (!contact.idempotencyKey.isEmpty()) {
+        keys.add(new Key(Field.IDEMPOTENCY_KEY, contact.idempotencyKey));
+      }
+    }
+    return keys;
+  }
+
+  private List<ContactRecord> list(Field field, Object value) {
+    return byKey.getOrDefault(new Key(field, value), Collections.emptyList());
+  }
+
+  private @Nullable ContactRecord findFirst(Field field, Object value) {
+    List<ContactRecord> matches = list(field, value);
+    return matches.isEmpty() ? null : matches.get(0);
+  }
+}

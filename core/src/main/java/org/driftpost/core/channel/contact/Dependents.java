@@ -1,0 +1,108 @@
+package org.driftpost.core.channel.contact;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.driftpost.core.channel.fact.Fact;
+import org.driftpost.core.channel.fact.FactIndex;
+import org.driftpost.core.channel.fact.LogId;
+import org.driftpost.core.channel.fact.Member;
+import org.driftpost.core.channel.state.Changes;
+
+/** Marks the contacts, groups and devices whose computed state a change of a record can affect. */
+record Dependents(
+    Changes changes, FactIndex facts, ContactStore contacts, GroupStore groups, long ownId) {
+  /** Follows a change of a contact that has or had the device, which may also be an issuer. */
+  void markContactsOf(long deviceId) {
+    Set<Long> deviceIds = new TreeSet<>(List.of(deviceId));
+    groups.listBySourceOrCreator(deviceId).forEach(group -> markLog(group.logId));
+    for (LogId id : facts.listIssuedLogs(deviceId)) {
+      for (Member member : facts.getLog(id).getMembers()) {
+        member.getFacts().forEach(fact -> deviceIds.add(fact.getDeviceId()));
+      }
+    }
+    markDevices(deviceIds);
+  }
+
+  /** Follows new facts of one log. */
+  void markFacts(List<Fact> added) {
+    LogId id = added.get(0).getLog();
+    GroupRecord group = groups.find(id);
+    Set<Long> deviceIds = new TreeSet<>(List.of(id.issuerId()));
+    for (Fact fact : added) {
+      facts.getMember(fact).getFacts().forEach(other -> deviceIds.add(other.getDeviceId()));
+      ContactRecord named = id.issuerId() == ownId ? contacts.findBySubject(fact.getSubject()) : null;
+      if (named != null) {
+        markContact(named);
+      }
+    }
+    markLog(id);
+    markDevices(deviceIds);
+    if (added.stream().anyMatch(fact -> fact.isRetire() || fact.getKind() == Fact.Kind.BIND)) {
+      // The trust in an issuer may have changed.
+      deviceIds.stream()
+          .filter(deviceId -> deviceId != id.issuerId() && deviceId != ownId)
+          .filter(deviceId -> !facts.listIssuedLogs(deviceId).isEmpty())
+          .forEach(this::markContactsOf);
+    }
+    if (group != null && added.stream().anyMatch(fact -> fact.getKind() == Fact.Kind.REMOVE)) {
+      markGroup(group);
+    }
+  }
+
+  /** Follows a change of the group's record, and marks every device that it names. */
+  void markGroup(GroupRecord group) {
+    markLog(group.logId);
+    changes.markDevice(group.sourceDeviceId);
+    markMemberDevices(group);
+  }
+
+  private void markMemberDevices(GroupRecord group) {
+    changes.markDevice(group.logId.issuerId());
+    for (Member member : facts.getLog(group.logId).getMembers()) {
+      member.getFacts().forEach(fact -> changes.markDevice(fact.getDeviceId()));
+    }
+  }
+
+  /** An offer follows a chain of replacements, so this marks all devices that subjects connect. */
+  private void markDevices(Set<Long> deviceIds) {
+    deviceIds.remove(0L);
+    deviceIds.remove(ownId);
+    Set<LogId> logIds = new TreeSet<>();
+    for (Deque<Long> queue = new ArrayDeque<>(deviceIds); !queue.isEmpty(); ) {
+      long deviceId = queue.remove();
+      changes.markDevice(deviceId);
+      contacts.listUsers(deviceId).forEach(this::markContact);
+      logIds.addAll(facts.listLogs(deviceId));
+      facts.listRelatedDevices(deviceId).stream().filter(deviceIds::add).forEach(queue::add);
+    }
+    logIds.forEach(this::markLog);
+  }
+
+  private void markLog(LogId id) {
+    GroupRecord group = groups.find(id);
+    if (group != null) {
+      changes.markGroup(group.id);
+      changes.markConversation(group.id);
+      // One member of a list does not affect another.
+      if (!group.isList) {
+        markMemberDevices(group);
+      }
+    } else if (id.issuerId() != ownId) {
+      contacts.listByDevice(id.issuerId()).forEach(issuer -> changes.markContact(issuer.id));
+    } else {
+      ContactRecord named = contacts.find(id.id());
+      for (ContactRecord recipient : named != null ? List.of(named) : contacts.listUsers(id.id())) {
+        changes.markDevice(recipient.deviceId);
+      }
+    }
+  }
+
+  private void markContact(ContactRecord contact) {
+    changes.markContact(contact.id);
+    changes.markConversation(contact.id);
+    changes.markDevice(contact.deviceId);
+  }
+}

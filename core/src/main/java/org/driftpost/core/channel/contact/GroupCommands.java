@@ -1,0 +1,331 @@
+package org.driftpost.core.channel.contact;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.driftpost.core.channel.api.Contact.Membership;
+import org.driftpost.core.channel.api.ContactNames;
+import org.driftpost.core.channel.contact.ContactRecord.Status;
+import org.driftpost.core.channel.fact.Fact;
+import org.driftpost.core.channel.fact.Fact.Profile;
+import org.driftpost.core.channel.fact.FactIssuer;
+import org.driftpost.core.channel.fact.LogId;
+import org.driftpost.core.channel.fact.Member;
+import org.driftpost.core.channel.fact.Position;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.platform.RandomSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of {@link ContactCommands} that concerns groups. A method that starts with {@code try}
+ * returns false if its contact is no group.
+ */
+record GroupCommands(
+    ChannelStore store,
+    RandomSource random,
+    GroupStore groups,
+    GroupSigner signer,
+    GroupReconciler reconciler,
+    StoredDirectory directory) {
+  /** Each pair of a team has a channel, and each message goes to every member by itself. */
+  private static final int MAX_TEAM_MEMBERS = 64;
+
+  private static final int MAX_LIST_MEMBERS = 4000;
+
+  /** Beyond these numbers of facts, a group takes no further member. */
+  private static final int MAX_TEAM_FACTS = 768;
+
+  private static final int MAX_LIST_FACTS = 12_000;
+
+  /** Removals of contacts that may never have been members leave the other half to members. */
+  private static final int MAX_PRECAUTIONARY_FACTS = MAX_TEAM_FACTS / 2;
+
+  /** The bytes of a member's name that fit in any usual Bind. */
+  private static final int DISTINCT_NAME_BYTES = 72;
+
+  /** Returns a contact that exists once it is saved. Refuses an invalid or used name. */
+  ContactRecord createContact(String name) {
+    return new ContactRecord(
+        random.nextLong() | 1, Status.ACCEPTED, getContacts().checkName(name, null));
+  }
+
+  boolean isGroup(ContactRecord contact) {
+    return groups.find(contact.id) != null;
+  }
+
+  long create(String name, List<String> memberNames, boolean isList) {
+    ContactRecord label = createContact(name);
+    checkName(name);
+    int tag = random.nextInt(Integer.MAX_VALUE);
+    byte[] signatureKey = signer.derivePublicKey(tag);
+    byte[] ownKey = signer.identity().getPublicKey();
+    LogId logId = new LogId(getRules().ownId(), GroupSigner.computeGroupId(signatureKey, ownKey));
+    GroupRecord group = new GroupRecord(label.id, logId, isList);
+    group.tag = tag;
+    group.signatureKey = signatureKey;
+    FactIssuer issuer = signer.createIssuer(group);
+    if (!isList) {
+      reconciler.memberContacts().binder().invitations().requireHandshake();
+      group.creatorKey = ownKey;
+      signer.bindSelf(issuer, group, getRules().ownId());
+    }
+    signDifference(group, issuer, memberNames);
+    add(label, group, issuer);
+    return group.id;
+  }
+
+  /** Adds a list whose keys derive from {@code secret}; {@code owner} is null on the owner's node. */
+  long importList(
+      String name, @Nullable ContactRecord owner, List<String> memberNames, byte[] secret) {
+    ContactRecord label = createContact(name);
+    long id = Fields.hash64(Kdf.derive(secret, "driftpost import list tag")) | 1;
+    LogId logId = new LogId(owner == null ? getRules().ownId() : owner.deviceId, id);
+    if (groups.find(logId) != null) {
+      throw new RefusedException("a list with this secret was imported before");
+    }
+    GroupRecord list = new GroupRecord(label.id, logId, true);
+    byte[] privateKey = Kdf.derive(secret, "driftpost import list signature");
+    list.signatureKey = Ed25519.generatePublicKey(privateKey);
+    FactIssuer issuer = FactIssuer.createProvisional(getRules().facts().getLog(logId));
+    if (owner == null) {
+      list.importedPrivateKey = privateKey;
+      signDifference(list, issuer, memberNames);
+    } else {
+      Profile own = new Profile(signer.identity().getPublicKey(), Zones.NONE, 0, 0, "");
+      issuer.bind(getRules().ownId(), getRules().ownId(), position -> own);
+    }
+    add(label, list, issuer);
+    return list.id;
+  }
+
+  private void add(ContactRecord label, GroupRecord group, FactIssuer issuer) {
+    store.requireSpace(issuer.getIssued().size() * FactStore.RECORD_BYTES);
+    group.acceptedLeaveCount = 0;
+    getContacts().save(label);
+    groups.save(group);
+    reconciler.facts().add(issuer.getIssued());
+  }
+
+  void setMembers(ContactRecord label, List<String> memberNames) {
+    GroupRecord group = groups.find(label.id);
+    Roster roster = group == null ? null : Roster.of(group, getRules());
+    if (roster == null || !roster.isOwned() || roster.getMembership() != Membership.ACTIVE) {
+      throw new RefusedException(
+          "contact_blocked", "'" + label.name + "' is not a group that this node created and is in");
+    }
+    FactIssuer issuer = signer.createIssuer(roster.group());
+    signDifference(roster.group(), issuer, memberNames);
+    // A removal must be possible in a full store, because its subject reads on until then.
+    if (issuer.getIssued().stream().anyMatch(fact -> fact.getKind() != Fact.Kind.REMOVE)) {
+      store.requireSpace(issuer.getIssued().size() * FactStore.RECORD_BYTES);
+    }
+    reconciler.facts().add(issuer.getIssued());
+  }
+
+  /** Signs the removals first, or refuses. */
+  private void signDifference(GroupRecord group, FactIssuer issuer, List<String> memberNames) {
+    Set<ContactRecord> named = new LinkedHashSet<>();
+    memberNames.forEach(name -> named.add(getContacts().get(name)));
+    Set<ContactRecord> added = new LinkedHashSet<>(named);
+    Map<ContactRecord, Long> formerSubjects = new HashMap<>();
+    for (Member member : getRules().facts().getLog(group.logId).getMembers()) {
+      ContactRecord contact = getRules().findContact(member);
+      if (!member.isPresent()) {
+        formerSubjects.put(contact, member.getSubject());
+      } else if (named.contains(contact)) {
+        added.remove(contact);
+      } else if (!member.isActiveOn(getRules().ownId())) {
+        issuer.remove(member.getSubject());
+      }
+    }
+    checkMembers(group, named, added);
+    for (ContactRecord contact : added) {
+      long subject = formerSubjects.getOrDefault(contact, contact.getSubject());
+      if (contact.deviceId == 0 || getRules().isDisputed(contact)) {
+        issuer.retire(subject, 0);
+      } else {
+        signer.bind(issuer, group, subject, contact);
+      }
+    }
+    int maxFactCount = group.isList ? MAX_LIST_FACTS : MAX_TEAM_FACTS;
+    if (!added.isEmpty() && issuer.getFactCount() > maxFactCount) {
+      throw new RefusedException(
+          "a group of this kind takes no member after "
+              + maxFactCount
+              + " additions, removals and replacements; create a new one");
+    }
+  }
+
+  private void checkMembers(GroupRecord group, Set<ContactRecord> named, Set<ContactRecord> added) {
+    Map<String, ContactRecord> byCutName = new HashMap<>();
+    for (ContactRecord contact : named) {
+      directory.checkPrivate(contact);
+      if (group.isList) {
+        continue;
+      }
+      if (added.contains(contact) && (!signer.canName(contact) || getRules().isHeld(contact))) {
+        throw Refusals.create(
+            "contact_blocked", contact, "cannot join a team before it has connected");
+      }
+      ContactRecord other =
+          byCutName.put(ContactNames.truncate(contact.name, DISTINCT_NAME_BYTES), contact);
+      if (other != null && (added.contains(contact) || added.contains(other))) {
+        throw Refusals.create(
+            "name_invalid",
+            contact,
+            "and '"
+                + other.name
+                + "' do not differ in their first "
+                + DISTINCT_NAME_BYTES
+                + " bytes, which may be all that a team's members see; rename the new member");
+      }
+    }
+    int limit = group.isList ? MAX_LIST_MEMBERS : MAX_TEAM_MEMBERS;
+    if (named.isEmpty() || named.size() > limit) {
+      throw new RefusedException(
+          "a group of this kind has 1 to " + limit + " members, not " + named.size());
+    }
+  }
+
+  /**
+   * Signs the removal of a removed contact. After a restore it may also be a member by a Bind that
+   * this node has lost, with which a Remove then conflicts.
+   */
+  void removeFromOwnGroups(ContactRecord contact) {
+    long incarnation = signer.identity().getIncarnation();
+    try {
+      for (GroupRecord group : new ArrayList<>(groups.listBySourceOrCreator(getRules().ownId()))) {
+        reconciler.reconcile(group);
+        Roster roster = Roster.of(group, getRules());
+        Member member = roster.log().findMember(contact.getSubject());
+        long restorePosition = Position.pack(incarnation, 0);
+        if (!group.isList
+            && contact.isBlocked()
+            && roster.getMembership() == Membership.ACTIVE
+            && roster.log().getFacts().size() < MAX_PRECAUTIONARY_FACTS
+            && incarnation != 0
+            && (group.sourceDeviceId != 0
+                || roster.log().getInventory().numbered().countUpTo(restorePosition) > 0)
+            && (member == null || !member.isRemovedAfter(restorePosition))) {
+          FactIssuer issuer = signer.createIssuer(group);
+          issuer.remove(contact.getSubject());
+          reconciler.facts().add(issuer.getIssued());
+        }
+      }
+    } catch (RefusedException storeIsFull) {
+      // The block stands, and the reconciler signs each member's removal once there is space.
+    }
+  }
+
+  void leave(ContactRecord label) {
+    GroupRecord group = groups.find(label.id);
+    if (group == null || (group.isList && Roster.of(group, getRules()).isOwned())) {
+      throw new RefusedException(
+          "contact_blocked", "'" + label.name + "' is not a team, or a list of another node");
+    }
+    store.requireSpace(0);
+    endMembership(group);
+  }
+
+  private void endMembership(GroupRecord group) {
+    if (Roster.of(group, getRules()).getMembership() == Membership.ACTIVE) {
+      group.isLeaving = true;
+      group.leaveSeconds = signer.clock().getNowSeconds();
+    }
+    groups.save(group);
+  }
+
+  /** Leaves and hides the group. Its facts stay, and those that are due are still sent. */
+  boolean tryRemove(ContactRecord label) {
+    GroupRecord group = groups.find(label.id);
+    if (group != null) {
+      store.reserveSpaceForDeletion();
+      group.acceptedLeaveCount = GroupRecord.NOT_ACCEPTED;
+      endMembership(group);
+      label.status = Status.REMOVED;
+      label.formerNames.clear();
+      getContacts().save(label);
+    }
+    return group != null;
+  }
+
+  boolean tryAccept(ContactRecord label) {
+    GroupRecord group = findOfferedGroup(label);
+    if (group != null) {
+      store.requireSpace(0);
+      group.acceptedLeaveCount = Roster.of(group, getRules()).listOwnLeaves().size();
+      group.leaveSeconds = group.leaveSeconds == 0 ? 0 : signer.clock().getNowSeconds();
+      groups.save(group);
+    }
+    return group != null;
+  }
+
+  /** A group that the owner has accepted before keeps its history. */
+  boolean tryDecline(ContactRecord label) {
+    GroupRecord group = findOfferedGroup(label);
+    if (group != null && group.acceptedLeaveCount != GroupRecord.NOT_ACCEPTED) {
+      leave(label);
+      return true;
+    }
+    return tryRemove(label);
+  }
+
+  private @Nullable GroupRecord findOfferedGroup(ContactRecord label) {
+    GroupRecord group = groups.find(label.id);
+    if (group != null && !Roster.of(group, getRules()).isOffered()) {
+      throw Refusals.createNothingPending(label);
+    }
+    return group;
+  }
+
+  /** Lets the teams of untrusted creators reach a device that the owner has accepted. */
+  void trustDevice(long deviceId) {
+    for (LogId id : getRules().facts().listLogs(deviceId)) {
+      GroupRecord group = groups.find(id);
+      if (group != null && group.trustedDeviceIds != null && group.trustedDeviceIds.add(deviceId)) {
+        groups.save(group);
+      }
+    }
+  }
+
+  void checkRename(ContactRecord label, String newName) {
+    GroupRecord group = groups.find(label.id);
+    if (group != null && Roster.of(group, getRules()).isOwned() && !newName.equals(label.name)) {
+      checkName(newName);
+    }
+  }
+
+  /** Refuses a name of an own group that its members would see cut. */
+  private static void checkName(String name) {
+    int length = ContactNames.normalize(name).getBytes(UTF_8).length;
+    if (length > GroupHeader.MAX_NAME_BYTES) {
+      throw new RefusedException(
+          "name_invalid",
+          "the group's name has "
+              + length
+              + " bytes in UTF-8; the limit is "
+              + GroupHeader.MAX_NAME_BYTES
+              + ", which is about "
+              + GroupHeader.MAX_NAME_BYTES / 3
+              + " letters of an Indic script");
+    }
+  }
+
+  private DeviceRules getRules() {
+    return signer.rules();
+  }
+
+  private ContactStore getContacts() {
+    return signer.rules().contacts();
+  }
+}

@@ -1,0 +1,283 @@
+package org.driftpost.core.channel.contact;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.fact.Fact;
+import org.driftpost.core.channel.fact.FactIssuer;
+import org.driftpost.core.channel.fact.Member;
+import org.driftpost.core.channel.fact.Position;
+import org.driftpost.core.channel.fact.RosterChange;
+import org.driftpost.core.channel.fact.RosterChange.ContactState;
+import org.driftpost.core.channel.state.Changes;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.wire.Epochs;
+import org.jspecify.annotations.Nullable;
+
+/** Stages what follows for one group from its facts, the owner's decisions and the time. */
+record GroupReconciler(
+    ChannelStore store,
+    Changes changes,
+    GroupStore groups,
+    FactStore facts,
+    PeerLogStore peers,
+    GroupSigner signer,
+    MemberContacts memberContacts) {
+  /** Leaves 64 members a Retire and a Remove each, within a team's 1,024 facts. */
+  private static final int MAX_TEAM_FACTS_FOR_BIND = 896;
+
+  private static final int CATCH_UP_SECONDS = Epochs.EPOCH_SECONDS;
+  private static final int UNANSWERED_CATCH_UP_SECONDS = 3 * Epochs.EPOCH_SECONDS;
+
+  void reconcile(GroupRecord group) {
+    finishCatchUp(getRoster(group));
+    if (getRoster(group).isOwned()) {
+      signChanges(getRoster(group));
+    }
+    issueLeaves(getRoster(group));
+    Roster roster = getRoster(group);
+    updateTrust(roster);
+    updateTimers(roster);
+    ContactRecord label = signer.rules().contacts().find(group.id);
+    if ((label == null || !label.isListed()) && !roster.listOwnBinds().isEmpty() && !group.isLeaving) {
+      offerAgain(group, label);
+    }
+    if (!group.isList) {
+      memberContacts.reconcileTeam(roster);
+    }
+  }
+
+  /** Returns whether the creator has yet to sign a member anew. */
+  static boolean hasUnsignedMember(Roster roster) {
+    List<Member> members = roster.log().getMembers();
+    return roster.group().importedPrivateKey.length == 0
+        && members.stream()
+            .takeWhile(member -> member.getFacts().get(0).isProvisional())
+            .anyMatch(Member::isProvisional);
+  }
+
+  private Roster getRoster(GroupRecord group) {
+    return Roster.of(group, signer.rules());
+  }
+
+  /** A device without keys cannot answer. */
+  private void finishCatchUp(Roster roster) {
+    GroupRecord group = roster.group();
+    if (!group.isCatchingUp()) {
+      return;
+    }
+    Set<Long> deviceIds = new LinkedHashSet<>(List.of(roster.getCreatorId(), group.sourceDeviceId));
+    roster.log().getMembers().forEach(member -> deviceIds.add(getActiveDeviceId(member)));
+    boolean hasAnswer = false;
+    boolean awaitsAnswer = false;
+    for (long deviceId : deviceIds) {
+      Device device = signer.devices().find(deviceId);
+      if (device != null && device.hasKeys()) {
+        PeerLog peer = peers.get(device, group.logId);
+        boolean isAnswered =
+            peer.answeredIncarnation == signer.identity().getIncarnation()
+                && roster.log().getInventory().containsAll(peer.acknowledged);
+        hasAnswer |= isAnswered;
+        awaitsAnswer |= !isAnswered;
+        if (isAnswered && deviceId == roster.getCreatorId()) {
+          break;
+        }
+      }
+    }
+    long timeoutSeconds = hasAnswer ? CATCH_UP_SECONDS : UNANSWERED_CATCH_UP_SECONDS;
+    if (awaitsAnswer
+        && Math.abs(signer.clock().getNowSeconds() - group.catchUpSeconds) < timeoutSeconds) {
+      changes.markGroupAt(group.id, group.catchUpSeconds + timeoutSeconds);
+    } else {
+      group.catchUpSeconds = 0;
+      groups.save(group);
+    }
+  }
+
+  private static long getActiveDeviceId(Member member) {
+    Fact bind = member.findBind();
+    return bind == null || member.getStatus() != Member.Status.ACTIVE ? 0 : bind.getDeviceId();
+  }
+
+  /** Rules 7 and 8. A creator that has left changes nothing, but still signs its members anew. */
+  private void signChanges(Roster roster) {
+    GroupRecord group = roster.group();
+    FactIssuer issuer = signer.createIssuer(group);
+    boolean isInCharge = !roster.listOwnBinds().isEmpty() || roster.listOwnMembers().isEmpty();
+    // A lost disk may have signed them already, and changed them since.
+    boolean signsAnew = hasUnsignedMember(roster) && !group.isCatchingUp();
+    for (Member member : roster.log().getMembers()) {
+      ContactRecord contact = findContact(member);
+      if (isInCharge && member.isPresent() && isDropped(group, member, contact)) {
+        issuer.remove(member.getSubject());
+      } else if (isInCharge && contact != null && followContact(roster, issuer, member, contact)) {
+        continue;
+      } else if (signsAnew && member.isProvisional()) {
+        signAnew(group, issuer, member, contact);
+      }
+    }
+    facts.add(issuer.getIssued());
+  }
+
+  /** A contact takes over a subject that a restore has lost, so that it can follow its device. */
+  private @Nullable ContactRecord findContact(Member member) {
+    if (member.findFirstBind(signer.rules().ownId()) != null) {
+      return null;
+    }
+    ContactRecord contact = signer.rules().findContact(member);
+    if (contact != null && !contact.isPending() && !contact.subjects.contains(member.getSubject())) {
+      store.requireSpace(0);
+      contact.subjects.add(member.getSubject());
+      signer.rules().contacts().save(contact);
+    }
+    return contact;
+  }
+
+  /**
+   * Returns whether a command of the owner has ended the membership: a block, also one that has
+   * ended since a restore lost the member; or, for whoever awaits a device, the owner's own leave.
+   */
+  private static boolean isDropped(
+      GroupRecord group, Member member, @Nullable ContactRecord contact) {
+    if (group.isLeaving && (group.isList || member.getStatus() == Member.Status.AWAITING_DEVICE)) {
+      return true;
+    }
+    return contact != null
+        && (contact.status == ContactRecord.Status.REMOVED
+            || member.getHeads().stream()
+                .allMatch(
+                    head -> Position.getIncarnation(head.getPosition()) < contact.blockIncarnation));
+  }
+
+  /** Returns whether it has signed anything. */
+  private boolean followContact(
+      Roster roster, FactIssuer issuer, Member member, ContactRecord contact) {
+    GroupRecord group = roster.group();
+    long subject = member.getSubject();
+    RosterChange change = RosterChange.select(member, getContactState(group, member, contact));
+    if (change == RosterChange.RETIRE) {
+      signer.retire(issuer, subject, contact, getActiveDeviceId(member));
+    } else if (change == RosterChange.SUSPEND) {
+      signer.suspend(issuer, subject, contact);
+    } else if (change == RosterChange.BIND
+        && (group.isList || roster.log().getFacts().size() < MAX_TEAM_FACTS_FOR_BIND)) {
+      signer.bind(issuer, group, subject, contact);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private ContactState getContactState(GroupRecord group, Member member, ContactRecord contact) {
+    Fact bind = member.findBind();
+    if (bind != null && bind.getDeviceId() != contact.deviceId) {
+      // Only a device from a lost disk can be the later one.
+      return bind.isLocal()
+              || contact.formerDeviceIds.contains(bind.getDeviceId())
+              || contact.getBinding().isDismissed(bind)
+          ? ContactState.REPLACED
+          : ContactState.OTHER;
+    }
+    if (contact.deviceId == 0 || !contact.isAccepted()) {
+      return ContactState.OTHER;
+    }
+    if (signer.rules().isDisputed(contact)) {
+      return ContactState.DISPUTED;
+    }
+    return group.isList || signer.canName(contact) ? ContactState.CONNECTED : ContactState.OTHER;
+  }
+
+  private void signAnew(
+      GroupRecord group, FactIssuer issuer, Member member, @Nullable ContactRecord contact) {
+    Fact bind = member.findBind();
+    long subject = member.getSubject();
+    if (bind != null && bind.getDeviceId() == signer.rules().ownId()) {
+      signer.bindSelf(issuer, group, subject);
+    } else if (!member.isPresent()) {
+      issuer.remove(subject);
+    } else if (bind == null) {
+      issuer.retire(subject, member.getHeads().get(0).getDeviceId());
+    } else if (contact != null && contact.deviceId == bind.getDeviceId()) {
+      signer.bind(issuer, group, subject, contact);
+    } else {
+      signer.bind(issuer, group, subject, bind.getProfile());
+    }
+  }
+
+  /**
+   * The owner's leave covers each Bind until this node has caught up. It waits for that, unless the
+   * group is removed, because nobody tells a former member whom its last messages must not reach.
+   */
+  private void issueLeaves(Roster roster) {
+    GroupRecord group = roster.group();
+    if (!group.isLeaving || (group.isCatchingUp() && !roster.isHidden())) {
+      return;
+    }
+    List<Fact> leaves = new ArrayList<>();
+    roster.listOwnBinds().forEach(bind -> leaves.add(signer.createLeave(group, bind)));
+    facts.add(leaves);
+    Fact latest = roster.findLatestOwnBind();
+    if (!group.isCatchingUp() && (group.isDenied || (latest != null && !latest.isProvisional()))) {
+      group.isLeaving = false;
+      groups.save(group);
+    }
+  }
+
+  /** The devices that a creator adds once it may be a thief wait for the owner's acceptance. */
+  private void updateTrust(Roster roster) {
+    GroupRecord group = roster.group();
+    boolean isTrusted =
+        group.isList
+            || !(signer.rules().isRetired(roster.getCreatorId())
+                || signer.rules().isBlockedItself(roster.getCreatorId()));
+    if (isTrusted && group.trustedDeviceIds != null) {
+      group.trustedDeviceIds = null;
+      groups.save(group);
+    } else if (!isTrusted
+        && group.trustedDeviceIds == null
+        && (group.summary == null || group.summary.isCoveredBy(roster.log()))) {
+      store.requireSpace(0);
+      Set<Long> deviceIds = new LinkedHashSet<>();
+      roster.log().getMembers().forEach(member -> deviceIds.add(getActiveDeviceId(member)));
+      group.trustedDeviceIds = deviceIds;
+      groups.save(group);
+    }
+  }
+
+  private void updateTimers(Roster roster) {
+    GroupRecord group = roster.group();
+    long nowSeconds = signer.clock().getNowSeconds();
+    boolean isProvisional = !group.isList && !roster.isOwned() && group.summary == null;
+    if (isProvisional == (group.provisionalSeconds == 0) || group.provisionalSeconds > nowSeconds) {
+      group.provisionalSeconds = isProvisional ? nowSeconds : 0;
+      groups.save(group);
+    }
+    if (isProvisional && nowSeconds < group.provisionalSeconds + Device.SILENCE_SECONDS) {
+      changes.markGroupAt(group.id, group.provisionalSeconds + Device.SILENCE_SECONDS);
+    }
+    if (group.leaveSeconds != 0) {
+      if (Math.abs(nowSeconds - group.leaveSeconds) < KeyRules.LEAVER_SECONDS) {
+        changes.markGroupAt(group.id, group.leaveSeconds + KeyRules.LEAVER_SECONDS);
+      } else {
+        group.leaveSeconds = 0;
+        groups.save(group);
+      }
+    }
+  }
+
+  /** {@code label} is null if damage has lost it. */
+  private void offerAgain(GroupRecord group, @Nullable ContactRecord label) {
+    store.requireSpace(0);
+    ContactStore contacts = signer.rules().contacts();
+    ContactRecord offered =
+        label != null ? label : new ContactRecord(group.id, ContactRecord.Status.REMOVED, "");
+    offered.name =
+        contacts.selectUnusedName(
+            offered.name.isEmpty() ? HeaderReceiver.getDefaultName(group) : offered.name);
+    offered.status = ContactRecord.Status.ACCEPTED;
+    contacts.save(offered);
+    groups.save(group);
+  }
+}

@@ -1,0 +1,163 @@
+package org.driftpost.core.channel.contact;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.bouncycastle.util.Pack;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Devices;
+import org.driftpost.core.channel.device.ZoneResolver;
+import org.driftpost.core.channel.fact.Fact;
+import org.driftpost.core.channel.fact.Fact.Profile;
+import org.driftpost.core.channel.fact.FactIssuer;
+import org.driftpost.core.channel.fact.FactLog;
+import org.driftpost.core.channel.fact.LogId;
+import org.driftpost.core.channel.fact.Member;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/** Derives this node's keys for groups, and words its facts. It stores nothing. */
+record GroupSigner(
+    Identity identity, NodeClock clock, ZoneResolver zones, Devices devices, DeviceRules rules) {
+  /** How many of a contact's replaced devices an addition, an introduction or a report names. */
+  static final int MAX_NAMED_FORMER_DEVICES = 3;
+
+  /** Nobody else can offer a group with this ID and other keys. */
+  static long computeGroupId(byte[] signatureKey, byte[] creatorKey) {
+    return Fields.hash64(Kdf.derive(signatureKey, "driftpost team id", creatorKey));
+  }
+
+  /** Every backup of the creator has it, also one from before the group. */
+  byte[] derivePrivateKey(int tag) {
+    return Kdf.derive(
+        identity.getPrivateKey(), "driftpost team signature", Pack.intToBigEndian(tag));
+  }
+
+  byte[] derivePublicKey(int tag) {
+    return Ed25519.generatePublicKey(derivePrivateKey(tag));
+  }
+
+  byte[] getPrivateKey(GroupRecord group) {
+    return group.importedPrivateKey.length > 0
+        ? group.importedPrivateKey
+        : derivePrivateKey(group.tag);
+  }
+
+  FactIssuer createIssuer(GroupRecord group) {
+    return createIssuer(group, rules.facts().getLog(group.logId));
+  }
+
+  FactIssuer createIssuer(GroupRecord group, FactLog log) {
+    return FactIssuer.create(log, identity.getIncarnation(), getPrivateKey(group));
+  }
+
+  /** Returns the issuer of the log that only one recipient gets. */
+  FactIssuer createIssuer(long recipientId) {
+    LogId id = new LogId(rules.ownId(), recipientId);
+    return FactIssuer.create(rules.facts().getLog(id), identity.getIncarnation(), null);
+  }
+
+  /** Returns whether a fact can name the contact's device for others to connect to. */
+  boolean canName(ContactRecord contact) {
+    Device device = devices.find(contact.deviceId);
+    return device != null && !device.isImported() && device.getHomeZone() != Zones.NONE;
+  }
+
+  /**
+   * Adds the contact's device to {@code group}, or introduces it if that is null. Others may know
+   * the contact by a replaced device, so a team's or a contact's log first retires those.
+   */
+  void bind(FactIssuer issuer, @Nullable GroupRecord group, long subject, ContactRecord contact) {
+    boolean isList = group != null && group.isList;
+    Member member = issuer.findMember(subject);
+    for (long formerId : isList ? List.<Long>of() : listFormerDevices(contact)) {
+      if (group == null || member == null || !member.isRetired(formerId)) {
+        retire(issuer, subject, contact, formerId);
+      }
+    }
+    Device device = Objects.requireNonNull(devices.find(contact.deviceId), "no device record");
+    bind(
+        issuer,
+        group,
+        subject,
+        new Profile(device.getKey(), device.getHomeZone(), 0, 0, isList ? "" : contact.name),
+        isList ? Fields.NO_LONGS : listEarlierUsers(contact, contact.deviceId));
+  }
+
+  void bindSelf(FactIssuer issuer, GroupRecord team, long subject) {
+    int zone = Zones.getHome(zones.getOwnZones());
+    bind(issuer, team, subject, new Profile(identity.getPublicKey(), zone, 0, 0, ""));
+  }
+
+  /** Signs the key, the zone and the name of {@code profile}. */
+  void bind(
+      FactIssuer issuer,
+      @Nullable GroupRecord group,
+      long subject,
+      Profile profile,
+      long... earlierUsers) {
+    issuer.bind(
+        subject,
+        Device.computeId(profile.key()),
+        position ->
+            new Profile(
+                profile.key(),
+                profile.zone(),
+                clock.getNowSeconds(),
+                group == null || group.isList
+                    ? 0
+                    : Fields.hash64(deriveLeaveToken(group, profile.key(), position)),
+                profile.name()),
+        earlierUsers);
+  }
+
+  void retire(FactIssuer issuer, long subject, ContactRecord contact, long deviceId) {
+    issuer.retire(subject, deviceId, listEarlierUsers(contact, deviceId));
+  }
+
+  void suspend(FactIssuer issuer, long subject, ContactRecord contact) {
+    issuer.suspend(subject, contact.deviceId, listEarlierUsers(contact, contact.deviceId));
+  }
+
+  /** Returns the replaced devices that facts name, the oldest first. */
+  static List<Long> listFormerDevices(ContactRecord contact) {
+    List<Long> deviceIds = new ArrayList<>();
+    contact.formerDeviceIds.stream()
+        .limit(MAX_NAMED_FORMER_DEVICES)
+        .forEach(deviceId -> deviceIds.add(0, deviceId));
+    return deviceIds;
+  }
+
+  Fact createLeave(GroupRecord group, Fact ownBind) {
+    return ownBind.createLeave(
+        ownBind.getProfile().leaveHash() == 0
+            ? new byte[0]
+            : deriveLeaveToken(group, group.creatorKey, ownBind.getPosition()));
+  }
+
+  /** Returns the subjects of the other contacts for which the owner has replaced the device. */
+  private long[] listEarlierUsers(ContactRecord contact, long deviceId) {
+    return rules.contacts().listByFormerDevice(deviceId).stream()
+        .filter(other -> !other.equals(contact))
+        .flatMap(other -> other.subjects.stream())
+        .mapToLong(Long::longValue)
+        .toArray();
+  }
+
+  /** Only the creator and that member can derive it. Revealing it is a one-time signature. */
+  private byte[] deriveLeaveToken(GroupRecord team, byte[] otherKey, long position) {
+    return Arrays.copyOf(
+        Kdf.derive(
+            X25519.agree(identity.getPrivateKey(), otherKey),
+            "driftpost leave",
+            Pack.longToBigEndian(new long[] {team.logId.id(), position})),
+        Fact.LEAVE_TOKEN_BYTES);
+  }
+}

@@ -1,0 +1,69 @@
+package org.driftpost.core.channel.contact;
+
+import org.driftpost.core.channel.api.Contact.Membership;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Devices;
+import org.driftpost.core.channel.device.KeyPolicy;
+import org.driftpost.core.channel.device.PendingInvitation;
+import org.driftpost.core.channel.fact.Fact;
+import org.driftpost.core.channel.fact.Member;
+
+/** Computes which devices need keys. */
+record KeyRules(Devices devices, GroupStore groups, ContactBinder binder, DeviceRules rules) {
+  /** How long after a leave the leaver and the members stay connected for its last messages. */
+  static final int LEAVER_SECONDS = Messenger.DEFAULT_TTL_SECONDS;
+
+  KeyPolicy getPolicy(long deviceId) {
+    KeyPolicy policy = KeyPolicy.ERASE;
+    for (ContactRecord contact : rules.contacts().listByDevice(deviceId)) {
+      if (contact.isAccepted() && binder.findRejectedInvitation(contact) == null) {
+        if (!rules.isHeld(contact)) {
+          return KeyPolicy.CONNECT;
+        }
+        policy = KeyPolicy.PAUSE;
+      }
+    }
+    for (Member member : rules.facts().listMembers(deviceId)) {
+      GroupRecord group = groups.find(member.getLog());
+      Fact bind = member.findBind();
+      if (group != null
+          && bind != null
+          && bind.getDeviceId() == deviceId
+          && needsKeys(Roster.of(group, rules), member)) {
+        return KeyPolicy.CONNECT;
+      }
+    }
+    Device device = devices.find(deviceId);
+    if (device != null && device.hasAcceptedInvitation()) {
+      return policy == KeyPolicy.PAUSE ? policy : KeyPolicy.CONNECT;
+    }
+    return policy == KeyPolicy.ERASE && device != null && device.hasKeys() && isUnconfirmed(device)
+        ? KeyPolicy.PAUSE
+        : policy;
+  }
+
+  /** Returns whether the team's traffic needs a channel to the member, whatever its contact. */
+  static boolean needsKeys(Roster team, Member member) {
+    GroupRecord group = team.group();
+    Fact bind = member.findBind();
+    if (group.isList || bind == null || group.acceptedLeaveCount == GroupRecord.NOT_ACCEPTED) {
+      return false;
+    }
+    boolean isMember = member.getStatus() == Member.Status.ACTIVE;
+    boolean hasRecentLeave = group.leaveSeconds != 0;
+    return (team.isAccepted()
+            ? isMember || hasRecentLeave
+            : isMember && hasRecentLeave && team.getMembership() == Membership.LEFT)
+        && team.isReachable(member)
+        && MemberContacts.isConnectable(bind);
+  }
+
+  private boolean isUnconfirmed(Device device) {
+    return binder.invitations().list().stream()
+        .anyMatch(
+            invitation ->
+                invitation.getState() == PendingInvitation.State.SUCCEEDED
+                    && device.equals(invitation.findDevice()));
+  }
+}

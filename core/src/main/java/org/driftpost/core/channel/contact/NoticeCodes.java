@@ -1,0 +1,16 @@
+package org.driftpost.core.channel.contact;
+
+/** The first byte of each notice in docs/protocol/groups.md. A log's ID (8) follows it. */
+final class NoticeCodes {
+  static final int HEADER = 16;
+
+  /** Its ID has only the low 32 bits, which a message has named. */
+  static final int HEADER_REQUEST = 17;
+
+  static final int GROUP_FACT = 18;
+  static final int CONTACT_FACT = 19;
+  static final int INVENTORY_REQUEST = 20;
+  static final int INVENTORY_REPLY = 21;
+
+  private NoticeCodes() {}
+}

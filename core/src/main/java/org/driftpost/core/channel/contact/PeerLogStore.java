@@ -1,0 +1,56 @@
+package org.driftpost.core.channel.contact;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.fact.LogId;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.store.RecordType;
+
+/** The {@link PeerLog} records. Losing a change of one only repeats a notice. */
+final class PeerLogStore {
+  private record Entry(int recordId, PeerLog peer) {}
+
+  private final ChannelStore store;
+  private final Map<Long, Map<LogId, Entry>> byDevice = new HashMap<>(0);
+
+  PeerLogStore(ChannelStore store) {
+    this.store = store;
+    store.forEach(RecordType.PEER_LOG, (input, recordId) -> index(PeerLog.decode(input), recordId));
+  }
+
+  /** Returns the logs for which any incarnation of the device has a record. */
+  Collection<LogId> listLogs(long deviceId) {
+    return getEntries(deviceId).keySet();
+  }
+
+  /** Returns the record of the device's present incarnation; a new one has nothing. */
+  PeerLog get(Device device, LogId logId) {
+    Entry entry = getEntries(device.getId()).get(logId);
+    return entry != null && entry.peer().peerIncarnation == device.getPeerIncarnation()
+        ? entry.peer()
+        : new PeerLog(device.getId(), logId, device.getPeerIncarnation());
+  }
+
+  /** Stages the record, or on a full store only keeps it in memory. */
+  void save(PeerLog peer) {
+    Entry previous = getEntries(peer.deviceId).get(peer.logId);
+    int recordId = previous == null ? -1 : previous.recordId();
+    store.reserveSpace(0);
+    index(peer, store.records.tryPut(recordId, RecordType.PEER_LOG, Fields.encode(peer::encode)));
+  }
+
+  private Map<LogId, Entry> getEntries(long deviceId) {
+    return byDevice.getOrDefault(deviceId, Collections.emptyMap());
+  }
+
+  private void index(PeerLog peer, int recordId) {
+    byDevice
+        .computeIfAbsent(peer.deviceId, deviceId -> new TreeMap<>())
+        .put(peer.logId, new Entry(recordId, peer));
+  }
+}

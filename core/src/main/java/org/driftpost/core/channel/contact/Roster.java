@@ -1,0 +1,230 @@
+package org.driftpost.core.channel.contact;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.driftpost.core.channel.api.Contact.Membership;
+import org.driftpost.core.channel.fact.Fact;
+import org.driftpost.core.channel.fact.FactLog;
+import org.driftpost.core.channel.fact.LogSummary;
+import org.driftpost.core.channel.fact.Member;
+import org.driftpost.core.channel.fact.Member.Status;
+import org.driftpost.core.channel.fact.Position;
+import org.jspecify.annotations.Nullable;
+
+/** A group as its log shows it at one moment. Every method is a pure function of the two. */
+record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
+  static Roster of(GroupRecord group, DeviceRules rules) {
+    return new Roster(group, rules.facts().getLog(group.logId), rules);
+  }
+
+  boolean isOwned() {
+    return getCreatorId() == rules.ownId();
+  }
+
+  long getCreatorId() {
+    return group.logId.issuerId();
+  }
+
+  /** Returns whether the owner has removed the group, and it has not been offered again. */
+  boolean isHidden() {
+    ContactRecord label = rules.contacts().find(group.id);
+    return label == null || !label.isListed();
+  }
+
+  /** Returns the subjects that this node is or was. A list tells a member of no other's device. */
+  List<Member> listOwnMembers() {
+    List<Member> members =
+        new ArrayList<>(
+            !group.isList
+                ? log.listMembers(rules.ownId())
+                : isOwned() ? List.of() : log.getMembers());
+    members.removeIf(
+        member ->
+            (group.isList ? member.findLatestBind() : member.findFirstBind(rules.ownId())) == null);
+    if (members.stream().anyMatch(member -> !member.isProvisional())) {
+      members.removeIf(Member::isProvisional);
+    }
+    return members;
+  }
+
+  /** Returns the Bind facts that make this node a member, and have no Leave. */
+  List<Fact> listOwnBinds() {
+    List<Fact> binds = new ArrayList<>(1);
+    for (Member member : listOwnMembers()) {
+      if (member.getStatus() == Status.ACTIVE
+          && (group.isList || member.isActiveOn(rules.ownId()))
+          && !(member.isProvisional() && group.isDenied)) {
+        binds.addAll(member.getHeads());
+        binds.removeIf(member::hasLeave);
+      }
+    }
+    return binds;
+  }
+
+  /** Returns the latest Bind of this node, whatever follows it, or null. */
+  @Nullable Fact findLatestOwnBind() {
+    Fact latest = null;
+    for (Member member : listOwnMembers()) {
+      for (Fact fact : member.getFacts()) {
+        if (fact.getKind() == Fact.Kind.BIND
+            && (group.isList || fact.getDeviceId() == rules.ownId())
+            && (latest == null || fact.getPosition() > latest.getPosition())) {
+          latest = fact;
+        }
+      }
+    }
+    return latest;
+  }
+
+  List<Fact> listOwnLeaves() {
+    List<Fact> leaves = new ArrayList<>(0);
+    for (Member member : group.isList && !isOwned() ? log.getMembers() : listOwnMembers()) {
+      for (Fact leave : member.select(fact -> fact.getKind() == Fact.Kind.LEAVE)) {
+        Fact bind = log.findLeftBind(leave);
+        if (group.isList || (bind != null && bind.getDeviceId() == rules.ownId())) {
+          leaves.add(leave);
+        }
+      }
+    }
+    return leaves;
+  }
+
+  Membership getMembership() {
+    if (group.isLeaving) {
+      return Membership.LEFT;
+    }
+    Fact latest = findLatestOwnBind();
+    if (latest == null) {
+      return group.isDenied ? Membership.REMOVED : Membership.ACTIVE;
+    }
+    if (!listOwnBinds().isEmpty()) {
+      return Membership.ACTIVE;
+    }
+    return rules.facts().getMember(latest).hasLeave(latest) ? Membership.LEFT : Membership.REMOVED;
+  }
+
+  /** Returns whether the creator has ended this node's membership, also after it has left. */
+  boolean isExcluded() {
+    Fact latest = findLatestOwnBind();
+    if (latest == null || (latest.isProvisional() && group.isDenied)) {
+      return group.isDenied;
+    }
+    Fact bind = rules.facts().getMember(latest).findBind();
+    return listOwnBinds().isEmpty() && (bind == null || bind.getDeviceId() != latest.getDeviceId());
+  }
+
+  /** Returns whether this node is a member, and has not left since its owner accepted the group. */
+  boolean isAccepted() {
+    return group.acceptedLeaveCount == listOwnLeaves().size()
+        && getMembership() == Membership.ACTIVE;
+  }
+
+  /** Returns whether the owner has yet to answer an invitation. */
+  boolean isOffered() {
+    return group.acceptedLeaveCount == GroupRecord.NOT_ACCEPTED
+        ? getMembership() != Membership.LEFT
+        : getMembership() == Membership.ACTIVE && !isAccepted();
+  }
+
+  /** Returns whether the group's messages are shown. A first invitation's are. */
+  boolean receivesMessages() {
+    Membership membership = getMembership();
+    return !isHidden()
+        && (membership == Membership.ACTIVE || (group.isList && membership == Membership.REMOVED))
+        && (listOwnLeaves().isEmpty() || group.acceptedLeaveCount == listOwnLeaves().size());
+  }
+
+  /** Returns the position of the latest fact that is known to exist. */
+  long getHeadPosition(long ownIncarnation) {
+    LogSummary summary = group.summary;
+    return Math.max(
+        log.getLastPosition(),
+        isOwned() ? Position.pack(ownIncarnation, 0) : summary == null ? 0 : summary.position());
+  }
+
+  /** Returns whether no fact up to {@code position} is known to be missing. */
+  boolean isCompleteUpTo(long position) {
+    LogSummary summary = group.summary;
+    if (summary == null) {
+      return isOwned() || log.hasNumbersUpTo(position);
+    }
+    boolean isCovered = summary.isCoveredBy(log);
+    // The creator's restore may have lost a number of an earlier incarnation for good.
+    return (isCovered
+            && Position.getIncarnation(position) < Position.getIncarnation(summary.position()))
+        || (log.hasNumbersUpTo(position) && (isCovered || position < summary.position()));
+  }
+
+  boolean isComplete() {
+    return isCompleteUpTo(getHeadPosition(0));
+  }
+
+  /**
+   * Returns false for a member whose end may be in transit, and for a provisional one that the
+   * creator's complete log lacks.
+   */
+  boolean isConfirmed(Member member) {
+    LogSummary summary = group.summary;
+    if (summary == null) {
+      return true;
+    }
+    if (summary.isCoveredBy(log)) {
+      return !member.isProvisional();
+    }
+    Fact bind = member.findBind();
+    return member.getStatus() != Status.ACTIVE || (bind != null && summary.confirms(bind));
+  }
+
+  /** Returns whether it is a present member other than this node. */
+  boolean isPeer(Member member) {
+    return member.isPresent() && !member.isActiveOn(rules.ownId()) && isConfirmed(member);
+  }
+
+  /** Returns whether the contact is a member of this node's group that has no device. */
+  boolean awaitsDeviceOf(ContactRecord contact) {
+    return contact.subjects.stream()
+        .map(log::findMember)
+        .anyMatch(member -> member != null && member.getStatus() == Status.AWAITING_DEVICE);
+  }
+
+  /** Returns false for a device that only a creator has added who may be a thief. */
+  boolean isTrusted(long deviceId) {
+    return group.trustedDeviceIds == null || group.trustedDeviceIds.contains(deviceId);
+  }
+
+  /** Returns whether the group's traffic may go to the member's device. */
+  boolean isReachable(Member member) {
+    Fact bind = member.findBind();
+    if (bind == null || !isTrusted(bind.getDeviceId()) || !isConfirmed(member)) {
+      return false;
+    }
+    ContactRecord contact = isOwned() ? rules.findContact(member) : null;
+    return contact == null || !group.isList
+        ? rules.allowsTraffic(bind)
+        : contact.equals(rules.findUsableContact(bind.getDeviceId()));
+  }
+
+  /** Returns the member that has been active on the device the longest, or null. */
+  @Nullable Member findActiveMember(long deviceId) {
+    Member first = null;
+    long firstPosition = Long.MAX_VALUE;
+    for (Member member : log.listMembers(deviceId)) {
+      Fact bind = member.findFirstBind(deviceId);
+      if (bind != null && member.isActiveOn(deviceId) && bind.getPosition() < firstPosition) {
+        first = member;
+        firstPosition = bind.getPosition();
+      }
+    }
+    return first;
+  }
+
+  /** Returns the member that is active on the device, or else the last that was; or null. */
+  @Nullable Member findMember(long deviceId) {
+    Member found = findActiveMember(deviceId);
+    List<Member> members = log.listMembers(deviceId);
+    for (int index = members.size() - 1; index >= 0 && found == null; index--) {
+      found = members.get(index).findFirstBind(deviceId) == null ? null : members.get(index);
+    }
+    return found;
+  }
+}
