@@ -51,7 +51,7 @@ class NodeCommandsTest {
       node.checkFailure(1, "232 bytes", "send", "b", "😀".repeat(228));
       node.checkFailure(1, "blank", "send", "b", " \u00a0");
       node.checkFailure(1, "no contact named 'c'", "send", "c", "x");
-      node.checkFailure(1, "72h", "send", "b", "x", "--ttl", "73h");
+      node.checkFailure(1, "14d", "send", "b", "x", "--ttl", "14d1s");
       node.checkFailure(2, "not a duration", "send", "b", "x", "--ttl", "soon");
       node.checkFailure(1, "must not be empty", "send", "b", "x", "--idempotency-key", "");
       node.checkFailure(2, "quotes", "send", "b", "two", "words");
