@@ -1,7 +1,7 @@
 package org.driftpost.core.channel.address;
 
 import java.util.Arrays;
-import org.driftpost.core.channel.state.ReceiveWindow;
+import org.driftpost.core.channel.device.ReceiveWindow;
 
 /** Addresses with the window and index of each, in parallel arrays. */
 public final class AddressList {

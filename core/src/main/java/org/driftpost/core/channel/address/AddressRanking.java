@@ -3,14 +3,14 @@ package org.driftpost.core.channel.address;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.Channels;
-import org.driftpost.core.channel.state.ReceiveChain;
-import org.driftpost.core.channel.state.ReceiveWindow;
-import org.driftpost.core.channel.state.Recovery;
-import org.driftpost.core.channel.state.SendChain;
-import org.driftpost.core.channel.state.Session;
-import org.driftpost.core.channel.state.ZoneResolver;
+import org.driftpost.core.channel.device.Channel;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.ReceiveChain;
+import org.driftpost.core.channel.device.ReceiveWindow;
+import org.driftpost.core.channel.device.Recovery;
+import org.driftpost.core.channel.device.SendChain;
+import org.driftpost.core.channel.device.Session;
+import org.driftpost.core.channel.device.ZoneResolver;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.CountMarker;
 import org.driftpost.core.channel.wire.Epochs;
@@ -150,16 +150,13 @@ final class AddressRanking {
    * Returns the windows in which {@code chains} can have an envelope until {@code untilSeconds}.
    */
   static List<ReceiveWindow> listWindows(
-      ZoneResolver zones,
-      Channels channels,
-      List<ReceiveChain> chains,
-      long nowSeconds,
-      long untilSeconds) {
+      ZoneResolver zones, List<ReceiveChain> chains, long nowSeconds, long untilSeconds) {
+
     List<ReceiveWindow> windows = new ArrayList<>();
     int firstEpoch = Epochs.getOldestLiveEpoch(nowSeconds);
     int lastEpoch = Epochs.getEpoch(untilSeconds + Epochs.CLOCK_SKEW_SECONDS);
     for (ReceiveChain chain : chains) {
-      Channel sender = getSender(channels, chain.channel);
+      Channel sender = chain.channel.getSender();
       // A sender that has used today's recovery addresses goes on to tomorrow's.
       int endEpoch = chain.kind.isPermanent() ? Epochs.getEpoch(untilSeconds) + 1 : lastEpoch;
       for (int epoch = chain.getSendingEpoch(firstEpoch);
@@ -175,12 +172,6 @@ final class AddressRanking {
       }
     }
     return windows;
-  }
-
-  /** A list's owner addresses the zones that it knows from its contact channel. */
-  private static Channel getSender(Channels channels, Channel channel) {
-    Channel owner = channel.group == null ? null : channels.find(channel.group.ownerId);
-    return owner == null ? channel : owner;
   }
 
   private void addCursors(ReceiveWindow window) {
@@ -203,12 +194,14 @@ final class AddressRanking {
     }
     ReceiveChain chain = window.chain;
     // Traffic comes in bursts, and an epoch that has begun shows that the contact is active.
-    double rate = Math.max(chain.channel.envelopeRate, knownCount);
+    double rate = Math.max(chain.channel.getEnvelopeRate(), knownCount);
     double probability = (rate + ACTIVE_PRIOR) / (rate + TOTAL_PRIOR);
     double decay = MIN_DECAY + IDLE_DECAY / (rate + DECAY_PRIOR);
     if (window.isReusable()) {
-      Session session = chain.channel.session;
+      Device device = chain.channel.findDevice();
       boolean isPair = chain.kind == ReceiveChain.Kind.PAIR;
+      Session session =
+          (isPair && device != null ? device.getSendingChannel() : chain.channel).getSession();
       boolean awaitsAnswer =
           session.findHandshake(chain.kind) != null
               || (isPair && session.findHandshake(ReceiveChain.Kind.INVITATION) != null);
@@ -220,7 +213,9 @@ final class AddressRanking {
       Recovery recovery = session.recovery;
       // A serial is a time. Resets that used up the contact's addresses caused one of this node's.
       int resetEpoch =
-          Epochs.getEpoch(Math.max(recovery.ownId.serial(), recovery.peerRestoreNoticeSeconds));
+          Epochs.getEpoch(
+              Math.max(
+                  recovery.ownId.serial(), device == null ? 0 : device.getRestoreNoticeSeconds()));
       if (!isPair && (awaitsAnswer || Math.abs(window.getEpoch() - resetEpoch) <= 1)) {
         addReusableCursor(
             window,
@@ -260,14 +255,14 @@ final class AddressRanking {
   /** Returns whether only a wrong clock or a reused invitation can add an envelope. */
   private static boolean isUnexpected(ReceiveWindow window) {
     ReceiveChain chain = window.chain;
-    Session session = chain.channel.session;
+    Session session = chain.channel.getSession();
     return window.complete
         || (chain.kind == ReceiveChain.Kind.INVITATION && session.invitationSecret == null);
   }
 
   /** Returns the share of the window's envelopes that reach this node's zone around now. */
   private double getArrivalWeight(ReceiveWindow window) {
-    int delaySeconds = window.chain.channel.delaySeconds;
+    int delaySeconds = window.chain.channel.getDelaySeconds();
     long oldestAge = middleSeconds - (long) window.getEpoch() * Epochs.EPOCH_SECONDS;
     long youngestAge = oldestAge - Epochs.EPOCH_SECONDS - FETCH_SECONDS;
     double share =

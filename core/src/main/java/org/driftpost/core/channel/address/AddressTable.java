@@ -8,12 +8,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.Channels;
-import org.driftpost.core.channel.state.ReceiveChain;
-import org.driftpost.core.channel.state.ReceiveWindow;
-import org.driftpost.core.channel.state.SendChain;
-import org.driftpost.core.channel.state.ZoneResolver;
+import org.driftpost.core.channel.device.Channel;
+import org.driftpost.core.channel.device.Channels;
+import org.driftpost.core.channel.device.ReceiveChain;
+import org.driftpost.core.channel.device.ReceiveWindow;
+import org.driftpost.core.channel.device.SendChain;
+import org.driftpost.core.channel.device.ZoneResolver;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.CountMarker;
 import org.driftpost.core.channel.wire.Epochs;
@@ -142,7 +142,7 @@ public final class AddressTable {
     applyRekeys();
     if (outdated
         || rankingPeriod != getPeriod()
-        || unranked.size() * CHANNELS_PER_REKEYED_CHANNEL > channels.getAll().size()) {
+        || unranked.size() * CHANNELS_PER_REKEYED_CHANNEL > channels.getListening().size()) {
       rankAddresses();
     } else if (!unranked.isEmpty()) {
       rankNewChains();
@@ -180,8 +180,8 @@ public final class AddressTable {
   private List<ReceiveChain> selectUnrankedChains(Collection<Channel> selected, boolean ofLists) {
     List<ReceiveChain> chains = new ArrayList<>();
     for (Channel channel : selected) {
-      for (ReceiveChain chain : channel.session.receiveChains) {
-        if (channel.isOpen()
+      for (ReceiveChain chain : channel.getSession().receiveChains) {
+        if (channels.isOpen(channel)
             && (chain.kind == ReceiveChain.Kind.LIST) == ofLists
             && chain.enterRanking(rankingCount)) {
           chains.add(chain);
@@ -195,7 +195,7 @@ public final class AddressTable {
     long untilSeconds = (rankingPeriod + 1) * RANKING_PERIOD_SECONDS - 1;
     long nowSeconds = clock.getNowSeconds();
     List<ReceiveWindow> windows =
-        AddressRanking.listWindows(zones, channels, chains, nowSeconds, untilSeconds);
+        AddressRanking.listWindows(zones, chains, nowSeconds, untilSeconds);
     windows.forEach(local::addWindow);
     for (ReceiveChain chain : chains) {
       if (chain.kind == ReceiveChain.Kind.RECOVERY) {
@@ -294,7 +294,10 @@ public final class AddressTable {
       return;
     }
     local.extendWindow(window);
-    int count = Math.min(MAX_FOLLOWING_COUNT, getBudget(Role.PHONE) / channels.getAll().size() + 1);
+    int count =
+        Math.min(
+            MAX_FOLLOWING_COUNT,
+            getBudget(Role.PHONE) / Math.max(1, channels.getListening().size()) + 1);
     int start = Math.max(0, index - count);
     int limit = window.complete ? window.knownCount : SendChain.MAX_INDEX_COUNT;
     int end = Math.min(index + 1 + count, limit);
@@ -317,8 +320,8 @@ public final class AddressTable {
     applyRekeys();
     if (directPeriod != period || direct.size > maxDirectCount) {
       directPeriod = period;
-      direct = new AddressList(2 * channels.getAll().size());
-      channels.getAll().forEach(this::addDirectAddresses);
+      direct = new AddressList(2 * channels.getListening().size());
+      channels.getListening().forEach(this::addDirectAddresses);
       maxDirectCount = 2 * direct.size;
     }
     return direct;
@@ -330,7 +333,7 @@ public final class AddressTable {
     int lastEpoch = Epochs.getEpoch(nowSeconds + Epochs.CLOCK_SKEW_SECONDS);
     // Any zone's window has the epoch's direct address; the home zone's is already cached.
     int zone = zones.getSpaceZone(Zones.getHome(zones.getOwnZones()));
-    for (ReceiveChain chain : channel.session.receiveChains) {
+    for (ReceiveChain chain : channel.getSession().receiveChains) {
       for (int epoch = chain.getSendingEpoch(firstEpoch);
           epoch <= chain.getSendingEpoch(lastEpoch);
           epoch++) {
@@ -363,10 +366,10 @@ public final class AddressTable {
     following = new AddressList(0);
     ranked =
         rankChains(
-            selectUnrankedChains(channels.getAll(), false),
+            selectUnrankedChains(channels.getListening(), false),
             getFixedCount(getBudget(Role.PHONE)),
             getBudget(Role.RELAY));
-    List<ReceiveChain> lists = selectUnrankedChains(channels.getAll(), true);
+    List<ReceiveChain> lists = selectUnrankedChains(channels.getListening(), true);
     listed = rankChains(lists, TESTS_PER_LIST * lists.size(), TESTS_PER_LIST * lists.size());
     // A random start keeps a node that restarts often from testing the same part each time.
     frequentOffset = random.nextInt(ranked.size + 1);
@@ -374,7 +377,7 @@ public final class AddressTable {
   }
 
   private int getBudget(Role announcer) {
-    return policy.getTestBudget(announcer, channels.getAll().size());
+    return policy.getTestBudget(announcer, channels.getListening().size());
   }
 
   private static int getFixedCount(int budget) {

@@ -1,9 +1,8 @@
 package org.driftpost.core.channel.address;
 
 import com.carrotsearch.hppc.LongArrayList;
-import org.driftpost.core.channel.state.ReceiveChain;
-import org.driftpost.core.channel.state.ReceiveWindow;
-import org.driftpost.core.channel.state.SendChain;
+import org.driftpost.core.channel.device.ReceiveWindow;
+import org.driftpost.core.channel.device.SendChain;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.CountMarker;
 
@@ -17,9 +16,6 @@ final class LocalAddresses {
 
   /** Bounds the memory that contacts can occupy by stating high counts. */
   private static final int MAX_EXTRA_COUNT = 1 << 19;
-
-  /** The owner of a list may have release 0.3.0, which sends no markers. */
-  private static final int MIN_LIST_COUNT = 128;
 
   private static final int BATCH_COUNT = 64;
 
@@ -50,9 +46,7 @@ final class LocalAddresses {
   void extendWindow(ReceiveWindow window) {
     int knownCount = window.knownCount;
     int end = window.complete ? knownCount : CountMarker.getLookaheadEnd(knownCount);
-    if (window.chain.kind == ReceiveChain.Kind.LIST) {
-      end = Math.max(end, MIN_LIST_COUNT);
-    }
+
     int start = Math.max(window.localEnd, end - MAX_WINDOW_COUNT);
     if (extraCount >= MAX_EXTRA_COUNT) {
       start = Math.max(start, knownCount - CountMarker.MIN_LOOKAHEAD_COUNT);

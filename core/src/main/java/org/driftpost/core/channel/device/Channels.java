@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
@@ -40,6 +42,7 @@ public final class Channels {
   /** The channels that may have something to deliver directly, the latest addition last. */
   private final Set<Channel> active = new LinkedHashSet<>();
 
+  private final Set<Channel> markerCandidates = new LinkedHashSet<>();
   private final DueSet timers = new DueSet();
   private final ArrayDeque<Channel> rekeyed = new ArrayDeque<>(0);
   private int keyVersion;
@@ -67,6 +70,7 @@ public final class Channels {
   /** Adds a channel that was decoded from the record {@code recordId}. */
   public void addLoaded(Channel channel, int recordId) {
     channel.recordId = recordId;
+    markerCandidates.add(channel);
     long state = store.records.getState(recordId);
     SendChain chain = channel.getSession().sendChain;
     if (chain != null && (state & COUNT_MASK) != 0) {
@@ -239,8 +243,29 @@ public final class Channels {
     timers.markAt(channel.getId(), dueSeconds);
   }
 
-  /** Removes and returns the ID of a channel that the scheduler must examine, if there is one. */
-  public long pollScheduled(long nowSeconds) {
-    return timers.poll(nowSeconds);
+  /** Removes and returns the channels that the scheduler must examine by {@code limitSeconds}. */
+  public List<Channel> pollScheduled(long limitSeconds) {
+    List<Channel> due = new ArrayList<>(0);
+    while (timers.isDue(limitSeconds)) {
+      Channel channel = find(timers.poll(limitSeconds));
+      if (channel != null) {
+        due.add(channel);
+      }
+    }
+    return due;
+  }
+
+  /** Records that the channel may have used addresses which its latest markers do not state. */
+  public void addMarkerCandidate(Channel channel) {
+    markerCandidates.add(channel);
+  }
+
+  public void removeMarkerCandidates(Predicate<Channel> isCurrent) {
+    markerCandidates.removeIf(isCurrent);
+  }
+
+  /** Runs {@code task} so that a bug in it suspends only this channel. */
+  public <T> T callIsolated(Channel channel, T fallback, Supplier<T> task) {
+    return suspensions.callIsolated(channel.getId(), fallback, task);
   }
 }

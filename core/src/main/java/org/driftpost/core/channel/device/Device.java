@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
@@ -138,6 +139,16 @@ public final class Device extends Channel {
     return hasKeys() || acceptedInvitations.isEmpty() ? this : acceptedInvitations.get(0);
   }
 
+  /** Returns its session, and those of its accepted invitations. */
+  public Stream<Session> streamSessions() {
+    return Stream.concat(Stream.of(this), acceptedInvitations.stream()).map(Channel::getSession);
+  }
+
+  /** Returns whether it may use keys that this node has, or has erased. */
+  public boolean mayHaveOtherSession() {
+    return hasKeys() || hasErasedKeys;
+  }
+
   public boolean isSilent(long nowSeconds) {
     return getSendingChannel().isUnansweredSince(nowSeconds - SILENCE_SECONDS);
   }
@@ -170,22 +181,21 @@ public final class Device extends Channel {
     return incarnation ^ baseIncarnation;
   }
 
-  /** Applies the handshake that this node now sends under; returns whether it shows a restore. */
-  boolean acceptSender(SenderState sender, long sealedSeconds, long nowSeconds) {
-    if (!hasStatedIncarnation && sender.isSettled()) {
+  /**
+   * Applies the handshake that this node now sends under. Its sender {@code isSoleReader} if no
+   * other incarnation can have read anything that is still pending.
+   */
+  void acceptSender(SenderState sender, boolean isSoleReader, long sealedSeconds, long nowSeconds) {
+    if (!hasStatedIncarnation && isSoleReader) {
       baseIncarnation = sender.incarnation();
     }
-    boolean isKnown = hasStatedIncarnation;
+    if (peerIncarnation != getLabel(sender.incarnation())) {
+      peerIncarnation = getLabel(sender.incarnation());
+      // The owner is not told of a restore from before the first handshake.
+      restoreNoticeSeconds = hasStatedIncarnation ? nowSeconds : 0;
+    }
     hasStatedIncarnation = true;
     receivedRanges.markStated(sender.stream(), sender.lastSequence(), sealedSeconds);
-    if (peerIncarnation == getLabel(sender.incarnation())) {
-      return false;
-    }
-    peerIncarnation = getLabel(sender.incarnation());
-    // The owner is not told of a restore from before the first handshake.
-    restoreNoticeSeconds = isKnown ? nowSeconds : 0;
-
-    return true;
   }
 
   /** After a number is taken, the caller calls {@link Devices#saveStream}. */
@@ -227,7 +237,7 @@ public final class Device extends Channel {
     abandonedSessionIds = prepend(getSession().streamAnsweredIds(), abandonedSessionIds);
     super.forgetSession();
     reconnectRequest = null;
-    replies.setReplyPending(false);
+    acceptedInvitations.forEach(invitation -> invitation.hasOverlappedHandshake = true);
   }
 
   private static long[] prepend(LongStream latest, long[] earlier) {

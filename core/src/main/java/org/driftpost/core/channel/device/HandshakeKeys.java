@@ -9,6 +9,7 @@ import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Initiation;
 import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.Reset;
+import org.driftpost.core.channel.wire.SenderState;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.NoiseHandshake;
 import org.driftpost.core.crypto.X25519;
@@ -110,8 +111,8 @@ public final class HandshakeKeys {
   }
 
   private static KeyChain createResetChain(byte[] recoveryKey, byte[] agreed, int firstEpoch) {
-    return Initiation.createEarlyChain(
-        Kdf.derive(recoveryKey, "driftpost reset early", agreed), firstEpoch);
+    return new Initiation(Kdf.derive(recoveryKey, "driftpost reset early", agreed), firstEpoch)
+        .createEarlyChain();
   }
 
   static byte[] deriveRootKey(byte[] secret) {
@@ -130,5 +131,17 @@ public final class HandshakeKeys {
     byte[] digest = Kdf.derive(rootKey, "driftpost stream");
     return Fields.getStream(
         ByteBuffer.wrap(digest, isInitiator ? 0 : Fields.STREAM_BYTES, Fields.STREAM_BYTES));
+  }
+
+  /** Returns the state at {@code offset} of a handshake's payload, or else the derived default. */
+  static SenderState readPeerState(Session session, byte[] payload, int offset) {
+    return payload.length - offset >= SenderState.ENCODED_BYTES
+        ? SenderState.decode(ByteBuffer.wrap(payload, offset, SenderState.ENCODED_BYTES))
+        : new SenderState(0, true, deriveStream(session.getRootKey(), !session.firstInitiator), 0);
+  }
+
+  /** Returns what tells the peer which root key this node has. */
+  public static byte[] createProbe(Session session) {
+    return Arrays.copyOf(Kdf.derive(session.getRootKey(), "driftpost pair probe"), Long.BYTES);
   }
 }

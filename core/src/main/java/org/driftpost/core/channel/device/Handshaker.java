@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.device;
 
+import java.util.Arrays;
 import java.util.Objects;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.state.Identity;
@@ -9,6 +10,7 @@ import org.driftpost.core.channel.wire.Generations;
 import org.driftpost.core.channel.wire.Initiation;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.KeyChain;
+import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Reset;
 import org.driftpost.core.channel.wire.SenderState;
 import org.driftpost.core.crypto.Kdf;
@@ -47,12 +49,36 @@ public record Handshaker(
     return Objects.requireNonNull(session.channel.findDevice(), "the peer is not known yet");
   }
 
+  private void acceptSender(
+      Session session, SenderState sender, boolean isSoleReader, long sealedSeconds) {
+    getDevice(session).acceptSender(sender, isSoleReader, sealedSeconds, clock.getNowSeconds());
+    channels.markStatus(session.channel);
+  }
+
   /**
-   * Applies what the handshake of the present keys has stated; returns whether it shows a restore.
+   * Returns what stands for an invitation in a pair handshake that this node or {@code device}
+   * starts.
    */
-  public boolean acceptSender(Device device, SenderState sender, long sealedSeconds) {
-    channels.markStatus(device);
-    return device.acceptSender(sender, sealedSeconds, clock.getNowSeconds());
+  public Invitation createPairInvitation(Device device, int zone, boolean isOwn) {
+    byte[] agreed = X25519.agree(identity.getPrivateKey(), device.getKey());
+    byte[] secret =
+        Kdf.derive(agreed, "driftpost pair", isOwn ? identity.getPublicKey() : device.getKey());
+    return new Invitation(device.getKey(), secret, zone, Invitation.PERMANENT, 0);
+  }
+
+  /** Tells the device which root key this node has, until the pending handshake ends. */
+  public void queueProbe(Session session) {
+    Device device = getDevice(session);
+    SendChain chain = new SendChain(createPairInvitation(device, 0, true).createKeyChain());
+    byte[] probe = HandshakeKeys.createProbe(session);
+    queueHandshake(
+        session, new PendingHandshake(ReceiveChain.Kind.PAIR, 0, chain, probe, new byte[0]));
+    ReceiveChain pairChain = device.getSession().findReceiveChain(ReceiveChain.Kind.PAIR, 0);
+    if (pairChain != null) {
+      // A probe makes the device's pair handshake likely.
+      pairChain.leaveRanking();
+      channels.markRekeyed(device);
+    }
   }
 
   /** Drops the device's keys for a new first handshake. */
@@ -82,15 +108,15 @@ public record Handshaker(
   /** Starts the first handshake, with an invitation whose key is valid. */
   public void acceptInvitation(Session session, Invitation invitation) {
     session.acceptInvitation(identity.getPrivateKey(), invitation);
-    Initiation initiation =
-        new Initiation(random.nextBytes(Fields.KEY_BYTES), getFirstEpoch(), describeSelf(session));
+    Initiation initiation = new Initiation(random.nextBytes(Fields.KEY_BYTES), getFirstEpoch());
+    byte[] payload =
+        Fields.encode(output -> describeSelf(session).encode(output.put(initiation.encode())));
     byte[] secrets =
         org.bouncycastle.util.Arrays.concatenate(
             random.nextBytes(Fields.KEY_BYTES),
             HandshakeKeys.deriveInvitationPresharedKey(invitation.secret()),
-            initiation.encode());
-    byte[] message =
-        HandshakeKeys.createInitiator(session, secrets).writeMessage(initiation.encode());
+            payload);
+    byte[] message = HandshakeKeys.createInitiator(session, secrets).writeMessage(payload);
     long sessionId = HandshakeKeys.getSessionId(message);
     SendChain chain = new SendChain(invitation.createKeyChain());
     queueHandshake(
@@ -107,11 +133,10 @@ public record Handshaker(
     Session session = device.getSession();
     long sessionId = HandshakeKeys.getSessionId(Kdf.derive(secret, "driftpost import session"));
     HandshakeKeys.setRootKey(session, secret, initiator);
-    long peerStream = HandshakeKeys.deriveStream(session.getRootKey(), !initiator);
-    SenderState peer = new SenderState(0, true, peerStream, 0);
+    SenderState peer = HandshakeKeys.readPeerState(session, new byte[0], 0);
     byte[][] keys = HandshakeKeys.splitSecret(session, secret);
     enterFinalState(session, Session.State.ESTABLISHED, sessionId, keys, epoch, peer);
-    acceptSender(device, peer, 0);
+    acceptSender(session, peer, true, 0);
   }
 
   /** Follows a restore, which may have rolled every counter back. */
@@ -123,8 +148,18 @@ public record Handshaker(
       invitation.getSendStream().restart(random, clock.getNowSeconds());
       invitation.isFromBackup |= invitation.state == PendingInvitation.State.OPEN;
     }
-    channel.getSession().receiveChains.forEach(ReceiveChain::markFromBackup);
-    startGeneration(channel.getSession());
+    Session session = channel.getSession();
+    if (session.invitationSecret != null) {
+      session.addReceiveChain(
+          ReceiveChain.Kind.HOLDER_KEY,
+          0,
+          Invitation.createHolderKeyChain(session.invitationSecret));
+      channels.markRekeyed(channel);
+    }
+    session.receiveChains.forEach(ReceiveChain::markFromBackup);
+    if (!session.receiveChains.isEmpty()) {
+      startGeneration(session);
+    }
   }
 
   /** Makes this end's next reset displace those of every other incarnation. */
@@ -146,11 +181,9 @@ public record Handshaker(
     enterEarlyState(session, HandshakeKeys.getSessionId(reset.publicKey()), keys);
   }
 
-  /**
-   * Combines the share of {@code peer} with the pending one, or else a new one. Returns false if
-   * the session already has these keys.
-   */
-  public boolean answerReset(Session session, Reset peer) {
+  /** Combines the share of {@code peer} with the pending one, or else a new one. */
+  public void answerReset(Session session, Reset peer, long sealedSeconds) {
+    acceptSender(session, peer.sender(), false, sealedSeconds);
     if (session.findHandshake(ReceiveChain.Kind.RECOVERY) == null) {
       startRecovery(session);
     }
@@ -160,7 +193,7 @@ public record Handshaker(
         HandshakeKeys.deriveResetSecret(session, pending.initiatorSecrets, peer.publicKey());
     long sessionId = HandshakeKeys.getSessionId(Kdf.derive(secret, "driftpost import session"));
     if (session.sendsOn(sessionId)) {
-      return false;
+      return;
     }
     int ownEpoch = Objects.requireNonNull(Reset.decode(pending.message)).firstEpoch();
     session.handshakes.clear();
@@ -170,7 +203,6 @@ public record Handshaker(
     int firstEpoch = Math.min(ownEpoch, peer.firstEpoch());
     enterFinalState(session, Session.State.ANSWERED, sessionId, keys, firstEpoch, peer.sender());
     identity.requestErasure();
-    return true;
   }
 
   public Reset createReset(Session session, Reset.Type type, byte[] publicKey, int firstEpoch) {
@@ -194,10 +226,34 @@ public record Handshaker(
     return reset;
   }
 
-  /** Abandons this node's handshakes, and queues message 2. */
+  public NoiseHandshake createResponder(Session session, byte[] invitationSecret) {
+    return HandshakeKeys.createResponder(
+        session,
+        random.nextBytes(Fields.KEY_BYTES),
+        HandshakeKeys.deriveInvitationPresharedKey(invitationSecret));
+  }
+
+  /**
+   * Queues message 2 for the message 1 in {@code packet}, which {@code noise} has read. A reset
+   * takes its place if this or an earlier incarnation may have answered it with another key.
+   */
   public void answerInitiation(
-      Session session, long sessionId, NoiseHandshake noise, Initiation initiation) {
-    session.handshakes.clear();
+      Session session, NoiseHandshake noise, byte[] payload, Packet packet, boolean wasAnswered) {
+    long sessionId = HandshakeKeys.getSessionId(packet.body());
+    Initiation initiation = Initiation.decode(payload);
+    HandshakeKeys.setRootKey(session, initiation.earlySecret(), false);
+    SenderState peer = HandshakeKeys.readPeerState(session, payload, Initiation.ENCODED_BYTES);
+    acceptSender(session, peer, peer.isSettled(), packet.sealedSeconds());
+    ReceiveChain early =
+        session.addReceiveChain(ReceiveChain.Kind.EARLY, sessionId, initiation.createEarlyChain());
+    early.setSender(peer.incarnation(), peer.stream());
+    if (session.recovery.isUnconfirmed()) {
+      early.markFromBackup();
+    }
+    if (wasAnswered || early.isFromBackup()) {
+      startRecovery(session);
+      return;
+    }
     byte[] message = noise.writeMessage(Fields.encode(describeSelf(session)::encode));
     enterFinalState(
         session,
@@ -205,15 +261,58 @@ public record Handshaker(
         sessionId,
         noise.splitKeys(),
         initiation.firstEpoch(),
-        initiation.sender());
+        peer);
     SendChain replyChain = new SendChain(initiation.createReplyChain());
     queueHandshake(
         session,
         new PendingHandshake(ReceiveChain.Kind.REPLY, sessionId, replyChain, message, new byte[0]));
   }
 
+  /** Returns false if {@code packet} holds no authentic message 2 of {@code handshake}. */
+  public boolean completeHandshake(Session session, PendingHandshake handshake, Packet packet) {
+    byte[] secrets = handshake.initiatorSecrets;
+    NoiseHandshake noise = HandshakeKeys.createInitiator(session, secrets);
+    byte[] initiation = Arrays.copyOfRange(secrets, 2 * Fields.KEY_BYTES, secrets.length);
+    noise.writeMessage(initiation);
+    byte[] payload = noise.readMessage(packet.body());
+    if (payload == null) {
+      return false;
+    }
+    SenderState peer = HandshakeKeys.readPeerState(session, payload, 0);
+    // Only the one reader of this handshake sends message 2, but another may have preceded it.
+    boolean isOnlyHandshake =
+        session.channel instanceof PendingInvitation && !getDevice(session).mayHaveOtherSession();
+    acceptSender(session, peer, peer.isSettled() || isOnlyHandshake, packet.sealedSeconds());
+    session.handshakes.remove(handshake);
+    session.removeReceiveChains(ReceiveChain.Kind.REJECTION);
+    PendingHandshake recovery = session.findHandshake(ReceiveChain.Kind.RECOVERY);
+    if (recovery != null) {
+      // These keys may have been used before the restore. The peer now has the root key.
+      queueHandshake(session, recovery);
+    } else {
+      session.handshakes.clear();
+      int firstEpoch = Initiation.decode(initiation).firstEpoch();
+      enterFinalState(
+          session,
+          Session.State.ESTABLISHED,
+          handshake.sessionId,
+          noise.splitKeys(),
+          firstEpoch,
+          peer);
+    }
+    identity.requestErasure();
+    return true;
+  }
+
+  /** Ends the state {@code ANSWERED}: the peer has proved that it has the final keys. */
+  public void confirmAnswer(Session session) {
+    session.confirmAnswer();
+    session.recovery.confirmGeneration(clock.getEstimatedSeconds());
+    channels.markStatus(session.channel);
+  }
+
   /** {@code keys} holds the sending transport key, then the receiving one. */
-  public void enterFinalState(
+  private void enterFinalState(
       Session session,
       Session.State state,
       long sessionId,

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.device;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -120,6 +121,7 @@ public final class Invitations {
     PendingInvitation accepted = createRecord(contactId, PendingInvitation.State.ACCEPTED);
     setDevice(accepted, device);
     device.acceptedInvitations.add(accepted);
+    accepted.hasOverlappedHandshake = device.getSession().state != Session.State.ESTABLISHED;
     handshaker.acceptInvitation(accepted.getSession(), invitation);
     // The first epoch precedes the day of the invitation, and a move takes about a day.
     if (invitation.firstEpoch() + 1 < Epochs.getEpoch(clock.getNowSeconds())) {
@@ -134,17 +136,10 @@ public final class Invitations {
     channels.save(invitation);
   }
 
-  /** Stages its removal in any state. An unanswered message 1 would use it up, and is withdrawn. */
+  /** Stages its removal in any state. */
   public void remove(PendingInvitation invitation) {
-    PendingHandshake initiation =
-        invitation.getSession().findHandshake(ReceiveChain.Kind.INVITATION);
-    if (initiation != null) {
-      initiation.chain.forEachUsedAddress(
-          clock.getNowSeconds(), zones.carrier()::removeOwnEnvelope);
-    }
-    detach(invitation);
+    stop(invitation);
     channels.remove(invitation);
-    identity.requestErasure();
   }
 
   /**
@@ -160,8 +155,14 @@ public final class Invitations {
   /** Replaces the session of the invitation's device by the invitation's. */
   public void passKeys(PendingInvitation invitation) {
     Device device = Objects.requireNonNull(invitation.device);
+    if (invitation.state == PendingInvitation.State.OPEN) {
+      // The device is connected, and two crossed handshakes could each end the other.
+      new ArrayList<>(device.acceptedInvitations)
+          .forEach(accepted -> finish(accepted, PendingInvitation.State.SUCCEEDED));
+    }
     device.forgetSession();
     device.takeSession(invitation);
+    device.hasErasedKeys = false;
     channels.markRekeyed(device);
     finish(invitation, PendingInvitation.State.SUCCEEDED);
   }
@@ -169,19 +170,26 @@ public final class Invitations {
   /** Stages the invitation's final state, without keys. */
   public void finish(PendingInvitation invitation, PendingInvitation.State state) {
     long secretHash = invitation.getSession().acceptedInvitationHash;
+    stop(invitation);
     invitation.state = state;
     invitation.forgetSession();
     invitation.getSession().acceptedInvitationHash = secretHash;
-    detach(invitation);
-    identity.requestErasure();
     channels.save(invitation);
     channels.markRekeyed(invitation);
   }
 
-  private static void detach(PendingInvitation invitation) {
+  /** An unanswered message 1 would use the invitation up, and is withdrawn. */
+  private void stop(PendingInvitation invitation) {
+    PendingHandshake initiation =
+        invitation.getSession().findHandshake(ReceiveChain.Kind.INVITATION);
+    if (initiation != null) {
+      initiation.chain.forEachUsedAddress(
+          clock.getNowSeconds(), zones.carrier()::removeOwnEnvelope);
+    }
     if (invitation.device != null) {
       invitation.device.acceptedInvitations.remove(invitation);
     }
+    identity.requestErasure();
   }
 
   private static void setDevice(PendingInvitation invitation, Device device) {

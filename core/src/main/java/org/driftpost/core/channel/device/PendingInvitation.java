@@ -35,6 +35,9 @@ public final class PendingInvitation extends Channel {
   /** The device with {@link #deviceId}. Not stored. */
   @Nullable Device device;
 
+  /** Not stored, so a loaded invitation assumes it. */
+  boolean hasOverlappedHandshake = true;
+
   PendingInvitation(long id, long contactId, State state, SendStream sendStream) {
     super(id);
     this.contactId = contactId;
@@ -60,6 +63,11 @@ public final class PendingInvitation extends Channel {
   /** Returns whether an earlier incarnation created it, and so may have seen it used. */
   public boolean isFromBackup() {
     return isFromBackup;
+  }
+
+  /** Returns whether another handshake with its device may have run beside its own. */
+  public boolean hasOverlappedHandshake() {
+    return hasOverlappedHandshake;
   }
 
   /** Returns the stream of the messages that are written while it is open. */

@@ -104,13 +104,18 @@ public final class SendChain {
   }
 
   /** Passes each address of a ratcheted chain at which an envelope can be unexpired. */
-  void forEachUsedAddress(long nowSeconds, LongConsumer visitor) {
+  public void forEachUsedAddress(long nowSeconds, LongConsumer visitor) {
     for (int space : listLiveSpaces(nowSeconds)) {
-      AddressPrf prf = KeyChain.createAddressPrf(keys.deriveEpochKey(AddressSpace.getEpoch(space)));
-      for (int index = 0; index < getCount(space); index++) {
-        visitor.accept(
-            AddressSpace.computeAddress(space, prf.apply(AddressSpace.getPrfInput(space, index))));
-      }
+      forEachAddress(space, getCount(space), visitor);
+    }
+  }
+
+  /** Passes the first {@code count} addresses of {@code space}. */
+  public void forEachAddress(int space, int count, LongConsumer visitor) {
+    AddressPrf prf = KeyChain.createAddressPrf(keys.deriveEpochKey(AddressSpace.getEpoch(space)));
+    for (int index = 0; index < count; index++) {
+      visitor.accept(
+          AddressSpace.computeAddress(space, prf.apply(AddressSpace.getPrfInput(space, index))));
     }
   }
 

@@ -187,8 +187,8 @@ public final class Session {
   public void acceptInvitation(byte[] privateKey, Invitation invitation) {
     staticPrivateKey = privateKey;
     peerStaticKey = invitation.staticKey();
-    acceptedInvitationHash = Fields.hash64(invitation.secret());
     if (invitation.firstEpoch() != Invitation.PERMANENT) {
+      acceptedInvitationHash = Fields.hash64(invitation.secret());
       SendChain chain = new SendChain(Invitation.createHolderKeyChain(invitation.secret()));
       setHolderKeyChains(Collections.singletonList(chain), holderKeyChains);
     }

@@ -2,61 +2,101 @@ package org.driftpost.core.channel.direct;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.driftpost.core.channel.address.AddressTable;
-import org.driftpost.core.channel.mailbox.Receipts;
-import org.driftpost.core.channel.protocol.ChannelContext;
-import org.driftpost.core.channel.protocol.ChannelService;
-import org.driftpost.core.channel.protocol.HandshakeHandler;
+import org.driftpost.core.channel.device.Channel;
+import org.driftpost.core.channel.device.Channels;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.PendingHandshake;
+import org.driftpost.core.channel.device.ReceiveChain;
+import org.driftpost.core.channel.device.ReceiveWindow;
+import org.driftpost.core.channel.device.SendChain;
+import org.driftpost.core.channel.device.Session;
+import org.driftpost.core.channel.device.ZoneResolver;
+import org.driftpost.core.channel.protocol.Dispatcher;
+import org.driftpost.core.channel.protocol.DueItem;
+import org.driftpost.core.channel.protocol.Outcome;
 import org.driftpost.core.channel.protocol.PacketBuilder;
-import org.driftpost.core.channel.protocol.PacketHandler;
+import org.driftpost.core.channel.protocol.Receipts;
 import org.driftpost.core.channel.protocol.Receiver;
-import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.OutboxEntry;
-import org.driftpost.core.channel.state.PendingHandshake;
-import org.driftpost.core.channel.state.ReceiveChain;
-import org.driftpost.core.channel.state.ReceiveWindow;
-import org.driftpost.core.channel.state.SendChain;
-import org.driftpost.core.channel.state.Session;
-import org.driftpost.core.channel.state.Transmission;
+import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.DirectRecords;
 import org.driftpost.core.channel.wire.KeyShare;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** Moves packets between the channels and the items of direct records. Every method only stages. */
-public record DirectDelivery(
-    ChannelContext context,
-    AddressTable addresses,
-    Receiver receiver,
-    HandshakeHandler handshakes,
-    PacketBuilder packets,
-    DirectLists lists)
-    implements ChannelService {
+public final class DirectDelivery {
+  final ChannelStore store;
+  final Channels channels;
+  final NodeClock clock;
+  final RandomSource random;
+  final ZoneResolver zones;
+  final AddressTable addresses;
+  final Dispatcher dispatcher;
+
+  /**
+   * The owners of this node's lists. An owner cannot offer thousands of channels, so each member
+   * offers the owner's, and the owner then offers that member's.
+   */
+  final Supplier<List<Device>> listOwners;
+
+  private final Receiver receiver;
+  private final PacketBuilder packets;
+  private final Receipts receipts;
+
+  public DirectDelivery(
+      Receiver receiver,
+      PacketBuilder packets,
+      RandomSource random,
+      Supplier<List<Device>> listOwners) {
+    this.receiver = receiver;
+    this.packets = packets;
+    this.random = random;
+    this.listOwners = listOwners;
+    store = receiver.store();
+    channels = receiver.channels();
+    clock = receiver.clock();
+    addresses = receiver.addresses();
+    dispatcher = receiver.dispatcher();
+    zones = packets.zones();
+    receipts = packets.receipts();
+  }
+
   /** Returns the answer to an offer of {@code chain}, or null if it exceeds {@code maxBytes}. */
   @Nullable Packet createAnswer(ReceiveChain chain, int maxBytes) {
-    Packet packet = packets.createPacket(chain.channel, Packet.Kind.RECEIPT);
-    packet.replyRequested = false;
-    // On a handshake's chain the answer proves the key, and names who has used an invitation.
-    packet.hasStatus = chain.kind.carriesMessages();
-    Session.UsedInvitation used = chain.channel.session.usedInvitation;
-    if (chain.kind == ReceiveChain.Kind.INVITATION && used != null) {
-      packet.acknowledgments = new int[] {(int) used.sessionId()};
+    Packet packet = packets.createReceipt(chain.channel).withReplyRequested(false);
+    if (!chain.kind.carriesMessages()) {
+      // On a handshake's chain the answer proves the key, and names who has used an invitation.
+      Session.UsedInvitation used = chain.channel.getSession().usedInvitation;
+      packet = packet.withStatus(null);
+      if (chain.kind == ReceiveChain.Kind.INVITATION && used != null) {
+        packet = packet.withAnswers(new int[] {(int) used.sessionId()}, Packet.NO_IDS);
+      }
     }
-    if (packet.getEncodedBytes() > maxBytes) {
+    int spareBytes = maxBytes - packet.getEncodedBytes(0);
+    if (spareBytes < 0) {
       return null;
     }
-    if (chain.kind.carriesMessages()) {
-      // Repeated acknowledgments must leave the slot's space to packets.
-      int usefulBytes = packet.getEncodedBytes() + Receipts.getPendingBytes(chain.channel);
-      receipts()
-          .markSent(
-              chain.channel,
-              receipts().fillPacket(chain.channel, packet, Math.min(usefulBytes, maxBytes)));
+    if (!chain.kind.carriesMessages() || !(chain.channel instanceof Device device)) {
+      return packet;
     }
-    return packet;
+    // Repeated acknowledgments must leave the slot's space to packets.
+    Receipts.Filled filled =
+        receipts.fillPacket(device, packet, Math.min(spareBytes, receipts.getPendingBytes(device)));
+    receipts.markSent(device, filled.acknowledgedIds());
+    return filled.packet();
+  }
+
+  boolean hasPendingAnswers(Channel channel) {
+    return channel instanceof Device device && receipts.getPendingBytes(device) > 0;
   }
 
   /** Returns whether it staged a change. */
@@ -65,126 +105,133 @@ public record DirectDelivery(
     boolean isRejection =
         handshake != null
             && handshake.kind == ReceiveChain.Kind.INVITATION
-            && packet.acknowledgments.length > 0
-            && packet.acknowledgments[0] != (int) handshake.sessionId;
-    if ((handshake != null && !isRejection) || !store().reserveSpace(0)) {
+            && packet.acknowledgments().length > 0
+            && packet.acknowledgments()[0] != (int) handshake.sessionId;
+    if ((handshake != null && !isRejection) || !store.reserveSpace(0)) {
       return false;
     }
+    Channel channel = offer.session().channel;
     if (isRejection) {
-      handshakes.rejectInvitation(offer.session());
+      receiver.connections().handshakes().rejectInvitation(channel);
     } else {
-      offer.session().channel.zones.handlePeerClock(packet.sealedSeconds);
-      receiver.applyStatus(offer.session().channel, packet);
+      channel.getZones().handlePeerClock(packet.sealedSeconds());
+      receiver.applyDirectAnswer(channel, packet);
     }
-    channels().save(offer.session().channel);
+    channels.save(channel);
     return true;
   }
 
+  /** Returns the IDs of the items that {@code channel} can carry now. */
+  List<Long> listItemIds(Channel channel) {
+    Device device = channel.findDevice();
+    return device != null && channel.equals(device.getSendingChannel())
+        ? dispatcher.listDirectIds(device)
+        : Collections.emptyList();
+  }
+
   /**
-   * Moves the messages that fit from {@code unsent} to {@code output}, or writes another packet.
+   * Moves the items that fit from {@code unsentIds} to {@code output}, or writes another packet.
    */
-  void putItems(DirectOffer offer, ArrayDeque<OutboxEntry> unsent, ByteBuffer output) {
-    for (; !unsent.isEmpty(); unsent.remove()) {
-      OutboxEntry entry = unsent.getFirst();
-      if (entry.isPending(clock().getWallSeconds())
-          && (entry.recordId >= 0 || lists.isDue(entry))
-          && !entry.isWithheld()
-          && !putMessage(offer, entry, output)) {
+  void putItems(DirectOffer offer, ArrayDeque<Long> unsentIds, ByteBuffer output) {
+    Channel channel = offer.session().channel;
+    for (; !unsentIds.isEmpty(); unsentIds.remove()) {
+      Device device = Objects.requireNonNull(channel.findDevice());
+      DueItem due = dispatcher.findDirectItem(device, unsentIds.getFirst());
+      if (due != null && !putDueItem(offer, device, due, output)) {
         return;
       }
     }
     if (output.position() == 0) {
-      Channel channel = offer.session().channel;
       Packet packet =
           offer.handshake() == null
-              ? packets.createPacket(channel, Packet.Kind.RECEIPT)
+              ? packets.createReceipt(channel)
               : packets.createHandshake(channel, offer.handshake().message);
-      putItem(offer, packet, 0, DirectRecords.NO_INDEX, output);
+      putPacket(offer, packet, null, output);
     }
   }
 
-  private boolean putMessage(DirectOffer offer, OutboxEntry entry, ByteBuffer output) {
-    Transmission transmission = entry.getTransmission();
-    outbox().startOverIfUnsent(entry);
-    int space = 0;
-    int index = DirectRecords.NO_INDEX;
-    if (offer.hasEnvelopeOf(transmission)) {
-      space = transmission.addresses.get(transmission.addresses.size() - 1).space();
-      index =
-          transmission.index | (entry.hasAnyFlag(OutboxEntry.SENT) ? DirectRecords.HAS_LEFT : 0);
-    }
-    OutboxEntry stored = entry.recordId < 0 ? Objects.requireNonNull(entry.parent) : entry;
-    Packet packet = packets.createMessage(entry, stored.readText(store()));
-    boolean fits = putItem(offer, packet, space, index, output);
-    if (fits && stored.equals(entry)) {
-      outbox().setFlags(entry, OutboxEntry.SENT_DIRECTLY);
-    } else if (fits) {
-      outbox().handleDirectCopy(entry);
+  private boolean putDueItem(DirectOffer offer, Device device, DueItem due, ByteBuffer output) {
+    long itemId = due.item().id();
+    boolean fits =
+        putPacket(
+            offer,
+            packets.createItemPacket(offer.session().channel, due),
+            dispatcher.findPosition(device, itemId, offer.sessionId(), offer.chainNumber()),
+            output);
+    if (fits) {
+      due.traffic().handleDeparture(device, itemId, device.getPeerIncarnation());
     }
     return fits;
   }
 
   /** Returns false, with nothing changed, if the packet does not fit. */
-  private boolean putItem(
-      DirectOffer offer, Packet packet, int space, int index, ByteBuffer output) {
+  private boolean putPacket(
+      DirectOffer offer, Packet bare, Dispatcher.@Nullable Position envelope, ByteBuffer output) {
     Channel channel = offer.session().channel;
+    long stream = PacketBuilder.getDefaultStream(channel);
     // The receiver's answer on this link serves as the reply.
-    packet.replyRequested = false;
+    Packet packet = bare.withReplyRequested(false);
     int maxBytes = output.remaining() - DirectRecords.ITEM_PREFIX_BYTES;
-    if (packet.getEncodedBytes() > maxBytes) {
+    if (packet.getEncodedBytes(stream) > maxBytes) {
       return false;
     }
     if (offer.chain().equals(offer.session().sendChain)
         && output.position() == 0
-        && store().reserveSpace(0)) {
-
-      Receipts.requeueListReceipts(channel);
-      int preferredBytes =
-          packets.getPreferredBytes(channel, packet, true)
-              + packet.getStatusBytes()
-              + (offer.session().keyUpdate == null ? 0 : KeyShare.OPTION_BYTES);
-      receipts()
-          .markSent(
-              channel,
-              packets.fillPacket(channel, packet, Math.min(maxBytes, preferredBytes), true));
-      channel.sealedListReceipts.clear();
-
-      if (packet.keyShare != null) {
-        channels().save(channel);
-      }
+        && store.reserveSpace(0)) {
+      packet = addOptions(channel, packet, maxBytes);
     }
-    output.putInt(space).putInt(index);
-    output.putShort((short) (DirectRecords.REFERENCE_BYTES + packet.getEncodedBytes()));
-    DirectRecords.putPacket(output, packet);
+    if (envelope == null) {
+      output.putInt(0).putInt(DirectRecords.NO_INDEX);
+    } else {
+      output.putInt(envelope.space());
+      output.putInt(envelope.index() | (envelope.hasLeft() ? DirectRecords.HAS_LEFT : 0));
+    }
+    output.putShort((short) (DirectRecords.REFERENCE_BYTES + packet.getEncodedBytes(stream)));
+    DirectRecords.putPacket(output, packet, stream);
     return true;
   }
 
+  private Packet addOptions(Channel channel, Packet packet, int maxBytes) {
+    int preferredBytes =
+        packets.getPreferredBytes(channel, packet, true)
+            + packets.getStatusBytes(channel)
+            + (channel.getSession().keyUpdate == null ? 0 : KeyShare.OPTION_BYTES);
+    Receipts.Filled filled =
+        packets.fillPacket(channel, packet, Math.min(maxBytes, preferredBytes), true);
+    if (channel instanceof Device device) {
+      receipts.markSent(device, filled.acknowledgedIds());
+    }
+    if (filled.packet().keyShare() != null) {
+      channels.save(channel);
+    }
+    return filled.packet();
+  }
+
   /** Returns how many packets were applied before the first that is malformed or deferred. */
-  int applyItems(ReceiveWindow current, ByteBuffer input, long startSeconds) {
+  int applyItems(ReceiveWindow current, ByteBuffer input) {
     int appliedCount = 0;
     while (input.remaining() > DirectRecords.ITEM_PREFIX_BYTES && current.isLive()) {
       int space = input.getInt();
-      int index = input.getInt();
+      int flaggedIndex = input.getInt();
+      int index = flaggedIndex & ~DirectRecords.HAS_LEFT;
       ByteBuffer item = DirectRecords.getFramed(input);
-      Packet packet = item == null ? null : DirectRecords.getPacket(item);
+      Packet packet =
+          item == null ? null : DirectRecords.getPacket(item, current.chain.getDefaultStream());
       if (packet == null) {
         break;
       }
-      packet.maxSenderLeadSeconds =
-          Math.max(0, Math.min(Packet.MAX_LEAD_SECONDS, packet.sealedSeconds - startSeconds));
-      current.chain.channel.zones.handlePeerClock(packet.sealedSeconds);
-      PacketHandler.Outcome outcome = receiver.applyPacket(current.chain, packet);
-      if (outcome == PacketHandler.Outcome.DEFERRED) {
+      current.chain.channel.getZones().handlePeerClock(packet.sealedSeconds());
+      Outcome outcome = receiver.applyPacket(current, DirectRecords.NO_INDEX, packet);
+      if (outcome == Outcome.DEFERRED) {
         break;
       }
       appliedCount++;
-      ReceiveWindow window = retireEnvelope(current, space, index & ~DirectRecords.HAS_LEFT);
-      if (window != null
-          && outcome == PacketHandler.Outcome.APPLIED
-          && (index & DirectRecords.HAS_LEFT) != 0) {
-        carrier()
+      ReceiveWindow window = retireEnvelope(current, space, index);
+      if (window != null && outcome == Outcome.APPLIED && index != flaggedIndex) {
+        receiver
+            .carrier()
             .addOwnVaccine(
-                window.createVaccine(index & ~DirectRecords.HAS_LEFT),
+                window.createVaccine(index),
                 packet.getEndSeconds() + Envelope.MAX_EXPIRY_SLACK_SECONDS);
       }
     }
@@ -192,8 +239,8 @@ public record DirectDelivery(
   }
 
   /**
-   * Saves fetching the envelope of a directly delivered message, and moves the tests past it.
-   * Returns its window, or null if this node did not expect that envelope.
+   * Saves fetching the envelope of a directly delivered item, and moves the tests past it. Returns
+   * its window, or null if this node did not expect that envelope.
    */
   private @Nullable ReceiveWindow retireEnvelope(ReceiveWindow current, int space, int index) {
     int epoch = AddressSpace.getEpoch(space);
@@ -201,7 +248,7 @@ public record DirectDelivery(
     if (index < 0
         || index >= SendChain.MAX_INDEX_COUNT
         || epoch > current.getEpoch()
-        || !zones().getReceivingZones(current.chain.channel, epoch).contains(zone)) {
+        || !zones.getReceivingZones(current.chain.channel, epoch).contains(zone)) {
       return null;
     }
     ReceiveWindow window = current.chain.getWindow(epoch, zone);

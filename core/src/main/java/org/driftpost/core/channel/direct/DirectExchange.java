@@ -1,11 +1,11 @@
 package org.driftpost.core.channel.direct;
 
 import java.nio.ByteBuffer;
-import org.driftpost.core.channel.protocol.Maintenance;
-import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.device.Channel;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.protocol.Scheduler;
 import org.driftpost.core.channel.wire.DirectRecords;
 import org.driftpost.core.channel.wire.DirectSlots;
-import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DirectExchange {
   private final DirectDelivery delivery;
-  private final Maintenance maintenance;
+  private final Readiness readiness;
 
   private final DirectSlots slots;
   private final DirectSender sender;
@@ -36,14 +36,14 @@ public final class DirectExchange {
 
   public DirectExchange(
       DirectDelivery delivery,
-      Maintenance maintenance,
+      Readiness readiness,
       DirectSlots slots,
       byte[] ownSalt,
       byte[] peerSalt) {
-    this.maintenance = maintenance;
+    this.readiness = readiness;
     this.slots = slots;
     this.delivery = delivery;
-    keyVersion = delivery.channels().keyVersion;
+    keyVersion = delivery.channels.getKeyVersion();
     sender = new DirectSender(delivery, ownSalt, peerSalt);
     receiver = new DirectReceiver(delivery, ownSalt, peerSalt);
   }
@@ -53,32 +53,31 @@ public final class DirectExchange {
     if (!slots.isDue(sentCount, receivedCount)) {
       return null;
     }
-    maintenance.runDeferredTasks();
-    if (keyVersion != delivery.channels().keyVersion) {
+    readiness.runDeferredTasks();
+    if (keyVersion != delivery.channels.getKeyVersion()) {
       // The handshake may also have come in an envelope, beside these slots.
-      keyVersion = delivery.channels().keyVersion;
+      keyVersion = delivery.channels.getKeyVersion();
       receiver.findMatches();
       receiver.matches.values().forEach(window -> sender.requestOffer(window.chain.channel));
     }
-    boolean hasContent =
-        maintenance.isReady() && (receiver.hasDueRecord() || sender.hasDueRecord());
+    boolean hasContent = readiness.isReady() && (receiver.hasDueRecord() || sender.hasDueRecord());
     int mandatorySlotCount = slots.hasSummary() ? 2 : 1;
     if (sentCount >= mandatorySlotCount && !hasContent && !slots.isPadded()) {
       return null;
     }
     ByteBuffer slot = ByteBuffer.allocate(slots.getBytes(sentCount));
     if (sentCount == 0) {
-      putRecord(slot, sender.createFirstOffer(maintenance.isReady()));
+      putRecord(slot, sender.createFirstOffer(readiness.isReady()));
       if (slots.hasSummary()) {
         putRecord(slot, sender.createSummary());
       }
     } else if (sentCount == 1 && slots.hasSummary()) {
-      putRequest(slot);
+      putRecord(slot, receiver.createRequest(readiness.isReady()));
     }
     if (sentCount > 0 && hasContent) {
       fillSlot(slot);
       // A record must not vouch for state that a crash could undo.
-      delivery.store().commit();
+      delivery.store.commit();
     }
     if (slot.position() == 0 && !slots.isPadded()) {
       return null;
@@ -90,25 +89,15 @@ public final class DirectExchange {
   /** Handles a slot of the peer's exchange, and commits what it delivers. */
   public void handleRecord(byte[] buffer, int offset, int length) {
     receivedCount++;
-    maintenance.runDeferredTasks();
+    readiness.runDeferredTasks();
     ByteBuffer slot = ByteBuffer.wrap(buffer, offset, length);
     boolean changed = false;
     for (ByteBuffer record; (record = DirectRecords.getFramed(slot)) != null; ) {
       changed |= record.remaining() > 1 && applyRecord(record);
     }
     if (changed) {
-      delivery.store().commit();
-    }
-  }
-
-  private void putRequest(ByteBuffer slot) {
-    byte[] request = receiver.createRequest(maintenance.isReady());
-    if (request != null) {
-      putRecord(slot, request);
-      return;
-    }
-    for (int index = 0; index < DirectSlots.FALLBACK_OFFER_COUNT; index++) {
-      putRecord(slot, sender.createFallbackOffer());
+      readiness.runDeferredTasks();
+      delivery.store.commit();
     }
   }
 
@@ -133,7 +122,7 @@ public final class DirectExchange {
       receiver.handleSummary(record);
       return false;
     }
-    if (!maintenance.isReady()) {
+    if (!readiness.isReady()) {
       return false;
     }
     if (type == DirectRecords.REQUEST) {
@@ -152,11 +141,14 @@ public final class DirectExchange {
         : type == DirectRecords.PACKETS && receiver.handlePackets(entry, ciphertext);
   }
 
-  private void offerPending(Channel contact) {
-    if (contact.active || !delivery.lists().createCopies(contact).isEmpty()) {
-      sender.requestOffer(contact);
+  private void offerPending(Channel recognized) {
+    Device device = recognized.findDevice();
+    Channel channel = recognized instanceof Device own ? own.getSendingChannel() : recognized;
+    if (delivery.channels.isActive(channel)
+        || (device != null && delivery.dispatcher.hasCoveredItem(device))) {
+      sender.requestOffer(channel);
       // A slow link has no slots for a second offer's packets, so the next round starts with it.
-      delivery.channels().markActive(contact, Epochs.NEVER);
+      delivery.channels.markActive(channel, Scheduler.NEXT_ROUND_SECONDS);
     }
   }
 

@@ -1,9 +1,9 @@
 package org.driftpost.core.channel.direct;
 
-import org.driftpost.core.channel.state.PendingHandshake;
-import org.driftpost.core.channel.state.SendChain;
-import org.driftpost.core.channel.state.Session;
-import org.driftpost.core.channel.state.Transmission;
+import org.driftpost.core.channel.device.Channels;
+import org.driftpost.core.channel.device.PendingHandshake;
+import org.driftpost.core.channel.device.SendChain;
+import org.driftpost.core.channel.device.Session;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,19 +23,12 @@ record DirectOffer(
     long sessionId,
     int chainNumber) {
   /** Returns false once the contact is removed, replaced, blocked or rekeyed in the encounter. */
-  boolean isLive() {
-    return session.equals(session.channel.session)
-        && session.channel.isOpen()
+  boolean isLive(Channels channels) {
+    return session.equals(session.channel.getSession())
+        && channels.isOpen(session.channel)
         && epoch >= chain.keys.getFirstEpoch()
         && (handshake == null
             ? session.sendsOn(sessionId)
             : session.handshakes.contains(handshake));
-  }
-
-  /** Returns whether the message's latest envelope is on the offered chain. */
-  boolean hasEnvelopeOf(Transmission transmission) {
-    return transmission.sessionId == sessionId
-        && transmission.chainNumber == chainNumber
-        && !transmission.addresses.isEmpty();
   }
 }

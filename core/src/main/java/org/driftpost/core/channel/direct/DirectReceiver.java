@@ -11,10 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.driftpost.core.channel.address.AddressList;
-import org.driftpost.core.channel.mailbox.Receipts;
-import org.driftpost.core.channel.state.ReceiveChain;
-import org.driftpost.core.channel.state.ReceiveWindow;
-import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.device.ReceiveChain;
+import org.driftpost.core.channel.device.ReceiveWindow;
+import org.driftpost.core.channel.device.Session;
 import org.driftpost.core.channel.wire.DirectRecords;
 import org.driftpost.core.channel.wire.DirectSummary;
 import org.driftpost.core.channel.wire.Fields;
@@ -30,15 +29,12 @@ final class DirectReceiver {
   private final byte[] ownSalt;
   private final byte[] peerSalt;
 
-  /** Precedes every packet of the peer, and so bounds how far the peer's clock is ahead. */
-  private final long startSeconds;
-
   /** The number of each entry that the peer has offered. Never iterated. */
   private final IntIntHashMap peerEntries = new IntIntHashMap(DirectRecords.OFFER_ENTRY_COUNT);
 
   private int peerEntryCount;
 
-  /** The ascending values of the peer's summary. Release 0.3.0 sends none. */
+  /** The ascending values of the peer's summary. */
   private int @Nullable [] peerSummary;
 
   /** The receive window that matched each entry number. */
@@ -50,7 +46,6 @@ final class DirectReceiver {
     this.delivery = delivery;
     this.ownSalt = ownSalt;
     this.peerSalt = peerSalt;
-    startSeconds = delivery.clock().getNowSeconds();
   }
 
   void handleOffer(ByteBuffer input) {
@@ -70,14 +65,11 @@ final class DirectReceiver {
     }
   }
 
-  /** Returns the request, which is only padding unless {@code ready}, or null without a summary. */
-  byte @Nullable [] createRequest(boolean ready) {
-    if (peerSummary == null) {
-      return null;
-    }
+  /** Returns the request, which is only padding unless {@code ready}. */
+  byte[] createRequest(boolean ready) {
     List<Long> addresses = new ArrayList<>();
-    if (ready) {
-      AddressList expected = delivery.addresses().getDirectAddresses();
+    if (ready && peerSummary != null) {
+      AddressList expected = delivery.addresses.getDirectAddresses();
       int[] values = DirectSummary.computeValues(peerSalt, expected.addresses, expected.size);
       for (int i = 0; i < values.length; i++) {
         ReceiveWindow window = expected.windows[i];
@@ -89,9 +81,9 @@ final class DirectReceiver {
       }
     }
     // Each match has the same chance if there are too many.
-    int start = delivery.random().nextInt(Math.max(1, addresses.size()));
+    int start = delivery.random.nextInt(Math.max(1, addresses.size()));
     Collections.rotate(addresses, start);
-    return DirectSummary.encodeRequest(ownSalt, addresses, delivery.random());
+    return DirectSummary.encodeRequest(ownSalt, addresses, delivery.random);
   }
 
   boolean hasDueRecord() {
@@ -111,11 +103,11 @@ final class DirectReceiver {
     }
     int entry = receiptsDue.remove();
     if (window.chain.kind.carriesMessages()
-        && packet.acknowledgments.length + packet.refusals.length > 0
-        && Receipts.getPendingBytes(window.chain.channel) > 0) {
+        && packet.acknowledgments().length + packet.refusals().length > 0
+        && delivery.hasPendingAnswers(window.chain.channel)) {
       receiptsDue.add(entry);
     }
-    byte[] plaintext = Fields.encode(output -> DirectRecords.putPacket(output, packet));
+    byte[] plaintext = Fields.encode(output -> DirectRecords.putPacket(output, packet, 0));
     return DirectRecords.seal(DirectRecords.RECEIPTS, entry, deriveKey(window), plaintext);
   }
 
@@ -126,10 +118,10 @@ final class DirectReceiver {
       return false;
     }
     ByteBuffer plaintext = DirectRecords.open(DirectRecords.PACKETS, deriveKey(window), ciphertext);
-    if (plaintext == null || delivery.applyItems(window, plaintext, startSeconds) == 0) {
+    if (plaintext == null || delivery.applyItems(window, plaintext) == 0) {
       return false;
     }
-    delivery.channels().save(window.chain.channel);
+    delivery.channels.saveIfStored(window.chain.channel);
     if (window.chain.kind.carriesMessages() && !receiptsDue.contains(entry)) {
       receiptsDue.add(entry);
     }
@@ -137,7 +129,7 @@ final class DirectReceiver {
   }
 
   void findMatches() {
-    AddressList expected = delivery.addresses().getDirectAddresses();
+    AddressList expected = delivery.addresses.getDirectAddresses();
     long[] entries = DirectRecords.computeEntries(peerSalt, expected.addresses, expected.size);
     for (int i = 0; i < entries.length; i++) {
       int entry = peerEntries.getOrDefault((int) entries[i], -1);
@@ -150,10 +142,11 @@ final class DirectReceiver {
   }
 
   /** A restored node takes messages once the contact knows of that, and can prove them new. */
-  private static boolean canAnswer(ReceiveChain chain) {
-    Session session = chain.channel.session;
+  private boolean canAnswer(ReceiveChain chain) {
+    Session session = chain.channel.getSession();
     boolean isRecovered = !session.recovery.isUnconfirmed() || session.sendsOn(chain.sessionId);
-    return chain.channel.isOpen() && (isRecovered || !chain.kind.carriesMessages());
+    return delivery.channels.isOpen(chain.channel)
+        && (isRecovered || !chain.kind.carriesMessages());
   }
 
   private byte[] deriveKey(ReceiveWindow window) {

@@ -8,11 +8,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.OutboxEntry;
-import org.driftpost.core.channel.state.PendingHandshake;
-import org.driftpost.core.channel.state.SendChain;
-import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.device.Channel;
+import org.driftpost.core.channel.device.PendingHandshake;
+import org.driftpost.core.channel.device.SendChain;
+import org.driftpost.core.channel.device.Session;
 import org.driftpost.core.channel.wire.DirectRecords;
 import org.driftpost.core.channel.wire.DirectSummary;
 import org.driftpost.core.channel.wire.Epochs;
@@ -37,8 +36,8 @@ final class DirectSender {
   /** The chains that the peer's request has named, or null before it. */
   private @Nullable Map<SendChain, Channel> requestedChains;
 
-  /** For each offer that the peer has answered, the messages still to send. */
-  private final Map<DirectOffer, ArrayDeque<OutboxEntry>> unsentMessages = new HashMap<>();
+  /** For each offer that the peer has answered, the IDs of the items still to send. */
+  private final Map<DirectOffer, ArrayDeque<Long>> unsentIds = new HashMap<>();
 
   DirectSender(DirectDelivery delivery, byte[] ownSalt, byte[] peerSalt) {
     this.delivery = delivery;
@@ -58,13 +57,6 @@ final class DirectSender {
     return pending.createSummary(ownSalt);
   }
 
-  /** Returns an offer of the due and then the next pending chains, in place of a request. */
-  byte[] createFallbackOffer() {
-    List<Channel> channels = pollDueChannels();
-    channels.addAll(pending.getChannels());
-    return createOffer(channels);
-  }
-
   void handleRequest(ByteBuffer input) {
     if (requestedChains == null && input.remaining() == DirectSummary.REQUEST_BYTES - 1) {
       requestedChains = pending.findRequested(input, peerSalt);
@@ -79,7 +71,7 @@ final class DirectSender {
       if (offer.entry() >= ENTRY_COUNT
           && requestedChains != null
           && requestedChains.containsKey(offer.chain())
-          && !unsentMessages.containsKey(offer)) {
+          && !unsentIds.containsKey(offer)) {
         queuePackets(offer);
       }
     }
@@ -96,7 +88,7 @@ final class DirectSender {
 
   /** Queues an offer of the chains that {@code channel} has gained since its last one. */
   void requestOffer(Channel channel) {
-    Session session = channel.session;
+    Session session = channel.getSession();
     boolean isOffered =
         (session.sendChain == null || isOffered(session.sendChain, null))
             && session.handshakes.stream()
@@ -125,16 +117,20 @@ final class DirectSender {
       queueRequestedPackets();
       return offer;
     }
-    packetsDue.removeIf(offer -> !offer.isLive());
+    packetsDue.removeIf(offer -> !offer.isLive(delivery.channels));
     if (packetsDue.isEmpty() || maxBytes <= DirectRecords.SEALED_OVERHEAD_BYTES) {
       return null;
     }
     DirectOffer offer = packetsDue.getFirst();
-    ArrayDeque<OutboxEntry> unsent = Objects.requireNonNull(unsentMessages.get(offer));
+    ArrayDeque<Long> unsent = Objects.requireNonNull(unsentIds.get(offer));
     ByteBuffer plaintext = ByteBuffer.allocate(maxBytes - DirectRecords.SEALED_OVERHEAD_BYTES);
-    delivery
-        .channels()
-        .runIsolated(offer.session().channel, () -> delivery.putItems(offer, unsent, plaintext));
+    delivery.channels.callIsolated(
+        offer.session().channel,
+        false,
+        () -> {
+          delivery.putItems(offer, unsent, plaintext);
+          return true;
+        });
     if (plaintext.position() == 0) {
       return null;
     }
@@ -148,10 +144,10 @@ final class DirectSender {
   /** Returns whether it staged a change. */
   boolean handleReceipts(int entry, byte[] ciphertext) {
     for (DirectOffer offer : offers) {
-      if (offer.entry() == entry && offer.isLive()) {
+      if (offer.entry() == entry && offer.isLive(delivery.channels)) {
         ByteBuffer plaintext =
             DirectRecords.open(DirectRecords.RECEIPTS, deriveKey(offer), ciphertext);
-        Packet packet = plaintext == null ? null : DirectRecords.getPacket(plaintext);
+        Packet packet = plaintext == null ? null : DirectRecords.getPacket(plaintext, 0);
         return packet != null && applyReceipts(offer, packet);
       }
     }
@@ -159,34 +155,32 @@ final class DirectSender {
   }
 
   private boolean applyReceipts(DirectOffer offer, Packet packet) {
-    if (!unsentMessages.containsKey(offer)) {
+    if (!unsentIds.containsKey(offer)) {
       queuePackets(offer);
-      if (offer.entry() >= ENTRY_COUNT && offer.session().channel.active) {
+      if (offer.entry() >= ENTRY_COUNT && delivery.channels.isActive(offer.session().channel)) {
         // A slow link has no slots left for these packets, so the next round starts with them.
-        delivery.channels().markActive(offer.session().channel, Epochs.NEVER);
+        delivery.channels.markActive(offer.session().channel, Epochs.NEVER);
       }
     }
-    return delivery
-        .channels()
-        .callIsolated(offer.session().channel, false, () -> delivery.applyAnswer(offer, packet));
+    return delivery.channels.callIsolated(
+        offer.session().channel, false, () -> delivery.applyAnswer(offer, packet));
   }
 
   private void queuePackets(DirectOffer offer) {
     Channel channel = offer.session().channel;
-    ArrayDeque<OutboxEntry> unsent = new ArrayDeque<>();
+    ArrayDeque<Long> unsent = new ArrayDeque<>();
     if (offer.handshake() == null) {
-      unsent.addAll(channel.pendingMessages);
-      unsent.addAll(delivery.lists().createCopies(channel));
+      unsent.addAll(delivery.listItemIds(channel));
     }
-    unsentMessages.put(offer, unsent);
+    unsentIds.put(offer, unsent);
     packetsDue.add(offer);
   }
 
   private byte[] createOffer(Collection<Channel> selected) {
     int firstIndex = offers.size();
     for (Channel channel : selected) {
-      Session session = channel.session;
-      if (channel.isOpen() && session.sendChain != null) {
+      Session session = channel.getSession();
+      if (delivery.channels.isOpen(channel) && session.sendChain != null) {
         for (PendingHandshake handshake : session.handshakes) {
           addOffer(firstIndex, session, handshake.chain, handshake);
         }
@@ -198,7 +192,7 @@ final class DirectSender {
       DirectOffer offer = firstIndex + i < offers.size() ? offers.get(firstIndex + i) : null;
       addresses[i] =
           offer == null
-              ? delivery.random().nextLong()
+              ? delivery.random.nextLong()
               : offer.chain().getDirectAddress(offer.epoch());
     }
     offerCount++;
@@ -215,7 +209,7 @@ final class DirectSender {
     if (position >= ENTRY_COUNT || isOffered(chain, handshake)) {
       return;
     }
-    int epoch = chain.getEpoch(delivery.clock().getNowSeconds());
+    int epoch = chain.getEpoch(delivery.clock.getNowSeconds());
     int earlierIndex = findOffer(session.channel, chain.getDirectAddress(epoch));
     DirectOffer earlier = earlierIndex < 0 ? null : offers.get(earlierIndex);
     int entry = earlier == null ? offerCount * ENTRY_COUNT + position : earlier.entry();
@@ -228,7 +222,7 @@ final class DirectSender {
     }
     // A second entry for the address would repeat under the round's salt, unlike the padding.
     offers.set(earlierIndex, offer);
-    if (unsentMessages.containsKey(earlier)) {
+    if (unsentIds.containsKey(earlier)) {
       queuePackets(offer);
     }
   }

@@ -9,10 +9,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.PendingHandshake;
-import org.driftpost.core.channel.state.ReceiveChain;
-import org.driftpost.core.channel.state.SendChain;
+import org.driftpost.core.channel.device.Channel;
+import org.driftpost.core.channel.device.PendingHandshake;
+import org.driftpost.core.channel.device.ReceiveChain;
+import org.driftpost.core.channel.device.SendChain;
 import org.driftpost.core.channel.wire.DirectRecords;
 import org.driftpost.core.channel.wire.DirectSummary;
 
@@ -42,7 +42,7 @@ final class PendingChains {
     selectChains();
     List<Long> addresses = new ArrayList<>(listedChains.size());
     listedChains.forEach(listed -> addresses.add(listed.address()));
-    return DirectSummary.encode(ownSalt, addresses, delivery.random());
+    return DirectSummary.encode(ownSalt, addresses, delivery.random);
   }
 
   /** Returns the listed chains that the body of a {@code request} names, with their channels. */
@@ -69,17 +69,17 @@ final class PendingChains {
    * contacts are the likeliest peers; then the others. A random start gives each its turn.
    */
   private void selectChannels() {
-    List<Channel> older = new ArrayList<>(delivery.channels().active);
+    List<Channel> older = delivery.channels.listActive();
     while (!older.isEmpty() && channels.size() < QUARTER_OFFER_COUNT) {
       channels.add(older.remove(older.size() - 1));
     }
-    List<Channel> owners = delivery.lists().listOwners();
+    List<Channel> owners = new ArrayList<>(delivery.listOwners.get());
     owners.removeAll(channels);
     rotateRandomly(owners);
     channels.addAll(owners.subList(0, Math.min(owners.size(), QUARTER_OFFER_COUNT)));
     rotateRandomly(older);
     for (Channel channel : older) {
-      if (channels.size() < 3 * QUARTER_OFFER_COUNT && delivery.zones().hasSameHome(channel)) {
+      if (channels.size() < 3 * QUARTER_OFFER_COUNT && delivery.zones.hasSameHome(channel)) {
         channels.add(channel);
       }
     }
@@ -88,18 +88,18 @@ final class PendingChains {
   }
 
   private void rotateRandomly(List<Channel> list) {
-    Collections.rotate(list, list.size() < 2 ? 0 : delivery.random().nextInt(list.size()));
+    Collections.rotate(list, list.size() < 2 ? 0 : delivery.random.nextInt(list.size()));
   }
 
   /** One chain identifies a channel, so each channel has a value before any has a second. */
   private void selectChains() {
     Map<SendChain, Channel> furtherChains = new LinkedHashMap<>();
     for (Channel channel : channels) {
-      SendChain sendChain = channel.session.sendChain;
-      if (channel.isOpen() && sendChain != null) {
+      SendChain sendChain = channel.getSession().sendChain;
+      if (delivery.channels.isOpen(channel) && sendChain != null) {
         List<SendChain> chains = new ArrayList<>(2);
         chains.add(sendChain);
-        for (PendingHandshake handshake : channel.session.handshakes) {
+        for (PendingHandshake handshake : channel.getSession().handshakes) {
           // A contact that lacks the reply has its own handshake pending, and lists that.
           chains.add(
               handshake.kind == ReceiveChain.Kind.REPLY ? chains.size() : 0, handshake.chain);
@@ -113,7 +113,7 @@ final class PendingChains {
 
   private void addChain(SendChain chain, Channel channel) {
     if (listedChains.size() < DirectSummary.VALUE_COUNT) {
-      long address = chain.getDirectAddress(chain.getEpoch(delivery.clock().getNowSeconds()));
+      long address = chain.getDirectAddress(chain.getEpoch(delivery.clock.getNowSeconds()));
       listedChains.add(new ListedChain(address, channel, chain));
     }
   }

@@ -2,20 +2,26 @@ package org.driftpost.core.channel.protocol;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.driftpost.core.channel.mailbox.Timeouts;
-import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.OutboxEntry;
-import org.driftpost.core.channel.state.ZoneState;
+import org.driftpost.core.channel.device.Channel;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Timeouts;
+import org.driftpost.core.channel.device.ZoneResolver;
+import org.driftpost.core.channel.device.ZoneState;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.model.Durations;
+import org.driftpost.core.time.NodeClock;
 
 /**
  * Looks for a silent contact in other zones. It may have moved while this node moved too, or after
  * the backup, the invitation or the roster entry that names its zone. The caller saves the channel.
  */
-public record ContactSearch(ChannelContext context, Transmitter transmitter)
-    implements ChannelService {
+public record ContactSearch(
+    Transmitter transmitter,
+    Dispatcher dispatcher,
+    Timeouts timeouts,
+    ZoneResolver zones,
+    NodeClock clock) {
   /** The zones around the contact's last home that every search covers. */
   private static final int NEARBY_ZONE_COUNT = 12;
 
@@ -32,13 +38,13 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
   private static final double MAX_STORE_SHARE = 0.25;
 
   long getDueSeconds(Channel channel) {
-    ZoneState state = channel.zones;
+    ZoneState state = channel.getZones();
     if (!awaitsAnswer(channel)) {
       return state.searchStartSeconds == 0 ? Epochs.NEVER : 0;
     }
     return state.isFirstSearchErased
             || state.searchStartSeconds == 0
-            || state.searchStartSeconds > clock().getNowSeconds()
+            || state.searchStartSeconds > clock.getNowSeconds()
         ? 0
         : state.searchStartSeconds + getIntervalSeconds(channel);
   }
@@ -47,12 +53,11 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
    * Starts, ends or continues the wait for an answer. Call it when {@link #getDueSeconds} is due.
    */
   void runDueTask(Channel channel) {
-    ZoneState state = channel.zones;
+    ZoneState state = channel.getZones();
     if (!awaitsAnswer(channel)) {
-      state.endSearch(channel.unansweredSinceSeconds == 0);
-    } else if (state.searchStartSeconds == 0
-        || state.searchStartSeconds > clock().getNowSeconds()) {
-      state.postponeSearch(clock().getNowSeconds());
+      state.endSearch(channel.getUnansweredSinceSeconds() == 0);
+    } else if (state.searchStartSeconds == 0 || state.searchStartSeconds > clock.getNowSeconds()) {
+      state.postponeSearch(clock.getNowSeconds());
     } else if (state.isFirstSearchErased) {
       // It is not counted, or a phone that crosses a border daily would never search further.
       state.setFirstSearchErased(false);
@@ -65,15 +70,15 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
   }
 
   /** If both sides have moved, each one's packets go to a zone that the other has left. */
-  public void handleOwnMove(Channel channel) {
-    if (zones().tracksContacts()) {
-      channel.zones.endSearch(true);
+  void handleOwnMove(Channel channel) {
+    if (zones.tracksContacts() && zones.carrier().receivesEnvelopes()) {
+      channel.getZones().endSearch(true);
       sendSearch(channel, false);
     }
   }
 
   private void sendSearch(Channel channel, boolean includesHome) {
-    ZoneState state = channel.zones;
+    ZoneState state = channel.getZones();
     if (!hasSearchSpace()) {
       // An immediate search would be due again in each second.
       if (state.isPeerOutdated && state.searchCount == 0) {
@@ -83,17 +88,17 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
         channel, selectDestinations(channel, includesHome, state.searchCount))) {
       state.countSearch();
     }
-    state.postponeSearch(clock().getNowSeconds());
+    state.postponeSearch(clock.getNowSeconds());
   }
 
   private boolean hasSearchSpace() {
-    return carrier().computeOwnEnvelopeBytes()
-        < store().records.getLiveLimitBytes() * MAX_STORE_SHARE;
+    return zones.carrier().computeOwnEnvelopeBytes()
+        < dispatcher.store().records.getLiveLimitBytes() * MAX_STORE_SHARE;
   }
 
   private int[] selectDestinations(Channel channel, boolean includesHome, int searchIndex) {
-    ZoneState state = channel.zones;
-    int[] byDistance = zones().listByDistance(Zones.getHome(state.peer));
+    ZoneState state = channel.getZones();
+    int[] byDistance = zones.listByDistance(Zones.getHome(state.peer));
     int nearbyEnd = Math.min(byDistance.length, 1 + NEARBY_ZONE_COUNT);
     IntStream selected = IntStream.range(includesHome ? 0 : 1, nearbyEnd);
     int distantCount = byDistance.length - nearbyEnd;
@@ -104,7 +109,7 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
       selected = IntStream.concat(selected, IntStream.range(start, end));
     }
     int[] destinations = selected.map(index -> byDistance[index]).toArray();
-    if (!channel.session.handshakes.isEmpty()) {
+    if (!channel.getSession().handshakes.isEmpty()) {
       // A handshake has repeats of its own for the contact's known zones.
       destinations =
           Arrays.stream(destinations).filter(zone -> !Zones.covers(state.peer, zone)).toArray();
@@ -114,22 +119,22 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
 
   private boolean awaitsAnswer(Channel channel) {
     boolean isUnanswered =
-        channel.unansweredSinceSeconds != 0
-            && (channel.zones.searchCount == 0 || !channel.pendingMessages.isEmpty());
-    return zones().tracksContacts()
-        && carrier().receivesEnvelopes()
-        && Zones.getHome(channel.zones.peer) != Zones.NONE
+        channel.getUnansweredSinceSeconds() != 0
+            && (channel.getZones().searchCount == 0 || dispatcher.hasItem(channel));
+    return zones.tracksContacts()
+        && zones.carrier().receivesEnvelopes()
+        && Zones.getHome(channel.getZones().peer) != Zones.NONE
         && (isUnanswered || mayHaveMissedAMove(channel));
   }
 
   private static boolean mayHaveMissedAMove(Channel channel) {
-    return !channel.session.handshakes.isEmpty() || channel.zones.isHomeUnconfirmed;
+    return !channel.getSession().handshakes.isEmpty() || channel.getZones().isHomeUnconfirmed;
   }
 
   /** Only a pending message of the owner keeps the interval from growing to months. */
   private long getIntervalSeconds(Channel channel) {
-    int doublingCount = Math.min(channel.zones.searchCount, MAX_DOUBLING_COUNT);
-    boolean isPrompt = channel.zones.isPeerOutdated && doublingCount < PROMPT_SEARCH_COUNT;
+    int doublingCount = Math.min(channel.getZones().searchCount, MAX_DOUBLING_COUNT);
+    boolean isPrompt = channel.getZones().isPeerOutdated && doublingCount < PROMPT_SEARCH_COUNT;
     if (isPrompt && doublingCount == 0) {
       // A handshake in the second of the ended session's last packet would be refused as stale.
       return 1;
@@ -140,33 +145,21 @@ public record ContactSearch(ChannelContext context, Transmitter transmitter)
     }
     long firstSeconds =
         Math.max(
-            MIN_INTERVAL_SECONDS, timeouts().getReplyTimeoutSeconds(channel) / (isUrgent ? 2 : 1));
+            MIN_INTERVAL_SECONDS, timeouts.getReplyTimeoutSeconds(channel) / (isUrgent ? 2 : 1));
     return mayHaveMissedAMove(channel)
         ? Math.min(firstSeconds << doublingCount, Timeouts.MAX_TIMER_SECONDS)
         : Timeouts.MAX_TIMER_SECONDS;
   }
 
   /**
-   * A message to a group is pending in the group's channel. It counts only if a move may have been
-   * missed, or each writer would keep searching for every absent member.
+   * A message to a group counts only if a move may have been missed, or each writer would keep
+   * searching for every absent member.
    */
-  private boolean hasPendingMessage(Channel contact) {
-    return contact.pendingMessages.stream().anyMatch(this::isPendingMessage)
-        || (mayHaveMissedAMove(contact)
-            && groups().getAll().stream()
-                .anyMatch(group -> hasPendingGroupMessage(group, contact)));
-  }
-
-  private boolean hasPendingGroupMessage(Channel group, Channel contact) {
-    int index = group.pendingMessages.isEmpty() ? -1 : group.getGroup().findIndex(contact.id);
-    return index >= 0
-        && group.pendingMessages.stream()
-            .filter(this::isPendingMessage)
-            .map(OutboxEntry::getProgress)
-            .anyMatch(progress -> progress.isRecipient(index) && progress.isOutstanding(index));
-  }
-
-  private boolean isPendingMessage(OutboxEntry entry) {
-    return entry.isListed() && entry.isPending(clock().getWallSeconds());
+  private boolean hasPendingMessage(Channel channel) {
+    if (!mayHaveMissedAMove(channel)) {
+      return dispatcher.hasItem(channel, transmission -> transmission.isPrivate);
+    }
+    return dispatcher.hasItem(channel, transmission -> transmission.item.kind().isMessage())
+        || (channel instanceof Device device && dispatcher.hasCoveredItem(device));
   }
 }

@@ -1,54 +1,122 @@
 package org.driftpost.core.channel.protocol;
 
 import java.util.Arrays;
+import java.util.Objects;
 import org.bouncycastle.util.Pack;
-import org.driftpost.core.channel.state.HandshakeKeys;
-import org.driftpost.core.channel.state.OutboxEntry;
-import org.driftpost.core.channel.state.PendingHandshake;
-import org.driftpost.core.channel.state.ReceiveChain;
-import org.driftpost.core.channel.state.Session;
-import org.driftpost.core.channel.state.StaticKeys;
+import org.driftpost.core.channel.device.Channel;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.HandshakeKeys;
+import org.driftpost.core.channel.device.Handshaker;
+import org.driftpost.core.channel.device.Invitations;
+import org.driftpost.core.channel.device.PendingHandshake;
+import org.driftpost.core.channel.device.PendingInvitation;
+import org.driftpost.core.channel.device.ReceiveChain;
+import org.driftpost.core.channel.device.Session;
+import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Epochs;
-import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Initiation;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.crypto.NoiseHandshake;
+import org.driftpost.core.time.NodeClock;
 
-/** Chooses the response to each Noise message, and passes resets on. */
+/**
+ * Chooses the response to each Noise message, and passes resets on. An invitation's keys pass to
+ * its device once the first handshake has succeeded. The caller saves the chain's channel.
+ */
 public record HandshakeHandler(
-    ChannelContext context, Handshaker handshaker, Transmitter transmitter, ResetHandler resets)
-    implements ChannelService, PacketHandler {
+    Handshaker handshaker,
+    Invitations invitations,
+    Transmitter transmitter,
+    Receipts receipts,
+    ResetHandler resets,
+    HolderKeys holderKeys,
+    Identity identity,
+    NodeClock clock) {
   /** How long an inviter tells further holders of a used invitation so. */
   private static final int REUSE_REPORT_EPOCHS = 30;
 
   /** Bounds the envelopes with which the holders of a used invitation can fill the store. */
   private static final int MAX_REPORTS_PER_EPOCH = 8;
 
-  @Override
-  public Outcome handlePacket(ReceiveChain chain, Packet packet) {
-    Session session = chain.channel.session;
-    if (Zones.getHome(packet.senderZones) == Zones.NONE
-        && chain.channel.zones.peer == Zones.UNKNOWN) {
-      return Outcome.REFUSED;
+  static int getSenderZones(Packet packet) {
+    Packet.Status status = packet.status();
+    return status == null ? Zones.UNKNOWN : status.senderZones();
+  }
+
+  /** Returns whether the packet is from the channel's peer, and has had its effect. */
+  boolean handlePacket(ReceiveChain chain, Packet packet) {
+    Channel channel = chain.channel;
+    Session session = channel.getSession();
+    if (Zones.getHome(getSenderZones(packet)) == Zones.NONE
+        && channel.getZones().peer == Zones.UNKNOWN) {
+      return false;
+    }
+    PendingInvitation invitation = channel instanceof PendingInvitation pending ? pending : null;
+    if (invitation != null && isOutdatedAnswer(invitation, chain, packet)) {
+      invitations.finish(invitation, PendingInvitation.State.SUCCEEDED);
+      return false;
     }
     if (session.state == Session.State.STALE) {
       handshaker.startRecovery(session);
     }
-    boolean applied =
+    boolean isApplied =
         switch (chain.kind) {
-          case INVITATION -> handleInitiation(chain, packet);
+          case INVITATION -> handleInitiation(chain, packet, false);
           case RECOVERY -> resets.handleReset(session, packet);
           case REPLY -> handleReply(chain, packet);
-          case REJECTION -> handleRejection(session, packet);
-          case EARLY, FINAL, LIST, PAIR, HOLDER_KEY -> false;
+          case REJECTION -> handleRejection(channel, packet);
+          case HOLDER_KEY ->
+              invitation != null && holderKeys.handleStatement(invitation, chain, packet);
+          case EARLY, FINAL, LIST, PAIR -> false;
         };
-    return applied ? Outcome.APPLIED : Outcome.REFUSED;
+    if (invitation != null
+        && session.equals(invitation.getSession())
+        && (!session.isFirstHandshakePending() || session.isStopped())) {
+      passKeys(invitation, packet);
+    }
+    return isApplied;
   }
 
-  private boolean handleInitiation(ReceiveChain chain, Packet packet) {
-    Session session = chain.channel.session;
-    long sessionId = HandshakeKeys.getSessionId(packet.body);
+  /** An inviter that has used another session since its answer no longer has this one. */
+  private static boolean isOutdatedAnswer(
+      PendingInvitation invitation, ReceiveChain chain, Packet packet) {
+    Device device = invitation.findDevice();
+    return (chain.kind == ReceiveChain.Kind.REPLY || chain.kind == ReceiveChain.Kind.RECOVERY)
+        && device != null
+        && device.hasKeys()
+        && device.getZones().peerSeconds > packet.sealedSeconds();
+  }
+
+  private void passKeys(PendingInvitation invitation, Packet packet) {
+    Device device = Objects.requireNonNull(invitation.findDevice());
+    Session session = invitation.getSession();
+    if (session.isStopped() && device.hasKeys()) {
+      invitations.finish(invitation, PendingInvitation.State.TIMED_OUT);
+      return;
+    }
+    boolean isInviter = invitation.getState() == PendingInvitation.State.OPEN;
+    boolean mayHaveCrossed =
+        device.mayHaveOtherSession() || device.hasAcceptedInvitation() || !handshaker.isSettled();
+    boolean isAmbiguous =
+        !isInviter
+            && device.hasKeys()
+            && device.getZones().peerSeconds == packet.sealedSeconds()
+            && invitation.hasOverlappedHandshake();
+    invitations.passKeys(invitation);
+    if (isInviter && mayHaveCrossed && session.state == Session.State.ANSWERED) {
+      // The device may have given this handshake up for one that crossed it.
+      handshaker.queueProbe(session);
+    } else if (isAmbiguous) {
+      // The device used both sessions within one second. A reset shows whether it has this one.
+      handshaker.startRecovery(session);
+    }
+  }
+
+  /** Handles message 1. If it {@code wasAnswered} before, that reply may yet complete it. */
+  boolean handleInitiation(ReceiveChain chain, Packet packet, boolean wasAnswered) {
+    Session session = chain.channel.getSession();
+    long sessionId = HandshakeKeys.getSessionId(packet.body());
     PendingHandshake reply = session.findHandshake(ReceiveChain.Kind.REPLY);
     if (reply != null && reply.sessionId == sessionId) {
       handshaker.queueHandshake(session, reply);
@@ -59,119 +127,69 @@ public record HandshakeHandler(
       reportReuse(session, packet);
       return false;
     }
-    NoiseHandshake noise =
-        HandshakeKeys.createResponder(
-            session,
-            random().nextBytes(Fields.KEY_BYTES),
-            HandshakeKeys.selectInvitationPresharedKey(secret, packet.body));
-    byte[] payload = noise.readMessage(packet.body);
-    byte[] expectedKey = StaticKeys.getPeerKey(session);
-    if (payload == null
-        || payload.length < Initiation.ENCODED_BYTES
-        || (expectedKey != null && !Arrays.equals(expectedKey, noise.getRemoteStaticKey()))) {
+    NoiseHandshake noise = handshaker.createResponder(session, secret);
+    byte[] payload = noise.readMessage(packet.body());
+    if (payload == null || payload.length < Initiation.ENCODED_BYTES) {
       return false;
     }
-    Initiation initiation = Initiation.decode(payload);
-    session.addReceiveChain(ReceiveChain.Kind.EARLY, sessionId, initiation.createEarlyChain());
-    channels().markRekeyed(session.channel);
-    // Release 0.1.0 let two nodes accept each other's invitations for one channel.
-    // An introduced responder's own handshake always goes on, since the initiator yields to it.
-    PendingHandshake crossed = session.findHandshake(ReceiveChain.Kind.INVITATION);
-    if (crossed != null
-        && (session.channel.introducerId != 0
-            || StaticKeys.isLower(identity().getPublicKey(), noise.getRemoteStaticKey()))) {
-      handshaker.queueHandshake(session, crossed);
-      return true;
+    byte[] key = noise.getRemoteStaticKey();
+    if (chain.channel instanceof PendingInvitation invitation) {
+      if (Arrays.equals(key, identity.getPublicKey())) {
+        return false;
+      }
+      invitations.recordUse(invitation, key, Zones.getHome(getSenderZones(packet)));
+    } else if (!Arrays.equals(key, session.peerStaticKey)) {
+      return false;
     }
-    session.spendInvitation(noise.getRemoteStaticKey(), sessionId, secret);
-    chain.endAfter(Epochs.getEpoch(clock().getNowSeconds()) + REUSE_REPORT_EPOCHS);
-    identity().requestErasure();
-    HandshakeKeys.setRootKey(session, initiation.earlySecret(), false);
-    session.recovery.handleFirstHandshake(clock().getNowSeconds());
-    if (session.recovery.isUnconfirmed()) {
-      // Before the restore, this node may have answered the message with another ephemeral key.
-      session.handshakes.clear();
-      handshaker.startRecovery(session);
-    } else {
-      handshaker.answerInitiation(session, sessionId, noise, initiation);
-    }
+    session.spendInvitation(key, sessionId, secret);
+    chain.endAfter(Epochs.getEpoch(clock.getNowSeconds()) + REUSE_REPORT_EPOCHS);
+    identity.requestErasure();
+    handshaker.answerInitiation(session, noise, payload, packet, wasAnswered);
     return true;
   }
 
   private void reportReuse(Session session, Packet packet) {
     Session.UsedInvitation used = session.usedInvitation;
-    long sessionId = HandshakeKeys.getSessionId(packet.body);
-    int epoch = Epochs.getEpoch(clock().getNowSeconds());
+    long sessionId = HandshakeKeys.getSessionId(packet.body());
+    int epoch = Epochs.getEpoch(clock.getNowSeconds());
     if (used != null
         && used.sessionId() != sessionId
         && used.rejectionChain().getEpochCount(epoch) < MAX_REPORTS_PER_EPOCH) {
       transmitter.sendToSender(
           session.channel,
           used.rejectionChain(),
-          packet.senderZones,
+          getSenderZones(packet),
           Pack.longToBigEndian(sessionId));
     }
   }
 
-  private boolean handleRejection(Session session, Packet packet) {
-    PendingHandshake pending = session.findHandshake(ReceiveChain.Kind.INVITATION);
-    if (pending != null && Arrays.equals(packet.body, Pack.longToBigEndian(pending.sessionId))) {
-      rejectInvitation(session);
+  private boolean handleRejection(Channel channel, Packet packet) {
+    PendingHandshake pending = channel.getSession().findHandshake(ReceiveChain.Kind.INVITATION);
+    if (pending != null && Arrays.equals(packet.body(), Pack.longToBigEndian(pending.sessionId))) {
+      rejectInvitation(channel);
     }
     // Another holder of the invitation may be the addressee, and needs its copy.
     return false;
   }
 
   /** Ends the first handshake, because someone else has used its invitation. */
-  public void rejectInvitation(Session session) {
-    if (session.state == Session.State.INITIATED) {
-      handshaker.stopSession(session, Session.State.REJECTED, outbox());
-      session.receiveChains.clear();
-      // A cancelled message stays in the list until the next scan.
-      session.channel.pendingMessages.removeIf(entry -> entry.hasAnyFlag(OutboxEntry.FINISHED));
-      session.channel.pendingMessages.forEach(entry -> outbox().finish(entry, OutboxEntry.REFUSED));
+  public void rejectInvitation(Channel channel) {
+    if (channel instanceof PendingInvitation invitation) {
+      invitations.finish(invitation, PendingInvitation.State.REJECTED);
     }
   }
 
   private boolean handleReply(ReceiveChain chain, Packet packet) {
-    Session session = chain.channel.session;
+    Session session = chain.channel.getSession();
     PendingHandshake pending = session.findHandshake(ReceiveChain.Kind.INVITATION);
-    // Without a pending handshake it is a repeat: the contact awaits a packet on the final chain.
-    boolean applied =
-        (pending != null && pending.sessionId == chain.sessionId)
-            ? completeHandshake(session, pending, packet)
-            : (session.state == Session.State.ESTABLISHED && session.sendsOn(chain.sessionId));
-    if (applied) {
-      receipts().requestReply(chain.channel);
+    // Without a pending handshake it is a repeat: the peer awaits a packet on the final chain.
+    boolean isApplied =
+        pending != null && pending.sessionId == chain.sessionId
+            ? handshaker.completeHandshake(session, pending, packet)
+            : session.state == Session.State.ESTABLISHED && session.sendsOn(chain.sessionId);
+    if (isApplied) {
+      receipts.requestReply(chain.channel);
     }
-    return applied;
-  }
-
-  private boolean completeHandshake(Session session, PendingHandshake handshake, Packet packet) {
-    byte[] secrets = handshake.initiatorSecrets;
-    NoiseHandshake noise = HandshakeKeys.createInitiator(session, secrets);
-    byte[] initiation = Arrays.copyOfRange(secrets, 2 * Fields.KEY_BYTES, secrets.length);
-    noise.writeMessage(initiation);
-    if (noise.readMessage(packet.body) == null) {
-      return false;
-    }
-    session.handshakes.remove(handshake);
-    session.receiveChains.removeIf(chain -> chain.kind == ReceiveChain.Kind.REJECTION);
-    PendingHandshake recovery = session.findHandshake(ReceiveChain.Kind.RECOVERY);
-    if (recovery != null) {
-      // These keys may have been used before the restore. The contact now has the root key.
-      handshaker.queueHandshake(session, recovery);
-    } else {
-      session.handshakes.clear();
-      handshaker.enterFinalState(
-          session,
-          Session.State.ESTABLISHED,
-          handshake.sessionId,
-          noise.splitKeys(),
-          Initiation.decode(initiation).firstEpoch());
-    }
-    session.forgetInvitation();
-    identity().requestErasure();
-    return true;
+    return isApplied;
   }
 }

@@ -1,8 +1,11 @@
 package org.driftpost.core.channel.protocol;
 
-import org.driftpost.core.channel.state.KeyUpdate;
-import org.driftpost.core.channel.state.ReceiveChain;
-import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.device.Channels;
+import org.driftpost.core.channel.device.Handshaker;
+import org.driftpost.core.channel.device.KeyUpdate;
+import org.driftpost.core.channel.device.ReceiveChain;
+import org.driftpost.core.channel.device.Session;
+import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.KeyChain;
@@ -12,6 +15,8 @@ import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.X25519;
 import org.driftpost.core.model.Durations;
 import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +25,12 @@ import org.jspecify.annotations.Nullable;
  * listens on the next chain once it has both shares, and sends on it once the contact has both. The
  * caller saves the channel.
  */
-public record KeyUpdater(ChannelContext context, Handshaker handshaker) implements ChannelService {
-  /** With a round trip of two days, keys last a week. */
-  static final int PERIOD_SECONDS = 5 * Epochs.EPOCH_SECONDS;
+public record KeyUpdater(
+    Handshaker handshaker,
+    Channels channels,
+    Identity identity,
+    NodeClock clock,
+    RandomSource random) {
 
   /** A share costs 37 bytes, so a burst of messages carries it once. */
   private static final int REPEAT_SECONDS = 12 * Durations.HOUR_SECONDS;
@@ -31,7 +39,7 @@ public record KeyUpdater(ChannelContext context, Handshaker handshaker) implemen
   boolean isShareDue(Session session) {
     KeyUpdate update = session.keyUpdate;
     return session.state == Session.State.ESTABLISHED
-        && clock().getNowSeconds()
+        && clock.getNowSeconds()
             >= (update == null ? session.keyUpdateDueSeconds : update.repeatDueSeconds);
   }
 
@@ -41,29 +49,30 @@ public record KeyUpdater(ChannelContext context, Handshaker handshaker) implemen
       return null;
     }
     KeyUpdate update = startUpdate(session);
-    update.scheduleRepeat(clock().getNowSeconds() + REPEAT_SECONDS);
+    update.scheduleRepeat(clock.getNowSeconds() + REPEAT_SECONDS);
     return update.share;
   }
 
   /** Handles an authentic packet on a final chain. */
   void handlePacket(ReceiveChain chain, Packet packet) {
-    Session session = chain.channel.session;
+    Session session = chain.channel.getSession();
     if (session.state != Session.State.ESTABLISHED || chain.sessionId != session.id) {
       return;
     }
     if (chain.updateCount == session.updateCount + 1) {
       finishUpdate(session);
     }
-    if (packet.keyShare != null && chain.updateCount == session.updateCount) {
+    if (packet.keyShare() != null && chain.updateCount == session.updateCount) {
       try {
-        applyShare(session, packet.keyShare);
+        applyShare(chain, packet.keyShare());
       } catch (MalformedDataException lowOrderKey) {
         handshaker.startRecovery(session);
       }
     }
   }
 
-  private void applyShare(Session session, KeyShare peerShare) {
+  private void applyShare(ReceiveChain chain, KeyShare peerShare) {
+    Session session = chain.channel.getSession();
     KeyUpdate update = startUpdate(session);
     boolean peerHasShare = peerShare.peerKeyCheck() != 0;
     if ((peerHasShare && peerShare.peerKeyCheck() != update.share.computeCheck())
@@ -73,25 +82,25 @@ public record KeyUpdater(ChannelContext context, Handshaker handshaker) implemen
       return;
     }
     if (update.privateKey != null) {
-      deriveKeys(
-          session, update, X25519.agree(update.privateKey, peerShare.publicKey()), peerShare);
+      deriveKeys(chain, update, X25519.agree(update.privateKey, peerShare.publicKey()), peerShare);
     }
     if (peerHasShare) {
       finishUpdate(session);
     } else {
       update.scheduleRepeat(0);
-      channels().markActive(session.channel, Epochs.NEVER);
+      channels.markActive(session.channel, Epochs.NEVER);
     }
   }
 
   private KeyUpdate startUpdate(Session session) {
     return session.keyUpdate != null
         ? session.keyUpdate
-        : session.startKeyUpdate(random().nextBytes(Fields.KEY_BYTES), handshaker.getFirstEpoch());
+        : session.startKeyUpdate(random.nextBytes(Fields.KEY_BYTES), handshaker.getFirstEpoch());
   }
 
   private void deriveKeys(
-      Session session, KeyUpdate update, byte[] sharedSecret, KeyShare peerShare) {
+      ReceiveChain chain, KeyUpdate update, byte[] sharedSecret, KeyShare peerShare) {
+    Session session = chain.channel.getSession();
     KeyShare ownShare = update.share;
     KeyShare first = session.firstInitiator ? ownShare : peerShare;
     KeyShare second = session.firstInitiator ? peerShare : ownShare;
@@ -106,10 +115,10 @@ public record KeyUpdater(ChannelContext context, Handshaker handshaker) implemen
     update.acceptPeerShare(peerShare, createChain(secret, session.firstInitiator, firstEpoch));
     KeyChain receiveKeys = createChain(secret, !session.firstInitiator, firstEpoch);
     receiveKeys.eraseBefore(getFirstReceiveEpoch());
-    session.addNextReceiveChain(receiveKeys);
+    session.addNextReceiveChain(chain, receiveKeys);
     session.recoveryKeys.addNewest(Kdf.derive(secret, "driftpost recovery"));
-    identity().requestErasure();
-    channels().markRekeyed(session.channel);
+    identity.requestErasure();
+    channels.markRekeyed(session.channel);
   }
 
   /**
@@ -119,14 +128,14 @@ public record KeyUpdater(ChannelContext context, Handshaker handshaker) implemen
   private int getFirstReceiveEpoch() {
     int earliestEpoch =
         Math.max(
-            Epochs.getEpoch(clock().getIrrevocableSeconds()),
-            Epochs.getOldestLiveEpoch(clock().getConfirmedSeconds()));
+            Epochs.getEpoch(clock.getIrrevocableSeconds()),
+            Epochs.getOldestLiveEpoch(clock.getConfirmedSeconds()));
     return Math.min(handshaker.getFirstEpoch(), earliestEpoch);
   }
 
   private void finishUpdate(Session session) {
-    if (session.finishKeyUpdate(clock().getNowSeconds() + PERIOD_SECONDS)) {
-      identity().requestErasure();
+    if (session.finishKeyUpdate(clock.getNowSeconds() + KeyUpdate.PERIOD_SECONDS)) {
+      identity.requestErasure();
     }
   }
 

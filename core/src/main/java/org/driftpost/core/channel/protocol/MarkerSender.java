@@ -1,73 +1,83 @@
 package org.driftpost.core.channel.protocol;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.IntFunction;
-import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.Group;
-import org.driftpost.core.channel.state.GroupMember;
-import org.driftpost.core.channel.state.MarkerSchedule;
-import org.driftpost.core.channel.state.SendChain;
+import org.driftpost.core.channel.device.Channel;
+import org.driftpost.core.channel.device.Channels;
+import org.driftpost.core.channel.device.MarkerSchedule;
+import org.driftpost.core.channel.device.SendChain;
+import org.driftpost.core.channel.device.ZoneResolver;
+import org.driftpost.core.channel.state.Carrier.Priority;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.CountMarker;
 import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Seals the {@link CountMarker}s that lead recipients past lost envelopes. It runs only when a peer
  * can take them, so that any number of withdrawals between two encounters costs one marker.
  */
-public record MarkerSender(ChannelContext context, Transmitter transmitter)
-    implements ChannelService {
-  /** Stages the markers that are due. Cheap if no channel has sealed anything since. */
-  public void sendDueMarkers() {
-    channels()
-        .markerCandidates
-        .removeIf(channel -> channels().callIsolated(channel, false, () -> sendMarkers(channel)));
+public record MarkerSender(Sealer sealer, Channels channels, NodeClock clock, ZoneResolver zones) {
+  /** The chain's owner, which knows where its markers go and how they are sealed. */
+  public interface Target {
+    int[] getDestinations(int space);
+
+    /** Stages the chain, which has taken a marker's index; returns whether it could. */
+    boolean saveChain();
+
+    /** Returns the private key that signs the markers of a {@link SharedChannel}, or null. */
+    byte @Nullable [] getSignatureKey();
   }
 
-  /** Makes the channel's markers due again, after an erasure of this node's envelopes. */
-  public void forgetMarkers(Channel channel) {
-    channel.session.listCountedChains().forEach(SendChain::forgetMarkers);
-    if (channel.group != null && channel.group.sendChain != null) {
-      channel.group.sendChain.forgetMarkers();
+  private record ChannelTarget(Channel channel, Channels channels, ZoneResolver zones)
+      implements Target {
+    @Override
+    public int[] getDestinations(int space) {
+      return zones.policy().routesByZone()
+          ? new int[] {AddressSpace.getZone(space)}
+          : zones.getDestinations(channel);
     }
-    channels().markerCandidates.add(channel);
-  }
 
-  /** Returns whether all of the channel's markers are current. */
-  private boolean sendMarkers(Channel channel) {
-    if (channel.removed) {
+    @Override
+    public boolean saveChain() {
+      channels.save(channel);
       return true;
     }
-    Group list = channel.group;
-    if (list != null) {
-      return list.sendChain == null
-          || sendMarkers(
-              channel, list.sendChain, space -> zones().getDestinations(listKeyHolders(list)));
+
+    @Override
+    public byte @Nullable [] getSignatureKey() {
+      return null;
     }
-    IntFunction<int[]> destinations =
-        space ->
-            context.policy().routesByZone()
-                ? new int[] {AddressSpace.getZone(space)}
-                : zones().getDestinations(channel);
+  }
+
+  /** Stages the channels' markers that are due. Cheap if none has sealed anything since. */
+  public void sendDueMarkers() {
+    channels.removeMarkerCandidates(
+        channel -> channels.callIsolated(channel, false, () -> sendMarkers(channel)));
+  }
+
+  private boolean sendMarkers(Channel channel) {
     boolean isCurrent = true;
-    for (SendChain chain : channel.session.listCountedChains()) {
-      isCurrent &= channel.isOpen() && sendMarkers(channel, chain, destinations);
+    for (SendChain chain : channel.getSession().listCountedChains()) {
+      isCurrent &=
+          channels.isOpen(channel)
+              && sendMarkers(chain, new ChannelTarget(channel, channels, zones));
     }
     return isCurrent;
   }
 
-  private boolean sendMarkers(Channel channel, SendChain chain, IntFunction<int[]> destinations) {
-    long nowSeconds = clock().getNowSeconds();
+  /** Returns whether all of the chain's markers are current. */
+  public boolean sendMarkers(SendChain chain, Target target) {
+    long nowSeconds = clock.getNowSeconds();
     boolean isCurrent = true;
     for (int space : chain.listLiveSpaces(nowSeconds)) {
       int usedCount = chain.getCount(space);
       if (usedCount > CountMarker.MIN_LOOKAHEAD_COUNT) {
         MarkerSchedule schedule = chain.getMarkerSchedule(space);
         if (schedule.isDue(usedCount, AddressSpace.getEpoch(space), nowSeconds)) {
-          sendMarker(channel, chain, space, destinations.apply(space));
+          sendMarker(chain, space, target);
         }
         isCurrent &= schedule.isCurrent(usedCount);
       }
@@ -75,36 +85,33 @@ public record MarkerSender(ChannelContext context, Transmitter transmitter)
     return isCurrent;
   }
 
-  private void sendMarker(Channel channel, SendChain chain, int space, int[] destinations) {
-    Group list = channel.group;
-    store().commitIfStagingIsFull();
+  private void sendMarker(SendChain chain, int space, Target target) {
+    int[] destinations = target.getDestinations(space);
+    sealer.store().commitIfStagingIsFull();
     int envelopeBytes = destinations.length * RecordStore.getRecordBytes(Envelope.MAX_BYTES);
-    if (!store().reserveSpace(envelopeBytes + (list == null ? 0 : list.getMaxEncodedBytes(0)))) {
+    if (!sealer.store().reserveSpace(envelopeBytes)) {
       return;
     }
     int usedCount = chain.getCount(space);
-    int index = chain.getMarkerSchedule(space).takeIndex(usedCount, clock().getNowSeconds());
-    if (list == null) {
-      channels().save(channel);
-    } else if (!list.save(store(), channel)) {
+    int index = chain.getMarkerSchedule(space).takeIndex(usedCount, clock.getNowSeconds());
+    if (!target.saveChain()) {
       return;
     }
     int epoch = AddressSpace.getEpoch(space);
+    byte[] signatureKey = target.getSignatureKey();
     // A marker expires with the epoch's last envelope.
-    long sealedSeconds = Math.min(clock().getNowSeconds(), (epoch + 1L) * Epochs.EPOCH_SECONDS - 1);
+    Packet packet =
+        Packet.createHandshake(
+            CountMarker.encode(usedCount, chain.keys.deriveEpochKey(epoch), signatureKey),
+            Math.min(clock.getNowSeconds(), (epoch + 1L) * Epochs.EPOCH_SECONDS - 1));
     for (int zone : destinations) {
-      transmitter.sendMarker(chain, epoch, zone, index, usedCount, sealedSeconds, list);
-    }
-  }
-
-  private List<Channel> listKeyHolders(Group list) {
-    List<Channel> contacts = new ArrayList<>();
-    for (GroupMember member : list.members) {
-      Channel contact = channels().find(member.contactId);
-      if (contact != null && member.deviceHash != 0) {
-        contacts.add(contact);
+      if (signatureKey != null) {
+        sealer.sendShared(chain.keys, packet, 0, epoch, zone, index);
+      } else {
+        int zoneSpace = AddressSpace.pack(epoch, zones.getSpaceZone(zone));
+        sealer.sendAt(
+            chain.keys, new Sealer.Payload(packet, 0), zone, zoneSpace, index, Priority.ORDINARY);
       }
     }
-    return contacts;
   }
 }

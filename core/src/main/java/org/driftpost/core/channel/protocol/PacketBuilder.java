@@ -1,159 +1,128 @@
 package org.driftpost.core.channel.protocol;
 
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.List;
-import java.util.stream.Stream;
-import org.driftpost.core.channel.mailbox.Receipts;
-import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.DeviceRestriction;
-import org.driftpost.core.channel.state.Group;
-import org.driftpost.core.channel.state.HandshakeKeys;
-import org.driftpost.core.channel.state.InboxEntry;
-import org.driftpost.core.channel.state.OutboxEntry;
-import org.driftpost.core.channel.state.ReceiveChain;
-import org.driftpost.core.channel.state.Session;
-import org.driftpost.core.channel.state.TeamOrder;
+import java.util.Objects;
+import org.driftpost.core.channel.device.Channel;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Session;
+import org.driftpost.core.channel.device.ZoneResolver;
+import org.driftpost.core.channel.device.ZoneState;
 import org.driftpost.core.channel.wire.Epochs;
-import org.driftpost.core.channel.wire.GroupOption;
 import org.driftpost.core.channel.wire.KeyShare;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.time.NodeClock;
 
-/** Creates packets, and fills the space that they leave with what the contact should know. */
-public record PacketBuilder(ChannelContext context, KeyUpdater keyUpdater)
-    implements ChannelService {
+/** Creates packets, and fills the space that they leave with what the peer should know. */
+public record PacketBuilder(
+    NodeClock clock, ZoneResolver zones, KeyUpdater keyUpdater, Receipts receipts) {
+  /** Returns the default stream of the packets on the channel's send chain. */
+  public static long getDefaultStream(Channel channel) {
+    Device device = channel.findDevice();
+    return device == null ? 0 : device.getSendStream().getId();
+  }
 
-  /** Returns a packet that describes this node now, with a status unless it holds a message. */
-  public Packet createPacket(Channel channel, Packet.Kind kind) {
-    Packet packet = new Packet(kind);
-    packet.sealedSeconds = clock().getNowSeconds();
-    channel.markSealed(packet.sealedSeconds);
-    packet.hasStatus = !kind.hasMessageId();
-    packet.senderZones = zones().getOwnZones();
-    packet.recipientZonesDigest = Zones.getDigest(channel.zones.peer);
-    packet.replyRequested =
-        channel.zones.isUpdatePending() || channel.session.state == Session.State.ANSWERED;
-    return packet;
+  /** Returns a packet that only describes this node now. */
+  public Packet createReceipt(Channel channel) {
+    return addHeader(channel, Packet.createReceipt(clock.getNowSeconds()))
+        .withStatus(createStatus(channel));
   }
 
   public Packet createHandshake(Channel channel, byte[] message) {
-    Packet packet = createPacket(channel, Packet.Kind.HANDSHAKE);
-    packet.body = message;
-    packet.mergesContacts = !keepsOtherContact(channel, message);
-    return packet;
+    return addHeader(channel, Packet.createHandshake(message, clock.getNowSeconds()))
+        .withStatus(createStatus(channel));
   }
 
-  /**
-   * Returns whether {@code message} is of a first handshake beside another contact of the device,
-   * as release 0.3.0 keeps it. An upgraded device must not end that contact's session.
-   */
-  private boolean keepsOtherContact(Channel channel, byte[] message) {
-    return channel.isContact()
-        && Stream.of(ReceiveChain.Kind.INVITATION, ReceiveChain.Kind.REPLY)
-            .map(channel.session::findHandshake)
-            .anyMatch(handshake -> handshake != null && Arrays.equals(handshake.message, message))
-        && channels().listDuplicates(channel).stream()
-            .anyMatch(
-                other ->
-                    other.isContact()
-                        && !other.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)
-                        && other.session.rootKey != null
-                        && !other.session.isStopped());
+  /** Returns the packet of an item that {@code channel} carries for its device. */
+  public Packet createItemPacket(Channel channel, DueItem due) {
+    Device device = Objects.requireNonNull(channel.findDevice());
+    return addHeader(
+        channel, due.traffic().createPacket(device, due.item(), clock.getNowSeconds()));
   }
 
-  /** Returns a packet of at most {@link Packet#MAX_BYTES} for a pending entry. */
-  public Packet createMessage(OutboxEntry entry, byte[] text) {
-    Session session = entry.channel.session;
-    OutboxEntry message = entry.parent == null ? entry : entry.parent;
-    Packet packet =
-        createPacket(
-            entry.channel,
-            message.hasAnyFlag(OutboxEntry.NOTICE) ? Packet.Kind.NOTICE : Packet.Kind.MESSAGE);
-    packet.body = text;
-    packet.messageId = entry.messageId;
-    packet.createdSeconds = entry.createdSeconds;
-    packet.expirySeconds = entry.expirySeconds;
-    packet.origin = message.origin;
-    packet.wasAcknowledged = outbox().isEarlierSendAcknowledged(message, entry.channel);
-    if (!message.channel.isTeam()) {
-      packet.stream = message.stream;
-      packet.isRepeat = message.repeat;
-      packet.sequence = message.channel.sendOrder.getWireSequence(message.stream, message.sequence);
-      packet.hasFormerStream =
-          packet.sequence > 0 && message.channel.sendOrder.isFormerStream(message.stream);
-    }
-    boolean repeatsPosition = message.repeat && (packet.sequence > 0 || message.channel.isTeam());
-    // The recipient may have shown an earlier send, which only the position identifies.
-    packet.isOriginAResend = message.isOriginAResend && repeatsPosition && !packet.wasAcknowledged;
-    // Before a handshake completes, the two sides may have different root keys.
-    packet.hasExplicitId =
-        session.state == Session.State.INITIATED
-            || packet.messageId
-                != HandshakeKeys.deriveMessageId(
-                    session, true, packet.stream, packet.sequence, packet.createdSeconds);
-    if (session.recovery.needsInstance(packet.createdSeconds)) {
-      int instance = entry.getTransmission().recipientInstance;
-      // Without an instance, the contact would judge by the clocks whether a copy left too early.
-      boolean mayPredateNotice =
-          instance == 0 && packet.createdSeconds <= session.recovery.peerRestoreNoticeSeconds;
-      packet.recipientInstance = mayPredateNotice ? ~session.getPeerInstance() : instance;
-    }
-    Group group = message.channel.group;
-    if (group != null) {
-      long orderKey = message.getProgress().orderKey;
-      if (message.channel.isTeam() && TeamOrder.isLamportKey(orderKey)) {
-        int offset = TeamOrder.getLamportOffset(orderKey);
-        orderKey =
-            TeamOrder.computeKey(message.getWrittenSeconds(), offset, identity().getPublicKey());
-      }
-      packet.group =
-          new GroupOption(
-              group.id,
-              group.computeDigest(),
-              TeamOrder.computeOffset(orderKey, packet.createdSeconds));
-    }
-    return packet;
+  private static Packet addHeader(Channel channel, Packet packet) {
+    channel.markSealed(packet.sealedSeconds());
+    return packet.withReplyRequested(
+        channel.getZones().isUpdatePending()
+            || channel.getSession().state == Session.State.ANSWERED);
+  }
+
+  private Packet.Status createStatus(Channel channel) {
+    return new Packet.Status(
+        zones.getOwnZones(), Zones.getDigest(channel.getZones().peer), Packet.Status.UNKNOWN_COUNT);
+  }
+
+  public int getStatusBytes(Channel channel) {
+    return createStatus(channel).getEncodedBytes();
   }
 
   /** Returns the size at which {@code packet} saves the envelopes that would otherwise follow. */
   public int getPreferredBytes(Channel channel, Packet packet, boolean withReceipts) {
-    return packet.getEncodedBytes()
-        + (!packet.hasStatus && needsStatus(channel, packet) ? packet.getStatusBytes() : 0)
-        + (keyUpdater.isShareDue(channel.session) ? KeyShare.OPTION_BYTES : 0)
-        + (withReceipts ? Receipts.getPendingBytes(channel) : 0);
+    return packet.getEncodedBytes(getDefaultStream(channel))
+        + (packet.status() == null && needsStatus(channel, packet) ? getStatusBytes(channel) : 0)
+        + (keyUpdater.isShareDue(channel.getSession()) ? KeyShare.OPTION_BYTES : 0)
+        + (withReceipts && channel instanceof Device device ? receipts.getPendingBytes(device) : 0);
   }
 
   /**
-   * Adds options, the most valuable first, up to {@code maxBytes}. Returns the acknowledgments for
-   * {@link Receipts#markSent}. The caller saves the channel if the packet gets a key share.
+   * Adds options, the most valuable first, up to {@code maxBytes}. The caller saves the channel if
+   * the packet gets a key share.
    */
-  public List<InboxEntry> fillPacket(
-      Channel channel, Packet packet, int maxBytes, boolean withReceipts) {
-    int receiptBytes = withReceipts ? Receipts.getPendingBytes(channel) : 0;
-    if (needsStatus(channel, packet)) {
-      addStatus(packet, maxBytes);
+  public Receipts.Filled fillPacket(
+      Channel channel, Packet bare, int maxBytes, boolean withReceipts) {
+    Device device = channel instanceof Device own ? own : null;
+    int receiptBytes = withReceipts && device != null ? receipts.getPendingBytes(device) : 0;
+    int spareBytes = maxBytes - bare.getEncodedBytes(getDefaultStream(channel));
+    int statusBytes = bare.status() == null ? getStatusBytes(channel) : 0;
+    boolean hasStatus =
+        statusBytes == 0 || (needsStatus(channel, bare) && statusBytes <= spareBytes);
+    spareBytes -= hasStatus ? statusBytes : 0;
+    Packet packet = bare;
+    Session session = channel.getSession();
+    if (KeyShare.OPTION_BYTES <= spareBytes - (keyUpdater.isShareDue(session) ? 0 : receiptBytes)) {
+      packet = packet.withKeyShare(keyUpdater.takeShare(session));
+      spareBytes -= packet.keyShare() == null ? 0 : KeyShare.OPTION_BYTES;
     }
-    int shareLimitBytes =
-        keyUpdater.isShareDue(channel.session) ? maxBytes : maxBytes - receiptBytes;
-    if (packet.getEncodedBytes() + KeyShare.OPTION_BYTES <= shareLimitBytes) {
-      packet.keyShare = keyUpdater.takeShare(channel.session);
+    if (!hasStatus && statusBytes <= spareBytes - receiptBytes) {
+      hasStatus = true;
+      spareBytes -= statusBytes;
     }
-    addStatus(packet, maxBytes - receiptBytes);
-    channel.setReplyPending(channel.replyPending && !packet.hasStatus);
-    return withReceipts
-        ? receipts().fillPacket(channel, packet, maxBytes)
-        : Collections.emptyList();
+    if (hasStatus) {
+      packet = packet.withStatus(createStatus(channel));
+    }
+    if (device != null && hasStatus) {
+      device.getReplies().setReplyPending(false);
+    }
+    return withReceipts && device != null
+        ? receipts.fillPacket(device, packet, spareBytes)
+        : new Receipts.Filled(packet, Packet.NO_IDS);
   }
 
-  private static boolean needsStatus(Channel channel, Packet packet) {
-    return packet.replyRequested
-        || channel.replyPending
-        || channel.zones.announced != packet.senderZones
-        || channel.zones.hasFormerZoneAfter(Epochs.getEpoch(packet.sealedSeconds));
+  /** Returns the size class in which {@code packet} and its options leave. */
+  int selectSizeClass(Channel channel, Packet packet, boolean growsForReceipts) {
+    int sizeClass = Sealer.selectSizeClass(getPreferredBytes(channel, packet, growsForReceipts));
+    if (sizeClass == Envelope.SIZE_CLASS_COUNT - 1
+        && packet.kind() == Packet.Kind.MESSAGE
+        && !keyUpdater.isShareDue(channel.getSession())) {
+      // The step to the largest class costs more than a receipt of its own.
+      int packetBytes = packet.getEncodedBytes(getDefaultStream(channel));
+      return Math.max(sizeClass - 1, Sealer.selectSizeClass(packetBytes));
+    }
+    return sizeClass;
   }
 
-  private static void addStatus(Packet packet, int maxBytes) {
-    packet.hasStatus |= packet.getEncodedBytes() + packet.getStatusBytes() <= maxBytes;
+  /** As {@link #fillPacket}, up to the capacity of {@code sizeClass}. */
+  Receipts.Filled fillEnvelope(
+      Channel channel, Packet packet, int sizeClass, boolean withReceipts) {
+    int maxBytes = Envelope.getSizeClassBytes(sizeClass) - Sealer.OVERHEAD_BYTES;
+    return fillPacket(channel, packet, maxBytes, withReceipts);
+  }
+
+  private boolean needsStatus(Channel channel, Packet packet) {
+    ZoneState state = channel.getZones();
+    return packet.replyRequested()
+        || (channel instanceof Device device && device.getReplies().isReplyPending())
+        || state.announced != zones.getOwnZones()
+        || state.hasFormerZoneAfter(Epochs.getEpoch(packet.sealedSeconds()));
   }
 }

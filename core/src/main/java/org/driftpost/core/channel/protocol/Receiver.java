@@ -2,13 +2,20 @@ package org.driftpost.core.channel.protocol;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.address.AddressTable;
-import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.HandshakeKeys;
-import org.driftpost.core.channel.state.ReceiveChain;
-import org.driftpost.core.channel.state.ReceiveWindow;
-import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.device.Channel;
+import org.driftpost.core.channel.device.Channels;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.ReceiveChain;
+import org.driftpost.core.channel.device.ReceiveWindow;
+import org.driftpost.core.channel.device.Session;
+import org.driftpost.core.channel.state.Carrier;
+import org.driftpost.core.channel.state.Carrier.Priority;
+import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.CountMarker;
 import org.driftpost.core.channel.wire.Epochs;
@@ -16,25 +23,23 @@ import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.time.NodeClock;
 
 /** Opens envelopes, and passes each authentic packet to its handler. Every method only stages. */
 public record Receiver(
-    ChannelContext context,
+    ChannelStore store,
+    Channels channels,
+    NodeClock clock,
+    Carrier carrier,
     AddressTable addresses,
+    Dispatcher dispatcher,
     ZoneUpdater zoneUpdater,
     KeyUpdater keyUpdater,
-    Handlers handlers)
-    implements ChannelService {
-  /**
-   * {@code lists} and {@code pairs} get every packet on their chains, whose options are ignored.
-   */
-  public record Handlers(
-      PacketHandler messages, PacketHandler handshakes, PacketHandler lists, PacketHandler pairs) {}
-
+    Connections connections) {
   /** Returns whether the envelope was authentic, new and handled. */
   public boolean acceptEnvelope(byte[] buffer, int offset) {
     AddressTable.Match match = addresses.find(Envelope.getAddress(buffer, offset));
-    if (match == null || !Envelope.isCurrentVersion(buffer[offset])) {
+    if (match == null) {
       return false;
     }
     ReceiveWindow window = match.window();
@@ -51,22 +56,37 @@ public record Receiver(
             Arrays.copyOfRange(buffer, offset, bodyOffset),
             Arrays.copyOfRange(buffer, bodyOffset, endOffset));
     long expirySeconds = Envelope.getExpirySeconds(buffer, offset);
-    Packet packet =
+    List<Packet> packets =
         plaintext == null
-            ? null
-            : Packet.decode(ByteBuffer.wrap(plaintext), expirySeconds, groups()::hasTeam);
-    if (packet == null) {
+            ? Collections.emptyList()
+            : Packet.decodeAll(
+                ByteBuffer.wrap(plaintext), expirySeconds, window.chain.getDefaultStream());
+    if (packets.isEmpty() || (packets.size() > 1 && !window.chain.kind.carriesMessages())) {
       return false;
     }
     if (CountMarker.isMarkerIndex(match.index())) {
-      return acceptMarker(match, packet, expirySeconds);
+      return acceptMarker(match, packets.get(0), expirySeconds);
     }
-    packet.envelopeEpoch = window.getEpoch();
-    packet.envelopeIndex = match.index();
-    PacketHandler.Outcome outcome = applyPacket(window.chain, packet);
-    if (outcome == PacketHandler.Outcome.DEFERRED) {
-      return false;
+    boolean isApplied = true;
+    for (int position = 0; position < packets.size(); position++) {
+      Outcome outcome = applyPacket(window, match.index(), packets.get(position));
+      if (outcome == Outcome.DEFERRED) {
+        if (position > 0) {
+          channels.saveIfStored(window.chain.channel);
+        }
+        return false;
+      }
+      isApplied &= outcome == Outcome.APPLIED;
     }
+    if (isApplied && window.chain.kind.hasVaccines()) {
+      carrier.addOwnVaccine(window.createVaccine(match.index()), expirySeconds);
+    }
+    finishEnvelope(match, packets.get(0), hash);
+    return true;
+  }
+
+  private void finishEnvelope(AddressTable.Match match, Packet packet, long hash) {
+    ReceiveWindow window = match.window();
     Channel channel = window.chain.channel;
     if (window.isReusable()) {
       addresses.markHandled(window, match.index(), hash);
@@ -77,14 +97,9 @@ public record Receiver(
     if (window.chain.kind.carriesMessages()) {
       zoneUpdater.handleEnvelope(channel, AddressSpace.getZone(window.space), packet);
     }
-
-    if (outcome == PacketHandler.Outcome.APPLIED && window.chain.kind.hasVaccines()) {
-      carrier().addOwnVaccine(window.createVaccine(match.index()), expirySeconds);
-    }
-    long delaySeconds = Math.max(1, clock().getNowSeconds() - packet.sealedSeconds);
+    long delaySeconds = Math.max(1, clock.getNowSeconds() - packet.sealedSeconds());
     channel.addDelaySample((int) Math.min(Envelope.MAX_REMAINING_SECONDS, delaySeconds));
-    channels().save(channel);
-    return true;
+    channels.saveIfStored(channel);
   }
 
   private boolean acceptMarker(AddressTable.Match match, Packet packet, long expirySeconds) {
@@ -92,109 +107,127 @@ public record Receiver(
     Channel channel = window.chain.channel;
     int usedCount =
         CountMarker.decode(
-            packet.body,
+            packet.body(),
             window.deriveEpochKey(),
-            channel.group == null ? null : channel.group.signatureKey);
-    if (usedCount < 0 || !channel.isOpen() || !store().reserveSpace(0)) {
+            channel instanceof SharedChannel shared ? shared.getSignatureKey() : null);
+    if (usedCount < 0 || !channels.isOpen(channel) || !store.reserveSpace(0)) {
       return false;
     }
     addresses.retireMarker(window, match.index(), usedCount);
     if (window.chain.kind.hasVaccines()) {
-      carrier().addOwnVaccine(window.createVaccine(match.index()), expirySeconds);
+      carrier.addOwnVaccine(window.createVaccine(match.index()), expirySeconds);
     }
-    channels().save(channel);
+    channels.save(channel);
     return true;
   }
 
-  /** Applies a packet that arrived on {@code chain}. The caller saves the channel. */
-  public PacketHandler.Outcome applyPacket(ReceiveChain chain, Packet packet) {
-    return channels()
-        .callIsolated(
-            chain.channel, PacketHandler.Outcome.DEFERRED, () -> dispatchPacket(chain, packet));
+  /**
+   * Applies a packet from the envelope at {@code index}, or else from a direct record. A handshake
+   * may move the window's chain to another channel, which the caller then saves.
+   */
+  public Outcome applyPacket(ReceiveWindow window, int index, Packet packet) {
+    Channel channel = window.chain.channel;
+    if (!channels.isOpen(channel) || !store.reserveSpace(0)) {
+      return Outcome.DEFERRED;
+    }
+    return channels.callIsolated(
+        channel,
+        Outcome.DEFERRED,
+        () ->
+            channel instanceof SharedChannel shared
+                ? shared.handlePacket(window, index, packet)
+                : dispatchPacket(window.chain, packet));
   }
 
-  private PacketHandler.Outcome dispatchPacket(ReceiveChain chain, Packet packet) {
-    Channel channel = chain.channel;
-    if (!channel.isOpen() || !store().reserveSpace(0)) {
-      return PacketHandler.Outcome.DEFERRED;
-    }
-    if (chain.kind == ReceiveChain.Kind.LIST) {
-      return handlers.lists().handlePacket(chain, packet);
-    }
+  private Outcome dispatchPacket(ReceiveChain chain, Packet packet) {
     if (chain.kind == ReceiveChain.Kind.PAIR) {
-      return handlers.pairs().handlePacket(chain, packet);
+      return connections.handlePacket(chain, packet) ? Outcome.APPLIED : Outcome.UNANSWERED;
     }
-    if (packet.sealedSeconds > clock().getNowSeconds() + Epochs.MAX_FUTURE_SECONDS
-        || chain.kind.carriesMessages() == (packet.kind == Packet.Kind.HANDSHAKE)) {
-      return PacketHandler.Outcome.REFUSED;
+    if (packet.sealedSeconds() > clock.getNowSeconds() + Epochs.MAX_FUTURE_SECONDS
+        || chain.kind.carriesMessages() == (packet.kind() == Packet.Kind.HANDSHAKE)) {
+      return Outcome.UNANSWERED;
     }
-    packet.hasEarlierKeys =
-        chain.kind != ReceiveChain.Kind.FINAL || !channel.session.sendsOn(chain.sessionId);
-    if (packet.kind.hasMessageId() && !packet.hasExplicitId) {
-      packet.messageId =
-          HandshakeKeys.deriveMessageId(
-              channel.session, false, packet.stream, packet.sequence, packet.createdSeconds);
+    if (!chain.kind.carriesMessages()) {
+      boolean isApplied = connections.handshakes().handlePacket(chain, packet);
+      if (isApplied) {
+        applyStatus(chain.channel, packet);
+      }
+      return isApplied ? Outcome.APPLIED : Outcome.UNANSWERED;
     }
-    PacketHandler.Outcome outcome =
-        switch (packet.kind) {
-          case RECEIPT -> PacketHandler.Outcome.APPLIED;
-          case MESSAGE, NOTICE -> handlers.messages().handlePacket(chain, packet);
-          case HANDSHAKE -> handlers.handshakes().handlePacket(chain, packet);
-        };
-    if (chain.kind.carriesMessages() && outcome != PacketHandler.Outcome.DEFERRED) {
+    if (!(chain.channel instanceof Device device)) {
+      // The packet has overtaken the reset that passes these keys to its device.
+      return Outcome.DEFERRED;
+    }
+    long incarnation = device.getLabel(chain.getSenderIncarnation());
+    // The sender counts them as sent, also if the packet stays deferred until it expires.
+    dispatcher.applyAnswers(device, packet, incarnation);
+    Outcome outcome =
+        packet.kind().hasId()
+            ? applyItem(device, packet, new Arrival(incarnation, chain.isFromBackup()))
+            : Outcome.APPLIED;
+    if (outcome != Outcome.DEFERRED) {
       applyOptions(chain, packet);
-    } else if (chain.kind.carriesMessages()) {
-      // The sender counts them as sent, and the packet may stay deferred until it expires.
-      applyAnswers(channel, packet);
-    } else if (outcome == PacketHandler.Outcome.APPLIED) {
-      // A handshake may have moved the chain to another channel.
-      applyStatus(chain.channel, packet);
     }
     return outcome;
   }
 
-  /** Applies the acknowledgments, refusals and zones of an authentic packet. */
-  public void applyStatus(Channel channel, Packet packet) {
-    channel.markAnswered();
-    applyAnswers(channel, packet);
+  private Outcome applyItem(Device device, Packet packet, Arrival arrival) {
+    Outcome outcome = dispatcher.traffics().handlePacket(device, packet, arrival);
+    int shortId = (int) packet.getId();
+    if (outcome == Outcome.APPLIED) {
+      dispatcher.receipts().requestAcknowledgment(device, shortId);
+    } else if (outcome == Outcome.REFUSED) {
+      if (device.getReplies().hasMaxRefusals()) {
+        connections.transmitter().sendReceipt(device, Priority.CONTROL);
+        channels.save(device);
+      }
+      return dispatcher.receipts().requestRefusal(device, shortId) ? outcome : Outcome.DEFERRED;
+    }
+    return outcome;
+  }
+
+  /** Applies the receipts with which a peer has answered a direct offer on {@code channel}. */
+  public void applyDirectAnswer(Channel channel, Packet packet) {
+    Device device = Objects.requireNonNull(channel.findDevice());
+    dispatcher.applyAnswers(device, packet, device.getPeerIncarnation());
+    applyStatus(channel, packet);
+  }
+
+  private void applyStatus(Channel channel, Packet packet) {
+    channels.markAnswered(channel, clock.getNowSeconds());
     zoneUpdater.applyZones(channel, packet);
   }
 
-  private void applyAnswers(Channel channel, Packet packet) {
-    for (int acknowledgment : packet.acknowledgments) {
-      outbox().handleAnswer(channel, acknowledgment, true);
-    }
-    for (int refusal : packet.refusals) {
-      outbox().handleAnswer(channel, refusal, false);
-    }
-  }
-
   private void applyOptions(ReceiveChain chain, Packet packet) {
-    Session session = chain.channel.session;
+    Session session = chain.channel.getSession();
     if (chain.kind == ReceiveChain.Kind.FINAL) {
       if (session.state == Session.State.ANSWERED && session.id == chain.sessionId) {
-        session.confirmAnswer();
-        session.recovery.confirmGeneration(clock().getEstimatedSeconds());
+        connections.handshaker().confirmAnswer(session);
       }
-      session.endChainsBefore(chain, Epochs.getEpoch(packet.sealedSeconds));
+      session.endChainsBefore(chain, Epochs.getEpoch(packet.sealedSeconds()));
       keyUpdater.handlePacket(chain, packet);
     }
     applyStatus(chain.channel, packet);
-    if (packet.replyRequested) {
-      receipts().requestReply(chain.channel);
+    if (packet.replyRequested()) {
+      dispatcher.receipts().requestReply(chain.channel);
     }
   }
 
   /** A stated count turns the previous epoch's missing envelopes into known gaps. */
   private void applyPreviousEpochCount(ReceiveWindow window, Packet packet) {
+    Packet.Status status = packet.status();
+    // A list's signature covers no status.
+    if (status == null
+        || status.previousEpochCount() == Packet.Status.UNKNOWN_COUNT
+        || window.chain.kind == ReceiveChain.Kind.LIST) {
+      return;
+    }
     ReceiveWindow previous =
         window.chain.getWindow(window.getEpoch() - 1, AddressSpace.getZone(window.space));
-    if (previous != null
-        && packet.previousEpochCount != Packet.UNKNOWN_COUNT
-        && !previous.complete) {
-      previous.setFinalCount(packet.previousEpochCount);
-      if (packet.previousEpochCount > 0) {
-        addresses.extendTestedRange(previous, packet.previousEpochCount - 1);
+    if (previous != null && !previous.complete) {
+      previous.setFinalCount(status.previousEpochCount());
+      if (status.previousEpochCount() > 0) {
+        addresses.extendTestedRange(previous, status.previousEpochCount() - 1);
       }
     }
   }

@@ -27,6 +27,9 @@ public interface Reconcilable {
   /** Called before each command, packet and encounter, so it must be cheap if nothing is due. */
   default void runDueTasks() {}
 
+  /** Seals envelopes of its own, after a command and before a round. Cheap if none is due. */
+  default void sealDue() {}
+
   /** Called at a start, and when the confirmed time enters another day. */
   default void runDailyTasks() {}
 }

@@ -4,21 +4,26 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import org.driftpost.core.channel.state.PendingHandshake;
-import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.device.Channels;
+import org.driftpost.core.channel.device.PendingHandshake;
+import org.driftpost.core.channel.device.Session;
+import org.driftpost.core.channel.state.Carrier;
+import org.driftpost.core.time.NodeClock;
 
 /**
  * Moves a reset or a pair handshake that no peer takes to another address. A carrier holds one
  * envelope for each address, and may have a lost disk's reset there. Nothing here is stored: {@link
- * Transmitter#reloadEnvelopes} adds the unsent envelopes after a restart.
+ * Transmitter#reloadUnsentHandshakes} adds the unsent envelopes after a restart.
  */
-public final class UnsentResets implements ChannelService {
+public final class UnsentResets {
   /** Leaves an encounter the time to take the envelope. */
   private static final int ENCOUNTER_SECONDS = 60;
 
   private record Entry(Session session, PendingHandshake reset, boolean isOverflow) {}
 
-  private final ChannelContext context;
+  private final Channels channels;
+  private final Carrier carrier;
+  private final NodeClock clock;
 
   /**
    * By the address of the envelope: those sealed since the last encounter began, and the others.
@@ -28,13 +33,10 @@ public final class UnsentResets implements ChannelService {
   private final Map<Long, Entry> offered = new LinkedHashMap<>();
   private long offeredSeconds;
 
-  public UnsentResets(ChannelContext context) {
-    this.context = context;
-  }
-
-  @Override
-  public ChannelContext context() {
-    return context;
+  public UnsentResets(Channels channels, Carrier carrier, NodeClock clock) {
+    this.channels = channels;
+    this.carrier = carrier;
+    this.clock = clock;
   }
 
   void addEnvelope(long address, Session session, PendingHandshake reset) {
@@ -49,7 +51,7 @@ public final class UnsentResets implements ChannelService {
   }
 
   public void handleEncounter() {
-    offeredSeconds = offered.isEmpty() ? clock().getNowSeconds() : offeredSeconds;
+    offeredSeconds = offered.isEmpty() ? clock.getNowSeconds() : offeredSeconds;
     offered.putAll(unoffered);
     unoffered.clear();
   }
@@ -60,7 +62,7 @@ public final class UnsentResets implements ChannelService {
   }
 
   public void runDueTasks() {
-    if (offered.isEmpty() || clock().getNowSeconds() < offeredSeconds + ENCOUNTER_SECONDS) {
+    if (offered.isEmpty() || clock.getNowSeconds() < offeredSeconds + ENCOUNTER_SECONDS) {
       return;
     }
     Set<PendingHandshake> retracted = new HashSet<>();
@@ -70,8 +72,8 @@ public final class UnsentResets implements ChannelService {
               ? retracted.contains(entry.reset())
               : entry.session().handshakes.contains(entry.reset()) && entry.reset().retractSend()) {
             retracted.add(entry.reset());
-            carrier().removeOwnEnvelope(address);
-            channels().markActive(entry.session().channel, 0);
+            carrier.removeOwnEnvelope(address);
+            channels.markActive(entry.session().channel, 0);
           }
         });
     offered.clear();

@@ -15,9 +15,6 @@ public final class DirectSlots {
       OFFER_SLOT_BYTES + Short.BYTES + DirectSummary.MAX_BYTES;
   private static final int REQUEST_SLOT_BYTES = Short.BYTES + DirectSummary.REQUEST_BYTES;
 
-  /** The offers that take the request's space if the peer has sent no summary. */
-  public static final int FALLBACK_OFFER_COUNT = REQUEST_SLOT_BYTES / OFFER_SLOT_BYTES;
-
   /** Six acknowledgments, or the answers to two handshake chains. */
   private static final int RECEIPT_SLOT_BYTES = 56;
 

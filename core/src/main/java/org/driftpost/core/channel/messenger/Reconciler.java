@@ -1,0 +1,271 @@
+package org.driftpost.core.channel.messenger;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Devices;
+import org.driftpost.core.channel.device.KeyPolicy;
+import org.driftpost.core.channel.direct.Readiness;
+import org.driftpost.core.channel.protocol.Connections;
+import org.driftpost.core.channel.protocol.Dispatcher;
+import org.driftpost.core.channel.protocol.Maintenance;
+import org.driftpost.core.channel.protocol.Reconcilable;
+import org.driftpost.core.channel.protocol.Scheduler;
+import org.driftpost.core.channel.state.Changes;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.DueSet;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.state.Suspensions;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.time.NodeClock;
+
+/**
+ * Turns stored state into what is due. Commands and packet handlers only store and mark; this class
+ * drains the marks to a fixed point, in the order contact, group, device, and keeps the deadlines.
+ */
+public final class Reconciler implements Readiness {
+  private final ChannelStore store;
+  private final Changes changes;
+  private final Suspensions suspensions;
+  private final Identity identity;
+  private final NodeClock clock;
+  private final Devices devices;
+  private final Connections connections;
+  private final Dispatcher dispatcher;
+  private final Scheduler scheduler;
+  private final Maintenance maintenance;
+  private final List<Reconcilable> parts;
+  private final LongFunction<KeyPolicy> keyPolicies;
+
+  private boolean isStarted;
+  private boolean wasReady;
+  private int checkedEpoch = -1;
+  private int handledCorrectionCount;
+
+  /** Until this time a contact or a group may lag, and so may yet need any device's keys. */
+  private long postponedUntilSeconds;
+
+  /** Each of {@code parts} may use the earlier ones. */
+  public Reconciler(
+      Changes changes,
+      Suspensions suspensions,
+      Connections connections,
+      Scheduler scheduler,
+      Maintenance maintenance,
+      List<Reconcilable> parts,
+      LongFunction<KeyPolicy> keyPolicies) {
+    this.changes = changes;
+    this.suspensions = suspensions;
+    this.connections = connections;
+    this.scheduler = scheduler;
+    this.maintenance = maintenance;
+    this.parts = parts;
+    this.keyPolicies = keyPolicies;
+    store = maintenance.store();
+    identity = maintenance.identity();
+    clock = maintenance.clock();
+    dispatcher = maintenance.dispatcher();
+    devices = connections.devices();
+  }
+
+  /** Returns whether the node may send and deliver. */
+  @Override
+  public boolean isReady() {
+    return clock.isTrusted() && !identity.isRestorePending();
+  }
+
+  /** Stages only state words on a full disk, where the restore then waits for free space. */
+  public void handleRestore() {
+    parts.forEach(Reconcilable::handleRestoreRequest);
+    identity.requestRestore();
+    runDeferredTasks();
+  }
+
+  /**
+   * Applies what has waited for a start, the clock, free space or a deadline. It adds no envelope,
+   * and is cheap if nothing has.
+   */
+  @Override
+  public void runDeferredTasks() {
+    if (clock.isTrusted()) {
+      if (handledCorrectionCount != clock.getCorrectionCount()) {
+        handledCorrectionCount = clock.getCorrectionCount();
+        handleClockCorrection();
+      }
+      if (identity.isRestorePending() && store.records.hasDiskSpace()) {
+        finishRestore();
+      }
+    }
+    if (!isStarted || wasReady != isReady()) {
+      isStarted = true;
+      wasReady = isReady();
+      markAll();
+    }
+    if (isReady()) {
+      parts.forEach(Reconcilable::runDueTasks);
+    }
+    applyChanges();
+  }
+
+  /** Follows a command: applies its changes, and seals what they have made due. */
+  public void reconcile() {
+    applyChanges();
+    if (isReady()) {
+      scheduler.runChangedChannels();
+      parts.forEach(Reconcilable::sealDue);
+      applyChanges();
+    }
+  }
+
+  /** Precedes a round: also runs all timers, and once a day erases old keys, which commits. */
+  public void runDueTasks() {
+    resumeDeletion();
+    runDeferredTasks();
+    if (!isReady()) {
+      return;
+    }
+    int oldestEpoch = Epochs.getOldestLiveEpoch(clock.getConfirmedSeconds());
+    if (oldestEpoch != checkedEpoch) {
+      checkedEpoch = oldestEpoch;
+      parts.forEach(Reconcilable::runDailyTasks);
+      applyChanges();
+      maintenance.runDailyTasks(oldestEpoch);
+      applyChanges();
+    }
+    connections.transmitter().unsentResets().runDueTasks();
+    scheduler.runDueTasks();
+    reconcile();
+  }
+
+  /** Drains the marks. It adds no envelope, whose timing could show that a packet has arrived. */
+  public void applyChanges() {
+    long nowSeconds = clock.getNowSeconds();
+    while (reconcileNext(nowSeconds)) {
+      // Each step may mark further work.
+    }
+  }
+
+  private boolean reconcileNext(long nowSeconds) {
+    // Nothing may be signed for an incarnation that is about to end.
+    long partLimitSeconds = identity.isRestorePending() ? -1 : nowSeconds;
+    long contactId = changes.pollContact(partLimitSeconds);
+    if (contactId != DueSet.NONE) {
+      if (!runParts(contactId, part -> part.reconcileContact(contactId))) {
+        changes.markContactAt(contactId, postponedUntilSeconds);
+      }
+      return true;
+    }
+    long groupId = changes.pollGroup(partLimitSeconds);
+    if (groupId != DueSet.NONE) {
+      if (!runParts(groupId, part -> part.reconcileGroup(groupId))) {
+        changes.markGroupAt(groupId, postponedUntilSeconds);
+      }
+      return true;
+    }
+    long changedId = changes.pollDeviceStatus();
+    if (changedId != DueSet.NONE) {
+      runForDevice(changedId, device -> parts.forEach(part -> part.handleDeviceStatus(device)));
+      return true;
+    }
+    long deviceId = changes.pollDevice(nowSeconds);
+    if (deviceId != DueSet.NONE) {
+      runForDevice(deviceId, this::reconcileDevice);
+      return true;
+    }
+    Changes.ItemKey item = changes.pollItem();
+    if (item != null) {
+      runForDevice(item.deviceId(), device -> dispatcher.reconcileItem(device, item.itemId()));
+    }
+    return item != null;
+  }
+
+  /** Returns false if the store has refused a change. */
+  private boolean runParts(long conversationId, Consumer<Reconcilable> task) {
+    boolean isComplete = true;
+    for (Reconcilable part : parts) {
+      try {
+        suspensions.runIsolated(conversationId, () -> task.accept(part));
+      } catch (RefusedException noSpace) {
+        postponedUntilSeconds = clock.getNowSeconds() + Scheduler.RETRY_SECONDS;
+        isComplete = false;
+      }
+    }
+    return isComplete;
+  }
+
+  private void runForDevice(long deviceId, Consumer<Device> task) {
+    Device device = devices.find(deviceId);
+    try {
+      if (device != null) {
+        suspensions.runIsolated(deviceId, () -> task.accept(device));
+      }
+    } catch (RefusedException noSpace) {
+      retryLater(deviceId);
+    }
+  }
+
+  private void reconcileDevice(Device device) {
+    KeyPolicy policy = keyPolicies.apply(device.getId());
+    if (policy == KeyPolicy.ERASE && clock.getNowSeconds() < postponedUntilSeconds) {
+      policy = KeyPolicy.PAUSE;
+      retryLater(device.getId());
+    }
+    if (!connections.applyPolicy(device, policy, isReady())) {
+      retryLater(device.getId());
+    }
+    dispatcher.reconcileDevice(device);
+  }
+
+  private void retryLater(long deviceId) {
+    changes.markDeviceAt(deviceId, clock.getNowSeconds() + Scheduler.RETRY_SECONDS);
+  }
+
+  /** Marks every contact, group and device, and makes every channel's timers be examined. */
+  public void markAll() {
+    parts.forEach(Reconcilable::markAll);
+    devices.list().forEach(device -> changes.markDevice(device.getId()));
+    scheduler.scheduleAll();
+  }
+
+  private void handleClockCorrection() {
+    maintenance.handleClockCorrection();
+    postponedUntilSeconds = 0;
+    markAll();
+    if (identity.handleClockCorrection(clock.getNowSeconds())) {
+      store.commit();
+    }
+  }
+
+  private void finishRestore() {
+    identity.startIncarnation(clock.getNowSeconds(), connections.handshaker().random());
+    maintenance.handleRestore();
+    parts.forEach(Reconcilable::handleRestore);
+    // Last, so that a crash between the commits above repeats the restore.
+    store.commitIfStagingIsFull();
+    identity.finishRestore();
+    store.commit();
+    markAll();
+  }
+
+  /** Commits the owner's deletion with what follows from it, and erases it from the disk. */
+  public void eraseDeleted() {
+    identity.setDeletionPending(true);
+    reconcile();
+    finishDeletion();
+  }
+
+  /** Finishes a deletion that a crash or a full disk has interrupted, if the disk has space. */
+  public void resumeDeletion() {
+    if (identity.isDeletionPending() && store.records.hasDiskSpaceWithoutCompaction()) {
+      finishDeletion();
+      store.commitNow();
+    }
+  }
+
+  private void finishDeletion() {
+    store.commitAndErase();
+    identity.setDeletionPending(false);
+  }
+}

@@ -1,0 +1,260 @@
+package org.driftpost.core.channel.protocol;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.driftpost.core.channel.device.Channel;
+import org.driftpost.core.channel.device.Channels;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Session;
+import org.driftpost.core.channel.state.Carrier;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.wire.AddressSpace;
+import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the transmissions equal to what the {@link Traffic} says is due, and applies the answers.
+ * It adds no envelope: the {@link ItemSender} does, when the scheduler runs. Every method only
+ * stages.
+ */
+public record Dispatcher(
+    ChannelStore store,
+    Channels channels,
+    NodeClock clock,
+    Carrier carrier,
+    Traffics traffics,
+    Transmissions transmissions,
+    Receipts receipts,
+    ItemSender sender) {
+  /** The space that the sealing of one item to two zones can take. */
+  public static final int ITEM_BYTES =
+      2 * RecordStore.getRecordBytes(Envelope.MAX_BYTES) + RecordStore.getRecordBytes(80);
+
+  /** The place of an item's latest envelope. */
+  public record Position(int space, int index, boolean hasLeft) {}
+
+  /** Adds what has become due to the device, and withdraws what no longer is. */
+  public void reconcileDevice(Device device) {
+    Map<Long, DueItem> due = new LinkedHashMap<>();
+    if (isReachable(device)) {
+      traffics.forEachDue(
+          device, (traffic, item) -> due.put(item.id(), new DueItem(traffic, item)));
+    }
+    List<Transmission> obsolete = new ArrayList<>(transmissions.getAll(device));
+    obsolete.removeIf(transmission -> isCurrent(transmission, due.get(transmission.item.id())));
+    if (!obsolete.isEmpty()) {
+      store.removeInParts(obsolete, this::remove);
+    }
+    due.values().forEach(item -> add(device, item));
+    Session session = device.getSendingChannel().getSession();
+    for (Transmission transmission : transmissions.getAll(device)) {
+      if (transmission.sessionId != 0 && !session.sendsOn(transmission.sessionId)) {
+        // A device that the new keys replace can open these.
+        transmissions.withdrawEnvelopes(transmission);
+      }
+    }
+    sender.requestScan(device);
+  }
+
+  /** As {@link #reconcileDevice}, for one item. */
+  public void reconcileItem(Device device, long itemId) {
+    DueItem due = isReachable(device) ? traffics.findDue(device, itemId) : null;
+    Transmission transmission = transmissions.find(device, itemId);
+    if (transmission != null && !isCurrent(transmission, due)) {
+      remove(transmission);
+    }
+    if (due != null) {
+      add(device, due);
+    }
+  }
+
+  private boolean isReachable(Device device) {
+    Channel channel = device.getSendingChannel();
+    return channel.getSession().rootKey != null
+        && channels.isOpen(device)
+        && channels.isOpen(channel);
+  }
+
+  private static boolean isCurrent(Transmission transmission, @Nullable DueItem due) {
+    return due != null
+        && due.item().equals(transmission.item)
+        && transmission.incarnation == transmission.device.getPeerIncarnation();
+  }
+
+  private void add(Device device, DueItem due) {
+    Transmission transmission = transmissions.find(device, due.item().id());
+    if (transmission == null) {
+      transmission = new Transmission(device, due.item(), device.getPeerIncarnation());
+      transmissions.add(transmission).added.add(transmission);
+      channels.markActive(device.getSendingChannel(), 0);
+    }
+    transmission.traffic = due.traffic();
+  }
+
+  private void remove(Transmission transmission) {
+    boolean freesShare = transmission.usesShare() && transmission.recordId >= 0;
+    transmissions.remove(transmission);
+    // Its acknowledgments may now have to leave alone, and its channel may have become idle.
+    channels.schedule(transmission.device.getSendingChannel(), Scheduler.NEXT_ROUND_SECONDS);
+    if (freesShare) {
+      sender.handleFreedShare(transmission.device);
+    }
+  }
+
+  /** Drops the device's transmissions. Those that are still due return when it is next marked. */
+  public void withdrawAll(Device device) {
+    store.removeInParts(new ArrayList<>(transmissions.getAll(device)), this::remove);
+  }
+
+  /** Makes the device's items be sealed again, after an erasure of this node's envelopes. */
+  void resealAll(Device device) {
+    transmissions.getAll(device).forEach(transmissions::withdrawEnvelopes);
+    sender.requestScan(device);
+  }
+
+  /** Stages that a copy of the envelope at {@code address} leaves. It moves no envelope. */
+  public void handleEnvelopeSent(long address) {
+    Transmission transmission = transmissions.findByAddress(address);
+    if (transmission == null) {
+      return;
+    }
+    Device device = transmission.device;
+    transmissions.markLeft(transmission);
+    traffics.handleDeparture(device, transmission.item.id(), transmission.incarnation);
+    // Until its envelope to each zone has left, one with the acknowledgments could be withdrawn.
+    if (device.getSession().sendsOn(transmission.sessionId)
+        && transmission.unsentAddresses.removeFirst(address) >= 0
+        && transmission.unsentAddresses.isEmpty()) {
+      receipts.markSent(device, transmission.carriedIds);
+      transmission.carriedIds = Packet.NO_IDS;
+    }
+  }
+
+  public void handleVaccine(long address) {
+    Transmission transmission = transmissions.findByAddress(address);
+    if (transmission == null) {
+      return;
+    }
+    Device device = transmission.device;
+    channels.markAnswered(device.getSendingChannel(), clock.getNowSeconds());
+    if (!transmission.needsReceipt) {
+      int shortId = (int) transmission.item.id();
+      traffics.handleAnswer(device, shortId, Answer.ACKNOWLEDGED, transmission.incarnation);
+      finishIfAnswered(transmission, true, address);
+    } else if (!transmission.hasLeft) {
+      // The vaccine of another packet has erased the only copy.
+      transmission.sessionId = 0;
+      sender.requestScan(device);
+    }
+  }
+
+  /** Applies the acknowledgments and refusals that an incarnation of the device has sent. */
+  void applyAnswers(Device device, Packet packet, long incarnation) {
+    for (int shortId : packet.acknowledgments()) {
+      applyAnswer(device, shortId, Answer.ACKNOWLEDGED, incarnation);
+    }
+    for (int shortId : packet.refusals()) {
+      applyAnswer(device, shortId, Answer.REFUSED, incarnation);
+    }
+  }
+
+  private void applyAnswer(Device device, int shortId, Answer answer, long incarnation) {
+    traffics.handleAnswer(device, shortId, answer, incarnation);
+    Transmission transmission = transmissions.findByShortId(device, shortId);
+    if (transmission != null) {
+      finishIfAnswered(transmission, answer == Answer.ACKNOWLEDGED && transmission.hasLeft, 0);
+    }
+  }
+
+  /** Vaccinates the envelopes apart from {@code vaccinatedAddress}, or else only withdraws them. */
+  private void finishIfAnswered(
+      Transmission transmission, boolean vaccinates, long vaccinatedAddress) {
+    if (traffics.findDue(transmission.device, transmission.item.id()) != null) {
+      return;
+    }
+    long endSeconds = transmission.getEnvelopeEndSeconds();
+    if (vaccinates && endSeconds > clock.getNowSeconds()) {
+      for (Sealer.Address address : transmission.addresses) {
+        if (address.computeValue() != vaccinatedAddress) {
+          carrier.addOwnVaccine(
+              AddressSpace.createVaccine(address.space(), address.secret()),
+              endSeconds + Envelope.MAX_EXPIRY_SLACK_SECONDS);
+        }
+      }
+      transmissions.forgetEnvelopes(transmission);
+    }
+    remove(transmission);
+  }
+
+  /** Returns the IDs of what may pass to the device directly: the due items, then the covered. */
+  public List<Long> listDirectIds(Device device) {
+    List<Long> ids = new ArrayList<>();
+    transmissions.getAll(device).forEach(transmission -> ids.add(transmission.item.id()));
+    traffics.forEachCovered(device, (traffic, item) -> ids.add(item.id()));
+    return ids;
+  }
+
+  /** Returns an item of {@link #listDirectIds}, unless it has ended since. */
+  public @Nullable DueItem findDirectItem(Device device, long itemId) {
+    List<DueItem> found = new ArrayList<>(1);
+    DueItem due = traffics.findDue(device, itemId);
+    if (due != null) {
+      found.add(due);
+    } else if (transmissions.find(device, itemId) == null) {
+      traffics.forEachCovered(
+          device,
+          (traffic, item) -> {
+            if (item.id() == itemId) {
+              found.add(new DueItem(traffic, item));
+            }
+          });
+    }
+    return found.isEmpty() || found.get(0).item().endSeconds() <= clock.getWallSeconds()
+        ? null
+        : found.get(0);
+  }
+
+  /** Returns the item's latest envelope if it is on that chain of that session, or null. */
+  public @Nullable Position findPosition(
+      Device device, long itemId, long sessionId, int chainNumber) {
+    Transmission transmission = transmissions.find(device, itemId);
+    if (transmission == null
+        || transmission.sessionId != sessionId
+        || transmission.chainNumber != chainNumber
+        || transmission.addresses.isEmpty()) {
+      return null;
+    }
+    Sealer.Address latest = transmission.addresses.get(transmission.addresses.size() - 1);
+    return new Position(latest.space(), transmission.index, transmission.hasLeft);
+  }
+
+  /** Returns whether a shared envelope holds a message that the device has not acknowledged. */
+  public boolean hasCoveredItem(Device device) {
+    List<Item> covered = new ArrayList<>(0);
+    traffics.forEachCovered(device, (traffic, item) -> covered.add(item));
+    return !covered.isEmpty();
+  }
+
+  /** Returns whether {@code channel} carries an unexpired item. */
+  boolean hasItem(Channel channel) {
+    return hasItem(channel, transmission -> true);
+  }
+
+  boolean hasItem(Channel channel, Predicate<Transmission> filter) {
+    Device device = channel.findDevice();
+    if (device != null && channel.equals(device.getSendingChannel())) {
+      for (Transmission transmission : transmissions.getAll(device)) {
+        if (transmission.getEndSeconds() > clock.getWallSeconds() && filter.test(transmission)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,128 @@
+package org.driftpost.core.channel.protocol;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.driftpost.core.channel.device.Channel;
+import org.driftpost.core.channel.device.Channels;
+import org.driftpost.core.channel.device.SendChain;
+import org.driftpost.core.channel.device.ZoneResolver;
+import org.driftpost.core.channel.state.Carrier;
+import org.driftpost.core.channel.state.Carrier.Priority;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.wire.AddressSpace;
+import org.driftpost.core.channel.wire.KeyChain;
+import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.crypto.Siv;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.Durations;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.time.NodeClock;
+
+/** Encrypts packets at the addresses of a send chain. Every method only stages. */
+public record Sealer(
+    ChannelStore store,
+    Channels channels,
+    NodeClock clock,
+    RandomSource random,
+    ZoneResolver zones,
+    Carrier carrier) {
+  static final int OVERHEAD_BYTES = Envelope.HEADER_BYTES + Siv.OVERHEAD_BYTES;
+
+  /** The address of one envelope, as the values from which its vaccine also derives. */
+  record Address(int space, long secret) {
+    long computeValue() {
+      return AddressSpace.computeAddress(space, secret);
+    }
+  }
+
+  /** A packet with the size class of its envelopes, and the default stream of their chain. */
+  record Payload(Packet packet, int sizeClass, long defaultStream) {
+    /** Selects the smallest size class. */
+    Payload(Packet packet, long defaultStream) {
+      this(packet, selectSizeClass(packet.getEncodedBytes(defaultStream)), defaultStream);
+    }
+  }
+
+  static int selectSizeClass(int packetBytes) {
+    return Envelope.selectSizeClass(OVERHEAD_BYTES + packetBytes);
+  }
+
+  /** Returns whether the largest envelope holds {@code packet}. */
+  public static boolean fitsEnvelope(Packet packet, long defaultStream) {
+    return OVERHEAD_BYTES + packet.getEncodedBytes(defaultStream) <= Envelope.MAX_BYTES;
+  }
+
+  /** Reserves space for an envelope to each zone; returns false without space or addresses. */
+  boolean canSend(SendChain chain, int[] destinations) {
+    for (int zone : destinations) {
+      if (chain.getCount(getSpace(chain, zone)) == SendChain.MAX_INDEX_COUNT) {
+        return false;
+      }
+    }
+    return store.reserveSpace(destinations.length * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
+  }
+
+  /** Returns the address space of an envelope that leaves now. */
+  int getSpace(SendChain chain, int zone) {
+    return AddressSpace.pack(chain.getEpoch(clock.getNowSeconds()), zones.getSpaceZone(zone));
+  }
+
+  /** Sends at the next index of the zone's space. The caller saves the chain's count. */
+  Address sendNext(Channel channel, SendChain chain, Payload payload, int zone, Priority priority) {
+    int space = getSpace(chain, zone);
+    Packet packet = payload.packet();
+    Packet.Status status = packet.status();
+    if (status != null) {
+      packet =
+          packet.withStatus(
+              new Packet.Status(
+                  status.senderZones(),
+                  status.recipientZonesDigest(),
+                  chain.getPreviousEpochCount(space)));
+    }
+    channels.addMarkerCandidate(channel);
+    Payload counted = new Payload(packet, payload.sizeClass(), payload.defaultStream());
+    return sendAt(chain.keys, counted, zone, space, chain.takeIndex(space), priority);
+  }
+
+  /** Sends at one index, in place of an own envelope that is there. */
+  Address sendAt(
+      KeyChain keys, Payload payload, int zone, int space, int index, Priority priority) {
+    byte[] epochKey = keys.deriveEpochKey(AddressSpace.getEpoch(space));
+    Address address = new Address(space, computeSecret(epochKey, space, index));
+    long value = address.computeValue();
+    carrier.removeOwnEnvelope(value);
+    carrier.addOwnEnvelope(encrypt(payload, epochKey, value, zone), priority);
+    return address;
+  }
+
+  /** Sends on a {@link SharedChannel}, whose addresses have no vaccine, and returns the address. */
+  public long sendShared(
+      KeyChain keys, Packet packet, long defaultStream, int epoch, int zone, int index) {
+    byte[] epochKey = keys.deriveEpochKey(epoch);
+    long address =
+        computeSecret(epochKey, AddressSpace.pack(epoch, zones.getSpaceZone(zone)), index);
+    carrier.addOwnEnvelope(
+        encrypt(new Payload(packet, defaultStream), epochKey, address, zone), Priority.ORDINARY);
+    return address;
+  }
+
+  private static long computeSecret(byte[] epochKey, int space, int index) {
+    return KeyChain.createAddressPrf(epochKey).apply(AddressSpace.getPrfInput(space, index));
+  }
+
+  private byte[] encrypt(Payload payload, byte[] epochKey, long address, int zone) {
+    Packet packet = payload.packet();
+    // The slack hides the sealing time. The envelope rounds its expiry up to an hour.
+    int slackSeconds = random.nextInt(Envelope.MAX_EXPIRY_SLACK_SECONDS - Durations.HOUR_SECONDS);
+    byte[] envelope =
+        Envelope.create(payload.sizeClass(), address, packet.getEndSeconds() + slackSeconds, zone);
+    ByteBuffer plaintext = ByteBuffer.allocate(envelope.length - OVERHEAD_BYTES);
+    packet.encode(plaintext, Envelope.getExpirySeconds(envelope, 0), payload.defaultStream());
+    byte[] header = Arrays.copyOf(envelope, Envelope.HEADER_BYTES);
+    byte[] ciphertext = Siv.seal(KeyChain.deriveEnvelopeKey(epochKey), header, plaintext.array());
+    System.arraycopy(ciphertext, 0, envelope, Envelope.HEADER_BYTES, ciphertext.length);
+    return envelope;
+  }
+}

@@ -1,0 +1,74 @@
+package org.driftpost.core.channel.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.ObjIntConsumer;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.wire.Packet;
+import org.jspecify.annotations.Nullable;
+
+/** All registered {@link Traffic} as one. The packages above the protocol add theirs. */
+public final class Traffics {
+  private final List<Traffic> all = new ArrayList<>(3);
+
+  /** Items are sent in the order in which their traffic was added. */
+  public void add(Traffic traffic) {
+    all.add(traffic);
+  }
+
+  void forEachDue(Device device, BiConsumer<Traffic, Item> visitor) {
+    forEachCollected((traffic, items) -> traffic.collectDue(device, items), visitor);
+  }
+
+  void forEachCovered(Device device, BiConsumer<Traffic, Item> visitor) {
+    forEachCollected((traffic, items) -> traffic.collectCovered(device, items), visitor);
+  }
+
+  private void forEachCollected(
+      BiConsumer<Traffic, List<Item>> collector, BiConsumer<Traffic, Item> visitor) {
+    for (Traffic traffic : all) {
+      List<Item> items = new ArrayList<>(0);
+      collector.accept(traffic, items);
+      items.forEach(item -> visitor.accept(traffic, item));
+    }
+  }
+
+  @Nullable DueItem findDue(Device device, long itemId) {
+    for (Traffic traffic : all) {
+      Item item = traffic.findDue(device, itemId);
+      if (item != null) {
+        return new DueItem(traffic, item);
+      }
+    }
+    return null;
+  }
+
+  void handleAnswer(Device device, int shortId, Answer answer, long incarnation) {
+    for (Traffic traffic : all) {
+      if (traffic.handleAnswer(device, shortId, answer, incarnation)) {
+        return;
+      }
+    }
+  }
+
+  /** An item's ID is unique across all traffic, and a loaded transmission does not know its own. */
+  void handleDeparture(Device device, long itemId, long incarnation) {
+    all.forEach(traffic -> traffic.handleDeparture(device, itemId, incarnation));
+  }
+
+  Outcome handlePacket(Device device, Packet packet, Arrival arrival) {
+    for (Traffic traffic : all) {
+      Outcome outcome = traffic.handlePacket(device, packet, arrival);
+      if (outcome != null) {
+        return outcome;
+      }
+    }
+    // Its sender has a later release, and would otherwise repeat it for ever.
+    return packet.kind() == Packet.Kind.NOTICE ? Outcome.APPLIED : Outcome.UNANSWERED;
+  }
+
+  void forEachDelivery(long sinceSeconds, ObjIntConsumer<Device> visitor) {
+    all.forEach(traffic -> traffic.forEachDelivery(sinceSeconds, visitor));
+  }
+}
