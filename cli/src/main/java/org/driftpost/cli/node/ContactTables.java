@@ -7,14 +7,17 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.text.Normalizer;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.operator.table.RowErrors;
 import org.driftpost.operator.table.TableReader;
 
 /** Spreadsheets of contact names, and of invitations. */
@@ -27,60 +30,61 @@ final class ContactTables {
 
   private ContactTables() {}
 
-  /** The rows by name, in file order, each with its values in the columns {@code labels}. */
-  record Table(List<String> labels, Map<String, List<String>> rows) {}
-
-  static List<String> readNames(Path file) {
-    return List.copyOf(readTable(file, 1, false).rows().keySet());
-  }
-
-  /** Returns the URIs by name, in file order. */
-  static Map<String, String> readInvitations(Path file) {
-    Map<String, String> urisByName = new LinkedHashMap<>();
-    readTable(file, 2, false).rows().forEach((name, row) -> urisByName.put(name, row.get(0)));
-    return urisByName;
-  }
-
-  /** Reads people to invite. A name's second row is named "NAME (2)", and so on. */
-  static Table readInvitees(Path file) {
-    return readTable(file, 1, true);
-  }
-
-  /** Returns the rows of {@code invitees} that have a URI. */
-  static byte[] formatInvitations(Table invitees, Map<String, String> urisByName)
-      throws IOException {
-    // Excel reads a file without a byte order mark in the system's legacy encoding.
-    StringWriter text = new StringWriter().append('\uFEFF');
-    try (CsvWriter writer = CsvWriter.builder().build(text)) {
-      writeRow(writer, "name", "uri", invitees.labels());
-      invitees
-          .rows()
-          .forEach(
-              (name, row) -> {
-                String uri = urisByName.get(name);
-                if (uri != null) {
-                  writeRow(writer, name, uri, row);
-                }
-              });
+  /** {@code location} is the row's file and line, and {@code uri} is empty if it has none. */
+  record Row(String location, String name, String uri, List<String> otherCells) {
+    boolean hasInvitation() {
+      return uri.toLowerCase(Locale.ROOT).contains("driftpost:");
     }
-    return text.toString().getBytes(StandardCharsets.UTF_8);
+
+    Row withInvitation(String contactName, String newUri) {
+      return new Row(location, contactName, newUri, otherCells);
+    }
   }
 
-  /** {@code row} starts with the input's own URI, which {@code uri} replaces. */
-  private static void writeRow(CsvWriter writer, String name, String uri, List<String> row) {
+  /** {@code otherLabels} names the columns besides the name and the URI. */
+  record Table(List<String> otherLabels, List<Row> rows) {
+    byte[] format() throws IOException {
+      // Excel reads a file without a byte order mark in the system's legacy encoding.
+      StringWriter text = new StringWriter().append('\uFEFF');
+      try (CsvWriter writer = CsvWriter.builder().build(text)) {
+        writeRow(writer, "name", "uri", otherLabels);
+        rows.forEach(row -> writeRow(writer, row.name(), row.uri(), row.otherCells()));
+      }
+      return text.toString().getBytes(StandardCharsets.UTF_8);
+    }
+  }
+
+  /** Reads rows that each name another contact. A {@code requiredCount} of 2 demands the URI. */
+  static List<Row> readUniqueRows(Path file, int requiredCount) {
+    List<Row> rows = readTable(file, requiredCount).rows();
+    Set<String> keys = new HashSet<>();
+    RowErrors errors = new RowErrors(file);
+    for (Row row : rows) {
+      errors.tryRow(
+          () -> {
+            if (!keys.add(ContactNames.getKey(row.name()))) {
+              throw new MalformedDataException(
+                  "%s: the name %s is repeated; give each row its contact's name, as in the output of 'invite export'"
+                      .formatted(row.location(), TableReader.quote(row.name())));
+            }
+          });
+    }
+    errors.throwIfAny();
+    return rows;
+  }
+
+  private static void writeRow(CsvWriter writer, String name, String uri, List<String> otherCells) {
     writer.writeRecord(
-        Stream.concat(Stream.of(name, uri), row.stream().skip(1))
+        Stream.concat(Stream.of(name, uri), otherCells.stream())
             .map(cell -> FORMULA_START.matcher(cell).lookingAt() ? "'" + cell : cell)
             .toList());
   }
 
   /** Reads the whole file, so that a bad row stops a command before it changes anything. */
-  private static Table readTable(Path file, int requiredCount, boolean numberRepeats) {
+  static Table readTable(Path file, int requiredCount) {
     try (TableReader reader = new TableReader(file, requiredCount, NAME_COLUMN, URI_COLUMN)) {
       Map<Integer, String> otherFields = reader.getOtherFields();
-      Table table = new Table(new ArrayList<>(List.of("uri")), new LinkedHashMap<>());
-      table.labels().addAll(otherFields.values());
-      Map<String, Integer> rowCounts = new HashMap<>();
+      List<Row> rows = new ArrayList<>();
       reader.forEachRow(
           () -> {
             String name = readName(reader);
@@ -88,28 +92,17 @@ final class ContactTables {
             if (name.equals("```")) {
               return;
             }
-            String uniqueName = name;
-            while (rowCounts.merge(uniqueName, 1, Integer::sum) > 1) {
-              if (!numberRepeats) {
-                throw reader.createError(
-                    "the name "
-                        + TableReader.quote(name)
-                        + " is repeated; give each row its contact's name, as in the output of 'invite export'");
-              }
-              uniqueName = uniqueName + " (" + rowCounts.get(uniqueName) + ")";
-            }
-            List<String> row = new ArrayList<>(List.of(reader.getText(1)));
-            otherFields.keySet().forEach(field -> row.add(reader.getFieldText(field)));
-            table.rows().put(uniqueName, row);
-            if (table.rows().size() > MAX_ROW_COUNT) {
+            List<String> cells = otherFields.keySet().stream().map(reader::getFieldText).toList();
+            rows.add(new Row(reader.getLocation(), name, reader.getText(1), cells));
+            if (rows.size() > MAX_ROW_COUNT) {
               // This is no row's error, so it ends the reading.
               throw new RefusedException("the file exceeds " + MAX_ROW_COUNT + " rows");
             }
           });
-      if (table.rows().isEmpty()) {
+      if (rows.isEmpty()) {
         throw new MalformedDataException(file + " has no rows below its header");
       }
-      return table;
+      return new Table(List.copyOf(otherFields.values()), rows);
     }
   }
 

@@ -2,12 +2,15 @@ package org.driftpost.cli.node;
 
 import static org.driftpost.host.api.Json.createObject;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.driftpost.cli.CommandSupport;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.host.api.Route;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -19,6 +22,8 @@ import picocli.CommandLine.Parameters;
     name = "group",
     description = "Create teams and announcement lists. Other commands treat them as contacts.")
 public final class GroupCommand {
+  private static final int MAX_MEMBER_COUNT = 4000;
+
   /** A group's name and its members. */
   static final class Roster extends CommandSupport {
     @Parameters(index = "0", paramLabel = "NAME", description = "The group.")
@@ -33,13 +38,24 @@ public final class GroupCommand {
         description = "A CSV file whose column name lists members.")
     private @Nullable Path membersFile;
 
-    ObjectNode toParameters() {
-      if (membersFile != null) {
-        members.addAll(ContactTables.readNames(membersFile));
+    ObjectNode toParameters(NodeSession node) {
+      checkUsage(
+          !members.isEmpty() || membersFile != null,
+          "give at least one CONTACT, or --members-file");
+      Recipients recipients =
+          new Recipients(members, membersFile == null ? List.of() : List.of(membersFile));
+      int memberCount = recipients.getNames().size();
+      if (memberCount > MAX_MEMBER_COUNT) {
+        throw new RefusedException(
+            "a list has 1 to %s members and a team 1 to 64, not %s; divide them into several groups"
+                .formatted(MAX_MEMBER_COUNT, memberCount));
       }
-      checkUsage(!members.isEmpty(), "give at least one CONTACT, or --members-file");
+      ContactIndex contacts = new ContactIndex(node);
+      recipients.checkRows(contacts);
+      // The names of a full list could exceed the size of a request.
       ObjectNode parameters = createObject().put("name", name);
-      members.forEach(parameters.putArray("members")::add);
+      ArrayNode memberIds = parameters.putArray("member_ids");
+      recipients.getNames().forEach(member -> memberIds.add(contacts.getContactId(member)));
       return parameters;
     }
   }
@@ -54,14 +70,14 @@ public final class GroupCommand {
               names = "--announce-only",
               description = "Only you write to it, and it can have 4,000 members instead of 64.")
           boolean announceOnly) {
-    ObjectNode parameters = roster.toParameters().put("announce_only", announceOnly);
+    ObjectNode parameters = roster.toParameters(node).put("announce_only", announceOnly);
     node.executeAndPrint(Route.CREATE_GROUP, parameters, "Created " + roster.name + ".");
   }
 
   @Command(name = "set-members", description = "Replace the members of a group that you created.")
   void setMembers(@Mixin NodeSession node, @Mixin Roster roster) {
     String line = "Changed the members of " + roster.name + ".";
-    node.executeAndPrint(Route.SET_GROUP_MEMBERS, roster.toParameters(), line);
+    node.executeAndPrint(Route.SET_GROUP_MEMBERS, roster.toParameters(node), line);
   }
 
   @Command(name = "leave", description = "Leave a team or a list. Its messages stay.")

@@ -1,6 +1,7 @@
 package org.driftpost.cli.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.driftpost.host.api.Json.createObject;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,13 +10,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.crypto.Sha256;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.PrivateFiles;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 
 /**
@@ -25,24 +31,50 @@ import picocli.CommandLine.ExitCode;
  * same names, which it must not give out.
  */
 final class InvitationExport {
+  /** The progress of one row. */
+  private static final class Invitee {
+    private final ContactTables.Row row;
+
+    /** The number in the contact's name, or 1 if it has none. */
+    private int number = 1;
+
+    /** Whether its name was free, and its batch has been sent without a known result. */
+    private boolean pending;
+
+    private @Nullable String contactId;
+    private @Nullable String uri;
+    private @Nullable String refusal;
+
+    Invitee(ContactTables.Row row) {
+      this.row = row;
+    }
+
+    String getName() {
+      return number == 1 ? row.name() : row.name() + " (" + number + ")";
+    }
+
+    void setInvitation(JsonNode invitation) {
+      uri = invitation.path("uri").asText();
+      contactId = invitation.path("contact_id").asText();
+    }
+  }
+
   private final NodeSession node;
-  private final ContactTables.Table invitees;
-  private final List<String> allNames;
-  private final Map<String, String> urisByName = new HashMap<>();
-  private final Map<String, String> contactIdsByName = new HashMap<>();
+  private final List<String> otherLabels;
+  private final List<Invitee> invitees;
+  private final boolean newPeople;
 
-  /** The names that were free, and whose batch has been sent without a known result. */
-  private List<String> pendingNames = new ArrayList<>();
-
-  InvitationExport(NodeSession node, ContactTables.Table invitees) {
+  /** With {@code newPeople}, a row that has a contact's name is another person. */
+  InvitationExport(NodeSession node, ContactTables.Table table, boolean newPeople) {
     this.node = node;
-    this.invitees = invitees;
-    allNames = List.copyOf(invitees.rows().keySet());
+    otherLabels = table.otherLabels();
+    invitees = table.rows().stream().map(Invitee::new).toList();
+    this.newPeople = newPeople;
   }
 
   /** Returns the exit status. {@code outputFile} appears only if it holds an invitation. */
   int writeTo(Path outputFile) throws IOException {
-    Map<String, JsonNode> contacts = listContactsByKey();
+    ContactIndex contacts = new ContactIndex(node);
     // An unwritable output must stop the command before it creates any contact.
     PrivateFiles.createFile(outputFile, new byte[0]);
     Files.delete(outputFile);
@@ -51,54 +83,108 @@ final class InvitationExport {
       readCheckpoint(checkpointFile);
       collectInvitations(contacts);
     }
+    assignNames(contacts);
     int exitStatus = ExitCode.OK;
-    for (List<String> batch : NodeSession.splitIntoBatches(allNames)) {
-      List<String> names = batch.stream().filter(name -> !urisByName.containsKey(name)).toList();
-      pendingNames =
-          names.stream()
-              .filter(
-                  name ->
-                      ContactNames.isValid(name)
-                          && !contacts.containsKey(ContactNames.getKey(name)))
-              .toList();
-      writeCheckpoint(checkpointFile);
-      int batchStatus =
-          node.executeItems(
-              Route.CREATE_INVITATION,
-              names,
-              name -> createObject().put("name", name),
-              this::addInvitation);
-      exitStatus = Math.max(exitStatus, batchStatus);
-      if (!pendingNames.isEmpty() && pendingNames.stream().noneMatch(urisByName::containsKey)) {
-        // A request that met a disk error may have taken effect.
-        collectInvitations(listContactsByKey());
+    for (List<Invitee> batch : NodeSession.splitIntoBatches(invitees)) {
+      exitStatus = Math.max(exitStatus, inviteBatch(batch, checkpointFile));
+    }
+    List<ContactTables.Row> rows = new ArrayList<>();
+    for (Invitee invitee : invitees) {
+      if (invitee.uri != null) {
+        rows.add(invitee.row.withInvitation(invitee.getName(), invitee.uri));
       }
     }
     String line = "Wrote no file.";
-    if (!urisByName.isEmpty()) {
-      PrivateFiles.createFile(outputFile, ContactTables.formatInvitations(invitees, urisByName));
-      line = "Wrote " + urisByName.size() + " invitations to " + outputFile + ".";
+    if (!rows.isEmpty()) {
+      PrivateFiles.createFile(outputFile, new ContactTables.Table(otherLabels, rows).format());
+      line = "Wrote " + rows.size() + " invitations to " + outputFile + ".";
     }
     Files.delete(checkpointFile);
-    node.printRecord(createObject().put("created", urisByName.size()), line);
+    node.printRecord(createObject().put("created", rows.size()), line);
+    return exitStatus;
+  }
+
+  /** Gives each row without an invitation a free name, or refuses it. */
+  private void assignNames(ContactIndex contacts) {
+    Set<String> ownKeys = new HashSet<>();
+    Set<String> rowKeys = new HashSet<>();
+    for (Invitee invitee : invitees) {
+      rowKeys.add(ContactNames.getKey(invitee.row.name()));
+      if (invitee.uri != null) {
+        ownKeys.add(ContactNames.getKey(invitee.getName()));
+      }
+    }
+    Map<String, Integer> lastNumbersByKey = new HashMap<>();
+    for (Invitee invitee : invitees) {
+      if (invitee.uri != null) {
+        continue;
+      }
+      List<String> namesakes = contacts.listNamesakes(invitee.row.name());
+      namesakes.removeIf(name -> ownKeys.contains(ContactNames.getKey(name)));
+      // The row may be that contact again, as in a staff sheet that has grown, or another person.
+      if (!namesakes.isEmpty() && !newPeople) {
+        invitee.refusal =
+            "%s: this may be the contact %s, so %s got no invitation; if it is another person, export the row with --new-people"
+                .formatted(
+                    invitee.row.name(),
+                    ContactIndex.formatNames(namesakes),
+                    invitee.row.location());
+        continue;
+      }
+      String key = ContactNames.getKey(invitee.row.name());
+      do {
+        invitee.number = lastNumbersByKey.merge(key, 1, Integer::sum);
+      } while (contacts.findContact(invitee.getName()) != null
+          || (invitee.number > 1 && rowKeys.contains(ContactNames.getKey(invitee.getName()))));
+    }
+  }
+
+  private int inviteBatch(List<Invitee> batch, Path checkpointFile) throws IOException {
+    Map<String, Invitee> dueInvitees = new LinkedHashMap<>();
+    for (Invitee invitee : batch) {
+      if (invitee.uri == null && invitee.refusal == null) {
+        invitee.pending = ContactNames.isValid(invitee.getName());
+        dueInvitees.put(invitee.getName(), invitee);
+      }
+    }
+    writeCheckpoint(checkpointFile);
+    int exitStatus =
+        node.executeItems(
+            Route.CREATE_INVITATION,
+            dueInvitees.keySet(),
+            name -> createObject().put("name", name),
+            (name, invitation) -> requireNonNull(dueInvitees.get(name)).setInvitation(invitation));
+    List<Invitee> pending = batch.stream().filter(invitee -> invitee.pending).toList();
+    if (!pending.isEmpty() && pending.stream().allMatch(invitee -> invitee.uri == null)) {
+      // A request that met a disk error may have taken effect.
+      collectInvitations(new ContactIndex(node));
+    }
+    for (Invitee invitee : batch) {
+      invitee.pending = false;
+      if (invitee.refusal != null) {
+        node.printDiagnostic(invitee.refusal);
+        exitStatus = ExitCode.SOFTWARE;
+      }
+    }
     return exitStatus;
   }
 
   private Path getCheckpointFile() throws IOException {
-    byte[] hash = Sha256.hash(String.join("\n", invitees.rows().keySet()).getBytes(UTF_8));
-    String name = "invite-export-" + HexFormat.of().formatHex(hash, 0, 8);
-    return node.getClient().getDirectory().getPath().resolve(name);
+    String names = invitees.stream().map(each -> each.row.name()).collect(Collectors.joining("\n"));
+    String hash = HexFormat.of().formatHex(Sha256.hash(names.getBytes(UTF_8)), 0, 8);
+    return node.getClient().getDirectory().getPath().resolve("invite-export-" + hash);
   }
 
-  /** Writes row indexes and contact IDs, and no names, since the file is not encrypted. */
+  /**
+   * Writes lines of "INDEX[#NUMBER][ CONTACT_ID]". The file is not encrypted, so it has no name.
+   */
   private void writeCheckpoint(Path file) throws IOException {
     StringBuilder text = new StringBuilder();
-    for (int index = 0; index < allNames.size(); index++) {
-      String name = allNames.get(index);
-      if (contactIdsByName.containsKey(name)) {
-        text.append(index).append(' ').append(contactIdsByName.get(name)).append('\n');
-      } else if (pendingNames.contains(name)) {
-        text.append(index).append('\n');
+    for (int index = 0; index < invitees.size(); index++) {
+      Invitee invitee = invitees.get(index);
+      if (invitee.contactId != null || invitee.pending) {
+        text.append(index).append(invitee.number == 1 ? "" : "#" + invitee.number);
+        text.append(invitee.contactId == null ? "" : " " + invitee.contactId).append('\n');
       }
     }
     PrivateFiles.replaceFile(file, text.toString().getBytes(UTF_8));
@@ -107,46 +193,35 @@ final class InvitationExport {
   private void readCheckpoint(Path file) throws IOException {
     for (String line : Files.readAllLines(file)) {
       String[] fields = line.split(" ", 2);
-      String name = allNames.get(Integer.parseInt(fields[0]));
-      if (fields.length == 2) {
-        contactIdsByName.put(name, fields[1]);
-      } else {
-        pendingNames.add(name);
-      }
+      String[] indexAndNumber = fields[0].split("#", 2);
+      Invitee invitee = invitees.get(Integer.parseInt(indexAndNumber[0]));
+      invitee.number = indexAndNumber.length == 2 ? Integer.parseInt(indexAndNumber[1]) : 1;
+      invitee.contactId = fields.length == 2 ? fields[1] : null;
+      invitee.pending = fields.length == 1;
     }
   }
 
   /** Reads the invitations whose results were lost, and that are still unanswered. */
-  private void collectInvitations(Map<String, JsonNode> contactsByKey) {
+  private void collectInvitations(ContactIndex contacts) {
     // A batch takes effect whole, so if one contact is missing, the others are another command's.
     boolean batchApplied =
-        pendingNames.stream().map(ContactNames::getKey).allMatch(contactsByKey::containsKey);
-    for (String name : allNames) {
-      JsonNode contact = contactsByKey.get(ContactNames.getKey(name));
-      if (contact == null || urisByName.containsKey(name)) {
-        continue;
-      }
-      boolean created =
-          contact.path("contact_id").asText().equals(contactIdsByName.get(name))
-              || (batchApplied && pendingNames.contains(name));
-      if (created
+        invitees.stream()
+            .filter(invitee -> invitee.pending)
+            .allMatch(invitee -> contacts.findContact(invitee.getName()) != null);
+    for (Invitee invitee : invitees) {
+      String name = invitee.getName();
+      JsonNode contact = contacts.findContact(name);
+      if (invitee.uri == null
+          && contact != null
+          && (contact.path("contact_id").asText().equals(invitee.contactId)
+              || (batchApplied && invitee.pending))
           && contact.path("name").asText().equals(name)
           && contact.path("state").asText().equals("invited")) {
-        addInvitation(name, node.execute(Route.GET_INVITATION, createObject().put("name", name)));
+        invitee.setInvitation(node.execute(Route.GET_INVITATION, createObject().put("name", name)));
+      } else if (invitee.uri == null) {
+        invitee.contactId = null;
       }
+      invitee.pending = false;
     }
-  }
-
-  private void addInvitation(String name, JsonNode invitation) {
-    urisByName.put(name, invitation.path("uri").asText());
-    contactIdsByName.put(name, invitation.path("contact_id").asText());
-  }
-
-  private Map<String, JsonNode> listContactsByKey() {
-    Map<String, JsonNode> contacts = new HashMap<>();
-    for (JsonNode contact : node.execute(Route.LIST_CONTACTS)) {
-      contacts.put(ContactNames.getKey(contact.path("name").asText()), contact);
-    }
-    return contacts;
   }
 }

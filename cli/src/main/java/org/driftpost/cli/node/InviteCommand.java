@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.host.api.Route;
@@ -71,10 +72,16 @@ public final class InviteCommand {
               required = true,
               paramLabel = "FILE",
               description =
-                  "The new CSV file, with the column uri added. A repeated name gets a number. Keep it private.")
-          Path outputFile)
+                  "The new CSV file, with the column uri added. A name that the file repeats gets a number. Keep it private.")
+          Path outputFile,
+      @Option(
+              names = "--new-people",
+              description =
+                  "No row is a contact yet, so one with a contact's name gets a number. Otherwise it is refused.")
+          boolean newPeople)
       throws IOException {
-    return new InvitationExport(node, ContactTables.readInvitees(namesFile)).writeTo(outputFile);
+    return new InvitationExport(node, ContactTables.readTable(namesFile, 1), newPeople)
+        .writeTo(outputFile);
   }
 
   @Command(name = "import", description = "Accept each invitation in a spreadsheet.")
@@ -85,7 +92,8 @@ public final class InviteCommand {
               description =
                   "A CSV file with the columns name (of the invitation's author) and uri.")
           Path file) {
-    Map<String, String> urisByName = ContactTables.readInvitations(file);
+    Map<String, String> urisByName = new LinkedHashMap<>();
+    ContactTables.readUniqueRows(file, 2).forEach(row -> urisByName.put(row.name(), row.uri()));
     return node.executeItems(
         Route.ACCEPT_INVITATION,
         urisByName.keySet(),

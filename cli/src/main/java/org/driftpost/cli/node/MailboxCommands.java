@@ -8,9 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.envelope.Envelope;
@@ -92,13 +90,16 @@ public final class MailboxCommands {
       node.printFields(node.execute(Route.SEND_MESSAGE, request), "%s", "id");
       return ExitCode.OK;
     }
-    Set<String> names = new LinkedHashSet<>(recipients == null ? List.of() : recipients);
+    Recipients targets =
+        new Recipients(
+            recipients == null ? List.of() : recipients,
+            recipientFiles == null ? List.of() : recipientFiles);
     if (recipientFiles != null) {
-      recipientFiles.forEach(file -> names.addAll(ContactTables.readNames(file)));
+      targets.checkRows(new ContactIndex(node));
     }
     return node.executeItems(
         Route.SEND_MESSAGE,
-        names,
+        targets.getNames(),
         name -> request.deepCopy().put("to", name),
         (name, message) -> node.printRecord(message, message.path("id").asText() + "  " + name));
   }

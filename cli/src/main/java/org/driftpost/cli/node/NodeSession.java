@@ -120,12 +120,12 @@ public class NodeSession extends CommandSupport implements Closeable {
     return exitStatus;
   }
 
-  static List<List<String>> splitIntoBatches(Collection<String> names) {
-    List<String> allNames = List.copyOf(names);
-    List<List<String>> batches = new ArrayList<>();
-    for (int start = 0; start < allNames.size(); start += RequestBatch.MAX_REQUEST_COUNT) {
-      int end = Math.min(start + RequestBatch.MAX_REQUEST_COUNT, allNames.size());
-      batches.add(allNames.subList(start, end));
+  static <T> List<List<T>> splitIntoBatches(Collection<T> items) {
+    List<T> allItems = List.copyOf(items);
+    List<List<T>> batches = new ArrayList<>();
+    for (int start = 0; start < allItems.size(); start += RequestBatch.MAX_REQUEST_COUNT) {
+      int end = Math.min(start + RequestBatch.MAX_REQUEST_COUNT, allItems.size());
+      batches.add(allItems.subList(start, end));
     }
     return batches;
   }

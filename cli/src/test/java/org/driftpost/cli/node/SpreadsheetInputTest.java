@@ -154,6 +154,22 @@ class SpreadsheetInputTest {
     assertThat(Files.readString(outputFile)).doesNotContain(otherUri).hasLineCount(1 + 118);
   }
 
+  @Test
+  void repeatOfAFailedExportKeepsTheNumbersOfNewPeople() throws Exception {
+    String invalidName = "x".repeat(65);
+    Files.writeString(namesFile, "name\n" + "Ram\n".repeat(60) + invalidName + "\nRam".repeat(60));
+    String otherUri = node.run("invite", "create", "Ram");
+    String[] arguments = {
+      "invite", "export", "" + namesFile, "--out=" + outputFile, "--new-people"
+    };
+    runUntilRefusal(invalidName, arguments);
+
+    node.tryRun(arguments);
+
+    assertThat(node.runJson("contact", "list")).hasSize(1 + 120);
+    assertThat(Files.readString(outputFile)).doesNotContain(otherUri).hasLineCount(1 + 120);
+  }
+
   /** The node's contacts are then those of a batch that has taken effect. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)

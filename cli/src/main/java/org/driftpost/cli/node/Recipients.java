@@ -1,0 +1,57 @@
+package org.driftpost.cli.node;
+
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.driftpost.core.channel.api.ContactNames;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.operator.table.RowErrors;
+
+/** The contacts that a command's arguments and spreadsheets name. */
+final class Recipients {
+  private final Set<String> names;
+  private final Map<Path, List<ContactTables.Row>> rowsByFile = new LinkedHashMap<>();
+
+  Recipients(Collection<String> argumentNames, List<Path> files) {
+    names = new LinkedHashSet<>(argumentNames);
+    for (Path file : files) {
+      List<ContactTables.Row> rows = ContactTables.readUniqueRows(file, 1);
+      rows.forEach(row -> names.add(row.name()));
+      rowsByFile.put(file, rows);
+    }
+  }
+
+  Set<String> getNames() {
+    return names;
+  }
+
+  /** Refuses each row whose name also fits a contact that is not among the recipients. */
+  void checkRows(ContactIndex contacts) {
+    Set<String> keys = names.stream().map(ContactNames::getKey).collect(Collectors.toSet());
+    rowsByFile.forEach(
+        (file, rows) -> {
+          RowErrors errors = new RowErrors(file);
+          rows.forEach(row -> errors.tryRow(() -> checkRow(row, contacts, keys)));
+          errors.throwIfAny();
+        });
+  }
+
+  private static void checkRow(ContactTables.Row row, ContactIndex contacts, Set<String> keys) {
+    // The row of an invitation has the name under which its contact was created.
+    if (row.hasInvitation()) {
+      return;
+    }
+    List<String> namesakes = contacts.listNamesakes(row.name());
+    if (namesakes.size() > 1
+        && !namesakes.stream().map(ContactNames::getKey).allMatch(keys::contains)) {
+      throw new MalformedDataException(
+          "%s: '%s' can mean the contacts %s; use this person's row from the output of 'invite export', or rename the contacts"
+              .formatted(row.location(), row.name(), ContactIndex.formatNames(namesakes)));
+    }
+  }
+}

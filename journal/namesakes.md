@@ -1,0 +1,18 @@
+# Spreadsheet rows that share a name
+
+**Problem.** A node knows a contact only by its name. `invite export` of `Ram,Ford` and `Ram,Ridge` creates `Ram` and `Ram (2)`, and an introduction creates `Ram-2`.
+In a trial by a model, `send --to-file` with the original Ridge row wrote to the Ford worker and exited with 0. `--members-file` did the same. A later hire named Ram got no invitation, although the help promised a number.
+
+| Option | Why not |
+|---|---|
+| Export a column of contact IDs | Files of earlier exports lack it, and other systems' staff sheets have their own `contact_id` |
+| Number every namesake, so that no contact is plain `Ram` | Existing nodes have `Ram` and `Ram (2)`, and a hire would rename a colleague |
+| Store the other columns, and match the village | A new stored field, and two namesakes can share a village |
+| Number every taken name in an export | Exporting a staff sheet again after it has grown would invite everyone twice |
+
+**Decision.** Refuse where two answers are plausible. A row stops `send` and `group` if its name fits several contacts, unless it has an invitation, which shows that an export wrote its name, or all of those contacts are recipients anyway.
+An export refuses a row with a contact's name, and `--new-people` says that it is another person. It used to refuse only the first of two such rows and number the second, whichever was the new one.
+
+**Cost.** These commands list the contacts first. A row still reaches the wrong person if its own contact was removed or renamed, and one namesake remains.
+
+`group` also checks the member limit itself, and sends IDs: 40,000 names exceeded the request size, which hid the real limit. Tests: `RepeatedRowTest`.
