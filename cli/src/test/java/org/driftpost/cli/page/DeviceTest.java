@@ -2,6 +2,7 @@ package org.driftpost.cli.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.List;
 import org.driftpost.cli.node.TestNode;
 import org.driftpost.core.network.NetworkBuilder;
@@ -165,6 +166,22 @@ class DeviceTest extends PageFixture {
     assertThat(nurse.getCommands().tryRun("contact", "list").exitStatus()).isEqualTo(1);
     assertThat((String) page.runScript("return document.body.textContent"))
         .doesNotContain("Clinic");
+  }
+
+  @Test
+  void spaceThatAKeyboardAppendsIsNoPartOfTheBackupsPassword() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    nurse.invite("Clinic");
+    page.open(nurse);
+    page.tapButtons("menu.title", "backup.title");
+    page.type("passphrase", "cool box ");
+    page.type("repetition", "cool box ");
+    page.tapButtons("backup.submit");
+    page.waitForText(".code", "");
+
+    TestPhone restored = restorePhone("Nurse", Path.of(page.listTexts(".code").get(0)), "cool box");
+
+    assertThat(restored.listField(Route.LIST_CONTACTS, "name")).containsExactly("Clinic");
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.driftpost.cli.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Map;
 import org.driftpost.host.api.Route;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,6 +35,36 @@ class DraftTest extends PageFixture {
     nurse = startPhone("Nurse");
     startContact(nurse, "Clinic");
     page.openChat(nurse, "Clinic");
+  }
+
+  @Test
+  void urgentMarkStaysWithTheDraftUntilItIsSent() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    nurse.invite("Clinic");
+    page.openChat(nurse, "Clinic");
+    page.type("text", "Bleeding");
+    waitForUrgentMark(nurse, false);
+    page.tapButtons("composer.urgent");
+    waitForUrgentMark(nurse, true);
+
+    page.reload();
+    page.waitForText("[data-key='composer.urgent'][aria-pressed='true']", "");
+    page.tap("#send", "");
+
+    page.waitForText(".outgoing .text", "Bleeding");
+    assertThat(nurse.listField(Route.LIST_OUTBOX, "urgent")).containsExactly("true");
+    page.type("text", "Better now");
+    waitForUrgentMark(nurse, false);
+  }
+
+  private void waitForUrgentMark(TestPhone phone, boolean urgent) throws Exception {
+    page.waitUntil(
+        "a stored draft with urgent = " + urgent,
+        () -> {
+          JsonNode draft = phone.execute(Route.GET_CONVERSATION, "contact", "Clinic").path("draft");
+          return !draft.path("text").asText().isEmpty()
+              && draft.path("urgent").asBoolean() == urgent;
+        });
   }
 
   @Test

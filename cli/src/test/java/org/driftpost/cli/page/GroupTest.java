@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.host.api.Route;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,88 @@ class GroupTest extends PageFixture {
     page.tap(".choice", "Ram");
     page.tapButtons("rename.submit");
     page.waitForTexts(".members", "Sita");
+  }
+
+  @Test
+  void selectAllAppliesToTheMatchesOfTheSearch() throws Exception {
+    TestPhone office = startPhone("Office");
+    for (String name : List.of("Sita", "Gita", "Ram")) {
+      startContact(office, name);
+    }
+    page.open(office);
+    page.tapButtons("add.title", "group.title");
+
+    page.tap(".choice", "Select all");
+    page.waitForText("#screen form", "3 contacts chosen");
+    page.type("search", "ram");
+    page.waitForTexts("#screen .rows li", "Ram");
+    page.tap(".choice", "Select all");
+    page.waitForScript("!document.querySelector('#screen .rows input').checked");
+    page.tapButtons("action.next");
+    page.type("name", "Nurses");
+    page.tapButtons("group.submit");
+
+    page.waitForTexts("#screen h1", "Nurses");
+    assertThat(office.execute(Route.LIST_GROUP_MEMBERS, "name", "Nurses").findValuesAsText("name"))
+        .containsExactlyInAnyOrder("Sita", "Gita");
+  }
+
+  @Test
+  void everyMemberOfALongListCanBeFoundWithItsState() throws Exception {
+    TestPhone office = startPhone("Office");
+    TestPhone sita = startContact(office, "Sita");
+    List<String> names = new ArrayList<>(List.of(createNumberedTexts(397)));
+    office.run(node -> names.forEach(node.getMessenger()::createInvitation));
+    names.add("Sita");
+    office.run(node -> node.getMessenger().createGroup("News", names, true));
+    office.meet(sita);
+    sita.execute(Route.CONFIRM_CONTACT, "name", "News");
+    office.send("News", "We start at 9.");
+    page.openChat(office, "News");
+
+    page.tap(".text", "We start");
+    page.type("search", "sita");
+    page.waitForText(".recipients li", "Sita");
+    office.meet(sita);
+    page.waitForTexts(".recipients li", "Sita\nDelivered");
+    page.type("search", "396");
+    page.waitForTexts(".recipients li", "<396>\nWaiting");
+
+    page.tapButtons("action.close");
+    page.tap(".chat-title", "");
+    page.waitForText(".members li", "<0>");
+    page.runScript("document.querySelector('.members .viewport').scrollTop = 1e6");
+    page.waitForText(".members li", "<396>");
+  }
+
+  @Test
+  void creatorLeavesATeamAndKeepsItsMessages() throws Exception {
+    TestPhone office = startPhone("Office");
+    createTeam(office, startContact(office, "Sita"), startContact(office, "Ram"));
+    office.send("Team", "We start at 9.");
+    page.openChat(office, "Team");
+    page.tap(".chat-title", "");
+
+    page.tapButtons("leave.menu");
+    page.waitForText("dialog", "nobody can add or remove members");
+    page.tapButtons("leave.submit");
+
+    page.waitForText(".notice", "You left this group");
+    page.waitForText(".text", "We start at 9.");
+  }
+
+  @Test
+  void routeThatFitsNoScreenShowsTheConversations() throws Exception {
+    TestPhone office = startPhone("Office");
+    office.invite("Sita");
+    String contactId = office.listField(Route.LIST_CONTACTS, "contact_id").get(0);
+    page.open(office);
+
+    for (String hash : List.of("#/members/" + contactId, "#/chat/%")) {
+      page.runScript("location.hash = arguments[0]", hash);
+      page.waitForScript("location.hash === '#/'");
+      page.waitForText("#home .name", "Sita");
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import com.google.zxing.qrcode.QRCodeReader;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -49,6 +50,7 @@ final class TestPage {
       window.isTapPending = true;
       document.removeEventListener('click', window.checkTap, true);
       window.checkTap = (event) => {
+        window.lastTapMillis = performance.timeOrigin + event.timeStamp;
         window.isTapPending = !target.contains(event.target);
         if (window.isTapPending) { event.stopPropagation(); event.preventDefault(); }
       };
@@ -127,9 +129,16 @@ final class TestPage {
     if (point == null) {
       return false;
     }
+    tapAt(point, Map.of());
+    // The layout can change between the two steps, and a tap that misses is discarded.
+    return !Boolean.TRUE.equals(runScript("return window.isTapPending"));
+  }
+
+  /** Taps whatever is at the viewport's coordinates {@code point}. */
+  private void tapAt(List<?> point, Map<String, Object> extraParameters) {
     for (String type : List.of("mousePressed", "mouseReleased")) {
-      browser.executeCdpCommand(
-          "Input.dispatchMouseEvent",
+      Map<String, Object> event = new HashMap<>(extraParameters);
+      event.putAll(
           Map.of(
               "type",
               type,
@@ -141,9 +150,20 @@ final class TestPage {
               "left",
               "clickCount",
               1));
+      browser.executeCdpCommand("Input.dispatchMouseEvent", event);
     }
-    // The layout can change between the two steps, and a tap that misses is discarded.
-    return !Boolean.TRUE.equals(runScript("return window.isTapPending"));
+  }
+
+  /**
+   * Taps {@code selector}, and then {@code secondSelector} with a timestamp that is 150 ms later,
+   * as a double tap does if the second element appears under the finger.
+   */
+  void doubleTap(String selector, String text, String secondSelector) throws Exception {
+    tap(selector, text);
+    double tapMillis = ((Number) runScript("return window.lastTapMillis")).doubleValue();
+    waitForText(secondSelector, "");
+    List<?> point = (List<?>) runScript(TARGET_SCRIPT + POINT_SCRIPT, secondSelector, "");
+    tapAt(point, Map.of("timestamp", (tapMillis + 150) / 1000));
   }
 
   /** Replaces the text of the field named {@code fieldName}. */

@@ -102,7 +102,7 @@ record ConversationHandlers(Messenger messenger, Parameters parameters) {
     if (Stream.of(text, OUTER_SPACE.matcher(text).replaceAll(""))
         .allMatch(
             sent -> MessageHandlers.findKeyedMessage(messenger, contact, key, sent) == null)) {
-      messenger.setDraft(contact.id(), new Draft(text, key).encode());
+      messenger.setDraft(contact.id(), new Draft(text, key, parameters.getFlag("urgent")).encode());
     }
     return Json.createObject();
   }

@@ -50,7 +50,7 @@ public enum Route {
   DELETE_CONVERSATION(PAGE, "DELETE /v1/conversation", "contact contact_id"),
   MARK_READ(PAGE, "POST /v1/read-marks", "contact contact_id ids all"),
   GET_UNREAD(PAGE, "GET /v1/unread", ""),
-  SET_DRAFT(PAGE, "PUT /v1/drafts", "contact contact_id text idempotency_key"),
+  SET_DRAFT(PAGE, "PUT /v1/drafts", "contact contact_id text idempotency_key urgent"),
   UPDATE_SETTINGS(
       PAGE,
       "PUT /v1/settings",

@@ -2,7 +2,7 @@
 //
 // A screen is a function of the route's parameters. It returns `{content, update, close}`: its
 // elements, an optional function that runs at once and after each change of the store, and an
-// optional function that runs when the screen is left.
+// optional function that runs when the screen is left. It returns null if the parameters do not fit.
 
 import { connectionChanged, getConnectionError, startClient } from './api/client.js';
 import { createChatScreen } from './chat/screen.js';
@@ -65,11 +65,15 @@ function showScreen(name, parameter) {
   }
   contactId = CONTACT_SCREENS.has(name) ? parameter : null;
   shownConversation = null;
-  const exists = SCREENS.has(name) && (contactId === null || getConversation(contactId));
-  screen = exists ? SCREENS.get(name)(parameter) : {};
+  const isKnown = SCREENS.has(name) && (contactId === null || getConversation(contactId));
+  screen = (isKnown && SCREENS.get(name)(parameter)) || {};
+  const exists = Boolean(screen.content);
+  if (!exists && isKnown) {
+    goHome();
+  }
   setChildren(container, screen.content);
   container.dataset.name = exists ? name : '';
-  document.body.classList.toggle('screen-open', Boolean(exists));
+  document.body.classList.toggle('screen-open', exists);
   updateScreens();
   const focusTarget = container.querySelector('[autofocus]') || container.querySelector('h1');
   if (focusTarget) {

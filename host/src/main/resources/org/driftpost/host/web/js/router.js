@@ -8,7 +8,8 @@ let resolveTraversal = null;
 let traversal = Promise.resolve();
 let depth = 0;
 
-const toHash = (segments) => `#/${segments.map(encodeURIComponent).join('/')}`;
+// Segments are screen names and hexadecimal IDs, which need no escaping.
+const toHash = (segments) => `#/${segments.join('/')}`;
 
 /** Calls `listener(name, ...parameters)` for the current route, and after each navigation. */
 export function startRouter(listener) {
@@ -50,7 +51,7 @@ function handleHistoryChange() {
 function renderRoute() {
   if (location.hash !== shownHash) {
     shownHash = location.hash;
-    showRoute(...shownHash.slice('#/'.length).split('/').map(decodeURIComponent));
+    showRoute(...shownHash.slice('#/'.length).split('/'));
   }
 }
 

@@ -125,7 +125,7 @@ export class Composer {
     const isTooLong = remainingLetterCount < 0;
     this.sendButton.disabled =
       !draft.idempotencyKey || draft.isSending() || isTooLong || BLANK_TEXT.test(draft.text);
-    this.urgentButton.disabled = draft.isSending();
+    this.urgentButton.disabled = !draft.idempotencyKey || draft.isSending();
     this.urgentButton.setAttribute('aria-pressed', draft.isUrgent);
     this.urgentNote.textContent = draft.isUrgent ? translate('composer.urgent.text') : '';
     this.counter.classList.toggle('exceeded', isTooLong);

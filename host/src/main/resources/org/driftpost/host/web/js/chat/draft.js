@@ -46,7 +46,7 @@ class Draft {
     // The keys under which a stored draft is only a remainder of the last message.
     this.obsoleteKeys = [];
     this.isLoadDue = Boolean(this.text);
-    this.isUrgent = false;
+    this.isUrgent = this.savedUrgent = false;
     // The text of the send in progress, or null.
     this.pendingText = null;
     // `{text, idempotencyKey, isStored}` of the last send that reached the node or may have, until it is settled.
@@ -59,7 +59,8 @@ class Draft {
   }
 
   isSaved() {
-    return this.text === this.savedText;
+    // The node stores no empty draft, and so no mark without a text.
+    return this.text === this.savedText && (!this.text || this.isUrgent === this.savedUrgent);
   }
 
   isSending() {
@@ -120,6 +121,7 @@ class Draft {
   toggleUrgent() {
     this.isUrgent = !this.isUrgent;
     this.sendError = null;
+    this.synchronize();
     this.changed.notifyListeners();
   }
 
@@ -136,11 +138,12 @@ class Draft {
   }
 
   async writeText() {
-    const { text, idempotencyKey } = this;
+    const { text, idempotencyKey, isUrgent } = this;
     await callApi('PUT', '/v1/drafts', {
       contact_id: this.contactId,
       text: getStoredPart(text),
       idempotency_key: idempotencyKey,
+      urgent: isUrgent,
     });
     // After a send, the node may hold a later draft of another tab, which must not be erased.
     if (this.obsoleteKeys.includes(idempotencyKey)) {
@@ -148,6 +151,7 @@ class Draft {
     } else {
       this.savedText = text;
       this.savedKey = idempotencyKey;
+      this.savedUrgent = isUrgent;
     }
   }
 
@@ -164,6 +168,9 @@ class Draft {
       this.savedText = draft.text;
       this.synchronize();
       return;
+    }
+    if (draft.text || this.text) {
+      this.isUrgent = this.savedUrgent = draft.urgent;
     }
     if (draft.text !== getStoredPart(this.text)) {
       this.text = this.savedText = draft.text;

@@ -8,10 +8,9 @@ import { copyText } from '../widgets/codes.js';
 import { createParagraph } from '../widgets/controls.js';
 import { openFormDialog, openMenuDialog } from '../widgets/dialog.js';
 import { createIcon } from '../widgets/icons.js';
+import { SearchableList } from '../widgets/searchable-list.js';
 import { showToast } from '../widgets/toast.js';
 import { MESSAGE_STATE_ICONS, getQueuedReasonKey, getShownState, getStateKey } from './states.js';
-
-const MAX_LISTED_RECIPIENT_COUNT = 64;
 
 export async function resendMessage({ id }) {
   await changeNode('POST', '/v1/messages/resend', { id });
@@ -43,25 +42,22 @@ export function getResendKey({ delivered_count: deliveredCount, recipient_count:
   return recipientCount > 1 && deliveredCount > 0 ? 'message.resend_others' : 'message.resend';
 }
 
-/** Creates a list of a group message's members, those that lack it first. */
-function createRecipientList(members) {
+function createRecipientRow({ name, state }) {
+  const stateLine = createElement('small', {}, translate(`state.${state}`));
+  return createElement(
+    'div.row',
+    {},
+    createIcon(MESSAGE_STATE_ICONS[state]),
+    createElement('span.lines', {}, createUserText('span.name', name), stateLine),
+  );
+}
+
+/** Shows a group message's members in `list`, those that lack it first, and returns its element. */
+function renderRecipients(list, members) {
   const recipients = members.map(({ name, state, lost }) => ({ name, state: lost ? 'refused' : state }));
   const hasMessage = ({ state }) => state === 'delivered';
-  const createRow = ({ name, state }) =>
-    createElement(
-      'li',
-      {},
-      createIcon(MESSAGE_STATE_ICONS[state]),
-      createElement('span', {}, createUserText('span', name), createElement('small', {}, translate(`state.${state}`))),
-    );
-  const sorted = [...recipients.filter((each) => !hasMessage(each)), ...recipients.filter(hasMessage)];
-  const count = sorted.length - MAX_LISTED_RECIPIENT_COUNT;
-  return createElement(
-    'ul.recipients',
-    {},
-    sorted.slice(0, MAX_LISTED_RECIPIENT_COUNT).map(createRow),
-    count > 0 && createElement('li', {}, translate('message.more_recipients', { count })),
-  );
+  list.setItems([...recipients.filter((each) => !hasMessage(each)), ...recipients.filter(hasMessage)]);
+  return list.element;
 }
 
 function getStateTextKey(message, recipients) {
@@ -84,7 +80,7 @@ function getStateTextKey(message, recipients) {
 }
 
 /** Returns the arguments of `openMenuDialog`. `recipients` is null unless it went to a group. */
-function describeMessage(message, recipients) {
+function describeMessage(list, message, recipients) {
   const { id, state, text } = message;
   const isOutgoing = message.direction === 'out';
   const details = [
@@ -93,7 +89,7 @@ function describeMessage(message, recipients) {
     isOutgoing && createParagraph(getStateTextKey(message, recipients)),
     ['queued', 'sent'].includes(state) &&
       createParagraph('message.expires', { time: formatDayAndTime(message.expires) }),
-    recipients && createRecipientList(recipients),
+    recipients && renderRecipients(list, recipients),
   ];
   const items = [
     message.can_resend && {
@@ -119,7 +115,7 @@ function describeMessage(message, recipients) {
 }
 
 /** Keeps the dialog of a sent message current, and closes it once that is deleted or sent again. */
-function followMessage(dialog, message, initialRecipients) {
+function followMessage(dialog, list, message, initialRecipients) {
   const { id } = message;
   let shownJson = JSON.stringify([message, initialRecipients]);
   const loadMessage = async () => {
@@ -134,7 +130,7 @@ function followMessage(dialog, message, initialRecipients) {
     // New elements would swallow a tap.
     if (JSON.stringify(values) !== shownJson) {
       shownJson = JSON.stringify(values);
-      dialog.update(...describeMessage(...values));
+      dialog.update(...describeMessage(list, ...values));
     }
   };
   watchMessages(dialog.element, loadMessage)();
@@ -143,8 +139,10 @@ function followMessage(dialog, message, initialRecipients) {
 export function openMessageMenu(message) {
   const isOutgoing = message.direction === 'out';
   const recipients = isOutgoing && getConversation(message.contact_id).group ? [] : null;
-  const dialog = openMenuDialog(...describeMessage(message, recipients));
+  // One list serves all updates, so that they keep its search and its scroll position.
+  const list = recipients && new SearchableList('search.members', createRecipientRow, null, 'recipients');
+  const dialog = openMenuDialog(...describeMessage(list, message, recipients));
   if (isOutgoing) {
-    followMessage(dialog, message, recipients);
+    followMessage(dialog, list, message, recipients);
   }
 }

@@ -14,14 +14,16 @@ export function createBackupScreen() {
     createInput(name, { type: 'password', autocomplete: 'new-password' }),
   );
   const saveBackup = async () => {
-    if ([...passphrase.value.trim().replace(/\s+/g, ' ')].length < MIN_PASSPHRASE_LENGTH) {
+    // A phone's keyboard adds a space after a word, which the masked field hides.
+    const secret = passphrase.value.trim();
+    if ([...secret.replace(/\s+/g, ' ')].length < MIN_PASSPHRASE_LENGTH) {
       throw new ApiError('passphrase_short');
     }
-    if (passphrase.value !== repetition.value) {
+    if (secret !== repetition.value.trim()) {
       throw new ApiError('passphrase_differs');
     }
     const result = await callSlowApi('POST', IS_APP ? '/app/backup' : '/v1/backups', {
-      passphrase: passphrase.value,
+      passphrase: secret,
     });
     if (!result.cancelled) {
       const file = result.file && createElement('p.code', {}, result.file);

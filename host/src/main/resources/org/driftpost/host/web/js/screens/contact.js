@@ -18,12 +18,13 @@ import {
 } from '../widgets/controls.js';
 import { mayOpenDialog, openFormDialog } from '../widgets/dialog.js';
 import { createLiveScreen } from '../widgets/layout.js';
+import { SearchableList } from '../widgets/searchable-list.js';
 
 const MAX_LISTED_NAME_COUNT = 5;
-const MAX_LISTED_MEMBER_COUNT = 64;
 
-function joinNames(names, maxCount) {
-  return names.slice(0, maxCount).join(', ') + (names.length > maxCount ? ', …' : '');
+function joinNames(names) {
+  const suffix = names.length > MAX_LISTED_NAME_COUNT ? ', …' : '';
+  return names.slice(0, MAX_LISTED_NAME_COUNT).join(', ') + suffix;
 }
 
 function openRenameDialog({ contact_id, name, group }) {
@@ -55,10 +56,10 @@ function confirmClearing({ contact_id, name }) {
   });
 }
 
-function confirmLeaving({ contact_id, name }) {
+function confirmLeaving({ contact_id, name, group }) {
   openFormDialog('leave', {
     values: { name },
-    children: createParagraph('leave.text'),
+    children: createParagraph(group.owned ? 'leave.own_team' : 'leave.text'),
     isDanger: true,
     action: () => changeNode('POST', '/v1/groups/leave', { contact_id }),
     onDone: goBack,
@@ -88,7 +89,7 @@ export async function confirmRemoval({ contact_id, name }) {
     return;
   }
   const names = introduced.map((other) => other.name);
-  const values = { name, count: names.length, names: joinNames(names, MAX_LISTED_NAME_COUNT) };
+  const values = { name, count: names.length, names: joinNames(names) };
   const checkbox = createElement('input', { type: 'checkbox' });
   openFormDialog('remove', {
     values,
@@ -120,18 +121,12 @@ function createSafetyNumber({ safety_number: safetyNumber, name }) {
   ];
 }
 
-function createMemberList({ member_ids: memberIds }) {
-  const names = memberIds
-    .map(getConversation)
-    .filter(Boolean)
-    .map(({ name }) => name);
-  return [
-    createElement('h2', {}, translate('group.members')),
-    createUserText('p.members', joinNames(names, MAX_LISTED_MEMBER_COUNT)),
-  ];
+function renderMembers(list, { member_ids: memberIds }) {
+  list.setItems(memberIds.map(getConversation).filter(Boolean));
+  return list.element;
 }
 
-function createBody(contact) {
+function createBody(memberList, contact) {
   const { contact_id, name, state, group } = contact;
   const isMember = group && state !== 'introduced' && !hasEndedMembership(contact);
   const markAllRead = () =>
@@ -156,7 +151,7 @@ function createBody(contact) {
       state !== 'introduced' &&
       createMenuItem('contact.replace', 'phone', () => confirmReplacement(contact)),
     isMember &&
-      !group.owned &&
+      !(group.owned && group.announce_only) &&
       createMenuItem('leave.menu', 'back', () => confirmLeaving(contact), { isDanger: true }),
     createMenuItem('contact.clear', 'trash', () => confirmClearing(contact), { isDanger: true }),
     createMenuItem(
@@ -176,10 +171,18 @@ function createBody(contact) {
     contact.restored &&
       createParagraph('contact.restored', { time: formatDayAndTime(contact.restored) }),
     createElement('div.menu', {}, menu),
-    group ? createMemberList(group) : createSafetyNumber(contact),
+    group && createElement('h2', {}, translate('group.members')),
+    group ? renderMembers(memberList, group) : createSafetyNumber(contact),
   ];
 }
 
 export function createContactScreen() {
-  return createLiveScreen(translate('contact.details'), (conversation) => conversation, createBody);
+  const createRow = ({ name }) => createElement('div.row', {}, createUserText('span.name', name));
+  // One list serves all updates, so that they keep its search and its scroll position.
+  const memberList = new SearchableList('search.members', createRow, null, 'members');
+  return createLiveScreen(
+    translate('contact.details'),
+    (conversation) => conversation,
+    (contact) => createBody(memberList, contact),
+  );
 }

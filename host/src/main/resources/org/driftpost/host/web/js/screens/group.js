@@ -19,18 +19,30 @@ import { createListPage } from '../widgets/layout.js';
 import { SearchableList } from '../widgets/searchable-list.js';
 
 const MAX_TEAM_MEMBER_COUNT = 64;
+const MAX_LIST_MEMBER_COUNT = 4000;
 
-function checkTeamSize(memberIds, isAnnounceOnly) {
-  if (!isAnnounceOnly && memberIds.length > MAX_TEAM_MEMBER_COUNT) {
-    throw new ApiError('team_too_large');
+function checkGroupSize(memberIds, isAnnounceOnly) {
+  if (memberIds.length > (isAnnounceOnly ? MAX_LIST_MEMBER_COUNT : MAX_TEAM_MEMBER_COUNT)) {
+    throw new ApiError(isAnnounceOnly ? 'list_too_large' : 'team_too_large');
   }
 }
 
 function createPickerScreen(titleKey, submitKey, initialIds, action) {
   const selectedIds = new Set(initialIds);
   const counter = createElement('p');
-  const renderCounter = () =>
-    (counter.textContent = translate('group.selected', { count: selectedIds.size }));
+  const allCheckbox = createElement('input', { type: 'checkbox', name: 'all' });
+  const isSelected = ({ contact_id: contactId }) => selectedIds.has(contactId);
+  const renderCounter = () => {
+    counter.textContent = translate('group.selected', { count: selectedIds.size });
+    allCheckbox.checked = list.matches.length > 0 && list.matches.every(isSelected);
+  };
+  // After a search, it applies to the matches.
+  allCheckbox.onchange = () => {
+    const { checked } = allCheckbox;
+    list.matches.forEach((match) => selectedIds[checked ? 'add' : 'delete'](match.contact_id));
+    list.rows.querySelectorAll('input').forEach((checkbox) => (checkbox.checked = checked));
+    renderCounter();
+  };
   const createRow = ({ contact_id: contactId, name }) => {
     const checkbox = createElement('input', {
       type: 'checkbox',
@@ -49,6 +61,7 @@ function createPickerScreen(titleKey, submitKey, initialIds, action) {
     return action([...selectedIds]);
   };
   const list = new SearchableList('search.contacts', createRow, translate('introduce.empty'));
+  list.search.addEventListener('input', renderCounter);
   // A member that has a problem now must still be removable.
   const members = initialIds.map(getConversation);
   list.setItems([...new Set([...members, ...listConnectedPeople()])]);
@@ -56,7 +69,10 @@ function createPickerScreen(titleKey, submitKey, initialIds, action) {
   return {
     content: createListPage(
       translate(titleKey),
-      createForm(submitKey, submitMembers, counter),
+      createForm(submitKey, submitMembers, [
+        counter,
+        createChoice(allCheckbox, translate('group.select_all')),
+      ]),
       list.element,
     ),
   };
@@ -75,7 +91,7 @@ function openNameDialog(memberIds) {
       createChoice(checkbox, [translate('group.announce_only'), detail]),
     ],
     action: () => {
-      checkTeamSize(memberIds, checkbox.checked);
+      checkGroupSize(memberIds, checkbox.checked);
       return changeNode('POST', '/v1/groups', {
         name: getName(nameInput),
         member_ids: memberIds,
@@ -92,6 +108,9 @@ export function createGroupScreen() {
 
 export function createMembersScreen(contactId) {
   const { group } = getConversation(contactId);
+  if (!group || !group.owned) {
+    return null;
+  }
   const initialIds = group.member_ids.filter(getConversation);
   return createPickerScreen(
     'group.change_members',
@@ -108,7 +127,7 @@ export function createMembersScreen(contactId) {
       if (memberIds.length === 0) {
         throw new ApiError('group_empty');
       }
-      checkTeamSize(memberIds, group.announce_only);
+      checkGroupSize(memberIds, group.announce_only);
       await changeNode('PUT', '/v1/groups', { contact_id: contactId, member_ids: memberIds });
       await goBack();
     },

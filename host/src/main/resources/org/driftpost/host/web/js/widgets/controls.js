@@ -4,6 +4,7 @@ import { ApiError, describeError } from '../api/errors.js';
 import { createElement } from '../dom.js';
 import { translate } from '../i18n.js';
 import { createIcon } from './icons.js';
+import { guardAgainstTaps } from './tap-guard.js';
 import { showToast } from './toast.js';
 
 /** Runs `action` with `button` disabled, and passes a failure's description to `showError`. */
@@ -102,6 +103,6 @@ export function createNotice(key, values, ...buttons) {
     'div.notice',
     {},
     createParagraph(key, values),
-    buttons.some(Boolean) && createElement('div.buttons', {}, buttons),
+    buttons.some(Boolean) && guardAgainstTaps(createElement('div.buttons', {}, buttons)),
   );
 }

@@ -4,6 +4,7 @@ import { createElement, setChildren } from '../dom.js';
 import { translate } from '../i18n.js';
 import { goBack, pushDialogEntry } from '../router.js';
 import { createChoice, createForm, createMenuItem } from './controls.js';
+import { guardAgainstTaps } from './tap-guard.js';
 
 /** Shows a dialog, and returns an async function that closes it if it is still open. */
 function openDialog(title, children) {
@@ -16,6 +17,7 @@ function openDialog(title, children) {
   pushDialogEntry(() => dialog.remove());
   document.body.append(dialog);
   dialog.showModal();
+  guardAgainstTaps(dialog);
   return close;
 }
 
@@ -50,8 +52,15 @@ export function openMenuDialog(title, children, items) {
   const element = createElement('div', {}, createContent(children, items));
   const close = openDialog(title, element);
   const update = (newTitle, newChildren, newItems) => {
+    const getItemTops = () =>
+      [...element.lastChild.children].map((item) => item.getBoundingClientRect().top).join();
+    const previousTops = getItemTops();
     element.previousSibling.textContent = newTitle;
     setChildren(element, createContent(newChildren, newItems));
+    // Another item may now be under the finger.
+    if (getItemTops() !== previousTops) {
+      guardAgainstTaps(element);
+    }
   };
   return { element, close, update };
 }
