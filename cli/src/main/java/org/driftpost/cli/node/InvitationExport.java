@@ -1,5 +1,10 @@
 package org.driftpost.cli.node;
 
+import java.util.Collection;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.driftpost.host.api.Json.createObject;
@@ -25,28 +30,26 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 
 /**
- * Invites the people of a spreadsheet. Until the output is written, a checkpoint file lists the
- * contacts that the export has created, and the rows of the batch in progress. A repeat can thus
- * tell the invitations of an interrupted run, which it exports, from those of other people with the
- * same names, which it must not give out.
+ * Invites the people of a spreadsheet. Until the output is written, a checkpoint file holds the
+ * random prefix of the rows' idempotency keys. A repeat can thus tell the invitations of an
+ * interrupted run, which it exports, from those of other people with the same names, which it must
+ * not give out.
  */
 final class InvitationExport {
   /** The progress of one row. */
   private static final class Invitee {
     private final ContactTables.Row row;
+    private final String idempotencyKey;
 
     /** The number in the contact's name, or 1 if it has none. */
     private int number = 1;
 
-    /** Whether its name was free, and its batch has been sent without a known result. */
-    private boolean pending;
-
-    private @Nullable String contactId;
     private @Nullable String uri;
     private @Nullable String refusal;
 
-    Invitee(ContactTables.Row row) {
+    Invitee(ContactTables.Row row, String idempotencyKey) {
       this.row = row;
+      this.idempotencyKey = idempotencyKey;
     }
 
     String getName() {
@@ -55,20 +58,24 @@ final class InvitationExport {
 
     void setInvitation(JsonNode invitation) {
       uri = invitation.path("uri").asText();
-      contactId = invitation.path("contact_id").asText();
+    }
+
+    ObjectNode createRequest(String name) {
+      return createObject().put("name", name).put("idempotency_key", idempotencyKey);
     }
   }
 
+  private static final Pattern NUMBER_SUFFIX = Pattern.compile("(?: \\((\\d{1,9})\\))?");
+
   private final NodeSession node;
-  private final List<String> otherLabels;
-  private final List<Invitee> invitees;
+  private final ContactTables.Table table;
+  private final List<Invitee> invitees = new ArrayList<>();
   private final boolean newPeople;
 
   /** With {@code newPeople}, a row that has a contact's name is another person. */
   InvitationExport(NodeSession node, ContactTables.Table table, boolean newPeople) {
     this.node = node;
-    otherLabels = table.otherLabels();
-    invitees = table.rows().stream().map(Invitee::new).toList();
+    this.table = table;
     this.newPeople = newPeople;
   }
 
@@ -79,14 +86,19 @@ final class InvitationExport {
     PrivateFiles.createFile(outputFile, new byte[0]);
     Files.delete(outputFile);
     Path checkpointFile = getCheckpointFile();
-    if (Files.exists(checkpointFile)) {
-      readCheckpoint(checkpointFile);
-      collectInvitations(contacts);
+    boolean isRepeat = Files.exists(checkpointFile);
+    if (!isRepeat) {
+      PrivateFiles.replaceFile(checkpointFile, UUID.randomUUID().toString().getBytes(UTF_8));
+    }
+    String keyPrefix = Files.readString(checkpointFile);
+    table.rows().forEach(row -> invitees.add(new Invitee(row, keyPrefix + " " + invitees.size())));
+    if (isRepeat) {
+      collectInvitations(invitees, contacts);
     }
     assignNames(contacts);
     int exitStatus = ExitCode.OK;
     for (List<Invitee> batch : NodeSession.splitIntoBatches(invitees)) {
-      exitStatus = Math.max(exitStatus, inviteBatch(batch, checkpointFile));
+      exitStatus = Math.max(exitStatus, inviteBatch(batch));
     }
     List<ContactTables.Row> rows = new ArrayList<>();
     for (Invitee invitee : invitees) {
@@ -96,7 +108,7 @@ final class InvitationExport {
     }
     String line = "Wrote no file.";
     if (!rows.isEmpty()) {
-      PrivateFiles.createFile(outputFile, new ContactTables.Table(otherLabels, rows).format());
+      PrivateFiles.createFile(outputFile, new ContactTables.Table(table.otherLabels(), rows).format());
       line = "Wrote " + rows.size() + " invitations to " + outputFile + ".";
     }
     Files.delete(checkpointFile);
@@ -139,28 +151,24 @@ final class InvitationExport {
     }
   }
 
-  private int inviteBatch(List<Invitee> batch, Path checkpointFile) throws IOException {
+  private int inviteBatch(List<Invitee> batch) {
     Map<String, Invitee> dueInvitees = new LinkedHashMap<>();
     for (Invitee invitee : batch) {
       if (invitee.uri == null && invitee.refusal == null) {
-        invitee.pending = ContactNames.isValid(invitee.getName());
         dueInvitees.put(invitee.getName(), invitee);
       }
     }
-    writeCheckpoint(checkpointFile);
     int exitStatus =
         node.executeItems(
             Route.CREATE_INVITATION,
             dueInvitees.keySet(),
-            name -> createObject().put("name", name),
+            name -> requireNonNull(dueInvitees.get(name)).createRequest(name),
             (name, invitation) -> requireNonNull(dueInvitees.get(name)).setInvitation(invitation));
-    List<Invitee> pending = batch.stream().filter(invitee -> invitee.pending).toList();
-    if (!pending.isEmpty() && pending.stream().allMatch(invitee -> invitee.uri == null)) {
+    if (!dueInvitees.isEmpty() && dueInvitees.values().stream().allMatch(each -> each.uri == null)) {
       // A request that met a disk error may have taken effect.
-      collectInvitations(new ContactIndex(node));
+      collectInvitations(dueInvitees.values(), new ContactIndex(node));
     }
     for (Invitee invitee : batch) {
-      invitee.pending = false;
       if (invitee.refusal != null) {
         node.printDiagnostic(invitee.refusal);
         exitStatus = ExitCode.SOFTWARE;
@@ -170,58 +178,30 @@ final class InvitationExport {
   }
 
   private Path getCheckpointFile() throws IOException {
-    String names = invitees.stream().map(each -> each.row.name()).collect(Collectors.joining("\n"));
+    String names = table.rows().stream().map(ContactTables.Row::name).collect(Collectors.joining("\n"));
     String hash = HexFormat.of().formatHex(Sha256.hash(names.getBytes(UTF_8)), 0, 8);
     return node.getClient().getDirectory().getPath().resolve("invite-export-" + hash);
   }
 
-  /**
-   * Writes lines of "INDEX[#NUMBER][ CONTACT_ID]". The file is not encrypted, so it has no name.
-   */
-  private void writeCheckpoint(Path file) throws IOException {
-    StringBuilder text = new StringBuilder();
-    for (int index = 0; index < invitees.size(); index++) {
-      Invitee invitee = invitees.get(index);
-      if (invitee.contactId != null || invitee.pending) {
-        text.append(index).append(invitee.number == 1 ? "" : "#" + invitee.number);
-        text.append(invitee.contactId == null ? "" : " " + invitee.contactId).append('\n');
-      }
-    }
-    PrivateFiles.replaceFile(file, text.toString().getBytes(UTF_8));
-  }
 
-  private void readCheckpoint(Path file) throws IOException {
-    for (String line : Files.readAllLines(file)) {
-      String[] fields = line.split(" ", 2);
-      String[] indexAndNumber = fields[0].split("#", 2);
-      Invitee invitee = invitees.get(Integer.parseInt(indexAndNumber[0]));
-      invitee.number = indexAndNumber.length == 2 ? Integer.parseInt(indexAndNumber[1]) : 1;
-      invitee.contactId = fields.length == 2 ? fields[1] : null;
-      invitee.pending = fields.length == 1;
-    }
-  }
 
-  /** Reads the invitations whose results were lost, and that are still unanswered. */
-  private void collectInvitations(ContactIndex contacts) {
-    // A batch takes effect whole, so if one contact is missing, the others are another command's.
-    boolean batchApplied =
-        invitees.stream()
-            .filter(invitee -> invitee.pending)
-            .allMatch(invitee -> contacts.findContact(invitee.getName()) != null);
-    for (Invitee invitee : invitees) {
-      String name = invitee.getName();
-      JsonNode contact = contacts.findContact(name);
-      if (invitee.uri == null
-          && contact != null
-          && (contact.path("contact_id").asText().equals(invitee.contactId)
-              || (batchApplied && invitee.pending))
-          && contact.path("name").asText().equals(name)
-          && contact.path("state").asText().equals("invited")) {
-        invitee.setInvitation(node.execute(Route.GET_INVITATION, createObject().put("name", name)));
-      } else if (invitee.uri == null) {
-        invitee.contactId = null;
+  /** Asks again under each name that is in use, which returns only the row's own invitation. */
+  private void collectInvitations(Collection<Invitee> candidates, ContactIndex contacts) {
+    for (Invitee invitee : candidates) {
+      String rowName = invitee.row.name();
+      for (String name : contacts.listNamesakes(rowName)) {
+        Matcher suffix = NUMBER_SUFFIX.matcher(name);
+        if (invitee.uri != null
+            || !name.startsWith(rowName)
+            || !suffix.region(rowName.length(), name.length()).matches()) {
+          continue;
+        }
+        JsonNode result = node.tryExecute(Route.CREATE_INVITATION, invitee.createRequest(name));
+        if (!result.has("error")) {
+          invitee.number = suffix.group(1) == null ? 1 : Integer.parseInt(suffix.group(1));
+          invitee.setInvitation(result);
+        }
       }
-      invitee.pending = false;
     }
   }
 }

@@ -131,7 +131,7 @@ public class NodeSession extends CommandSupport implements Closeable {
   }
 
   /** Returns the result, or for a refusal an object with the field {@code error}. */
-  private JsonNode tryExecute(Route route, ObjectNode parameters) {
+  JsonNode tryExecute(Route route, ObjectNode parameters) {
     try {
       return execute(route, parameters);
     } catch (RefusedException | MalformedDataException | ApiError e) {

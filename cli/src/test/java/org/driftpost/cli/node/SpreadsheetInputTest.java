@@ -172,7 +172,6 @@ class SpreadsheetInputTest {
 
   /** The node's contacts are then those of a batch that has taken effect. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void repeatOfAFailedExportOmitsLaterInvitationsOfAllNamesInItsLastBatch() throws Exception {
     Files.writeString(namesFile, "name\ntaken\nworker");
     node.run("invite", "create", "taken");

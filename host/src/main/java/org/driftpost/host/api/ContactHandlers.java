@@ -20,7 +20,7 @@ import org.driftpost.core.model.RefusedException;
 record ContactHandlers(Messenger messenger, Parameters parameters) {
   JsonNode createInvitation() {
     String name = parameters.getText("name");
-    String uri = messenger.createInvitation(name);
+    String uri = messenger.createInvitation(name, parameters.getIdempotencyKey());
     return describeInvitation(Parameters.findContactByName(messenger, name), uri);
   }
 

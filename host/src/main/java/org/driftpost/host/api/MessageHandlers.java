@@ -60,11 +60,7 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
     String text = parameters.getText("text");
     int ttlSeconds =
         parameters.getCount("ttl_seconds", Messenger.MAX_TTL_SECONDS, Messenger.DEFAULT_TTL_SECONDS);
-    String key = parameters.getOptionalText("idempotency_key");
-    if ("".equals(key)) {
-      // An unset shell variable would make each repeat of a text vanish.
-      throw new MalformedDataException("parameter 'idempotency_key' must not be empty");
-    }
+    String key = parameters.getIdempotencyKey();
     Contact contact = parameters.getContact(messenger, "to", "contact_id");
     byte[] bytes = MessageText.encodeForSending(text);
     boolean urgent = parameters.getFlag("urgent");

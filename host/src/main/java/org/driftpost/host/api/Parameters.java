@@ -73,6 +73,16 @@ public final class Parameters {
     return has(name) ? getText(name) : null;
   }
 
+
+  @Nullable String getIdempotencyKey() {
+    String key = getOptionalText("idempotency_key");
+    if ("".equals(key)) {
+      // An unset shell variable would make each repeat of a text vanish.
+      throw new MalformedDataException("parameter 'idempotency_key' must not be empty");
+    }
+    return key;
+  }
+
   public List<String> getTexts(String name) {
     List<String> texts = new ArrayList<>();
     values.path(name).forEach(element -> texts.add(element.textValue()));

@@ -21,7 +21,7 @@ public enum Route {
   RENAME_CONTACT(PAGE, "POST /v1/contacts/rename", "name contact_id new_name"),
   CONFIRM_CONTACT(PAGE, "POST /v1/contacts/accept", "name contact_id new_name"),
   DECLINE_CONTACT(PAGE, "POST /v1/contacts/decline", "name contact_id"),
-  CREATE_INVITATION(PAGE, "POST /v1/invitations", "name"),
+  CREATE_INVITATION(PAGE, "POST /v1/invitations", "name idempotency_key"),
   GET_INVITATION(PAGE, "GET /v1/invitations", "name contact_id"),
   REPLACE_CONTACT(PAGE, "POST /v1/replacements", "name contact_id"),
   REPORT_REPLACEMENT(
