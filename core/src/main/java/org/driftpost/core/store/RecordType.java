@@ -43,8 +43,9 @@ public enum RecordType {
   SENT_MESSAGE(41),
   RECEIVED_MESSAGE(42),
   HELD_MESSAGE(43),
-  LIST_STREAM(44),
-  CURSOR(45);
+  GROUP_ORDER(44),
+  CURSOR(45),
+  RECIPIENT_SLOTS(46);
 
   final int code;
 

@@ -48,6 +48,7 @@ public final class NodeClock {
   private int correctionCount = 1;
   private long wallMillis;
   private long monotonicMillis;
+  private long ownerConfirmedSeconds;
 
   /** The part of the confirmed time that came from a lead, which a correction may take back. */
   private long revocableMillis;
@@ -191,6 +192,12 @@ public final class NodeClock {
       correctionCount++;
       acceptWallClock(0);
     }
+    ownerConfirmedSeconds = wallMillis / 1000;
+  }
+
+  /** Returns the time of the latest {@link #confirmWallClock} since the start, or 0. */
+  public long getOwnerConfirmedSeconds() {
+    return ownerConfirmedSeconds;
   }
 
   private boolean isWallClockInRange() {

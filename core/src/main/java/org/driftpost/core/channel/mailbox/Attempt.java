@@ -1,0 +1,65 @@
+package org.driftpost.core.channel.mailbox;
+
+import java.nio.ByteBuffer;
+import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.channel.contact.GroupHead;
+import org.driftpost.core.channel.wire.Fields;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One send or resend of a message by the owner.
+ *
+ * @param head null in a private message
+ * @param finalState its state when the next attempt replaced it; null in the latest
+ */
+public record Attempt(
+    long id,
+    long listNumber,
+    long createdSeconds,
+    long expirySeconds,
+    boolean urgent,
+    @Nullable GroupHead head,
+    @Nullable State finalState) {
+  Attempt finish(State state) {
+    return new Attempt(id, listNumber, createdSeconds, expirySeconds, urgent, null, state);
+  }
+
+  /** The first attempt shares the message's ID and time, which then take a byte each. */
+  void encode(ByteBuffer output, OutboxEntry.Header message) {
+    Fields.putVarints(
+        output,
+        id ^ message.id(),
+        listNumber - message.position(),
+        createdSeconds - message.writtenSeconds(),
+        expirySeconds - createdSeconds,
+        (finalState == null ? 0 : finalState.ordinal() + 1) << 1 | (urgent ? 1 : 0));
+    encodeHead(head, output);
+  }
+
+  static Attempt decode(ByteBuffer input, OutboxEntry.Header message) {
+    long id = Fields.getLongVarint(input) ^ message.id();
+    long listNumber = Fields.getLongVarint(input) + message.position();
+    long createdSeconds = Fields.getLongVarint(input) + message.writtenSeconds();
+    long expirySeconds = Fields.getLongVarint(input) + createdSeconds;
+    int code = Fields.getVarint(input);
+    return new Attempt(
+        id,
+        listNumber,
+        createdSeconds,
+        expirySeconds,
+        (code & 1) != 0,
+        decodeHead(input),
+        code >>> 1 == 0 ? null : State.values()[(code >>> 1) - 1]);
+  }
+
+  static void encodeHead(@Nullable GroupHead head, ByteBuffer output) {
+    output.put((byte) (head == null ? 0 : 1));
+    if (head != null) {
+      head.encode(output);
+    }
+  }
+
+  static @Nullable GroupHead decodeHead(ByteBuffer input) {
+    return input.get() == 0 ? null : GroupHead.decode(input);
+  }
+}

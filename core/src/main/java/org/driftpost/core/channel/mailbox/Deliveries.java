@@ -1,0 +1,156 @@
+package org.driftpost.core.channel.mailbox;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import org.driftpost.core.channel.mailbox.RecipientTable.Slot;
+import org.driftpost.core.channel.wire.Fields;
+
+/**
+ * What has become of one message at each slot of its conversation's {@link RecipientTable}. The
+ * first slots are in the record's state word, so a private message is never rewritten for them.
+ */
+public final class Deliveries {
+  /** A copy has left for the slot. */
+  public static final int LEFT = 1;
+
+  /** One of the latest attempt has. */
+  public static final int LEFT_IN_ATTEMPT = 2;
+
+  public static final int ACKNOWLEDGED = 4;
+
+  /** The slot has refused the latest attempt, or reported the loss during it. */
+  public static final int REFUSED = 8;
+
+  /** The slot lacks the message, which an earlier incarnation has acknowledged. */
+  public static final int LOST = 16;
+
+  /** The latest attempt is a resend to a group, and is for the slot's subject. */
+  public static final int ADDRESSED = 32;
+
+  static final int VOID_ACKNOWLEDGED = 64;
+
+  /** A copy has left with that mark, so each further one has it too. */
+  static final int EARLIER_COPY = 128;
+
+  static final int STATE_SLOT_COUNT = 5;
+
+  private final RecipientTable table;
+  private byte[] flags = new byte[0];
+
+  /** Whether a slot beyond the state word has changed since the record was written. */
+  private boolean isBodyOutdated;
+
+  public Deliveries(RecipientTable table) {
+    this.table = table;
+  }
+
+  /** Sets {@code newFlags} at the slot, and returns whether that changed any. */
+  public boolean add(Slot slot, int newFlags) {
+    int index = table.getOrAddIndex(slot);
+    return set(index, get(index) | newFlags);
+  }
+
+  void clear(long subject, int clearedFlags) {
+    for (int index : table.getIndexes(subject)) {
+      set(index, get(index) & ~clearedFlags);
+    }
+  }
+
+  void clearAll(int clearedFlags) {
+    for (int index = 0; index < flags.length; index++) {
+      set(index, get(index) & ~clearedFlags);
+    }
+  }
+
+  boolean has(Slot slot, int anyFlags) {
+    int index = table.findIndex(slot);
+    return index >= 0 && (get(index) & anyFlags) != 0;
+  }
+
+  /** Returns whether a slot of {@code subject} that passes {@code filter} has one of the flags. */
+  boolean has(long subject, int anyFlags, Predicate<Slot> filter) {
+    for (int index : table.getIndexes(subject)) {
+      if ((get(index) & anyFlags) != 0 && filter.test(table.getSlot(index))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean has(long subject, int anyFlags) {
+    return has(subject, anyFlags, slot -> true);
+  }
+
+  boolean hasAny(int anyFlags) {
+    for (byte slotFlags : flags) {
+      if ((slotFlags & anyFlags) != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether the subject has acknowledged the message, and is not known to lack it. */
+  boolean isHeldBy(long subject) {
+    return has(subject, ACKNOWLEDGED) && !has(subject, LOST);
+  }
+
+  /** Returns whether the latest attempt has nothing more to do for the subject. */
+  boolean isSettled(long subject) {
+    return isHeldBy(subject) || has(subject, REFUSED);
+  }
+
+  RecipientTable getTable() {
+    return table;
+  }
+
+  boolean isBodyOutdated() {
+    return isBodyOutdated;
+  }
+
+  void markBodySaved() {
+    isBodyOutdated = false;
+  }
+
+  long encodeState() {
+    long state = 0;
+    for (int index = STATE_SLOT_COUNT - 1; index >= 0; index--) {
+      state = state << Byte.SIZE | get(index);
+    }
+    return state;
+  }
+
+  void encodeBody(ByteBuffer output) {
+    if (flags.length > STATE_SLOT_COUNT) {
+      output.put(flags, STATE_SLOT_COUNT, flags.length - STATE_SLOT_COUNT);
+    }
+  }
+
+  /** Reads the rest of {@code input}. */
+  void decode(ByteBuffer input, long state) {
+    if (input.hasRemaining()) {
+      byte[] rest = Fields.getBytes(input, input.remaining());
+      flags = new byte[STATE_SLOT_COUNT + rest.length];
+      System.arraycopy(rest, 0, flags, STATE_SLOT_COUNT, rest.length);
+    }
+    for (int index = 0; index < STATE_SLOT_COUNT; index++) {
+      set(index, (int) (state >>> (index * Byte.SIZE)) & 0xff);
+    }
+    table.reserveIndexes(flags.length);
+  }
+
+  private int get(int index) {
+    return index < flags.length ? flags[index] & 0xff : 0;
+  }
+
+  private boolean set(int index, int slotFlags) {
+    if (get(index) == slotFlags) {
+      return false;
+    }
+    flags = index < flags.length ? flags : Arrays.copyOf(flags, index + 1);
+    flags[index] = (byte) slotFlags;
+    isBodyOutdated |= index >= STATE_SLOT_COUNT;
+    return true;
+  }
+}

@@ -1,0 +1,362 @@
+package org.driftpost.core.channel.mailbox;
+
+import com.carrotsearch.hppc.BitMixer;
+import com.carrotsearch.hppc.LongObjectHashMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.driftpost.core.channel.api.InboxStatus;
+import org.driftpost.core.channel.contact.Directory;
+import org.driftpost.core.channel.state.Changes;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.TeamOrder;
+import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The received messages. One record is both the message and its deduplication entry, so the two are
+ * always committed together. A deleted message loses only its text while its author can still send
+ * it again. Every method only stages.
+ */
+final class Inbox {
+  private static final byte[] NO_TEXT = new byte[0];
+
+  /** The messages that arrived under one conversation ID. */
+  private static final class History {
+    final NumberedList<InboxEntry> messages = new NumberedList<>();
+    final Set<Long> authorIds = new LinkedHashSet<>(2);
+    long latestKey;
+
+    /** The highest order key that was read or handed out. */
+    long consumedKey;
+  }
+
+  private final ChannelStore store;
+  private final NodeClock clock;
+  private final Identity identity;
+  private final Changes changes;
+  private final Directory directory;
+  private final MailboxState state;
+  private final Cursors cursors;
+  private final Gaps gaps;
+  private final InboxQuota quota;
+
+  private final NumberedList<InboxEntry> messages = new NumberedList<>();
+  private final Map<Long, History> histories = new HashMap<>(2);
+
+  /** The entries without a text, by device. Removed ones are dropped daily. */
+  private final Map<Long, List<InboxEntry>> tombstones = new HashMap<>(0);
+
+  /** Those that may be receivable. Others are dropped daily. */
+  private final List<InboxEntry> possibleDuplicates = new ArrayList<>(0);
+
+  /** Keyed by {@link #computeIdentityKey}. Never iterated. */
+  private final LongObjectHashMap<InboxEntry> byIdentity = new LongObjectHashMap<>();
+
+  private final long identitySalt;
+
+  /** Built on demand, since the app and the page never call {@code receive}. */
+  private @Nullable ReceiveQueue receiveQueue;
+
+  Inbox(
+      ChannelStore store,
+      NodeClock clock,
+      Identity identity,
+      Changes changes,
+      Directory directory,
+      MailboxState state,
+      Cursors cursors,
+      Gaps gaps) {
+    this.store = store;
+    this.clock = clock;
+    this.identity = identity;
+    this.changes = changes;
+    this.directory = directory;
+    this.state = state;
+    this.cursors = cursors;
+    this.gaps = gaps;
+    quota = new InboxQuota(store, clock, cursors);
+    identitySalt = Fields.hash64(Kdf.derive(identity.getPrivateKey(), "driftpost inbox index"));
+
+    List<InboxEntry> loaded = new ArrayList<>();
+    store.forEach(
+        RecordType.RECEIVED_MESSAGE,
+        (input, recordId) -> loaded.add(InboxEntry.decode(input, recordId, store)));
+    loaded.sort(Comparator.comparingLong(InboxEntry::getListNumber));
+    loaded.forEach(this::index);
+  }
+
+  /** Returns whether the device's message has arrived, also if it was deleted since. */
+  boolean contains(long deviceId, long firstId) {
+    return byIdentity.containsKey(computeIdentityKey(deviceId, firstId));
+  }
+
+  /** Stages an unread message, and returns false if there is no space for it. */
+  boolean tryAdd(InboxEntry.Header header, int flags, byte[] text) {
+    int bodyLength = new InboxEntry(header, 0, 0).encode(text).length;
+    boolean isInQuota = freeSpace(header.deviceId(), RecordStore.getRecordBytes(bodyLength));
+    boolean isInReserve =
+        !isInQuota && (flags & InboxEntry.URGENT) != 0 && quota.hasReserve(header.deviceId());
+    if (!(isInQuota || isInReserve) || !store.reserveSpace(bodyLength)) {
+      return false;
+    }
+    int allFlags =
+        flags
+            | InboxEntry.UNREAD
+            | (isInReserve ? InboxEntry.IN_RESERVE : 0)
+            | (isLate(header) ? InboxEntry.LATE : 0);
+    InboxEntry entry = new InboxEntry(header, state.takeListNumber(), allFlags);
+    entry.save(store, text);
+    index(entry);
+    markChanged(entry);
+    return true;
+  }
+
+  NumberedList<InboxEntry> getMessages() {
+    return messages;
+  }
+
+  /** Returns the conversation's messages, also those of the contacts that were merged into it. */
+  List<InboxEntry> listMessages(long conversationId) {
+    return selectNewest(conversationId, Integer.MAX_VALUE, entry -> true);
+  }
+
+  /** As {@link #listMessages}, but at most {@code maxCount} matches for each merged contact. */
+  List<InboxEntry> selectNewest(long conversationId, int maxCount, Predicate<InboxEntry> filter) {
+    List<InboxEntry> selected = new ArrayList<>();
+    for (History history : listHistories(conversationId)) {
+      selected.addAll(history.messages.selectPage(Long.MAX_VALUE, false, maxCount, filter));
+    }
+    return selected;
+  }
+
+  List<InboxEntry> listTombstones(long deviceId) {
+    List<InboxEntry> entries =
+        new ArrayList<>(tombstones.getOrDefault(deviceId, Collections.emptyList()));
+    entries.removeIf(entry -> !entry.isStored());
+    return entries;
+  }
+
+  /** Returns the devices whose messages are listed or remembered. */
+  Set<Long> collectAuthorIds() {
+    Set<Long> ids = new LinkedHashSet<>(tombstones.keySet());
+    messages.select(entry -> true).forEach(entry -> ids.add(entry.getHeader().deviceId()));
+    return ids;
+  }
+
+  /** Returns the devices that have written in the conversation. */
+  Set<Long> listAuthorIds(long conversationId) {
+    Set<Long> ids = new LinkedHashSet<>(2);
+    listHistories(conversationId).forEach(history -> ids.addAll(history.authorIds));
+    return ids;
+  }
+
+  boolean hasMessages(long conversationId) {
+    return listHistories(conversationId).stream().anyMatch(history -> !history.messages.isEmpty());
+  }
+
+  long getLatestKey(long groupId) {
+    History history = histories.get(groupId);
+    return history == null ? 0 : history.latestKey;
+  }
+
+  /** Stages up to {@code maxCount} deliverable messages as handed out, and returns them. */
+  List<InboxEntry> takeReceivable(int maxCount, boolean includePossibleDuplicates) {
+    long nowSeconds = clock.getNowSeconds();
+    ReceiveQueue queue = receiveQueue;
+    if (queue == null || !queue.matches(includePossibleDuplicates, clock.getCorrectionCount())) {
+      queue = new ReceiveQueue(directory, includePossibleDuplicates, clock.getCorrectionCount());
+      messages.select(entry -> entry.isReceivable(nowSeconds)).forEach(queue::add);
+      receiveQueue = queue;
+    }
+    List<InboxEntry> taken = new ArrayList<>();
+    while (taken.size() < maxCount) {
+      InboxEntry entry = queue.poll(nowSeconds);
+      if (entry == null) {
+        break;
+      }
+      consume(entry, InboxEntry.RETURNED, 0);
+      taken.add(entry);
+    }
+    return taken;
+  }
+
+  void markRead(InboxEntry entry) {
+    consume(entry, 0, InboxEntry.UNREAD);
+  }
+
+  /** A merge joins two conversations' orders. */
+  void handleConversationChanged(long conversationId) {
+    if (receiveQueue != null
+        && receiveQueue.hasConversation(conversationId)
+        && directory.resolveAlias(conversationId) != conversationId) {
+      receiveQueue = null;
+    }
+  }
+
+  /** Stages that no listed message is ever handed out. It changes only state words. */
+  void handleRestore() {
+    for (InboxEntry entry : messages.select(each -> !each.hasAnyFlag(InboxEntry.RETURNED))) {
+      entry.changeFlags(store, InboxEntry.FROM_BACKUP, 0);
+    }
+  }
+
+  InboxStatus getStatus() {
+    long bytesBehindCursors = quota.countBytesBehindCursors();
+    return new InboxStatus(
+        quota.getPinnedShare(bytesBehindCursors),
+        (int)
+            possibleDuplicates.stream()
+                .filter(entry -> entry.isReceivable(clock.getNowSeconds()) && !entry.isConsumed())
+                .count(),
+        bytesBehindCursors > 0 ? cursors.getSlowestName() : "");
+  }
+
+  /** Erases the text, and the record too once no attempt of the message can arrive. */
+  void delete(InboxEntry entry) {
+    quota.subtract(entry);
+    entry.changeFlags(store, InboxEntry.DELETED, InboxEntry.UNREAD);
+    if (entry.getObsoleteSeconds() <= clock.getConfirmedSeconds()) {
+      forget(entry);
+    } else {
+      entry.save(store, NO_TEXT);
+      quota.add(entry);
+      addTombstone(entry);
+    }
+    messages.handleRemoval();
+    getHistory(entry).messages.handleRemoval();
+    markChanged(entry);
+  }
+
+  /** Removes the messages past the retention, and the entries that no attempt can repeat. */
+  void removeOld() {
+    List<InboxEntry> obsolete = new ArrayList<>();
+    tombstones.values().forEach(obsolete::addAll);
+    obsolete.removeIf(
+        entry -> !entry.isStored() || entry.getObsoleteSeconds() > clock.getConfirmedSeconds());
+    store.removeInParts(obsolete, this::removeTombstone);
+
+    long limitSeconds = state.getErasureLimitSeconds(clock);
+    store.removeInParts(
+        messages.select(entry -> entry.getHeader().deliveredSeconds() < limitSeconds), this::evict);
+
+    tombstones.values().forEach(entries -> entries.removeIf(entry -> !entry.isStored()));
+    tombstones.values().removeIf(List::isEmpty);
+    possibleDuplicates.removeIf(entry -> !entry.isReceivable(clock.getConfirmedSeconds()));
+    quota.compact();
+    receiveQueue = null;
+  }
+
+  /** Only the quota drops history: a full disk or a full commit is no reason to lose it. */
+  private boolean freeSpace(long deviceId, int recordBytes) {
+    if (!quota.isWithinShare(deviceId, recordBytes)) {
+      return false;
+    }
+    while (!quota.hasSpace(recordBytes) && store.records.canStage(recordBytes)) {
+      InboxEntry victim = quota.pollVictim();
+      if (victim == null) {
+        break;
+      } else if (victim.isListed()) {
+        evict(victim);
+      } else {
+        removeTombstone(victim);
+      }
+    }
+    return quota.hasSpace(recordBytes);
+  }
+
+  /** Deletes one of the oldest messages, and hides the gaps before it. */
+  private void evict(InboxEntry entry) {
+    InboxEntry.Header header = entry.getHeader();
+    delete(entry);
+    gaps.hideGapsBefore(
+        header.conversationId(), Collections.singleton(header.deviceId()), header.orderKey());
+    identity.requestErasure();
+  }
+
+  private void removeTombstone(InboxEntry entry) {
+    quota.subtract(entry);
+    forget(entry);
+  }
+
+  private void forget(InboxEntry entry) {
+    InboxEntry.Header header = entry.getHeader();
+    entry.remove(store);
+    byIdentity.remove(computeIdentityKey(header.deviceId(), header.firstId()));
+    state.raiseFloors(header.expirySeconds(), header.writtenSeconds());
+    state.handleRemoval(entry.getListNumber());
+  }
+
+  private void consume(InboxEntry entry, int setFlags, int clearedFlags) {
+    quota.subtract(entry);
+    entry.changeFlags(store, setFlags, clearedFlags);
+    quota.add(entry);
+    History history = getHistory(entry);
+    history.consumedKey = Math.max(history.consumedKey, entry.getOrderKey());
+  }
+
+  private void index(InboxEntry entry) {
+    InboxEntry.Header header = entry.getHeader();
+    byIdentity.put(computeIdentityKey(header.deviceId(), header.firstId()), entry);
+    state.raiseListNumber(entry.getListNumber());
+    quota.add(entry);
+    History history = getHistory(entry);
+    history.latestKey = Math.max(history.latestKey, header.orderKey());
+    if (!entry.isListed()) {
+      addTombstone(entry);
+      return;
+    }
+    messages.add(entry);
+    history.messages.add(entry);
+    history.authorIds.add(header.deviceId());
+    history.consumedKey = Math.max(history.consumedKey, entry.isConsumed() ? header.orderKey() : 0);
+    if (entry.hasAnyFlag(InboxEntry.POSSIBLE_DUPLICATE)) {
+      possibleDuplicates.add(entry);
+    }
+    if (receiveQueue != null) {
+      receiveQueue.add(entry);
+    }
+  }
+
+  private void addTombstone(InboxEntry entry) {
+    tombstones.computeIfAbsent(entry.getHeader().deviceId(), id -> new ArrayList<>()).add(entry);
+  }
+
+  private boolean isLate(InboxEntry.Header header) {
+    long consumedKey = 0;
+    for (History history : listHistories(header.conversationId())) {
+      consumedKey = Math.max(consumedKey, history.consumedKey);
+    }
+    return header.orderKey() < consumedKey
+        && !(directory.getKind(header.conversationId()) == Directory.Kind.TEAM
+            && TeamOrder.isConcurrent(header.orderKey(), consumedKey));
+  }
+
+  private History getHistory(InboxEntry entry) {
+    return histories.computeIfAbsent(entry.getHeader().conversationId(), id -> new History());
+  }
+
+  private List<History> listHistories(long conversationId) {
+    return Aliases.selectValues(directory, histories, conversationId);
+  }
+
+  private void markChanged(InboxEntry entry) {
+    changes.markConversation(directory.resolveAlias(entry.getHeader().conversationId()));
+  }
+
+  /** The salt keeps one author from choosing an ID that hides the message of another. */
+  private long computeIdentityKey(long deviceId, long firstId) {
+    return firstId ^ BitMixer.mix64(deviceId + identitySalt);
+  }
+}

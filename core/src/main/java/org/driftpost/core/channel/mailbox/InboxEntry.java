@@ -1,0 +1,209 @@
+package org.driftpost.core.channel.mailbox;
+
+import java.nio.ByteBuffer;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.MessageHeader;
+import org.driftpost.core.store.RecordType;
+
+/**
+ * A received message and its record, which is also its deduplication entry. The text stays on disk.
+ * The state word is the list number above the flags.
+ */
+public final class InboxEntry implements NumberedList.Element {
+  /** {@code receive} has returned it. */
+  public static final int RETURNED = 1;
+
+  /** A lost disk may have returned it, so {@code receive} never does. */
+  public static final int FROM_BACKUP = 2;
+
+  /** It has no text, and serves only deduplication. */
+  public static final int DELETED = 4;
+
+  public static final int UNREAD = 8;
+  public static final int LATE = 16;
+  static final int POSSIBLE_DUPLICATE = 32;
+  static final int URGENT = 64;
+
+  /** It was admitted to a full inbox, as an urgent message. */
+  static final int IN_RESERVE = 128;
+
+  private static final int FLAG_BITS = 10;
+  private static final int VERSION = 1;
+
+  /** The most by which delivery ends before the expiry, to allow for a slow clock. */
+  private static final int MAX_EXPIRY_MARGIN_SECONDS = 15 * 60;
+
+  private static final int TTL_PER_EXPIRY_MARGIN = 10;
+
+  /**
+   * What never changes about a received message.
+   *
+   * @param conversationId where it arrived, which may since have become an alias
+   * @param firstId with {@code deviceId}, the identity of the message
+   * @param id under which it is listed; equal to {@code firstId} unless it was migrated
+   */
+  public record Header(
+      long conversationId,
+      long deviceId,
+      long firstId,
+      long id,
+      long orderKey,
+      long writtenSeconds,
+      long attemptSeconds,
+      long expirySeconds,
+      long deliveredSeconds) {
+    private void encode(ByteBuffer output) {
+      output.putLong(conversationId).putLong(deviceId).putLong(firstId);
+      output.putInt((int) writtenSeconds).putInt((int) deliveredSeconds);
+      Fields.putVarints(
+          output,
+          id ^ firstId,
+          orderKey,
+          attemptSeconds - writtenSeconds,
+          expirySeconds - attemptSeconds);
+    }
+
+    private static Header decode(ByteBuffer input) {
+      long conversationId = input.getLong();
+      long deviceId = input.getLong();
+      long firstId = input.getLong();
+      long writtenSeconds = Fields.getSeconds(input);
+      long deliveredSeconds = Fields.getSeconds(input);
+      long id = firstId ^ Fields.getLongVarint(input);
+      long orderKey = Fields.getLongVarint(input);
+      long attemptSeconds = writtenSeconds + Fields.getLongVarint(input);
+      return new Header(
+          conversationId,
+          deviceId,
+          firstId,
+          id,
+          orderKey,
+          writtenSeconds,
+          attemptSeconds,
+          attemptSeconds + Fields.getLongVarint(input),
+          deliveredSeconds);
+    }
+  }
+
+  /** How {@link InboxQuota} has counted an entry. It is not stored. */
+  enum Claim {
+    PINNED,
+    /** Pinned, as an unexpired tombstone or a possible duplicate that can still be returned. */
+    UNTIL_EXPIRY,
+    /** A full inbox may erase its text, once every named cursor has passed it. */
+    RELEASED,
+    EXPIRED_TOMBSTONE
+  }
+
+  private final Header header;
+  private long state;
+  private Claim claim = Claim.PINNED;
+
+  /** Negative before the record is stored, and after its removal. */
+  private int recordId = -1;
+
+  public InboxEntry(Header header, long listNumber, int flags) {
+    this.header = header;
+    state = listNumber << FLAG_BITS | flags;
+  }
+
+  /** Returns the time from which a message is neither delivered nor handed out. */
+  static long getDeadlineSeconds(long attemptSeconds, long expirySeconds) {
+    long marginSeconds = (expirySeconds - attemptSeconds) / TTL_PER_EXPIRY_MARGIN;
+    return expirySeconds - Math.min(MAX_EXPIRY_MARGIN_SECONDS, marginSeconds);
+  }
+
+  Header getHeader() {
+    return header;
+  }
+
+  Claim getClaim() {
+    return claim;
+  }
+
+  void setClaim(Claim newClaim) {
+    claim = newClaim;
+  }
+
+  long getOrderKey() {
+    return header.orderKey();
+  }
+
+  @Override
+  public long getListNumber() {
+    return state >>> FLAG_BITS;
+  }
+
+  @Override
+  public boolean isListed() {
+    return isStored() && !hasAnyFlag(DELETED);
+  }
+
+  boolean isStored() {
+    return recordId >= 0;
+  }
+
+  boolean isReceivable(long nowSeconds) {
+    return isListed()
+        && !hasAnyFlag(RETURNED | FROM_BACKUP)
+        && nowSeconds < getDeadlineSeconds(header.attemptSeconds(), header.expirySeconds());
+  }
+
+  /** Returns whether the owner or a program has had it. */
+  boolean isConsumed() {
+    return hasAnyFlag(RETURNED) || !hasAnyFlag(UNREAD);
+  }
+
+  /** Returns the time from which no attempt of the message can arrive. */
+  long getObsoleteSeconds() {
+    return Math.max(
+        header.expirySeconds(), header.writtenSeconds() + MessageHeader.MAX_AGE_SECONDS);
+  }
+
+  boolean hasAnyFlag(int flags) {
+    return (state & flags) != 0;
+  }
+
+  void changeFlags(ChannelStore store, int setFlags, int clearedFlags) {
+    state = (state | setFlags) & ~clearedFlags;
+    store.records.setState(recordId, state);
+  }
+
+  /** Stages the record. The caller has reserved space, unless the text only gets shorter. */
+  public void save(ChannelStore store, byte[] text) {
+    recordId = store.put(recordId, RecordType.RECEIVED_MESSAGE, encode(text), state);
+  }
+
+  void remove(ChannelStore store) {
+    store.records.remove(recordId);
+    recordId = -1;
+  }
+
+  int getRecordBytes(ChannelStore store) {
+    return store.getRecordBytes(recordId);
+  }
+
+  byte[] encode(byte[] text) {
+    return Fields.encode(
+        output -> {
+          Fields.putVariable(output.put((byte) VERSION), text);
+          header.encode(output);
+        });
+  }
+
+  static InboxEntry decode(ByteBuffer input, int recordId, ChannelStore store) {
+    Fields.getVersion(input, VERSION);
+    Fields.getVariable(input);
+    InboxEntry entry = new InboxEntry(Header.decode(input), 0, 0);
+    entry.state = store.records.getState(recordId);
+    entry.recordId = recordId;
+    return entry;
+  }
+
+  byte[] readText(ChannelStore store) {
+    ByteBuffer input = store.readBody(recordId);
+    input.get();
+    return Fields.getVariable(input);
+  }
+}

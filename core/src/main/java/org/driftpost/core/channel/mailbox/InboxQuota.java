@@ -1,0 +1,179 @@
+package org.driftpost.core.channel.mailbox;
+
+import com.carrotsearch.hppc.LongIntHashMap;
+import com.carrotsearch.hppc.LongLongHashMap;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the inbox's bytes, and selects what a full inbox gives up. Each decision takes amortized
+ * logarithmic time, so a full inbox costs no scan for each envelope that waits.
+ */
+final class InboxQuota {
+  /** The inbox's share of the store, and one device's share of the inbox. */
+  private static final double STORE_SHARE = 0.5;
+
+  private static final double DEVICE_SHARE = 0.75;
+
+  /** In a full inbox, expired entries without a text take at most one part in this many. */
+  private static final int TOMBSTONE_QUOTA_DIVISOR = 8;
+
+  private static final int RESERVE_MESSAGE_COUNT = Messenger.MAX_URGENT_PER_DAY;
+
+  private final ChannelStore store;
+  private final NodeClock clock;
+  private final Cursors cursors;
+  private long usedBytes;
+
+  /** By device: the bytes of its pinned entries, and its messages in the reserve. */
+  private final LongLongHashMap pinnedBytes = new LongLongHashMap(0);
+
+  private final LongIntHashMap reserveCounts = new LongIntHashMap(0);
+
+  // An entry is pinned unless it is released or an expired tombstone. Those that have been deleted
+  // or removed leave the queues lazily.
+  private final PriorityQueue<InboxEntry> released =
+      new PriorityQueue<>(1, Comparator.comparingLong(InboxEntry::getListNumber));
+  private final PriorityQueue<InboxEntry> awaitingExpiry =
+      new PriorityQueue<>(1, Comparator.comparingLong(entry -> entry.getHeader().expirySeconds()));
+  private final ArrayDeque<InboxEntry> expiredTombstones = new ArrayDeque<>(0);
+  private long releasedBytes;
+  private long expiredTombstoneBytes;
+
+  InboxQuota(ChannelStore store, NodeClock clock, Cursors cursors) {
+    this.store = store;
+    this.clock = clock;
+    this.cursors = cursors;
+  }
+
+  /** Counts a stored entry. Call {@link #subtract} before it changes, and this again after. */
+  void add(InboxEntry entry) {
+    boolean isExpired = entry.getHeader().expirySeconds() <= clock.getEvictionSeconds();
+    boolean awaitsExpiry =
+        !isExpired
+            && (!entry.isListed()
+                || (entry.isConsumed()
+                    && entry.hasAnyFlag(InboxEntry.POSSIBLE_DUPLICATE)
+                    && !entry.hasAnyFlag(InboxEntry.RETURNED)));
+    InboxEntry.Claim previous = entry.getClaim();
+    InboxEntry.Claim claim;
+    if (awaitsExpiry) {
+      claim = InboxEntry.Claim.UNTIL_EXPIRY;
+    } else if (!entry.isListed()) {
+      claim = InboxEntry.Claim.EXPIRED_TOMBSTONE;
+    } else {
+      claim = entry.isConsumed() ? InboxEntry.Claim.RELEASED : InboxEntry.Claim.PINNED;
+    }
+    entry.setClaim(claim);
+    if (claim != previous && claim != InboxEntry.Claim.PINNED) {
+      (awaitsExpiry ? awaitingExpiry : entry.isListed() ? released : expiredTombstones).add(entry);
+    }
+    count(entry, 1);
+  }
+
+  void subtract(InboxEntry entry) {
+    count(entry, -1);
+  }
+
+  private void count(InboxEntry entry, int sign) {
+    long bytes = (long) sign * entry.getRecordBytes(store);
+    long deviceId = entry.getHeader().deviceId();
+    usedBytes += bytes;
+    switch (entry.getClaim()) {
+      case RELEASED -> releasedBytes += bytes;
+      case EXPIRED_TOMBSTONE -> expiredTombstoneBytes += bytes;
+      case PINNED, UNTIL_EXPIRY -> pinnedBytes.addTo(deviceId, bytes);
+    }
+    if (entry.getClaim() == InboxEntry.Claim.PINNED && entry.hasAnyFlag(InboxEntry.IN_RESERVE)) {
+      reserveCounts.addTo(deviceId, sign);
+    }
+  }
+
+  boolean isWithinShare(long deviceId, int recordBytes) {
+    unpinExpired();
+    return pinnedBytes.get(deviceId) + recordBytes <= getQuotaBytes() * DEVICE_SHARE;
+  }
+
+  boolean hasSpace(int recordBytes) {
+    return usedBytes + recordBytes <= getQuotaBytes();
+  }
+
+  boolean hasReserve(long deviceId) {
+    return reserveCounts.get(deviceId) < RESERVE_MESSAGE_COUNT;
+  }
+
+  /** Returns the entry that the caller must delete or remove next to free space, or null. */
+  @Nullable InboxEntry pollVictim() {
+    while (expiredTombstoneBytes > getQuotaBytes() / TOMBSTONE_QUOTA_DIVISOR) {
+      InboxEntry entry = expiredTombstones.remove();
+      if (has(entry, InboxEntry.Claim.EXPIRED_TOMBSTONE)) {
+        return entry;
+      }
+    }
+    long passedNumber = cursors.getPassedNumber();
+    while (!released.isEmpty() && released.element().getListNumber() <= passedNumber) {
+      InboxEntry entry = released.remove();
+      if (has(entry, InboxEntry.Claim.RELEASED)) {
+        return entry;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the bytes of the consumed messages that a named cursor has not passed. */
+  long countBytesBehindCursors() {
+    long passedNumber = cursors.getPassedNumber();
+    return passedNumber == Long.MAX_VALUE
+        ? 0
+        : released.stream()
+            .filter(entry -> entry.getListNumber() > passedNumber)
+            .filter(entry -> has(entry, InboxEntry.Claim.RELEASED))
+            .mapToLong(entry -> entry.getRecordBytes(store))
+            .sum();
+  }
+
+  /** Returns the share that no new message can free: of the inbox, or of one device's part. */
+  double getPinnedShare(long bytesBehindCursors) {
+    unpinExpired();
+    long quotaBytes = getQuotaBytes();
+    long keptTombstoneBytes = Math.min(expiredTombstoneBytes, quotaBytes / TOMBSTONE_QUOTA_DIVISOR);
+    long totalBytes = usedBytes - releasedBytes - expiredTombstoneBytes + bytesBehindCursors;
+    double share = (double) totalBytes / (quotaBytes - keptTombstoneBytes);
+    for (long bytes : pinnedBytes.values().toArray()) {
+      share = Math.max(share, bytes / (quotaBytes * DEVICE_SHARE));
+    }
+    return Math.min(1, share);
+  }
+
+  /** Drops the queues' references to entries that have left them. */
+  void compact() {
+    released.removeIf(entry -> !has(entry, InboxEntry.Claim.RELEASED));
+    awaitingExpiry.removeIf(entry -> !has(entry, InboxEntry.Claim.UNTIL_EXPIRY));
+    expiredTombstones.removeIf(entry -> !has(entry, InboxEntry.Claim.EXPIRED_TOMBSTONE));
+  }
+
+  private void unpinExpired() {
+    long nowSeconds = clock.getEvictionSeconds();
+    while (!awaitingExpiry.isEmpty()
+        && awaitingExpiry.element().getHeader().expirySeconds() <= nowSeconds) {
+      InboxEntry entry = awaitingExpiry.remove();
+      if (has(entry, InboxEntry.Claim.UNTIL_EXPIRY)) {
+        subtract(entry);
+        add(entry);
+      }
+    }
+  }
+
+  private static boolean has(InboxEntry entry, InboxEntry.Claim claim) {
+    return entry.isStored() && entry.getClaim() == claim;
+  }
+
+  private long getQuotaBytes() {
+    return (long) (store.records.getLiveLimitBytes() * STORE_SHARE);
+  }
+}

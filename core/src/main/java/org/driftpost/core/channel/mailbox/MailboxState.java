@@ -1,0 +1,230 @@
+package org.driftpost.core.channel.mailbox;
+
+import java.nio.ByteBuffer;
+import org.bouncycastle.util.Pack;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.MessageHeader;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.store.RecordType;
+import org.driftpost.core.model.Durations;
+import org.driftpost.core.time.NodeClock;
+
+/**
+ * The node-wide values of the inbox and the outbox, in one record. Its state word holds the two
+ * floors, which must also rise on a full disk.
+ */
+public final class MailboxState {
+  private static final int VERSION = 1;
+
+  /** No node lists more than 2 to this power messages a second, on average. */
+  private static final int LIST_NUMBER_RATE_BITS = 10;
+
+  /** More list numbers than a lost disk has used, if its clock does not bound them. */
+  private static final long LOST_LIST_NUMBER_COUNT = 1 << 16;
+
+  private final ChannelStore store;
+  private int recordId = -1;
+
+  /** The highest number of a received message or an attempt so far. */
+  private long lastListNumber;
+
+  /** The number after which those since the latest restore begin, or 0. */
+  private long restoreListNumber;
+
+  private int retentionDays = Messenger.DEFAULT_RETENTION_DAYS;
+
+  /** The latest date that the owner has confirmed, or 0. */
+  private long confirmedDateSeconds;
+
+  /** When the latest urgent messages were written, unsigned; 0 for none. */
+  private int[] urgentSeconds = new int[Messenger.MAX_URGENT_PER_DAY];
+
+  /** The latest expiry and time of writing of a message whose ID has been forgotten. */
+  private long expiryFloorSeconds;
+
+  private long writingFloorSeconds;
+
+  MailboxState(ChannelStore store) {
+    this.store = store;
+    store.forEach(RecordType.MAILBOX, this::decode);
+    if (recordId < 0) {
+      saveIfPossible();
+    }
+  }
+
+  /** Stages values that were kept elsewhere. */
+  public static void insertRecord(
+      ChannelStore store,
+      long lastListNumber,
+      long restoreListNumber,
+      int retentionDays,
+      int[] urgentSeconds,
+      long expiryFloorSeconds,
+      long writingFloorSeconds) {
+    MailboxState state = new MailboxState(store);
+    state.lastListNumber = lastListNumber;
+    state.restoreListNumber = restoreListNumber;
+    state.retentionDays = retentionDays;
+    state.urgentSeconds = urgentSeconds.clone();
+    state.raiseFloors(expiryFloorSeconds, writingFloorSeconds);
+    state.save();
+  }
+
+  long takeListNumber() {
+    return ++lastListNumber;
+  }
+
+  void raiseListNumber(long number) {
+    lastListNumber = Math.max(lastListNumber, number);
+  }
+
+  long getLastListNumber() {
+    return lastListNumber;
+  }
+
+  /** Keeps the newest number from being used again after its record is removed. */
+  void handleRemoval(long listNumber) {
+    if (listNumber == lastListNumber) {
+      saveIfPossible();
+    }
+  }
+
+  /** Skips every list number that the state before the restore can have used. */
+  void handleRestore(long nowSeconds) {
+    long clockNumber = nowSeconds << LIST_NUMBER_RATE_BITS;
+    // If the backup's numbers are ahead of the clock, the time only keeps its restores apart.
+    lastListNumber =
+        clockNumber > lastListNumber + LOST_LIST_NUMBER_COUNT
+            ? clockNumber
+            : lastListNumber + (1 + nowSeconds % Durations.HOUR_SECONDS) * LOST_LIST_NUMBER_COUNT;
+    restoreListNumber = lastListNumber;
+    save();
+  }
+
+  /**
+   * Returns {@code cursor}, unless it pages forward from a number that only a lost disk with a
+   * later clock can have assigned. Everything since the restore follows such a cursor.
+   */
+  long resolveCursor(long cursor, boolean forward) {
+    return forward && restoreListNumber != 0 && cursor > lastListNumber
+        ? restoreListNumber
+        : cursor;
+  }
+
+  void raiseFloors(long expirySeconds, long writtenSeconds) {
+    expiryFloorSeconds = Math.max(expiryFloorSeconds, expirySeconds);
+    writingFloorSeconds = Math.max(writingFloorSeconds, writtenSeconds);
+    if (recordId >= 0) {
+      store.records.setState(recordId, encodeState());
+    }
+  }
+
+  /** Returns whether the message may have arrived before. All these times are of its author. */
+  boolean mayBeForgotten(MessageHeader header) {
+    return header.attemptSeconds() == header.writtenSeconds()
+        ? header.expirySeconds() <= expiryFloorSeconds
+        : header.writtenSeconds() <= writingFloorSeconds;
+  }
+
+  int getRetentionDays() {
+    return retentionDays;
+  }
+
+  void setRetentionDays(int days) {
+    retentionDays = days;
+    save();
+  }
+
+  /** Returns the time before which messages are erased. */
+  long getErasureLimitSeconds(NodeClock clock) {
+    return clock.getConfirmedSeconds() - (long) retentionDays * Epochs.EPOCH_SECONDS;
+  }
+
+  /**
+   * Returns the time before which messages are not listed. A date that only the owner has confirmed
+   * may be mistyped, so it erases nothing.
+   */
+  long getListingLimitSeconds(NodeClock clock) {
+    return Math.min(confirmedDateSeconds, clock.getWallSeconds())
+        - (long) retentionDays * Epochs.EPOCH_SECONDS;
+  }
+
+  /** Stages the date that the owner has confirmed since the start, and returns whether it is new. */
+  boolean updateConfirmedDate(NodeClock clock) {
+    long seconds = clock.getOwnerConfirmedSeconds();
+    if (seconds == 0 || seconds == confirmedDateSeconds) {
+      return false;
+    }
+    confirmedDateSeconds = seconds;
+    saveIfPossible();
+    return true;
+  }
+
+  /** Stages that an urgent message is written, or returns false at the limit. */
+  boolean tryTakeUrgentAllowance(long nowSeconds) {
+    for (int index = 0; index < urgentSeconds.length; index++) {
+      long ageSeconds = nowSeconds - Integer.toUnsignedLong(urgentSeconds[index]);
+      // A time from a clock that was far ahead must not block urgent messages until that date.
+      if (Math.abs(ageSeconds) >= Epochs.EPOCH_SECONDS) {
+        urgentSeconds[index] = (int) nowSeconds;
+        save();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** As {@link #tryTakeUrgentAllowance}, but refuses at the limit. */
+  void takeUrgentAllowance(long nowSeconds) {
+    if (tryTakeUrgentAllowance(nowSeconds)) {
+      return;
+    }
+    long waitSeconds = Long.MAX_VALUE;
+    for (int seconds : urgentSeconds) {
+      long ageSeconds = nowSeconds - Integer.toUnsignedLong(seconds);
+      waitSeconds = Math.min(waitSeconds, Epochs.EPOCH_SECONDS - ageSeconds);
+    }
+    throw new RefusedException(
+        "urgent_limit",
+        "the limit is "
+            + urgentSeconds.length
+            + " urgent messages in 24 h, and the next is allowed in "
+            + ((waitSeconds - 1) / Durations.HOUR_SECONDS + 1)
+            + " h; send this one as an ordinary message");
+  }
+
+  private void save() {
+    recordId = store.put(recordId, RecordType.MAILBOX, Fields.encode(this::encode), encodeState());
+  }
+
+  private void saveIfPossible() {
+    recordId = store.records.tryPut(recordId, RecordType.MAILBOX, Fields.encode(this::encode));
+    raiseFloors(0, 0);
+  }
+
+  private void encode(ByteBuffer output) {
+    output.put((byte) VERSION).putLong(lastListNumber).putLong(restoreListNumber);
+    output.putShort((short) retentionDays).putInt((int) confirmedDateSeconds);
+    output.put(Pack.intToBigEndian(urgentSeconds));
+  }
+
+  private long encodeState() {
+    return expiryFloorSeconds << Integer.SIZE | writingFloorSeconds;
+  }
+
+  private void decode(ByteBuffer input, int id) {
+    Fields.getVersion(input, VERSION);
+    lastListNumber = input.getLong();
+    restoreListNumber = input.getLong();
+    retentionDays = Fields.getUnsignedShort(input);
+    confirmedDateSeconds = Fields.getSeconds(input);
+    urgentSeconds = Fields.getInts(input, urgentSeconds.length);
+    long state = store.records.getState(id);
+    expiryFloorSeconds = state >>> Integer.SIZE;
+    writingFloorSeconds = Integer.toUnsignedLong((int) state);
+    recordId = id;
+  }
+}

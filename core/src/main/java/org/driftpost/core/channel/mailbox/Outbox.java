@@ -1,0 +1,457 @@
+package org.driftpost.core.channel.mailbox;
+
+import com.carrotsearch.hppc.IntObjectHashMap;
+import com.carrotsearch.hppc.LongObjectHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.driftpost.core.channel.contact.Directory;
+import org.driftpost.core.channel.state.Changes;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sent messages, their indexes and their quota. One stays while it is pending, and then as
+ * history. Every method only stages.
+ */
+final class Outbox {
+  /** The outbox's share of the store. The node's own envelopes take about as much again. */
+  private static final double STORE_SHARE = 0.25;
+
+  /** A full outbox frees one part in this many at once, so that scans are rare. */
+  private static final int FREED_QUOTA_DIVISOR = 16;
+
+  /** What the quota charges for the dispatcher's record of one pending copy. */
+  private static final int TRANSMISSION_BYTES = RecordStore.getRecordBytes(48);
+
+  /** One attempt, as the owner's listing has it. */
+  record Row(OutboxEntry entry, long id, long listNumber) implements NumberedList.Element {
+    @Override
+    public long getListNumber() {
+      return listNumber;
+    }
+
+    @Override
+    public boolean isListed() {
+      return entry.isListed() && listNumber >= entry.getAttempts().get(0).listNumber();
+    }
+
+    Attempt getAttempt() {
+      return entry.getAttempts().stream().filter(each -> each.id() == id).findFirst().get();
+    }
+
+    boolean isLatest() {
+      return id == entry.getLatest().id();
+    }
+  }
+
+  /** The messages that were written under one conversation ID. */
+  private static final class History {
+    final Set<OutboxEntry> entries = new LinkedHashSet<>(2);
+
+    /** Includes each one that can be due, by the list number of its latest attempt. */
+    final Set<OutboxEntry> running = new LinkedHashSet<>(2);
+
+    /** Those whose numbers have been voided. */
+    final Set<OutboxEntry> voided = new LinkedHashSet<>(0);
+
+    long latestKey;
+  }
+
+  private final ChannelStore store;
+  private final NodeClock clock;
+  private final Identity identity;
+  private final Changes changes;
+  private final Directory directory;
+  private final MailboxState state;
+
+  private final NumberedList<Row> rows = new NumberedList<>();
+  private final Map<Long, History> histories = new HashMap<>(2);
+  private final Map<Long, RecipientTable> tables;
+
+  /** Those with a delivery that their record lacks, for lack of space. */
+  private final Set<OutboxEntry> unsaved = new LinkedHashSet<>(0);
+
+  // Neither map is iterated. The first has the low 32 bits of each message's and attempt's ID.
+  private final IntObjectHashMap<OutboxEntry> byShortId = new IntObjectHashMap<>();
+  private final LongObjectHashMap<OutboxEntry> byIdempotencyHash = new LongObjectHashMap<>();
+
+  private long recordBytes;
+
+  /** At least the charge for all pending copies. Only a scan lowers it. */
+  private long copyBytes;
+
+  Outbox(
+      ChannelStore store,
+      NodeClock clock,
+      Identity identity,
+      Changes changes,
+      Directory directory,
+      MailboxState state) {
+    this.store = store;
+    this.clock = clock;
+    this.identity = identity;
+    this.changes = changes;
+    this.directory = directory;
+    this.state = state;
+    tables = RecipientTable.loadAll(store);
+    List<OutboxEntry> loaded = new ArrayList<>();
+    store.forEach(
+        RecordType.SENT_MESSAGE,
+        (input, id) -> loaded.add(OutboxEntry.decode(input, id, store, this::getTable)));
+    loaded.sort(Comparator.comparingLong(entry -> entry.getLatest().listNumber()));
+    for (OutboxEntry entry : loaded) {
+      recordBytes += entry.getRecordBytes(store);
+      entry.getAttempts().forEach(attempt -> index(entry, attempt));
+    }
+    rows.sort();
+    copyBytes = loaded.isEmpty() ? 0 : getQuotaBytes();
+  }
+
+  RecipientTable getTable(long conversationId) {
+    return tables.computeIfAbsent(conversationId, RecipientTable::new);
+  }
+
+  NumberedList<Row> getRows() {
+    return rows;
+  }
+
+  /** Returns the message whose ID has the low bits {@code shortId}, or null. */
+  @Nullable OutboxEntry findByShortId(int shortId) {
+    OutboxEntry entry = byShortId.get(shortId);
+    return entry != null && (int) entry.getId() == shortId ? entry : null;
+  }
+
+  @Nullable Row findRow(long attemptId) {
+    OutboxEntry entry = byShortId.get((int) attemptId);
+    if (entry != null && entry.isListed()) {
+      for (Attempt attempt : entry.getAttempts()) {
+        if (attempt.id() == attemptId) {
+          return new Row(entry, attemptId, attempt.listNumber());
+        }
+      }
+    }
+    return null;
+  }
+
+  @Nullable Row findRow(@Nullable String idempotencyKey) {
+    OutboxEntry entry =
+        idempotencyKey == null ? null : byIdempotencyHash.get(OutboxEntry.hashKey(idempotencyKey));
+    return entry == null ? null : findRow(entry.getAttempts().get(0).id());
+  }
+
+  boolean isIdAvailable(long id) {
+    return !byShortId.containsKey((int) id);
+  }
+
+  /** Returns the listed messages of the conversation. */
+  List<OutboxEntry> listMessages(long conversationId) {
+    List<OutboxEntry> entries = select(conversationId, history -> history.entries);
+    entries.removeIf(entry -> !entry.isListed());
+    return entries;
+  }
+
+  boolean hasMessages(long conversationId) {
+    return Aliases.selectValues(directory, histories, conversationId).stream()
+        .anyMatch(history -> history.entries.stream().anyMatch(OutboxEntry::isListed));
+  }
+
+  /** Returns the conversation's messages that can be due, and some that have ended. */
+  List<OutboxEntry> listRunning(long conversationId) {
+    return select(conversationId, history -> history.running);
+  }
+
+  /** As {@link #listRunning}, for all conversations. */
+  List<OutboxEntry> listAllRunning() {
+    List<OutboxEntry> entries = new ArrayList<>();
+    histories.values().forEach(history -> entries.addAll(history.running));
+    return entries;
+  }
+
+  List<OutboxEntry> listVoided(long conversationId) {
+    return select(conversationId, history -> history.voided);
+  }
+
+  /** Returns every message, also the deleted ones, oldest first. */
+  List<OutboxEntry> listAll() {
+    List<OutboxEntry> entries = new ArrayList<>();
+    histories.values().forEach(history -> entries.addAll(history.entries));
+    entries.sort(Comparator.comparingLong(entry -> entry.getLatest().listNumber()));
+    return entries;
+  }
+
+  long getLatestKey(long conversationId) {
+    long key = 0;
+    for (History history : Aliases.selectValues(directory, histories, conversationId)) {
+      key = Math.max(key, history.latestKey);
+    }
+    return key;
+  }
+
+  /** Frees the quota for a message with {@code addedBytes} and its copies, or refuses. */
+  void requireQuota(int addedBytes, long addedCopyBytes) {
+    long neededBytes = addedBytes + addedCopyBytes;
+    long quotaBytes = getQuotaBytes();
+    if (recordBytes + copyBytes + neededBytes > quotaBytes) {
+      List<OutboxEntry> history = new ArrayList<>();
+      if (countRetainedBytes(history) + neededBytes > quotaBytes) {
+        throw new RefusedException(
+            "store_full",
+            "the store is full: "
+                + (listAll().size() - history.size())
+                + " messages await a receipt or a resend, and fill the outbox's "
+                + quotaBytes
+                + " bytes");
+      }
+      long targetBytes = quotaBytes - neededBytes - quotaBytes / FREED_QUOTA_DIVISOR;
+      for (int index = 0; index < history.size() && recordBytes + copyBytes > targetBytes; index++) {
+        remove(history.get(index));
+      }
+    }
+    copyBytes += addedCopyBytes;
+  }
+
+  /** A team's copies each have an envelope, where a private message has one in all. */
+  static long computeCopyBytes(Directory.Kind kind, int recipientCount, int textLength) {
+    return kind == Directory.Kind.TEAM
+        ? (long) recipientCount * (TRANSMISSION_BYTES + textLength)
+        : TRANSMISSION_BYTES;
+  }
+
+  /** Returns the share of the quota that cannot be freed for a new message. */
+  double getRetainedShare() {
+    return (double) countRetainedBytes(new ArrayList<>()) / getQuotaBytes();
+  }
+
+  /** Adds the other messages to {@code history}, oldest first. */
+  private long countRetainedBytes(List<OutboxEntry> history) {
+    long retainedBytes = 0;
+    copyBytes = 0;
+    for (OutboxEntry entry : listAll()) {
+      Progress progress = findRetainedProgress(entry, clock.getEvictionSeconds());
+      if (progress == null) {
+        history.add(entry);
+        continue;
+      }
+      retainedBytes += entry.getRecordBytes(store);
+      copyBytes +=
+          computeCopyBytes(
+              directory.getKind(entry.getConversationId()),
+              progress.count(progress::isOutstanding),
+              entry.getTextLength());
+    }
+    return retainedBytes + copyBytes;
+  }
+
+  boolean isRetained(OutboxEntry entry, long seconds) {
+    return findRetainedProgress(entry, seconds) != null;
+  }
+
+  /** A refused message stays until it expires, because its entry is the only report of the loss. */
+  private @Nullable Progress findRetainedProgress(OutboxEntry entry, long seconds) {
+    if (!entry.isListed() || entry.getLatest().expirySeconds() <= seconds) {
+      return null;
+    }
+    Progress progress = Progress.compute(entry, directory, seconds);
+    return progress.isPending() || progress.countRefusals() > 0 || entry.awaitsOwner()
+        ? progress
+        : null;
+  }
+
+  /** Stages a new message, or one with a new attempt. The caller has reserved space. */
+  void saveAttempt(OutboxEntry entry, byte[] text) {
+    saveBody(entry, text);
+    getHistory(entry).running.remove(entry);
+    index(entry, entry.getLatest());
+    markChanged(entry);
+  }
+
+  /** Stages the entry's flags and deliveries. On a full store, the rest follows later. */
+  void saveProgress(OutboxEntry entry) {
+    Deliveries deliveries = entry.getDeliveries();
+    boolean hasSlots = deliveries.getTable().trySave(store);
+    if (hasSlots && deliveries.isBodyOutdated()) {
+      byte[] text = entry.readText(store);
+      if (store.reserveSpace(entry.encode(text).length)) {
+        saveBody(entry, text);
+      }
+    }
+    entry.saveState(store, hasSlots);
+    if (!hasSlots || deliveries.isBodyOutdated()) {
+      unsaved.add(entry);
+    } else {
+      unsaved.remove(entry);
+    }
+    updateSets(entry);
+    markChanged(entry);
+  }
+
+  void saveUnsaved() {
+    while (!unsaved.isEmpty() && store.reserveSpace(0)) {
+      OutboxEntry entry = unsaved.iterator().next();
+      saveProgress(entry);
+      if (unsaved.contains(entry)) {
+        return;
+      }
+    }
+  }
+
+  /** Erases all but the {@code keptCount} latest attempts, which the caller then saves. */
+  void removeOldAttempts(OutboxEntry entry, int keptCount) {
+    while (entry.getAttempts().size() > keptCount) {
+      Attempt oldest = entry.getAttempts().get(0);
+      byIdempotencyHash.remove(entry.getIdempotencyHash());
+      entry.removeOldestAttempt();
+      if ((int) oldest.id() != (int) entry.getId()) {
+        byShortId.remove((int) oldest.id());
+      }
+      rows.handleRemoval();
+    }
+  }
+
+  /** Erases the text. The record stays only if it has a void, which may be due. */
+  void delete(OutboxEntry entry) {
+    if (!entry.hasVoid()) {
+      remove(entry);
+      return;
+    }
+    removeOldAttempts(entry, 1);
+    byIdempotencyHash.remove(entry.getIdempotencyHash());
+    entry.addFlags(OutboxEntry.DELETED);
+    rows.handleRemoval();
+    saveBody(entry, new byte[0]);
+    updateSets(entry);
+    markChanged(entry);
+  }
+
+  /** Removes the messages past the retention, unless they are retained. */
+  void removeOld() {
+    long limitSeconds = state.getErasureLimitSeconds(clock);
+    long confirmedSeconds = clock.getConfirmedWallSeconds();
+    List<OutboxEntry> old = listAll();
+    old.forEach(this::updateSets);
+    old.removeIf(
+        entry ->
+            entry.getLatest().createdSeconds() >= limitSeconds
+                || isRetained(entry, confirmedSeconds));
+    store.removeInParts(
+        old,
+        entry -> {
+          remove(entry);
+          identity.requestErasure();
+        });
+  }
+
+  /** Makes the messages that a clock ahead has ended due again. */
+  void handleClockCorrection() {
+    histories.values().forEach(history -> history.running.clear());
+    listAll().forEach(this::updateSets);
+  }
+
+  void saveBody(OutboxEntry entry, byte[] text) {
+    int previousBytes = entry.getRecordBytes(store);
+    entry.save(store, text);
+    recordBytes += entry.getRecordBytes(store) - previousBytes;
+  }
+
+  private void remove(OutboxEntry entry) {
+    removeOldAttempts(entry, 1);
+    boolean wasListed = entry.isListed();
+    recordBytes -= entry.getRecordBytes(store);
+    entry.remove(store);
+    if (wasListed) {
+      rows.handleRemoval();
+      byIdempotencyHash.remove(entry.getIdempotencyHash());
+    }
+    byShortId.remove((int) entry.getId());
+    byShortId.remove((int) entry.getLatest().id());
+    unsaved.remove(entry);
+    state.handleRemoval(entry.getLatest().listNumber());
+    updateSets(entry);
+    History history = getHistory(entry);
+    history.entries.remove(entry);
+    if (history.entries.isEmpty()) {
+      getTable(entry.getConversationId()).remove(store);
+      tables.remove(entry.getConversationId());
+    }
+    markChanged(entry);
+    if (entry.hasVoid() || entry.getDeliveries().hasAny(Deliveries.ACKNOWLEDGED)) {
+      // Its void, or a query about it, may be due.
+      listDeviceIds(entry).forEach(changes::markDevice);
+    }
+  }
+
+  /** Returns the devices to which the message or its void can be due. */
+  List<Long> listDeviceIds(OutboxEntry entry) {
+    List<Long> ids = new ArrayList<>(1);
+    for (Directory.Recipient member : Progress.compute(entry, directory, 0).recipients()) {
+      if (member.deviceId() != 0) {
+        ids.add(member.deviceId());
+      }
+    }
+    return ids;
+  }
+
+  private void index(OutboxEntry entry, Attempt attempt) {
+    state.raiseListNumber(attempt.listNumber());
+    byShortId.put((int) entry.getId(), entry);
+    byShortId.put((int) attempt.id(), entry);
+    if (entry.isListed()) {
+      rows.add(new Row(entry, attempt.id(), attempt.listNumber()));
+      if (entry.getIdempotencyHash() != 0) {
+        byIdempotencyHash.put(entry.getIdempotencyHash(), entry);
+      }
+    }
+    History history = getHistory(entry);
+    history.entries.add(entry);
+    history.latestKey = Math.max(history.latestKey, entry.getHeader().orderKey());
+    updateSets(entry);
+  }
+
+  private void updateSets(OutboxEntry entry) {
+    History history = getHistory(entry);
+    if (entry.isRunning(clock.getConfirmedWallSeconds())
+        && (entry.isToGroup() || !entry.getDeliveries().isSettled(RecipientTable.CONTACT))) {
+      history.running.add(entry);
+    } else {
+      history.running.remove(entry);
+    }
+    if (entry.isStored() && entry.hasVoid()) {
+      history.voided.add(entry);
+    } else {
+      history.voided.remove(entry);
+    }
+  }
+
+  private List<OutboxEntry> select(long conversationId, Function<History, Set<OutboxEntry>> set) {
+    List<OutboxEntry> entries = new ArrayList<>(0);
+    List<History> merged = Aliases.selectValues(directory, histories, conversationId);
+    merged.forEach(history -> entries.addAll(set.apply(history)));
+    if (merged.size() > 1) {
+      entries.sort(Comparator.comparingLong(entry -> entry.getLatest().listNumber()));
+    }
+    return entries;
+  }
+
+  private History getHistory(OutboxEntry entry) {
+    return histories.computeIfAbsent(entry.getConversationId(), id -> new History());
+  }
+
+  private void markChanged(OutboxEntry entry) {
+    changes.markConversation(directory.resolveAlias(entry.getConversationId()));
+  }
+
+  private long getQuotaBytes() {
+    return (long) (store.records.getLiveLimitBytes() * STORE_SHARE);
+  }
+}
