@@ -82,6 +82,11 @@ public final class Deliveries {
     return has(subject, anyFlags, slot -> true);
   }
 
+  /** Returns whether a copy has left for an incarnation of the device, or has arrived there. */
+  boolean hasReached(long subject, long deviceId) {
+    return has(subject, LEFT | ACKNOWLEDGED, slot -> slot.deviceId() == deviceId);
+  }
+
   boolean hasAny(int anyFlags) {
     for (byte slotFlags : flags) {
       if ((slotFlags & anyFlags) != 0) {

@@ -1,6 +1,7 @@
 package org.driftpost.core.channel.mailbox;
 
 import com.carrotsearch.hppc.BitMixer;
+import com.carrotsearch.hppc.IntHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -141,10 +142,27 @@ final class Inbox {
     return selected;
   }
 
-  List<InboxEntry> listTombstones(long deviceId) {
+  /** Returns the low 32 bits of the IDs of the device's messages, also of the deleted ones. */
+  IntHashSet collectShortIds(long deviceId) {
     List<InboxEntry> entries =
         new ArrayList<>(tombstones.getOrDefault(deviceId, Collections.emptyList()));
     entries.removeIf(entry -> !entry.isStored());
+    for (History history : histories.values()) {
+      if (history.authorIds.contains(deviceId)) {
+        entries.addAll(history.messages.select(entry -> entry.getHeader().deviceId() == deviceId));
+      }
+    }
+    IntHashSet ids = new IntHashSet();
+    entries.forEach(entry -> ids.add((int) entry.getHeader().firstId()));
+    return ids;
+  }
+
+  /** Returns the entries that arrived after {@code seconds}, also the deleted ones, in that order. */
+  List<InboxEntry> listDeliveredAfter(long seconds) {
+    List<InboxEntry> entries = messages.select(entry -> true);
+    tombstones.values().forEach(entries::addAll);
+    entries.removeIf(entry -> !entry.isStored() || entry.getHeader().deliveredSeconds() <= seconds);
+    entries.sort(Comparator.comparingLong(InboxEntry::getListNumber));
     return entries;
   }
 

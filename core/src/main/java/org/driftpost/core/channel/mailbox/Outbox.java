@@ -14,6 +14,7 @@ import org.driftpost.core.channel.contact.Directory;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
@@ -36,6 +37,10 @@ final class Outbox {
 
   /** One attempt, as the owner's listing has it. */
   record Row(OutboxEntry entry, long id, long listNumber) implements NumberedList.Element {
+    static Row create(OutboxEntry entry, Attempt attempt) {
+      return new Row(entry, attempt.id(), attempt.listNumber());
+    }
+
     @Override
     public long getListNumber() {
       return listNumber;
@@ -86,6 +91,9 @@ final class Outbox {
   private final IntObjectHashMap<OutboxEntry> byShortId = new IntObjectHashMap<>();
   private final LongObjectHashMap<OutboxEntry> byIdempotencyHash = new LongObjectHashMap<>();
 
+  /** By the low 32 bits of the notice's ID. Outdated keys are dropped daily. Never iterated. */
+  private final IntObjectHashMap<OutboxEntry> byVoidId = new IntObjectHashMap<>(0);
+
   private long recordBytes;
 
   /** At least the charge for all pending copies. Only a scan lowers it. */
@@ -132,12 +140,27 @@ final class Outbox {
     return entry != null && (int) entry.getId() == shortId ? entry : null;
   }
 
+  @Nullable OutboxEntry findById(long messageId) {
+    OutboxEntry entry = findByShortId((int) messageId);
+    return entry != null && entry.getId() == messageId ? entry : null;
+  }
+
+  /** Returns the message whose present void has the low bits {@code shortId}, or null. */
+  @Nullable OutboxEntry findByVoid(int shortId) {
+    OutboxEntry entry = byVoidId.get(shortId);
+    return entry != null && entry.isStored() && (int) computeVoidId(entry) == shortId ? entry : null;
+  }
+
+  long computeVoidId(OutboxEntry entry) {
+    return Packet.computeNoticeId(Voids.encode(entry, directory));
+  }
+
   @Nullable Row findRow(long attemptId) {
     OutboxEntry entry = byShortId.get((int) attemptId);
     if (entry != null && entry.isListed()) {
       for (Attempt attempt : entry.getAttempts()) {
         if (attempt.id() == attemptId) {
-          return new Row(entry, attemptId, attempt.listNumber());
+          return Row.create(entry, attempt);
         }
       }
     }
@@ -199,7 +222,7 @@ final class Outbox {
   }
 
   /** Frees the quota for a message with {@code addedBytes} and its copies, or refuses. */
-  void requireQuota(int addedBytes, long addedCopyBytes) {
+  void requireQuota(int addedBytes, long addedCopyBytes, @Nullable OutboxEntry resent) {
     long neededBytes = addedBytes + addedCopyBytes;
     long quotaBytes = getQuotaBytes();
     if (recordBytes + copyBytes + neededBytes > quotaBytes) {
@@ -213,6 +236,7 @@ final class Outbox {
                 + quotaBytes
                 + " bytes");
       }
+      history.remove(resent);
       long targetBytes = quotaBytes - neededBytes - quotaBytes / FREED_QUOTA_DIVISOR;
       for (int index = 0; index < history.size() && recordBytes + copyBytes > targetBytes; index++) {
         remove(history.get(index));
@@ -339,6 +363,7 @@ final class Outbox {
     long limitSeconds = state.getErasureLimitSeconds(clock);
     long confirmedSeconds = clock.getConfirmedWallSeconds();
     List<OutboxEntry> old = listAll();
+    byVoidId.clear();
     old.forEach(this::updateSets);
     old.removeIf(
         entry ->
@@ -407,7 +432,7 @@ final class Outbox {
     byShortId.put((int) entry.getId(), entry);
     byShortId.put((int) attempt.id(), entry);
     if (entry.isListed()) {
-      rows.add(new Row(entry, attempt.id(), attempt.listNumber()));
+      rows.add(Row.create(entry, attempt));
       if (entry.getIdempotencyHash() != 0) {
         byIdempotencyHash.put(entry.getIdempotencyHash(), entry);
       }
@@ -428,6 +453,7 @@ final class Outbox {
     }
     if (entry.isStored() && entry.hasVoid()) {
       history.voided.add(entry);
+      byVoidId.put((int) computeVoidId(entry), entry);
     } else {
       history.voided.remove(entry);
     }

@@ -12,7 +12,11 @@ import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.channel.contact.GroupHead;
 import org.driftpost.core.channel.mailbox.RecipientTable.Slot;
 import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.protocol.Item;
 import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.GroupOption;
+import org.driftpost.core.channel.wire.MessageHeader;
+import org.driftpost.core.channel.wire.OrderKeys;
 import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
@@ -229,18 +233,51 @@ public final class OutboxEntry {
 
   /** Returns whether a copy may have left for another incarnation of the slot's device. */
   boolean hasEarlierCopy(Slot slot) {
-    long fromNumber = header.unrecognizedFromNumber();
-    if (fromNumber != ALWAYS_RECOGNIZED && getLatest().listNumber() >= fromNumber) {
-      return true;
-    }
     int reached = Deliveries.LEFT | Deliveries.ACKNOWLEDGED;
-    return deliveries.has(
+    return isUnrecognized()
+        || deliveries.has(
             slot.subject(),
             reached,
             other -> other.deviceId() == slot.deviceId() && !other.equals(slot))
         || deliveries.has(slot, Deliveries.EARLIER_COPY)
         || (hasAnyFlag(FROM_BACKUP) && !deliveries.has(slot, Deliveries.LEFT))
         || (hasAnyFlag(INCOMPLETE) && slot.incarnation() != 0);
+  }
+
+  /** Returns whether the recipient may know an earlier attempt under another ID. */
+  boolean isUnrecognized() {
+    long fromNumber = header.unrecognizedFromNumber();
+    return fromNumber != ALWAYS_RECOGNIZED && getLatest().listNumber() >= fromNumber;
+  }
+
+  Item createItem(Item.Kind kind) {
+    return new Item(header.id(), (int) getLatest().listNumber(), getLatest().expirySeconds(), kind);
+  }
+
+  MessageHeader createMessageHeader(boolean hasEarlierCopy, @Nullable GroupOption group) {
+    Attempt attempt = getLatest();
+    return new MessageHeader(
+        header.id(),
+        header.stream(),
+        header.sequence(),
+        header.writtenSeconds(),
+        header.sequence() == 0 ? header.writtenSeconds() : OrderKeys.getSeconds(header.orderKey()),
+        attempt.createdSeconds(),
+        attempt.expirySeconds(),
+        hasEarlierCopy,
+        attempt.urgent(),
+        group);
+  }
+
+  /** Records a departure, for {@code slot} unless it is null. Returns whether that is news. */
+  boolean markLeft(@Nullable Slot slot) {
+    boolean changed = !hasAnyFlag(LEFT);
+    flags |= LEFT;
+    if (slot != null) {
+      int mark = hasEarlierCopy(slot) ? Deliveries.EARLIER_COPY : 0;
+      changed |= deliveries.add(slot, Deliveries.LEFT | Deliveries.LEFT_IN_ATTEMPT | mark);
+    }
+    return changed;
   }
 
   void addFlags(int newFlags) {

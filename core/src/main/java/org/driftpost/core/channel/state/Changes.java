@@ -84,6 +84,12 @@ public final class Changes {
     oldestRevision = revision;
   }
 
+  /** Records a change that the owner can see in any conversation. */
+  public void markAllConversations() {
+    oldestRevision = ++revision;
+    listener.onMessengerChanged();
+  }
+
   public long getRevision() {
     return revision;
   }

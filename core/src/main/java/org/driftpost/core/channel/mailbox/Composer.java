@@ -1,0 +1,348 @@
+package org.driftpost.core.channel.mailbox;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.channel.contact.Directory;
+import org.driftpost.core.channel.contact.Directory.Kind;
+import org.driftpost.core.channel.contact.Directory.Recipient;
+import org.driftpost.core.channel.contact.GroupHead;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.SendStream;
+import org.driftpost.core.channel.mailbox.RecipientTable.Slot;
+import org.driftpost.core.channel.protocol.Dispatcher;
+import org.driftpost.core.channel.state.Changes;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.GroupOption;
+import org.driftpost.core.channel.wire.MessageHeader;
+import org.driftpost.core.channel.wire.TeamOrder;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/** The owner's changes to the outbox. Every method only stages, and refuses before any change. */
+record Composer(
+    ChannelStore store,
+    NodeClock clock,
+    RandomSource random,
+    Identity identity,
+    Changes changes,
+    Directory directory,
+    MailboxState state,
+    GroupOrders orders,
+    Outbox outbox,
+    Inbox inbox) {
+  /** More than a record takes beside its text and its deliveries. */
+  private static final int RECORD_OVERHEAD_BYTES = RecordStore.getRecordBytes(96);
+
+  /** Older attempts of a message are no longer listed. */
+  private static final int MAX_ATTEMPT_COUNT = 64;
+
+  /** Returns the message's ID. */
+  long send(long id, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, boolean urgent) {
+    Kind kind = directory.getKind(id);
+    if (urgent && kind != Kind.PRIVATE) {
+      throw new RefusedException(
+          "urgent_to_group",
+          "'" + directory.getName(id) + "' is a group; an urgent message goes to one contact");
+    }
+    directory.checkWritable(id);
+    GroupHead head = kind == Kind.PRIVATE ? null : directory.getHead(id);
+    int recipientCount = head == null ? 1 : directory.listRecipients(id, head).size();
+    outbox.requireQuota(
+        RECORD_OVERHEAD_BYTES + text.length + recipientCount,
+        Outbox.computeCopyBytes(kind, recipientCount, text.length),
+        null);
+    requireStoreSpace(kind, recipientCount, text.length);
+    if (urgent) {
+      state.takeUrgentAllowance(clock.getNowSeconds());
+    }
+
+    OutboxEntry.Header header = createHeader(id, head, text);
+    long nowSeconds = header.writtenSeconds();
+    Attempt attempt =
+        new Attempt(
+            header.id(), header.position(), nowSeconds, nowSeconds + ttlSeconds, urgent, head, null);
+    OutboxEntry entry =
+        new OutboxEntry(
+            header,
+            Collections.singletonList(attempt),
+            head,
+            new Deliveries(outbox.getTable(id)),
+            OutboxEntry.hashKey(idempotencyKey),
+            0,
+            0);
+    outbox.saveAttempt(entry, text);
+    markDue(entry);
+    return header.id();
+  }
+
+  /** Takes the message's position, which fixes its identity and its order. */
+  private OutboxEntry.Header createHeader(long id, @Nullable GroupHead head, byte[] text) {
+    long nowSeconds = clock.getWallSeconds();
+    long orderKey;
+    SendStream stream = null;
+    GroupOption group = null;
+    if (head == null) {
+      stream = directory.getStream(id);
+      orderKey = stream.takeOrderKey(outbox.getLatestKey(id), nowSeconds);
+      directory.saveStream(id);
+    } else if (directory.getKind(id) == Kind.LIST) {
+      stream = orders.getStream(id);
+      orderKey = stream.takeOrderKey(orders.getLatestKey(id), nowSeconds);
+      orders.save(id, orderKey);
+    } else {
+      long lostDiskKey = TeamOrder.getKeyAfter(identity.getRestoreSeconds());
+      long latestKey =
+          Math.max(lostDiskKey, Math.max(orders.getLatestKey(id), inbox.getLatestKey(id)));
+      orderKey =
+          TeamOrder.selectKey(latestKey, nowSeconds, Device.computeId(identity.getPublicKey()));
+      orders.save(id, orderKey);
+      int offset = TeamOrder.computeOffset(orderKey, nowSeconds);
+      group = new GroupOption(directory.getBindHash(id, head), 0, offset);
+    }
+
+    long streamId = stream == null ? 0 : stream.getId();
+    int sequence = stream == null ? 0 : stream.getLastSequence();
+    long messageId = MessageHeader.computeId(streamId, sequence, group, nowSeconds, text);
+    return new OutboxEntry.Header(
+        // A receipt has only 32 bits of the ID. Packets state an ID that is not derived.
+        outbox.isIdAvailable(messageId) ? messageId : drawId(),
+        id,
+        streamId,
+        sequence,
+        orderKey,
+        nowSeconds,
+        state.takeListNumber(),
+        OutboxEntry.ALWAYS_RECOGNIZED,
+        true);
+  }
+
+  /** Returns the ID of the attempt that follows {@code row}, which it adds if there is none. */
+  long resend(Outbox.Row row) {
+    OutboxEntry entry = row.entry();
+    if (!row.isLatest()) {
+      List<Attempt> attempts = entry.getAttempts();
+      return attempts.get(attempts.indexOf(row.getAttempt()) + 1).id();
+    }
+    long nowSeconds = clock.getWallSeconds();
+    Progress progress = Progress.compute(entry, directory, nowSeconds);
+    List<Recipient> recipients = checkResend(progress);
+    long id = directory.resolveAlias(entry.getConversationId());
+    Kind kind = directory.getKind(id);
+    byte[] text = entry.readText(store);
+    // A retained message has its share already, so a full outbox accepts its resend.
+    if (!outbox.isRetained(entry, clock.getEvictionSeconds())) {
+      outbox.requireQuota(
+          entry.getRecordBytes(store),
+          Outbox.computeCopyBytes(kind, recipients.size(), text.length),
+          entry);
+    }
+    boolean isRestricted = entry.isToGroup() && entry.hasEverLeft();
+    requireStoreSpace(kind, recipients.size(), entry.getRecordBytes(store));
+    if (isRestricted) {
+      addSlots(entry, recipients);
+    }
+
+    Attempt previous = entry.getLatest();
+    long expirySeconds =
+        Math.min(
+            nowSeconds + previous.expirySeconds() - previous.createdSeconds(),
+            entry.getHeader().writtenSeconds() + MessageHeader.MAX_AGE_SECONDS);
+    Attempt attempt =
+        new Attempt(
+            drawId(),
+            state.takeListNumber(),
+            nowSeconds,
+            expirySeconds,
+            previous.urgent() && state.tryTakeUrgentAllowance(clock.getNowSeconds()),
+            entry.isToGroup() ? directory.getHead(id) : null,
+            null);
+    markDue(entry);
+    entry.addAttempt(attempt, progress.getState());
+    if (isRestricted) {
+      recipients.forEach(
+          member -> entry.getDeliveries().add(createSlot(member), Deliveries.ADDRESSED));
+    }
+    outbox.removeOldAttempts(entry, MAX_ATTEMPT_COUNT);
+    outbox.saveAttempt(entry, text);
+    markDue(entry);
+    return attempt.id();
+  }
+
+  private void addSlots(OutboxEntry entry, List<Recipient> recipients) {
+    RecipientTable table = entry.getDeliveries().getTable();
+    recipients.forEach(member -> table.getOrAddIndex(createSlot(member)));
+    if (!table.trySave(store)) {
+      throw new RefusedException("store_full", "the store has no space for the resend's members");
+    }
+    store.requireSpace(entry.getRecordBytes(store) + recipients.size());
+  }
+
+  /** Any slot of the subject can hold its ADDRESSED flag, and most members have this one. */
+  private static Slot createSlot(Recipient member) {
+    return new Slot(member.subject(), member.deviceId(), 0);
+  }
+
+  /** Returns whether only a lack of space or an untrusted clock would prevent a needed resend. */
+  boolean canResend(Progress progress) {
+    try {
+      return needsResend(progress) && !checkResend(progress).isEmpty();
+    } catch (RefusedException refusal) {
+      return false;
+    }
+  }
+
+  private static boolean needsResend(Progress progress) {
+    State state = progress.getState();
+    return state == State.UNCONFIRMED
+        || state == State.CANCELLED
+        || progress.countRefusals() > 0
+        || progress.countMissed() > 0;
+  }
+
+  /** Returns the recipients of a resend, or refuses. */
+  private List<Recipient> checkResend(Progress progress) {
+    OutboxEntry entry = progress.entry();
+    if (!needsResend(progress)) {
+      throw new RefusedException("already_sent", "the message is pending or delivered");
+    }
+    long ageSeconds = progress.nowSeconds() - entry.getHeader().writtenSeconds();
+    if (ageSeconds > (long) Messenger.MAX_RESEND_DAYS * Epochs.EPOCH_SECONDS) {
+      throw new RefusedException(
+          "resend_too_late",
+          "the message is over "
+              + Messenger.MAX_RESEND_DAYS
+              + " days old, so its recipient could not recognize a repeat; write a new message");
+    }
+    long id = directory.resolveAlias(entry.getConversationId());
+    if (entry.isToGroup() && directory.getKind(id) == Kind.PRIVATE) {
+      throw createBlocked(id, "the group's record was lost to damage");
+    }
+    directory.checkWritable(id);
+    if (entry.isToGroup() && !entry.hasEverLeft()) {
+      return directory.listRecipients(id, directory.getHead(id));
+    }
+    List<Recipient> recipients = new ArrayList<>(progress.recipients());
+    recipients.removeIf(member -> !progress.needsMessage(member));
+    if (recipients.isEmpty()) {
+      throw createBlocked(id, "each present member that it was for has the message");
+    }
+    return recipients;
+  }
+
+  void cancel(Outbox.Row row) {
+    if (!row.isLatest()) {
+      throw new RefusedException(
+          "already_sent", "the message was sent again; cancel that resend by its own ID");
+    }
+    OutboxEntry entry = row.entry();
+    State current = Progress.compute(entry, directory, clock.getWallSeconds()).getState();
+    if (current == State.QUEUED) {
+      withdraw(entry);
+    } else if (current != State.CANCELLED
+        && !(entry.hasAnyFlag(OutboxEntry.STOPPED) && !entry.awaitsOwner())) {
+      throw new RefusedException(
+          "already_sent",
+          "the message cannot be cancelled: it has left this device, or has expired");
+    }
+  }
+
+  /** Erases the message, or only its earlier attempts if {@code row} has a pending resend. */
+  void delete(Outbox.Row row) {
+    OutboxEntry entry = row.entry();
+    if (!row.isLatest()
+        && Progress.compute(entry, directory, clock.getWallSeconds()).isPending()) {
+      outbox.removeOldAttempts(entry, 1);
+      outbox.saveBody(entry, entry.readText(store));
+      changes.markConversation(directory.resolveAlias(entry.getConversationId()));
+    } else {
+      delete(entry);
+    }
+  }
+
+  void delete(OutboxEntry entry) {
+    if (entry.isRunning(clock.getWallSeconds())) {
+      withdraw(entry);
+    }
+    outbox.delete(entry);
+  }
+
+  /** Ends the messages of a conversation whose route has ended, so that no later change revives them. */
+  void followRoute(long conversationId) {
+    Directory.Route route = directory.getRoute(conversationId);
+    if (route != Directory.Route.REMOVED && route != Directory.Route.REFUSED) {
+      return;
+    }
+    for (OutboxEntry entry : outbox.listRunning(conversationId)) {
+      if (!entry.isRunning(clock.getWallSeconds())) {
+        continue;
+      }
+      if (route == Directory.Route.REFUSED) {
+        entry.addFlags(OutboxEntry.REJECTED);
+        outbox.saveProgress(entry);
+      } else if (!entry.hasAnyFlag(OutboxEntry.LEFT)) {
+        withdraw(entry);
+      }
+    }
+  }
+
+  /**
+   * Stops what was queued in the backup, which the lost disk may have sent or cancelled. It changes
+   * only state words.
+   */
+  void handleRestore() {
+    for (OutboxEntry entry : outbox.listAll()) {
+      boolean isQueued =
+          !entry.hasAnyFlag(OutboxEntry.LEFT)
+              && Progress.compute(entry, directory, clock.getConfirmedWallSeconds()).isPending();
+      entry.addFlags(OutboxEntry.FROM_BACKUP | (isQueued ? OutboxEntry.STOPPED : 0));
+      outbox.saveProgress(entry);
+    }
+  }
+
+  private void withdraw(OutboxEntry entry) {
+    entry.cancel();
+    outbox.saveProgress(entry);
+    markDue(entry);
+  }
+
+  /** Marks the message and its void for each device that they may be due to. */
+  private void markDue(OutboxEntry entry) {
+    if (entry.isToGroup() && entry.getHeader().sequence() > 0) {
+      changes.markGroup(entry.getConversationId());
+    }
+    for (long deviceId : outbox.listDeviceIds(entry)) {
+      changes.markItem(deviceId, entry.getId());
+      if (entry.hasVoid()) {
+        changes.markItem(deviceId, outbox.computeVoidId(entry));
+      }
+    }
+  }
+
+  /** A list's copies wait for their share of the store, so its send reserves one. */
+  private void requireStoreSpace(Kind kind, int recipientCount, int bodyLength) {
+    int itemCount = kind == Kind.TEAM ? recipientCount : 1;
+    store.requireSpace(2 * RECORD_OVERHEAD_BYTES + bodyLength + itemCount * Dispatcher.ITEM_BYTES);
+  }
+
+  private long drawId() {
+    long id = random.nextLong();
+    while (!outbox.isIdAvailable(id)) {
+      id = random.nextLong();
+    }
+    return id;
+  }
+
+  private RefusedException createBlocked(long conversationId, String reason) {
+    return new RefusedException(
+        "contact_blocked",
+        "nothing can be sent to '" + directory.getName(conversationId) + "': " + reason);
+  }
+}

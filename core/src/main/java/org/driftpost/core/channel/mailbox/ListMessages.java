@@ -1,0 +1,141 @@
+package org.driftpost.core.channel.mailbox;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import org.driftpost.core.channel.contact.Directory;
+import org.driftpost.core.channel.contact.Directory.Admission;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.SendStream;
+import org.driftpost.core.channel.protocol.Item;
+import org.driftpost.core.channel.protocol.Outcome;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.time.NodeClock;
+
+/** What a list's shared envelopes need from the mailbox. Every method only stages. */
+public final class ListMessages {
+  /** Tells for which members a shared envelope takes the place of a copy. */
+  public interface Coverage {
+    /** Whoever changes the answer marks that item or the device. */
+    boolean isCovered(Item message, Device member);
+  }
+
+  private final ChannelStore store;
+  private final NodeClock clock;
+  private final Directory directory;
+  private final Routes routes;
+  private final Outbox outbox;
+  private final GroupOrders orders;
+  private final MessageReceiver receiver;
+
+  ListMessages(
+      ChannelStore store,
+      NodeClock clock,
+      Directory directory,
+      Routes routes,
+      Outbox outbox,
+      GroupOrders orders,
+      MessageReceiver receiver) {
+    this.store = store;
+    this.clock = clock;
+    this.directory = directory;
+    this.routes = routes;
+    this.outbox = outbox;
+    this.orders = orders;
+    this.receiver = receiver;
+  }
+
+  /** Returns the messages that can leave now, oldest first. All members may have one already. */
+  public List<Item> listRunning(long groupId) {
+    List<Item> items = new ArrayList<>(0);
+    for (OutboxEntry entry : outbox.listRunning(groupId)) {
+      if (entry.isRunning(clock.getWallSeconds()) && routes.isOpen(groupId)) {
+        items.add(entry.createItem(Item.Kind.LIST_COPY));
+      }
+    }
+    return items;
+  }
+
+  /**
+   * Returns whether a shared envelope may be sealed. After a copy has left, a new one could reach a
+   * member's later incarnation without the mark of an earlier copy.
+   */
+  public boolean canShare(long messageId) {
+    OutboxEntry entry = getEntry(messageId);
+    return !entry.hasEverLeft() && !entry.isUnrecognized();
+  }
+
+  /** Returns the devices of the members that the message still waits for. */
+  public List<Long> listOutstanding(long messageId) {
+    Progress progress = Progress.compute(getEntry(messageId), directory, clock.getWallSeconds());
+    List<Long> deviceIds = new ArrayList<>();
+    for (Directory.Recipient member : progress.recipients()) {
+      if (member.isReachable() && progress.isOutstanding(member)) {
+        deviceIds.add(member.deviceId());
+      }
+    }
+    return deviceIds;
+  }
+
+  /** Returns whether the message is for the member, who otherwise must not be able to open it. */
+  public boolean isRecipient(long messageId, Device member) {
+    return routes.findTarget(getEntry(messageId), member) != null;
+  }
+
+  public Packet createSharedPacket(long messageId, long sealedSeconds) {
+    OutboxEntry entry = getEntry(messageId);
+    return Packet.createMessage(
+        entry.createMessageHeader(false, null), entry.readText(store), sealedSeconds);
+  }
+
+  /** Stages that a shared envelope has left which {@code members} can open. */
+  public void handleSharedDeparture(long messageId, Collection<Device> members) {
+    OutboxEntry entry = outbox.findById(messageId);
+    if (entry == null) {
+      return;
+    }
+    boolean changed = entry.markLeft(null);
+    for (Device member : members) {
+      changed |= entry.markLeft(routes.findSlot(entry, member, member.getPeerIncarnation()));
+    }
+    if (changed) {
+      outbox.saveProgress(entry);
+    }
+  }
+
+  /** Returns the stream of an own list. Its first call stages a record. */
+  public long getStream(long groupId) {
+    return orders.getStream(groupId).getId();
+  }
+
+  /**
+   * Returns the number in {@link #getStream} after which the messages are for the member. It grows
+   * when messages are erased. The member passes it to {@code ReceivedRanges.markListStated}.
+   */
+  public int getStartSequence(long groupId, Device member) {
+    SendStream stream = orders.getStream(groupId);
+    int sequence = stream.getLastSequence();
+    for (OutboxEntry entry : outbox.listMessages(groupId)) {
+      OutboxEntry.Header header = entry.getHeader();
+      if (header.stream() == stream.getId()
+          && header.sequence() <= sequence
+          && directory.isRecipient(groupId, entry.getAudience(), member.getId())) {
+        sequence = header.sequence() - 1;
+      }
+    }
+    return sequence;
+  }
+
+  /** Shows a message whose signature the caller has verified. The caller saves {@code owner}. */
+  public Outcome handleSharedPacket(
+      Device owner, long groupId, Packet packet, boolean opensWithKeyFromBackup) {
+    Admission admission = new Admission(Admission.Verdict.ACCEPT, groupId);
+    return receiver.apply(owner, admission, packet, opensWithKeyFromBackup);
+  }
+
+  private OutboxEntry getEntry(long messageId) {
+    return Objects.requireNonNull(outbox.findById(messageId));
+  }
+}

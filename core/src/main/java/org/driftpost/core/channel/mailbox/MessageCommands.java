@@ -1,0 +1,213 @@
+package org.driftpost.core.channel.mailbox;
+
+import com.carrotsearch.hppc.LongHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.driftpost.core.channel.api.InboxStatus;
+import org.driftpost.core.channel.api.MessageQuery;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.ReceivedMessage;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.contact.Directory;
+import org.driftpost.core.channel.state.Changes;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.model.RefusedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner's commands and queries about messages, as {@link Messenger} documents them. They take
+ * resolved conversation IDs, and only stage.
+ */
+public final class MessageCommands {
+  private static final int MAX_RETENTION_DAYS = 3650;
+
+  private final ChannelStore store;
+  private final Changes changes;
+  private final Directory directory;
+  private final MailboxState state;
+  private final Inbox inbox;
+  private final Outbox outbox;
+  private final Drafts drafts;
+  private final Composer composer;
+  private final MessageViews views;
+
+  MessageCommands(Changes changes, Inbox inbox, Drafts drafts, MessageViews views) {
+    this.changes = changes;
+    this.inbox = inbox;
+    this.drafts = drafts;
+    this.views = views;
+    store = views.store();
+    directory = views.directory();
+    state = views.state();
+    outbox = views.outbox();
+    composer = views.composer();
+  }
+
+  public static void checkMessage(byte[] text, int ttlSeconds) {
+    if (text.length > Messenger.MAX_MESSAGE_BYTES) {
+      throw new RefusedException(
+          "text_too_long",
+          "the message has " + text.length + " bytes; the limit is " + Messenger.MAX_MESSAGE_BYTES);
+    }
+    if (ttlSeconds < 1 || ttlSeconds > Messenger.MAX_TTL_SECONDS) {
+      int maxDays = Messenger.MAX_TTL_SECONDS / Epochs.EPOCH_SECONDS;
+      throw new RefusedException(
+          "the TTL is " + ttlSeconds + " s; it must be between 1 s and " + maxDays + " days");
+    }
+  }
+
+  public long send(
+      long id, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, boolean urgent) {
+    return composer.send(id, text, ttlSeconds, idempotencyKey, urgent);
+  }
+
+  public long resend(long messageId) {
+    return composer.resend(getRow(messageId));
+  }
+
+  public void cancel(long messageId) {
+    composer.cancel(getRow(messageId));
+  }
+
+  /** Returns false if no sent or received message has the ID. */
+  public boolean tryDelete(long messageId) {
+    Outbox.Row row = outbox.findRow(messageId);
+    if (row != null) {
+      composer.delete(row);
+      return true;
+    }
+    List<InboxEntry> entries =
+        inbox.getMessages().select(entry -> entry.getHeader().id() == messageId);
+    entries.forEach(inbox::delete);
+    return !entries.isEmpty();
+  }
+
+  /** A long conversation takes several commits. */
+  public void deleteConversation(long id) {
+    store.removeInParts(outbox.listMessages(id), composer::delete);
+    store.removeInParts(inbox.listMessages(id), inbox::delete);
+    drafts.deleteDraft(id);
+    views.gaps().hideGapsBefore(id, inbox.listAuthorIds(id), Long.MAX_VALUE);
+    changes.markConversation(id);
+  }
+
+  public List<ReceivedMessage> receive(int maxCount, boolean includePossibleDuplicates) {
+    return map(inbox.takeReceivable(maxCount, includePossibleDuplicates), views::describe);
+  }
+
+  public List<ReceivedMessage> listInbox(MessageQuery query, LongPredicate conversations) {
+    Predicate<InboxEntry> filter =
+        entry ->
+            (query.includePossibleDuplicates() || !entry.hasAnyFlag(InboxEntry.POSSIBLE_DUPLICATE))
+                && views.isShown(entry)
+                && conversations.test(directory.resolveAlias(entry.getHeader().conversationId()));
+    return map(selectPage(inbox.getMessages(), query, filter), views::describe);
+  }
+
+  public List<SentMessage> listOutbox(
+      MessageQuery query, LongPredicate conversations, Set<SentMessage.State> states) {
+    Predicate<Outbox.Row> filter =
+        row ->
+            conversations.test(directory.resolveAlias(row.entry().getConversationId()))
+                && views.isShown(row.entry())
+                && states.contains(views.getState(row));
+    return map(selectPage(outbox.getRows(), query, filter), views::describe);
+  }
+
+  public @Nullable SentMessage findSent(long messageId) {
+    Outbox.Row row = outbox.findRow(messageId);
+    return row == null ? null : views.describe(row);
+  }
+
+  public @Nullable SentMessage findSent(@Nullable String idempotencyKey) {
+    Outbox.Row row = outbox.findRow(idempotencyKey);
+    return row == null ? null : views.describe(row);
+  }
+
+  public List<SentMessage.Recipient> listRecipients(long messageId) {
+    return views.listRecipients(getRow(messageId).entry());
+  }
+
+  /** Returns whether it changed any. The search ends once it has found all {@code messageIds}. */
+  public boolean markRead(long id, long @Nullable [] messageIds) {
+    LongHashSet selectedIds = messageIds == null ? null : LongHashSet.from(messageIds);
+    List<InboxEntry> selected =
+        selectedIds == null
+            ? inbox.listMessages(id)
+            : inbox.selectNewest(
+                id, selectedIds.size(), entry -> selectedIds.contains(entry.getHeader().id()));
+    selected.removeIf(entry -> !entry.hasAnyFlag(InboxEntry.UNREAD));
+    selected.forEach(inbox::markRead);
+    if (!selected.isEmpty()) {
+      changes.markConversation(id);
+    }
+    return !selected.isEmpty();
+  }
+
+  public int getUnreadCount() {
+    return inbox.getMessages().select(this::isShownAsUnread).size();
+  }
+
+  public @Nullable ReceivedMessage findNewestUnread() {
+    List<InboxEntry> newest =
+        inbox.getMessages().selectPage(Long.MAX_VALUE, false, 1, this::isShownAsUnread);
+    return newest.isEmpty() ? null : views.describe(newest.get(0));
+  }
+
+  public InboxStatus getInboxStatus() {
+    return inbox.getStatus();
+  }
+
+  public double getOutboxUsedShare() {
+    return outbox.getRetainedShare();
+  }
+
+  public int getRetentionDays() {
+    return state.getRetentionDays();
+  }
+
+  public void setRetentionDays(int days) {
+    if (days < 1 || days > MAX_RETENTION_DAYS) {
+      throw new RefusedException(
+          "the retention is " + days + " days; it must be between 1 and " + MAX_RETENTION_DAYS);
+    }
+    state.setRetentionDays(days);
+  }
+
+  public static RefusedException createUnknownMessage(long messageId) {
+    return new RefusedException(
+        "unknown_message", "there is no message with the ID " + Long.toHexString(messageId));
+  }
+
+  private Outbox.Row getRow(long messageId) {
+    Outbox.Row row = outbox.findRow(messageId);
+    if (row == null) {
+      throw createUnknownMessage(messageId);
+    }
+    return row;
+  }
+
+  /** A removed contact has no conversation in which its messages could be read. */
+  private boolean isShownAsUnread(InboxEntry entry) {
+    return entry.hasAnyFlag(InboxEntry.UNREAD)
+        && views.isShown(entry)
+        && !directory.isRemoved(directory.resolveAlias(entry.getHeader().conversationId()));
+  }
+
+  private <E extends NumberedList.Element> List<E> selectPage(
+      NumberedList<E> list, MessageQuery query, Predicate<E> filter) {
+    long cursor = state.resolveCursor(query.cursor(), query.forward());
+    return list.selectPage(cursor, query.forward(), query.maxCount(), filter);
+  }
+
+  private static <E, T> List<T> map(List<E> elements, Function<E, T> mapper) {
+    List<T> mapped = new ArrayList<>(elements.size());
+    elements.forEach(element -> mapped.add(mapper.apply(element)));
+    return mapped;
+  }
+}
