@@ -38,7 +38,6 @@ public enum RecordType {
   LIST_KEY(38),
   LIST_SUBSCRIPTION(39),
 
-
   MAILBOX(40),
   SENT_MESSAGE(41),
   RECEIVED_MESSAGE(42),

@@ -36,7 +36,12 @@ public interface Messenger {
   int DEFAULT_RETENTION_DAYS = 33;
 
   /** Returns a single-use {@code driftpost:} URI; whoever accepts it becomes {@code name}. */
-  String createInvitation(String name);
+  default String createInvitation(String name) {
+    return createInvitation(name, null);
+  }
+
+  /** Returns the same URI again while {@code name} has the open invitation with that key. */
+  String createInvitation(String name, @Nullable String idempotencyKey);
 
   /** Returns the URI of a contact's unanswered invitation again, or null if there is none. */
   @Nullable String findInvitation(long contactId);

@@ -126,6 +126,9 @@ public interface Directory {
   /** Returns whether the device is a present and reachable one of {@link #listRecipients}. */
   boolean isRecipient(long groupId, GroupHead head, long deviceId);
 
+  /** Returns the subject whose present or else latest former device that is, or 0. */
+  long getSubject(long groupId, long deviceId);
+
   /** Returns false while facts are missing that can add a recipient. */
   boolean isRosterComplete(long groupId, GroupHead head);
 

@@ -113,7 +113,8 @@ public final class Fact {
         output.put(Pack.longToBigEndian(parent.hash), Long.BYTES - HASH_BYTES, HASH_BYTES);
       }
       Fields.putLongList(
-          output, Arrays.copyOf(earlierUsers, Math.min(earlierUsers.length, MAX_EARLIER_USER_COUNT)));
+          output,
+          Arrays.copyOf(earlierUsers, Math.min(earlierUsers.length, MAX_EARLIER_USER_COUNT)));
       fieldWriter.accept(output);
       return new Fact(log.issuerId(), Fields.toArray(output), NO_BYTES, true);
     }

@@ -36,7 +36,8 @@ public final class FactIssuer {
     long lastIncarnation = Position.getIncarnation(last);
     if (lastIncarnation < incarnation) {
       last = Position.pack(incarnation, 0);
-    } else if (Generations.getRandomBits(lastIncarnation) != Generations.getRandomBits(incarnation)) {
+    } else if (Generations.getRandomBits(lastIncarnation)
+        != Generations.getRandomBits(incarnation)) {
       // A clock has drawn both incarnations, and a new fact must follow every known one.
       last = Position.pack(Generations.exceed(lastIncarnation, incarnation), 0);
     }
@@ -57,7 +58,8 @@ public final class FactIssuer {
   }
 
   /** {@code profileFactory} takes the position of the Bind, from which a leave token derives. */
-  public Fact bind(long subject, long deviceId, LongFunction<Profile> profileFactory, long... earlierUsers) {
+  public Fact bind(
+      long subject, long deviceId, LongFunction<Profile> profileFactory, long... earlierUsers) {
     Header header = createHeader(subject, deviceId, earlierUsers);
     return add(Fact.createBind(header, profileFactory.apply(header.position())));
   }

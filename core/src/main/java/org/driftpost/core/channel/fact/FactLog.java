@@ -111,7 +111,9 @@ public final class FactLog {
 
   /** Returns whether every number up to that of {@code position} is known in its incarnation. */
   public boolean hasNumbersUpTo(long position) {
-    return inventory.numbered().containsRange(position - Position.getNumber(position) + 1, position);
+    return inventory
+        .numbered()
+        .containsRange(position - Position.getNumber(position) + 1, position);
   }
 
   private List<Fact> listFacts(long subject) {

@@ -60,7 +60,8 @@ public final class Member {
             bind ->
                 bind.getKind() == Kind.BIND
                     && bind.getDeviceId() == retire.getDeviceId()
-                    && (bind.hasParent(retire) || (retire.isProvisional() && !bind.isProvisional())));
+                    && (bind.hasParent(retire)
+                        || (retire.isProvisional() && !bind.isProvisional())));
   }
 
   private Status computeStatus() {
@@ -163,7 +164,9 @@ public final class Member {
                     && (fact.getKind() != Kind.LEAVE
                         || fact.isProvisional()
                         || head.leaves().contains(fact.getPosition())));
-    return selected.size() == facts.size() ? this : selected.isEmpty() ? null : new Member(selected);
+    return selected.size() == facts.size()
+        ? this
+        : selected.isEmpty() ? null : new Member(selected);
   }
 
   public List<Fact> select(Predicate<Fact> filter) {

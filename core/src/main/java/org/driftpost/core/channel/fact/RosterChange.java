@@ -25,7 +25,8 @@ public enum RosterChange {
           contact == ContactState.REPLACED
               ? RETIRE
               : contact == ContactState.DISPUTED ? SUSPEND : NONE;
-      case AWAITING_DEVICE -> contact == ContactState.CONNECTED && member.isComplete() ? BIND : NONE;
+      case AWAITING_DEVICE ->
+          contact == ContactState.CONNECTED && member.isComplete() ? BIND : NONE;
       case LEFT, OUT -> NONE;
     };
   }

@@ -68,7 +68,13 @@ record Composer(
     long nowSeconds = header.writtenSeconds();
     Attempt attempt =
         new Attempt(
-            header.id(), header.position(), nowSeconds, nowSeconds + ttlSeconds, urgent, head, null);
+            header.id(),
+            header.position(),
+            nowSeconds,
+            nowSeconds + ttlSeconds,
+            urgent,
+            head,
+            null);
     OutboxEntry entry =
         new OutboxEntry(
             header,
@@ -257,8 +263,7 @@ record Composer(
   /** Erases the message, or only its earlier attempts if {@code row} has a pending resend. */
   void delete(Outbox.Row row) {
     OutboxEntry entry = row.entry();
-    if (!row.isLatest()
-        && Progress.compute(entry, directory, clock.getWallSeconds()).isPending()) {
+    if (!row.isLatest() && Progress.compute(entry, directory, clock.getWallSeconds()).isPending()) {
       outbox.removeOldAttempts(entry, 1);
       outbox.saveBody(entry, entry.readText(store));
       changes.markConversation(directory.resolveAlias(entry.getConversationId()));
@@ -274,7 +279,10 @@ record Composer(
     outbox.delete(entry);
   }
 
-  /** Ends the messages of a conversation whose route has ended, so that no later change revives them. */
+  /**
+   * Ends the messages of a conversation whose route has ended, so that no later change revives
+   * them.
+   */
   void followRoute(long conversationId) {
     Directory.Route route = directory.getRoute(conversationId);
     if (route != Directory.Route.REMOVED && route != Directory.Route.REFUSED) {

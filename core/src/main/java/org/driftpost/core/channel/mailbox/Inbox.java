@@ -157,7 +157,9 @@ final class Inbox {
     return ids;
   }
 
-  /** Returns the entries that arrived after {@code seconds}, also the deleted ones, in that order. */
+  /**
+   * Returns the entries that arrived after {@code seconds}, also the deleted ones, in that order.
+   */
   List<InboxEntry> listDeliveredAfter(long seconds) {
     List<InboxEntry> entries = messages.select(entry -> true);
     tombstones.values().forEach(entries::addAll);

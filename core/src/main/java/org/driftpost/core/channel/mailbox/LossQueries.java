@@ -51,12 +51,7 @@ final class LossQueries implements Traffic {
   /** By device: what {@link #collectDue} has last listed. It saves other calls the scan. */
   private final Map<Long, List<Query>> listedQueries = new HashMap<>(0);
 
-  LossQueries(
-      NodeClock clock,
-      Receipts receipts,
-      Routes routes,
-      Outbox outbox,
-      Inbox inbox) {
+  LossQueries(NodeClock clock, Receipts receipts, Routes routes, Outbox outbox, Inbox inbox) {
     this.clock = clock;
     this.receipts = receipts;
     this.routes = routes;

@@ -7,9 +7,9 @@ import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.MessageHeader;
+import org.driftpost.core.model.Durations;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.store.RecordType;
-import org.driftpost.core.model.Durations;
 import org.driftpost.core.time.NodeClock;
 
 /**
@@ -152,7 +152,9 @@ public final class MailboxState {
         - (long) retentionDays * Epochs.EPOCH_SECONDS;
   }
 
-  /** Stages the date that the owner has confirmed since the start, and returns whether it is new. */
+  /**
+   * Stages the date that the owner has confirmed since the start, and returns whether it is new.
+   */
   boolean updateConfirmedDate(NodeClock clock) {
     long seconds = clock.getOwnerConfirmedSeconds();
     if (seconds == 0 || seconds == confirmedDateSeconds) {

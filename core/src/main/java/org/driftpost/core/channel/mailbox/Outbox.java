@@ -148,7 +148,9 @@ final class Outbox {
   /** Returns the message whose present void has the low bits {@code shortId}, or null. */
   @Nullable OutboxEntry findByVoid(int shortId) {
     OutboxEntry entry = byVoidId.get(shortId);
-    return entry != null && entry.isStored() && (int) computeVoidId(entry) == shortId ? entry : null;
+    return entry != null && entry.isStored() && (int) computeVoidId(entry) == shortId
+        ? entry
+        : null;
   }
 
   long computeVoidId(OutboxEntry entry) {
@@ -238,7 +240,9 @@ final class Outbox {
       }
       history.remove(resent);
       long targetBytes = quotaBytes - neededBytes - quotaBytes / FREED_QUOTA_DIVISOR;
-      for (int index = 0; index < history.size() && recordBytes + copyBytes > targetBytes; index++) {
+      for (int index = 0;
+          index < history.size() && recordBytes + copyBytes > targetBytes;
+          index++) {
         remove(history.get(index));
       }
     }

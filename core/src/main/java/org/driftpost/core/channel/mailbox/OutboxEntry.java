@@ -11,8 +11,8 @@ import java.util.function.LongFunction;
 import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.channel.contact.GroupHead;
 import org.driftpost.core.channel.mailbox.RecipientTable.Slot;
-import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.protocol.Item;
+import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.GroupOption;
 import org.driftpost.core.channel.wire.MessageHeader;
@@ -117,7 +117,9 @@ public final class OutboxEntry {
   /** Negative before the record is stored, and after its removal. */
   private int recordId = -1;
 
-  /** {@code audience} is the head of the first attempt. Under another, ADDRESSED selects members. */
+  /**
+   * {@code audience} is the head of the first attempt. Under another, ADDRESSED selects members.
+   */
   public OutboxEntry(
       Header header,
       List<Attempt> attempts,

@@ -215,6 +215,9 @@ public final class Reconciler implements Readiness {
     if (!connections.applyPolicy(device, policy, isReady())) {
       retryLater(device.getId());
     }
+    if (isReady()) {
+      parts.forEach(part -> part.reconcileDevice(device.getId()));
+    }
     dispatcher.reconcileDevice(device);
   }
 

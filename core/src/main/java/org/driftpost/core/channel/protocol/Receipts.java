@@ -105,7 +105,7 @@ public final class Receipts {
   }
 
   /** Returns false if too many refusals are pending. The caller saves the device. */
-  boolean requestRefusal(Device device, int shortId) {
+  public boolean requestRefusal(Device device, int shortId) {
     if (device.getReplies().hasMaxRefusals()) {
       return false;
     }

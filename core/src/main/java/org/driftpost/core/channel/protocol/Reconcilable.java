@@ -18,6 +18,9 @@ public interface Reconcilable {
   /** Follows {@code Changes.markDeviceStatus}: marks whatever depends on the device. */
   default void handleDeviceStatus(Device device) {}
 
+  /** Called for each marked device while the node may deliver, before its items are collected. */
+  default void reconcileDevice(long deviceId) {}
+
   /** Called when a restore is detected, possibly on a full disk and without a trusted clock. */
   default void handleRestoreRequest() {}
 

@@ -1,0 +1,462 @@
+package org.driftpost.core.channel.messenger;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Conversation;
+import org.driftpost.core.channel.api.InboxStatus;
+import org.driftpost.core.channel.api.MessageQuery;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.ReceivedMessage;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.contact.ContactCommands;
+import org.driftpost.core.channel.contact.ContactViews;
+import org.driftpost.core.channel.contact.Directory;
+import org.driftpost.core.channel.list.Lists;
+import org.driftpost.core.channel.mailbox.Mailbox;
+import org.driftpost.core.channel.mailbox.MessageCommands;
+import org.driftpost.core.channel.state.Changes;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.state.Suspensions;
+import org.driftpost.core.channel.wire.Invitation;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/** Passes each of the owner's requests to its package, then reconciles and commits. */
+public record StoredMessenger(
+    ChannelStore store,
+    NodeClock clock,
+    Identity identity,
+    Changes changes,
+    Suspensions suspensions,
+    Reconciler reconciler,
+    Directory directory,
+    ContactCommands contacts,
+    ContactViews views,
+    Mailbox mailbox,
+    Lists lists)
+    implements Messenger {
+  @Override
+  public String createInvitation(String name, @Nullable String idempotencyKey) {
+    return call(() -> contacts.createInvitation(name, idempotencyKey));
+  }
+
+  @Override
+  public @Nullable String findInvitation(long contactId) {
+    return views.findInvitation(contactId);
+  }
+
+  @Override
+  public long acceptInvitation(String name, String uri) {
+    Invitation invitation = Invitation.parse(uri);
+    return call(() -> contacts.acceptInvitation(name, invitation));
+  }
+
+  @Override
+  public void importChannel(String name, byte[] secret, boolean initiator, int peerZone) {
+    run(() -> contacts.importChannel(name, secret, initiator, peerZone, clock.getNowSeconds()));
+  }
+
+  @Override
+  public void importChannel(
+      String name, byte[] secret, boolean initiator, int peerZone, long agreedSeconds) {
+    run(() -> contacts.importChannel(name, secret, initiator, peerZone, agreedSeconds));
+  }
+
+  @Override
+  public long createGroup(String name, List<String> memberNames, boolean announceOnly) {
+    return call(() -> contacts.createGroup(name, memberNames, announceOnly));
+  }
+
+  @Override
+  public void setGroupMembers(long groupId, List<String> memberNames) {
+    run(() -> contacts.setGroupMembers(groupId, memberNames));
+  }
+
+  @Override
+  public void leaveGroup(long groupId) {
+    requireReady();
+    contacts.leaveGroup(groupId);
+    eraseDeleted();
+  }
+
+  @Override
+  public void importOwnedList(
+      String name, byte[] secret, List<String> memberNames, long agreedSeconds) {
+    run(
+        () -> {
+          contacts.importOwnedList(name, secret, memberNames, agreedSeconds);
+          lists.importKey(views.getId(name), secret, agreedSeconds);
+        });
+  }
+
+  @Override
+  public void importJoinedList(String name, String ownerName, byte[] secret, long agreedSeconds) {
+    run(
+        () -> {
+          contacts.importJoinedList(name, ownerName, secret, agreedSeconds);
+          lists.importKey(views.getId(name), secret, agreedSeconds);
+        });
+  }
+
+  @Override
+  public List<Contact> listContacts() {
+    return views.listContacts();
+  }
+
+  @Override
+  public @Nullable Contact findContact(String name) {
+    return views.findContact(name);
+  }
+
+  @Override
+  public @Nullable Contact findContact(long contactId) {
+    return views.findContact(contactId);
+  }
+
+  @Override
+  public List<Long> listContactIds(long contactId) {
+    return directory.listAliases(views.getIdIncludingRemoved(contactId));
+  }
+
+  @Override
+  public void renameContact(long contactId, String newName) {
+    refresh();
+    contacts.renameContact(contactId, newName);
+    commit();
+  }
+
+  @Override
+  public void removeContact(String name) {
+    refresh();
+    contacts.removeContact(name);
+    eraseDeleted();
+  }
+
+  @Override
+  public List<Contact> listBlockedContacts() {
+    return views.listBlockedContacts();
+  }
+
+  @Override
+  public void unblockContact(long contactId) {
+    run(() -> contacts.unblockContact(contactId));
+  }
+
+  @Override
+  public List<Contact> listIntroducedContacts(long contactId) {
+    return views.listIntroducedContacts(contactId);
+  }
+
+  @Override
+  public String replaceContact(String name) {
+    requireReady();
+    String uri = contacts.replaceContact(name);
+    eraseDeleted();
+    return uri;
+  }
+
+  @Override
+  public void reportReplacement(long replacedContactId, long recipientContactId) {
+    run(() -> contacts.reportReplacement(replacedContactId, recipientContactId));
+  }
+
+  @Override
+  public void introduceContacts(String firstName, String secondName) {
+    run(() -> contacts.introduceContacts(firstName, secondName));
+  }
+
+  @Override
+  public void confirmContact(long contactId) {
+    long id = views.getId(contactId);
+    boolean replacesKeys = Objects.requireNonNull(views.findContact(id)).problem() != null;
+    requireReady();
+    contacts.confirmContact(id);
+    if (replacesKeys) {
+      eraseDeleted();
+    } else {
+      commit();
+    }
+  }
+
+  @Override
+  public void declineContact(long contactId) {
+    refresh();
+    contacts.declineContact(contactId);
+    forgetUnused();
+    commit();
+  }
+
+  @Override
+  public long send(
+      String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, boolean urgent) {
+    SentMessage existing = getMessages().findSent(idempotencyKey);
+    if (existing != null) {
+      return existing.id();
+    }
+    MessageCommands.checkMessage(text, ttlSeconds);
+    return call(
+        () -> getMessages().send(getWritableId(name), text, ttlSeconds, idempotencyKey, urgent));
+  }
+
+  private long getWritableId(String name) {
+    long id = views.getId(name);
+    if (suspensions.isSuspended(id)
+        || (directory.getKind(id) == Directory.Kind.PRIVATE
+            && suspensions.isSuspended(directory.getDeviceId(id)))) {
+      throw new RefusedException(
+          "contact_blocked",
+          "nothing can be sent to '"
+              + directory.getName(id)
+              + "': an internal error has suspended it");
+    }
+    return id;
+  }
+
+  @Override
+  public long resendMessage(long messageId) {
+    return call(() -> getMessages().resend(messageId));
+  }
+
+  @Override
+  public void cancelMessage(long messageId) {
+    refresh();
+    getMessages().cancel(messageId);
+    commit();
+  }
+
+  @Override
+  public void deleteMessage(long messageId) {
+    refresh();
+    boolean isDeleted = getMessages().tryDelete(messageId);
+    // This may repeat a deletion that failed, whose text must be gone before it is denied.
+    if (isDeleted || identity.isDeletionPending()) {
+      eraseDeleted();
+    }
+    if (!isDeleted) {
+      throw MessageCommands.createUnknownMessage(messageId);
+    }
+  }
+
+  @Override
+  public void deleteConversation(long contactId) {
+    refresh();
+    long id = views.getIdIncludingRemoved(contactId);
+    identity.setDeletionPending(true);
+    getMessages().deleteConversation(id);
+    contacts.eraseName(id);
+    eraseDeleted();
+  }
+
+  @Override
+  public List<ReceivedMessage> receive(int maxCount, boolean includePossibleDuplicates) {
+    refresh();
+    List<ReceivedMessage> messages =
+        reconciler.isReady()
+            ? getMessages().receive(maxCount, includePossibleDuplicates)
+            : new ArrayList<>();
+    if (!messages.isEmpty()) {
+      store.commitNow();
+    }
+    return messages;
+  }
+
+  @Override
+  public InboxStatus getInboxStatus() {
+    clock.update();
+    return getMessages().getInboxStatus();
+  }
+
+  @Override
+  public void setCursor(String name, long sequenceNumber) {
+    mailbox.getCursors().setCursor(name, sequenceNumber);
+    store.commit();
+  }
+
+  @Override
+  public void deleteCursor(String name) {
+    mailbox.getCursors().deleteCursor(name);
+    store.commit();
+  }
+
+  @Override
+  public Map<String, Long> listCursors() {
+    return mailbox.getCursors().listCursors();
+  }
+
+  @Override
+  public List<ReceivedMessage> listInbox(MessageQuery query) {
+    return getMessages().listInbox(query, views.createNameFilter(query.contactName()));
+  }
+
+  @Override
+  public List<SentMessage> listOutbox(MessageQuery query, Set<SentMessage.State> states) {
+    clock.update();
+    return getMessages().listOutbox(query, views.createNameFilter(query.contactName()), states);
+  }
+
+  @Override
+  public @Nullable SentMessage findSentMessage(long messageId) {
+    clock.update();
+    return getMessages().findSent(messageId);
+  }
+
+  @Override
+  public @Nullable SentMessage findSentMessage(String idempotencyKey) {
+    clock.update();
+    return getMessages().findSent(idempotencyKey);
+  }
+
+  @Override
+  public List<SentMessage.Recipient> listRecipients(long messageId) {
+    clock.update();
+    return getMessages().listRecipients(messageId);
+  }
+
+  @Override
+  public Conversation.Listing listConversations(long sinceRevision) {
+    clock.update();
+    mailbox.getConversations().markExpiries();
+    boolean complete = !changes.canListChangesSince(sinceRevision);
+    List<Long> ids = new ArrayList<>(views.listConversationIds());
+    ids.removeIf(id -> !complete && getRevision(id) <= sinceRevision);
+    List<Conversation> conversations =
+        mailbox
+            .getConversations()
+            .summarize(ids, id -> Objects.requireNonNull(views.findContact(id)));
+    // A listing of changes must report each removal.
+    conversations.removeIf(
+        each ->
+            complete && each.lastItem() == null && each.contact().state() == Contact.State.REMOVED);
+    return new Conversation.Listing(changes.getRevision(), complete, conversations);
+  }
+
+  private long getRevision(long conversationId) {
+    long revision = changes.getRevision(conversationId);
+    for (long id : views.listDependencies(conversationId)) {
+      revision = Math.max(revision, changes.getRevision(id));
+    }
+    return revision;
+  }
+
+  @Override
+  public Conversation.Page listConversation(
+      long contactId, @Nullable String cursor, boolean forward, int maxCount) {
+    clock.update();
+    long id = views.getIdIncludingRemoved(contactId);
+    return mailbox.getConversations().listItems(id, cursor, forward, maxCount);
+  }
+
+  @Override
+  public void markRead(long contactId, long @Nullable [] messageIds) {
+    if (getMessages().markRead(views.getIdIncludingRemoved(contactId), messageIds)) {
+      store.commit();
+    }
+  }
+
+  @Override
+  public int getUnreadCount() {
+    return getMessages().getUnreadCount();
+  }
+
+  @Override
+  public @Nullable ReceivedMessage findNewestUnread() {
+    return getMessages().findNewestUnread();
+  }
+
+  @Override
+  public byte[] getDraft(long contactId) {
+    return mailbox.getDrafts().readDraft(views.getIdIncludingRemoved(contactId));
+  }
+
+  @Override
+  public void setDraft(long contactId, byte[] draft) {
+    mailbox.getDrafts().saveDraft(views.getId(contactId), draft);
+    store.commit();
+  }
+
+  @Override
+  public long getRestoreSeconds() {
+    return identity.getRestoreSeconds();
+  }
+
+  @Override
+  public int getRetentionDays() {
+    return getMessages().getRetentionDays();
+  }
+
+  @Override
+  public void setRetentionDays(int days) {
+    refresh();
+    getMessages().setRetentionDays(days);
+    identity.setDeletionPending(true);
+    mailbox.removeOldMessages();
+    eraseDeleted();
+  }
+
+  @Override
+  public void runBatch(Runnable action) {
+    store.runBatch(action);
+  }
+
+  @Override
+  public double getOutboxUsedShare() {
+    return getMessages().getOutboxUsedShare();
+  }
+
+  private MessageCommands getMessages() {
+    return mailbox.getCommands();
+  }
+
+  /** Runs a command that needs a trusted clock, and commits it. */
+  private <T> T call(Supplier<T> command) {
+    requireReady();
+    T result = command.get();
+    commit();
+    return result;
+  }
+
+  private void run(Runnable command) {
+    requireReady();
+    command.run();
+    commit();
+  }
+
+  private void commit() {
+    reconciler.reconcile();
+    store.commit();
+  }
+
+  /** Until an old body is erased it is readable, and damage to the new one would bring it back. */
+  private void eraseDeleted() {
+    forgetUnused();
+    reconciler.eraseDeleted();
+  }
+
+  private void forgetUnused() {
+    reconciler.applyChanges();
+    contacts.forgetUnused(mailbox::hasMessages);
+  }
+
+  private void refresh() {
+    clock.update();
+    reconciler.runDeferredTasks();
+  }
+
+  private void requireReady() {
+    refresh();
+    if (!clock.isTrusted()) {
+      throw new RefusedException(
+          "clock_untrusted", "the clock is not trusted; set the time, or confirm it, first");
+    }
+    if (!reconciler.isReady()) {
+      throw new RefusedException("store_full", "The disk is full: free some space, then try again");
+    }
+  }
+}
