@@ -81,7 +81,7 @@ record ContactBinder(
     Device device = invitation.findDevice();
     String name = contact.namesByInvitationId.remove(invitation.getId());
     invitations.remove(invitation);
-    contact.idempotencyKey = "";
+    contact.idempotencyKeyHash = 0;
     if (device == null) {
       rules.contacts().save(contact);
       return;
@@ -152,6 +152,13 @@ record ContactBinder(
     contact.introducerId = 0;
   }
 
+  void block(ContactRecord contact, long incarnation) {
+    contact.status = ContactRecord.Status.REMOVED;
+    contact.blockSerial = rules.contacts().getBlockSerial() + 1;
+    contact.unblockSerial = ContactRecord.STILL_BLOCKED;
+    contact.blockIncarnation = incarnation;
+  }
+
   /** Opens an invitation for a contact that has no device, saves, and returns its URI. */
   String invite(ContactRecord contact) {
     PendingInvitation invitation = invitations.create(contact.id);
@@ -167,7 +174,7 @@ record ContactBinder(
       invitations.remove(invitation);
     }
     contact.namesByInvitationId.clear();
-    contact.idempotencyKey = "";
+    contact.idempotencyKeyHash = 0;
   }
 
   /** The names that programs may still use go on finding the contact. */

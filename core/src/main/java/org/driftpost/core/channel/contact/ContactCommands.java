@@ -15,6 +15,7 @@ import org.driftpost.core.channel.fact.FactIssuer;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.protocol.Connections;
 import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.model.RefusedException;
@@ -26,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * stages, and a refusal precedes every change.
  */
 public final class ContactCommands {
-  private static final int MAX_IDEMPOTENCY_KEY_BYTES = 255;
-
   private final ChannelStore store;
   private final RandomSource random;
   private final Connections connections;
@@ -60,21 +59,19 @@ public final class ContactCommands {
 
   /** A repeated {@code idempotencyKey} returns the same URI while that invitation is open. */
   public String createInvitation(String name, @Nullable String idempotencyKey) {
-    ContactRecord earlier = idempotencyKey == null ? null : contacts.findByIdempotencyKey(idempotencyKey);
+    long keyHash = idempotencyKey == null ? 0 : Fields.hash64(idempotencyKey.getBytes(UTF_8)) | 1;
+    ContactRecord earlier = contacts.findByName(name);
     PendingInvitation open =
-        earlier == null ? null : binder.findInvitation(earlier, PendingInvitation.State.OPEN);
+        earlier == null || keyHash == 0 || earlier.idempotencyKeyHash != keyHash
+            ? null
+            : binder.findInvitation(earlier, PendingInvitation.State.OPEN);
     String uri = open == null ? null : invitations.findUri(open);
     if (uri != null) {
       return uri;
     }
-    if (idempotencyKey != null
-        && idempotencyKey.getBytes(UTF_8).length > MAX_IDEMPOTENCY_KEY_BYTES) {
-      throw new RefusedException(
-          "the idempotency key has more than " + MAX_IDEMPOTENCY_KEY_BYTES + " bytes");
-    }
     invitations.requireHandshake();
     ContactRecord contact = groups.createContact(name);
-    contact.idempotencyKey = idempotencyKey == null ? "" : idempotencyKey;
+    contact.idempotencyKeyHash = keyHash;
     return binder.invite(contact);
   }
 
@@ -171,9 +168,7 @@ public final class ContactCommands {
     contact.status = Status.REMOVED;
     contact.formerNames.clear();
     if (!contact.listDeviceIds().isEmpty()) {
-      contact.blockSerial = contacts.getBlockSerial() + 1;
-      contact.unblockSerial = ContactRecord.STILL_BLOCKED;
-      contact.blockIncarnation = signer.identity().getIncarnation();
+      binder.block(contact, signer.identity().getIncarnation());
     }
     contacts.save(contact);
     groups.removeFromOwnGroups(contact);

@@ -66,8 +66,8 @@ final class ContactRecord {
   /** Its pending invitations by ID, each with the name that the contact takes if it succeeds. */
   final Map<Long, String> namesByInvitationId = new LinkedHashMap<>(0);
 
-  /** Of the request that created its invitation; empty for none. */
-  String idempotencyKey = "";
+  /** Of the request that created its invitation; 0 for none. */
+  long idempotencyKeyHash;
 
   /** The node's count of blocks and unblocks after the latest of each; 0 if it was never blocked. */
   int blockSerial;
@@ -130,7 +130,7 @@ final class ContactRecord {
     List.of(aliasIds, subjects, formerDeviceIds, dismissedFactIds, namesByInvitationId.keySet())
         .forEach(ids -> Ids.encode(output, ids));
     namesByInvitationId.values().forEach(nextName -> Fields.putString(output, nextName));
-    Fields.putString(output, idempotencyKey);
+    Fields.putVarints(output, idempotencyKeyHash);
     if (origin != null) {
       origin.encodeStored(output);
     }
@@ -154,7 +154,7 @@ final class ContactRecord {
     for (long invitationId : Ids.decode(input)) {
       contact.namesByInvitationId.put(invitationId, Fields.getString(input));
     }
-    contact.idempotencyKey = Fields.getString(input);
+    contact.idempotencyKeyHash = Fields.getLongVarint(input);
     contact.origin = input.hasRemaining() ? Fact.decodeStored(input) : null;
     return contact;
   }

@@ -32,8 +32,7 @@ final class ContactStore {
     FORMER_DEVICE,
     NAME,
     FORMER_NAME,
-    INVITED_NAME,
-    IDEMPOTENCY_KEY
+    INVITED_NAME
   }
 
   private record Key(Field field, Object value) {}
@@ -81,10 +80,6 @@ final class ContactStore {
 
   @Nullable ContactRecord findBySubject(long subject) {
     return findFirst(Field.SUBJECT, subject);
-  }
-
-  @Nullable ContactRecord findByIdempotencyKey(String key) {
-    return findFirst(Field.IDEMPOTENCY_KEY, key);
   }
 
   /** Finds a listed contact by its present name. */
@@ -261,9 +256,6 @@ final class ContactStore {
       }
       for (String name : contact.namesByInvitationId.values()) {
         keys.add(new Key(Field.INVITED_NAME, ContactNames.getKey(name)));
-      }
-      if (!contact.idempotencyKey.isEmpty()) {
-        keys.add(new Key(Field.IDEMPOTENCY_KEY, contact.idempotencyKey));
       }
     }
     return keys;

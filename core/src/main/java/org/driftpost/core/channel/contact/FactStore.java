@@ -40,6 +40,10 @@ final class FactStore {
     loaded.forEach(index::merge);
   }
 
+  static byte[] encode(Fact fact) {
+    return Fields.encode(output -> fact.encodeStored(output.put((byte) VERSION)));
+  }
+
   /** The caller must not merge into it. */
   FactIndex getIndex() {
     return index;
@@ -59,8 +63,7 @@ final class FactStore {
         if (!store.reserveSpaceForDeletion()) {
           throw new RefusedException("store_full", "the store is full, and takes no further fact");
         }
-        byte[] body = Fields.encode(output -> fact.encodeStored(output.put((byte) VERSION)));
-        store.put(-1, RecordType.FACT, body, 0);
+        store.put(-1, RecordType.FACT, encode(fact), 0);
         staged.add(fact);
       }
     } finally {

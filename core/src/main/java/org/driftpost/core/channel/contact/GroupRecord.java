@@ -72,6 +72,12 @@ final class GroupRecord {
   long provisionalSeconds;
 
   /**
+   * The owner has removed a provisional member whose key is unknown, so each Bind up to this
+   * position whose device has no contact may be that member's. 0 if there is no such member.
+   */
+  long unknownBlockPosition;
+
+  /**
    * Null while the creator is trusted. Otherwise the devices that were active before that, or that
    * the owner has accepted since.
    */
@@ -107,6 +113,7 @@ final class GroupRecord {
     Fields.putString(output, creatorName);
     output.putInt(acceptedLeaveCount).putInt((int) catchUpSeconds).putInt((int) leaveSeconds);
     output.putInt((int) pullSeconds).putInt((int) provisionalSeconds);
+    Fields.putVarints(output, unknownBlockPosition);
     if (summary != null) {
       summary.encode(output);
     }
@@ -134,6 +141,7 @@ final class GroupRecord {
     group.leaveSeconds = Fields.getSeconds(input);
     group.pullSeconds = Fields.getSeconds(input);
     group.provisionalSeconds = Fields.getSeconds(input);
+    group.unknownBlockPosition = Fields.getLongVarint(input);
     group.summary = (flags & HAS_SUMMARY) != 0 ? LogSummary.decode(input) : null;
     group.trustedDeviceIds =
         (flags & UNTRUSTED) != 0 ? new LinkedHashSet<>(Ids.decode(input)) : null;

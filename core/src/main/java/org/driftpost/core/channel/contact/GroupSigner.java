@@ -35,19 +35,18 @@ record GroupSigner(
   }
 
   /** Every backup of the creator has it, also one from before the group. */
-  byte[] derivePrivateKey(int tag) {
-    return Kdf.derive(
-        identity.getPrivateKey(), "driftpost team signature", Pack.intToBigEndian(tag));
+  static byte[] derivePrivateKey(byte[] staticPrivateKey, int tag) {
+    return Kdf.derive(staticPrivateKey, "driftpost team signature", Pack.intToBigEndian(tag));
   }
 
   byte[] derivePublicKey(int tag) {
-    return Ed25519.generatePublicKey(derivePrivateKey(tag));
+    return Ed25519.generatePublicKey(derivePrivateKey(identity.getPrivateKey(), tag));
   }
 
   byte[] getPrivateKey(GroupRecord group) {
     return group.importedPrivateKey.length > 0
         ? group.importedPrivateKey
-        : derivePrivateKey(group.tag);
+        : derivePrivateKey(identity.getPrivateKey(), group.tag);
   }
 
   FactIssuer createIssuer(GroupRecord group) {

@@ -96,6 +96,8 @@ record HeaderReceiver(RandomSource random, GroupStore groups, GroupSigner signer
       if (group.summary == null) {
         group.tag = header.tag();
         group.signatureKey = header.signatureKey();
+        group.unknownBlockPosition =
+            Math.min(group.unknownBlockPosition, header.summary().position());
       }
       group.summary = header.summary();
       group.isDenied = header.isDenied();

@@ -18,6 +18,9 @@ public interface Reconcilable {
   /** Follows {@code Changes.markDeviceStatus}: marks whatever depends on the device. */
   default void handleDeviceStatus(Device device) {}
 
+  /** Called for each marked device while the node may deliver, before its items are collected. */
+  default void reconcileDevice(long deviceId) {}
+
   /** Called when a restore is detected, possibly on a full disk and without a trusted clock. */
   default void handleRestoreRequest() {}
 
@@ -26,6 +29,9 @@ public interface Reconcilable {
 
   /** Called before each command, packet and encounter, so it must be cheap if nothing is due. */
   default void runDueTasks() {}
+
+  /** Seals envelopes of its own, after a command and before a round. Cheap if none is due. */
+  default void sealDue() {}
 
   /** Called at a start, and when the confirmed time enters another day. */
   default void runDailyTasks() {}
