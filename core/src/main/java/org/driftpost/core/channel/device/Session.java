@@ -56,11 +56,6 @@ public final class Session {
   /** More chains than crossed and repeated handshakes need; the oldest is dropped beyond it. */
   private static final int MAX_RECEIVE_CHAINS = 12;
 
-  /**
-   * A list has a chain for each key under which a message may be in transit. A byte counts them.
-   */
-  private static final int MAX_LIST_CHAINS = Byte.MAX_VALUE;
-
   private static final int HAS_KEY_UPDATE = 1;
   private static final int HAS_USED_INVITATION = 2;
   private static final int FIRST_INITIATOR = 4;
@@ -305,7 +300,7 @@ public final class Session {
     if (existing != null) {
       return existing;
     }
-    dropChainIfFull(kind);
+    dropChainIfFull();
     int index = kind == ReceiveChain.Kind.RECOVERY ? 0 : receiveChains.size();
     ReceiveChain reply = findReceiveChain(ReceiveChain.Kind.REPLY, sessionId);
     if (reply != null) {
@@ -326,7 +321,7 @@ public final class Session {
    * current}.
    */
   public void addNextReceiveChain(ReceiveChain current, KeyChain keys) {
-    dropChainIfFull(ReceiveChain.Kind.FINAL);
+    dropChainIfFull();
     ReceiveChain next =
         new ReceiveChain(channel, ReceiveChain.Kind.FINAL, id, updateCount + 1, keys);
     next.setSender(current.getSenderIncarnation(), current.getDefaultStream());
@@ -494,9 +489,8 @@ public final class Session {
     }
   }
 
-  private void dropChainIfFull(ReceiveChain.Kind addedKind) {
-    boolean isList = addedKind == ReceiveChain.Kind.LIST;
-    if (receiveChains.size() >= (isList ? MAX_LIST_CHAINS : MAX_RECEIVE_CHAINS)) {
+  private void dropChainIfFull() {
+    if (receiveChains.size() >= MAX_RECEIVE_CHAINS) {
       receiveChains.stream().filter(this::isDroppable).findFirst().ifPresent(receiveChains::remove);
     }
   }

@@ -113,8 +113,8 @@ public final class Reconciler implements Readiness {
   public void reconcile() {
     applyChanges();
     if (isReady()) {
+      sealShared();
       scheduler.runChangedChannels();
-      parts.forEach(Reconcilable::sealDue);
       applyChanges();
     }
   }
@@ -135,8 +135,15 @@ public final class Reconciler implements Readiness {
       applyChanges();
     }
     connections.transmitter().unsentResets().runDueTasks();
+    sealShared();
     scheduler.runDueTasks();
     reconcile();
+  }
+
+  /** It precedes the devices' own envelopes, which it can make unnecessary. */
+  private void sealShared() {
+    parts.forEach(Reconcilable::sealDue);
+    applyChanges();
   }
 
   /** Drains the marks. It adds no envelope, whose timing could show that a packet has arrived. */

@@ -24,8 +24,8 @@ public record MarkerSender(Sealer sealer, Channels channels, NodeClock clock, Zo
   public interface Target {
     int[] getDestinations(int space);
 
-    /** Stages the chain, which has taken a marker's index; returns whether it could. */
-    boolean saveChain();
+    /** Stages the chain, which has taken a marker's index. */
+    void saveChain();
 
     /** Returns the private key that signs the markers of a {@link SharedChannel}, or null. */
     byte @Nullable [] getSignatureKey();
@@ -41,9 +41,8 @@ public record MarkerSender(Sealer sealer, Channels channels, NodeClock clock, Zo
     }
 
     @Override
-    public boolean saveChain() {
+    public void saveChain() {
       channels.save(channel);
-      return true;
     }
 
     @Override
@@ -94,9 +93,7 @@ public record MarkerSender(Sealer sealer, Channels channels, NodeClock clock, Zo
     }
     int usedCount = chain.getCount(space);
     int index = chain.getMarkerSchedule(space).takeIndex(usedCount, clock.getNowSeconds());
-    if (!target.saveChain()) {
-      return;
-    }
+    target.saveChain();
     int epoch = AddressSpace.getEpoch(space);
     byte[] signatureKey = target.getSignatureKey();
     // A marker expires with the epoch's last envelope.

@@ -67,6 +67,19 @@ public final class Receipts {
         deviceId, id -> new Ledger(new PendingAcknowledgments(store.records, id)));
   }
 
+  /**
+   * Stages the answer that {@code outcome} calls for, and returns it, unless too many refusals are
+   * pending. The caller saves the device.
+   */
+  public Outcome answerItem(Device device, Packet packet, Outcome outcome) {
+    if (outcome == Outcome.APPLIED) {
+      requestAcknowledgment(device, (int) packet.getId());
+    }
+    return outcome != Outcome.REFUSED || requestRefusal(device, (int) packet.getId())
+        ? outcome
+        : Outcome.DEFERRED;
+  }
+
   /** Stages that an acknowledgment is pending. */
   public void requestAcknowledgment(Device device, int shortId) {
     schedule(device);
@@ -104,8 +117,8 @@ public final class Receipts {
     ledgers.values().forEach(ledger -> ledger.pending.removeBefore(limitSeconds));
   }
 
-  /** Returns false if too many refusals are pending. The caller saves the device. */
-  boolean requestRefusal(Device device, int shortId) {
+  /** Returns false if too many refusals are pending. */
+  private boolean requestRefusal(Device device, int shortId) {
     if (device.getReplies().hasMaxRefusals()) {
       return false;
     }

@@ -173,17 +173,11 @@ public record Receiver(
 
   private Outcome applyItem(Device device, Packet packet, Arrival arrival) {
     Outcome outcome = dispatcher.traffics().handlePacket(device, packet, arrival);
-    int shortId = (int) packet.getId();
-    if (outcome == Outcome.APPLIED) {
-      dispatcher.receipts().requestAcknowledgment(device, shortId);
-    } else if (outcome == Outcome.REFUSED) {
-      if (device.getReplies().hasMaxRefusals()) {
-        connections.transmitter().sendReceipt(device, Priority.CONTROL);
-        channels.save(device);
-      }
-      return dispatcher.receipts().requestRefusal(device, shortId) ? outcome : Outcome.DEFERRED;
+    if (outcome == Outcome.REFUSED && device.getReplies().hasMaxRefusals()) {
+      connections.transmitter().sendReceipt(device, Priority.CONTROL);
+      channels.save(device);
     }
-    return outcome;
+    return dispatcher.receipts().answerItem(device, packet, outcome);
   }
 
   /** Applies the receipts with which a peer has answered a direct offer on {@code channel}. */

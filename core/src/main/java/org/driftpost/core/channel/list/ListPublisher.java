@@ -1,0 +1,311 @@
+package org.driftpost.core.channel.list;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.driftpost.core.channel.contact.Directory;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Devices;
+import org.driftpost.core.channel.device.SendChain;
+import org.driftpost.core.channel.device.Timeouts;
+import org.driftpost.core.channel.device.ZoneResolver;
+import org.driftpost.core.channel.mailbox.ListMessages;
+import org.driftpost.core.channel.protocol.Dispatcher;
+import org.driftpost.core.channel.protocol.MarkerSender;
+import org.driftpost.core.channel.protocol.Scheduler;
+import org.driftpost.core.channel.protocol.Sealer;
+import org.driftpost.core.channel.state.Changes;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Generations;
+import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.time.NodeClock;
+
+/**
+ * Seals each message of an own list once for each zone with members. That only suppresses their
+ * copies: a member that no shared envelope reaches gets the message on its own channel.
+ */
+final class ListPublisher {
+  /** More than the records of a key, a holder and a message's envelopes take, zones aside. */
+  private static final int RECORD_BYTES = 512;
+
+  private final Sealer sealer;
+  private final MarkerSender markers;
+  private final Timeouts timeouts;
+  private final Changes changes;
+  private final Devices devices;
+  private final Directory directory;
+  private final ListMessages messages;
+  private final NodeListener listener;
+  private final ChannelStore store;
+  private final NodeClock clock;
+
+  ListPublisher(
+      MarkerSender markers,
+      Timeouts timeouts,
+      Changes changes,
+      Devices devices,
+      Directory directory,
+      ListMessages messages,
+      NodeListener listener) {
+    this.markers = markers;
+    this.timeouts = timeouts;
+    this.changes = changes;
+    this.devices = devices;
+    this.directory = directory;
+    this.messages = messages;
+    this.listener = listener;
+    sealer = markers.sealer();
+    store = sealer.store();
+    clock = sealer.clock();
+  }
+
+  /** Returns whether a shared envelope reaches {@code device}, and has not timed out. */
+  boolean isCovered(OwnedList list, SharedEnvelopes shared, Device device) {
+    return canOpen(list, shared, device)
+        && Arrays.stream(sealer.zones().getDestinations(device))
+            .allMatch(zone -> hasEnvelopeFor(shared, zone))
+        && clock.getNowSeconds() < getTimeoutSeconds(shared, device);
+  }
+
+  private static boolean canOpen(OwnedList list, SharedEnvelopes shared, Device device) {
+    KeyHolder holder = list.findHolder(device.getId());
+    return holder != null
+        && holder.isCurrent(device)
+        && holder.canOpen(shared.version(), shared.epoch());
+  }
+
+  private boolean hasEnvelopeFor(SharedEnvelopes shared, int zone) {
+    ZoneResolver zones = sealer.zones();
+    return Arrays.stream(shared.zones())
+        .anyMatch(other -> zones.getSpaceZone(other) == zones.getSpaceZone(zone));
+  }
+
+  private long getTimeoutSeconds(SharedEnvelopes shared, Device device) {
+    long envelopeEndSeconds = shared.sealedSeconds() + Envelope.MAX_TTL_SECONDS;
+    return Math.min(
+        envelopeEndSeconds < shared.endSeconds() ? envelopeEndSeconds : Epochs.NEVER,
+        timeouts.getOverdueSeconds(device, shared.sealedSeconds(), 0, shared.endSeconds()));
+  }
+
+  /** Brings the key, its holders and the envelopes up to date, and returns the next deadline. */
+  long reconcile(OwnedList list) {
+    long groupId = list.getGroupId();
+    Map<Long, ListMessages.Pending> pending = new LinkedHashMap<>();
+    messages.listPending(groupId).forEach(message -> pending.put(message.itemId(), message));
+    if (pending.isEmpty() && list.isEmpty()) {
+      return Epochs.NEVER;
+    }
+    Set<Device> members = listMembers(groupId);
+    dropKeyIfExposed(list, members);
+    for (SharedEnvelopes shared : list.listEnvelopes()) {
+      ListMessages.Pending message = pending.get(shared.itemId());
+      if (message == null || message.revision() != shared.revision()) {
+        withdraw(list, shared);
+      }
+    }
+    if (list.getKey() == null && !pending.isEmpty()) {
+      store.requireSpace(RECORD_BYTES);
+      list.saveKey(createKey(list));
+      list.listHolders().forEach(holder -> changes.markDevice(holder.deviceId()));
+    }
+    distributeKey(list, members);
+    for (ListMessages.Pending message : pending.values()) {
+      if (list.findEnvelopes(message.itemId()) == null) {
+        seal(list, message, members);
+      }
+    }
+    return markTimeouts(list, members);
+  }
+
+  Set<Device> listMembers(long groupId) {
+    Set<Device> members = new LinkedHashSet<>();
+    if (!directory.isRemoved(groupId)) {
+      for (Directory.Recipient member : directory.listRecipients(groupId, directory.getHead(groupId))) {
+        Device device = devices.find(member.deviceId());
+        if (member.standing() == Directory.Recipient.Standing.PRESENT
+            && member.isReachable()
+            && device != null
+            && device.hasKeys()) {
+          members.add(device);
+        }
+      }
+    }
+    return members;
+  }
+
+  /** Each message that has not left is sealed again, so that the old key does not open it. */
+  private void dropKeyIfExposed(OwnedList list, Set<Device> members) {
+    Set<KeyHolder> obsolete = new LinkedHashSet<>(list.listHolders());
+    obsolete.removeIf(holder -> members.contains(devices.find(holder.deviceId())));
+    if (obsolete.isEmpty() && !members.isEmpty()) {
+      return;
+    }
+    for (KeyHolder holder : list.listHolders()) {
+      // The key's notice is not repeated any more, so such a holder may never open what has left.
+      if (list.getKey() != null && !list.hasAcknowledged(holder) ) {
+        obsolete.add(holder);
+      }
+    }
+    list.removeKey();
+    list.listEnvelopes().stream()
+        .filter(shared -> !list.hasLeft(shared))
+        .forEach(shared -> withdraw(list, shared));
+    obsolete.forEach(holder -> changes.markDevice(holder.deviceId()));
+    store.removeInParts(new ArrayList<>(obsolete), list::removeHolder);
+  }
+
+  private ListKey createKey(OwnedList list) {
+    long groupId = list.getGroupId();
+    long latestVersion =
+        LongStream.concat(
+                list.listHolders().stream().mapToLong(list::getLatestVersion),
+                list.listEnvelopes().stream().mapToLong(SharedEnvelopes::version))
+            .max()
+            .orElse(0);
+    return ListKey.derive(
+        sealer.random().nextBytes(Fields.KEY_BYTES),
+        Generations.drawNext(latestVersion, clock.getNowSeconds(), sealer.random()),
+        directory.getBindHash(groupId, directory.getHead(groupId)),
+        messages.getStart(groupId).stream(),
+        Epochs.getEpoch(clock.getConfirmedSeconds()) - 1);
+  }
+
+  /** Today's key would open today's earlier messages, so a later holder's starts tomorrow. */
+  private void distributeKey(OwnedList list, Set<Device> members) {
+    ListKey key = list.getKey();
+    int startSequence = key == null ? 0 : messages.getStart(list.getGroupId()).sequence();
+    for (Device device : members) {
+      KeyHolder holder = list.findHolder(device.getId());
+      if (key != null && (holder == null || !holder.isCurrent(device))) {
+        store.commitIfStagingIsFull();
+        store.requireSpace(0);
+        list.putHolder(device, key.getUnusedEpoch(clock.getNowSeconds()), startSequence);
+        changes.markDevice(device.getId());
+      }
+    }
+  }
+
+  /**
+   * A message gets no envelope if a holder that it is not for could open it, or if its signed
+   * packet exceeds the largest one.
+   */
+  private void seal(OwnedList list, ListMessages.Pending message, Set<Device> members) {
+    ListKey key = list.getKey();
+    long nowSeconds = clock.getNowSeconds();
+    if (key == null || message.endSeconds() <= clock.getWallSeconds()) {
+      return;
+    }
+    SendChain chain = key.chain();
+    int epoch = chain.getEpoch(nowSeconds);
+    List<Device> readers = new ArrayList<>(members);
+    readers.removeIf(
+        device -> !Objects.requireNonNull(list.findHolder(device.getId())).canOpen(key.version(), epoch));
+    Packet packet = messages.createSharedPacket(message.itemId(), nowSeconds);
+    if (readers.isEmpty()
+        || !readers.stream()
+            .allMatch(device -> directory.isRecipient(list.getGroupId(), message.head(), device.getId()))
+        || !Sealer.fitsEnvelope(packet.withSignature(new byte[Ed25519.SIGNATURE_BYTES]), key.stream())) {
+      return;
+    }
+    int[] zones = sealer.zones().getDestinations(readers);
+    store.commitIfStagingIsFull();
+    store.requireSpace(RECORD_BYTES + zones.length * Dispatcher.ITEM_BYTES / 2);
+    int index = chain.takeIndex(ListKey.getCountedSpace(epoch));
+    byte[] digest = ListKey.computeDigest(packet, key.version(), epoch, index);
+    Packet signed = packet.withSignature(Ed25519.sign(key.signatureKey(), digest));
+    long[] addresses = new long[zones.length];
+    for (int i = 0; i < zones.length; i++) {
+      addresses[i] = sealer.sendShared(chain.keys, signed, key.stream(), epoch, zones[i], index);
+      listener.onEnvelopeCreated(packet.getId(), addresses[i], zones[i]);
+      chain.getMarkerSchedule(ListKey.getCountedSpace(epoch)).addListZone(zones[i]);
+    }
+    list.saveKey(key);
+    list.addEnvelopes(
+        new SharedEnvelopes(
+            -1, message.itemId(), message.revision(), key.version(), epoch, nowSeconds,
+            message.endSeconds(), zones, addresses));
+    readers.forEach(device -> changes.markItem(device.getId(), message.itemId()));
+  }
+
+  /** Marks the copies whose timeouts have passed, and returns the next one. */
+  private long markTimeouts(OwnedList list, Set<Device> members) {
+    long nowSeconds = clock.getNowSeconds();
+    long nextSeconds = Epochs.NEVER;
+    for (SharedEnvelopes shared : list.listEnvelopes()) {
+      // Timeouts follow the measured delays, so they are evaluated at least daily.
+      nextSeconds = Math.min(nextSeconds, nowSeconds + Epochs.EPOCH_SECONDS);
+      for (Device device : members) {
+        long timeoutSeconds = getTimeoutSeconds(shared, device);
+        if (timeoutSeconds > nowSeconds) {
+          nextSeconds = Math.min(nextSeconds, timeoutSeconds);
+        } else {
+          changes.markItem(device.getId(), shared.itemId());
+        }
+      }
+    }
+    return Math.max(nextSeconds, nowSeconds + Scheduler.RETRY_SECONDS);
+  }
+
+  void withdraw(OwnedList list, SharedEnvelopes shared) {
+    Arrays.stream(shared.addresses()).forEach(sealer.carrier()::removeOwnEnvelope);
+    list.removeEnvelopes(shared);
+    list.listHolders().forEach(holder -> changes.markItem(holder.deviceId(), shared.itemId()));
+  }
+
+  /** Stages that the envelope to one zone has left, for every holder there that can open it. */
+  void handleEnvelopeSent(OwnedList list, SharedEnvelopes shared, int zone) {
+    ZoneResolver zones = sealer.zones();
+    List<Device> readers = listHolderDevices(list);
+    readers.removeIf(
+        device ->
+            !canOpen(list, shared, device)
+                || Arrays.stream(zones.getDestinations(device))
+                    .noneMatch(own -> zones.getSpaceZone(own) == zones.getSpaceZone(zone)));
+    list.markLeft(shared);
+    messages.handleSharedDeparture(shared.itemId(), readers);
+  }
+
+  private List<Device> listHolderDevices(OwnedList list) {
+    return list.listHolders().stream()
+        .map(holder -> devices.find(holder.deviceId()))
+        .filter(Objects::nonNull)
+        .collect(Collectors.toList());
+  }
+
+  void sendDueMarkers(OwnedList list) {
+    ListKey key = list.getKey();
+    if (key == null) {
+      return;
+    }
+    markers.sendMarkers(
+        key.chain(),
+        new MarkerSender.Target() {
+          @Override
+          public int[] getDestinations(int space) {
+            return sealer.zones().getDestinations(listHolderDevices(list));
+          }
+
+          @Override
+          public void saveChain() {
+            list.saveKey(key);
+          }
+
+          @Override
+          public byte[] getSignatureKey() {
+            return key.signatureKey();
+          }
+        });
+  }
+}

@@ -1,0 +1,302 @@
+package org.driftpost.core.channel.list;
+
+import com.carrotsearch.hppc.LongHashSet;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.driftpost.core.channel.contact.Directory;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Devices;
+import org.driftpost.core.channel.device.Timeouts;
+import org.driftpost.core.channel.mailbox.ListMessages;
+import org.driftpost.core.channel.protocol.Answer;
+import org.driftpost.core.channel.protocol.Arrival;
+import org.driftpost.core.channel.protocol.Item;
+import org.driftpost.core.channel.protocol.MarkerSender;
+import org.driftpost.core.channel.protocol.Outcome;
+import org.driftpost.core.channel.protocol.Receipts;
+import org.driftpost.core.channel.protocol.Reconcilable;
+import org.driftpost.core.channel.protocol.Scheduler;
+import org.driftpost.core.channel.protocol.Sealer;
+import org.driftpost.core.channel.protocol.Traffic;
+import org.driftpost.core.channel.state.Carrier;
+import org.driftpost.core.channel.state.Changes;
+import org.driftpost.core.channel.state.DueSet;
+import org.driftpost.core.channel.state.Suspensions;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.platform.NodeListener;
+import org.jspecify.annotations.Nullable;
+
+/** The shared envelopes of announcement lists, at their owners and at their members. */
+public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage {
+  private final Sealer sealer;
+  private final Changes changes;
+  private final Suspensions suspensions;
+  private final Devices devices;
+  private final Directory directory;
+  private final ListMessages messages;
+  private final ListPublisher publisher;
+  private final Subscriptions subscriptions;
+  private final Map<Long, OwnedList> owned = new LinkedHashMap<>(0);
+
+  /** The own lists that the next sealing must look at. Any number of marks costs one pass. */
+  private final DueSet due = new DueSet();
+
+  /** The messages of which the carrier has lost an envelope. */
+  private final LongHashSet erasedItemIds = new LongHashSet(0);
+
+  public Lists(
+      MarkerSender markers,
+      Receipts receipts,
+      Timeouts timeouts,
+      Changes changes,
+      Suspensions suspensions,
+      Devices devices,
+      Directory directory,
+      ListMessages messages,
+      NodeListener listener) {
+    this.changes = changes;
+    this.suspensions = suspensions;
+    this.devices = devices;
+    this.directory = directory;
+    this.messages = messages;
+    sealer = markers.sealer();
+    publisher =
+        new ListPublisher(markers, timeouts, changes, devices, directory, messages, listener);
+    subscriptions = new Subscriptions(sealer, receipts, directory, messages);
+    OwnedList.load(sealer.store(), this::getOwned);
+    for (OwnedList list : owned.values()) {
+      for (SharedEnvelopes shared : list.listEnvelopes()) {
+        for (long address : shared.addresses()) {
+          if (!sealer.carrier().reloadOwnEnvelope(address, Carrier.Priority.ORDINARY)
+              && shared.sealedSeconds() + Envelope.MAX_TTL_SECONDS
+                  > sealer.clock().getNowSeconds()) {
+            erasedItemIds.add(shared.itemId());
+          }
+        }
+      }
+    }
+    messages.setCoverage(this);
+  }
+
+  private OwnedList getOwned(long groupId) {
+    return owned.computeIfAbsent(groupId, id -> new OwnedList(sealer.store(), id));
+  }
+
+  /** Stages the key of a list that both sides have imported. Its members can forge its messages. */
+  public void importKey(long groupId, byte[] secret, long agreedSeconds) {
+    long bindHash = directory.getBindHash(groupId, directory.getHead(groupId));
+    long stream = Fields.getStream(ByteBuffer.wrap(Kdf.derive(secret, "driftpost list stream")));
+    ListKey key = ListKey.derive(secret, 1, bindHash, stream, Epochs.getEpoch(agreedSeconds) - 1);
+    Device owner = devices.find(directory.getDeviceId(groupId));
+    if (owner != null) {
+      byte[] publicKey = Ed25519.generatePublicKey(key.signatureKey());
+      ListMessages.Start start = new ListMessages.Start(stream, 0);
+      subscriptions.addKey(
+          owner, new KeyNotice(key.version(), bindHash, publicKey, start, key.chain().keys, 0));
+      devices.save(owner);
+      return;
+    }
+    messages.importStream(groupId, stream);
+    OwnedList list = getOwned(groupId);
+    list.saveKey(key);
+    for (Device member : publisher.listMembers(groupId)) {
+      sealer.store().commitIfStagingIsFull();
+      list.markAcknowledged(list.putHolder(member, 0, 0));
+    }
+  }
+
+  /** Returns the owners of the lists that this node is a member of. */
+  public List<Device> listOwners() {
+    return subscriptions.listOwners();
+  }
+
+  @Override
+  public boolean isCovered(long itemId, Device device) {
+    for (OwnedList list : owned.values()) {
+      SharedEnvelopes shared = list.findEnvelopes(itemId);
+      if (shared != null) {
+        return publisher.isCovered(list, shared, device);
+      }
+    }
+    return false;
+  }
+
+  /** Stages that a copy of the envelope at {@code address} leaves, if it is a shared one. */
+  public void handleEnvelopeSent(long address) {
+    for (OwnedList list : owned.values()) {
+      SharedEnvelopes shared = list.findByAddress(address);
+      if (shared != null) {
+        publisher.handleEnvelopeSent(list, shared, shared.getZone(address));
+      }
+    }
+  }
+
+  /** Makes the messages and markers be sealed again, after an erasure of the own envelopes. */
+  public void handleErasure() {
+    for (OwnedList list : owned.values()) {
+      list.listEnvelopes().forEach(shared -> publisher.withdraw(list, shared));
+      ListKey key = list.getKey();
+      if (key != null) {
+        key.chain().forgetMarkers();
+      }
+      due.mark(list.getGroupId());
+    }
+  }
+
+  public void sendDueMarkers() {
+    owned.forEach(
+        (groupId, list) -> suspensions.runIsolated(groupId, () -> publisher.sendDueMarkers(list)));
+  }
+
+  @Override
+  public void collectDue(Device device, List<Item> items) {
+    for (OwnedList list : owned.values()) {
+      byte[] notice = list.findDueNotice(device);
+      if (notice != null) {
+        items.add(Item.createNotice(notice, Item.Kind.NOTICE));
+      }
+    }
+  }
+
+  @Override
+  public @Nullable Item findDue(Device device, long itemId) {
+    List<Item> items = new ArrayList<>(0);
+    collectDue(device, items);
+    return items.stream().filter(item -> item.id() == itemId).findFirst().orElse(null);
+  }
+
+  @Override
+  public Packet createPacket(Device device, Item item, long sealedSeconds) {
+    OwnedList list = Objects.requireNonNull(findByNotice(device, (int) item.id()));
+    return Packet.createNotice(Objects.requireNonNull(list.findDueNotice(device)), sealedSeconds);
+  }
+
+  private @Nullable OwnedList findByNotice(Device device, int shortId) {
+    for (OwnedList list : owned.values()) {
+      byte[] notice = list.findDueNotice(device);
+      if (notice != null && (int) Packet.computeNoticeId(notice) == shortId) {
+        return list;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public boolean handleAnswer(Device device, int shortId, Answer answer, long incarnation) {
+    OwnedList list = findByNotice(device, shortId);
+    if (list != null
+        && answer == Answer.ACKNOWLEDGED
+        && incarnation == device.getPeerIncarnation()) {
+      list.markAcknowledged(Objects.requireNonNull(list.findHolder(device.getId())));
+    }
+    return list != null;
+  }
+
+  @Override
+  public @Nullable Outcome handlePacket(Device device, Packet packet, Arrival arrival) {
+    if (packet.getNoticeCode() != KeyNotice.CODE) {
+      return null;
+    }
+    if (arrival.opensWithKeyFromBackup()) {
+      // An earlier incarnation may have that key. The owner sends one that starts later.
+      return Outcome.UNANSWERED;
+    }
+    KeyNotice notice = KeyNotice.decode(packet.body());
+    if (notice != null && notice.keys().isRatcheted()) {
+      subscriptions.addKey(device, notice);
+    }
+    return Outcome.APPLIED;
+  }
+
+  @Override
+  public void markAll() {
+    owned.keySet().forEach(due::mark);
+  }
+
+  @Override
+  public void reconcileGroup(long groupId) {
+    if (owned.containsKey(groupId)
+        || (directory.contains(groupId)
+            && directory.getKind(groupId) == Directory.Kind.LIST
+            && directory.getDeviceId(groupId) == 0)) {
+      due.mark(groupId);
+    }
+  }
+
+  @Override
+  public void handleDeviceStatus(Device device) {
+    if (!device.hasKeys()) {
+      subscriptions.removeUnusable();
+    }
+    for (OwnedList list : owned.values()) {
+      KeyHolder holder = list.findHolder(device.getId());
+      if (holder == null ? list.getKey() != null : !holder.isCurrent(device)) {
+        due.mark(list.getGroupId());
+      }
+    }
+  }
+
+  @Override
+  public void sealDue() {
+    long nowSeconds = sealer.clock().getNowSeconds();
+    while (due.isDue(nowSeconds)) {
+      OwnedList list = getOwned(due.poll(nowSeconds));
+      long groupId = list.getGroupId();
+      try {
+        due.markAt(groupId, suspensions.callIsolated(groupId, Epochs.NEVER, () -> reconcile(list)));
+      } catch (RefusedException noSpace) {
+        due.markAt(groupId, nowSeconds + Scheduler.RETRY_SECONDS);
+      }
+      if (list.isEmpty()) {
+        owned.remove(groupId);
+      }
+    }
+  }
+
+  private long reconcile(OwnedList list) {
+    for (SharedEnvelopes shared : list.listEnvelopes()) {
+      if (erasedItemIds.remove(shared.itemId())) {
+        publisher.withdraw(list, shared);
+      }
+    }
+    return publisher.reconcile(list);
+  }
+
+  /** The lost disk may have given its keys to other devices, and has read under its own. */
+  @Override
+  public void handleRestore() {
+    subscriptions.removeIf(subscription -> true);
+    for (OwnedList list : owned.values()) {
+      list.removeKey();
+      list.listEnvelopes().forEach(shared -> publisher.withdraw(list, shared));
+      sealer.store().removeInParts(list.listHolders(), list::removeHolder);
+    }
+  }
+
+  @Override
+  public void runDailyTasks() {
+    subscriptions.removeUnusable();
+    subscriptions.endRefused();
+    int oldestEpoch = Epochs.getOldestLiveEpoch(sealer.clock().getConfirmedSeconds());
+    for (OwnedList list : owned.values()) {
+      ListKey key = list.getKey();
+      if (key != null && key.chain().eraseBefore(oldestEpoch)) {
+        list.saveKey(key);
+        // A notice holds the key from its first epoch on.
+        list.listHolders().stream()
+            .filter(holder -> !list.hasAcknowledged(holder))
+            .forEach(holder -> changes.markDevice(holder.deviceId()));
+      }
+    }
+  }
+}
