@@ -40,13 +40,13 @@ public enum RecordType {
   LIST_KEY_HOLDER(53),
   LIST_ENVELOPES(54),
 
-
   MAILBOX(40),
   SENT_MESSAGE(41),
   RECEIVED_MESSAGE(42),
   HELD_MESSAGE(43),
-  LIST_STREAM(44),
-  CURSOR(45);
+  GROUP_ORDER(44),
+  CURSOR(45),
+  RECIPIENT_SLOTS(46);
 
   final int code;
 

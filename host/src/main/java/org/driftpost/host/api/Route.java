@@ -21,7 +21,7 @@ public enum Route {
   RENAME_CONTACT(PAGE, "POST /v1/contacts/rename", "name contact_id new_name"),
   CONFIRM_CONTACT(PAGE, "POST /v1/contacts/accept", "name contact_id new_name"),
   DECLINE_CONTACT(PAGE, "POST /v1/contacts/decline", "name contact_id"),
-  CREATE_INVITATION(PAGE, "POST /v1/invitations", "name"),
+  CREATE_INVITATION(PAGE, "POST /v1/invitations", "name idempotency_key"),
   GET_INVITATION(PAGE, "GET /v1/invitations", "name contact_id"),
   REPLACE_CONTACT(PAGE, "POST /v1/replacements", "name contact_id"),
   REPORT_REPLACEMENT(
@@ -54,7 +54,7 @@ public enum Route {
   DELETE_CONVERSATION(PAGE, "DELETE /v1/conversation", "contact contact_id"),
   MARK_READ(PAGE, "POST /v1/read-marks", "contact contact_id ids all"),
   GET_UNREAD(PAGE, "GET /v1/unread", ""),
-  SET_DRAFT(PAGE, "PUT /v1/drafts", "contact contact_id text idempotency_key"),
+  SET_DRAFT(PAGE, "PUT /v1/drafts", "contact contact_id text idempotency_key urgent"),
   UPDATE_SETTINGS(
       PAGE,
       "PUT /v1/settings",

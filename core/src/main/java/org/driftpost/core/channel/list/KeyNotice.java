@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
  * Gives a member the key of a list.
  *
  * @param signatureKey the public one
+ * @param startSequence the last message in {@code stream} that the member does not miss
  * @param salt differs for each session of the member, so that an old receipt does not count
  */
 record KeyNotice(
     long version,
     long bindHash,
     byte[] signatureKey,
-    ListMessages.Start start,
-    KeyChain keys,
+    long stream, int startSequence, KeyChain keys,
     int salt) {
   static final int CODE = 48;
 
@@ -28,7 +28,7 @@ record KeyNotice(
     return Fields.encode(
         output -> {
           output.put((byte) CODE).putLong(version).putLong(bindHash).put(signatureKey);
-          Fields.putStream(output, start.stream()).putInt(start.sequence());
+          Fields.putStream(output, stream).putInt(startSequence);
           keys.encode(output.putInt(salt));
         });
   }
@@ -40,11 +40,10 @@ record KeyNotice(
       long version = input.getLong();
       long bindHash = input.getLong();
       byte[] signatureKey = Fields.getBytes(input, Ed25519.KEY_BYTES);
-      ListMessages.Start start =
-          new ListMessages.Start(
-              Fields.getStream(input), input.getInt() & MessageHeader.MAX_SEQUENCE);
+      long stream = Fields.getStream(input);
+int startSequence = input.getInt() & MessageHeader.MAX_SEQUENCE;
       int salt = input.getInt();
-      return new KeyNotice(version, bindHash, signatureKey, start, KeyChain.decode(input), salt);
+      return new KeyNotice(version, bindHash, signatureKey, stream, startSequence, KeyChain.decode(input), salt);
     } catch (BufferUnderflowException truncated) {
       return null;
     }

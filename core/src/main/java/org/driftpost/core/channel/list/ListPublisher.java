@@ -102,15 +102,20 @@ final class ListPublisher {
   /** Brings the key, its holders and the envelopes up to date, and returns the next deadline. */
   long reconcile(OwnedList list) {
     long groupId = list.getGroupId();
-    Map<Long, ListMessages.Pending> pending = new LinkedHashMap<>();
-    messages.listPending(groupId).forEach(message -> pending.put(message.itemId(), message));
+    Map<Long, Item> pending = new LinkedHashMap<>();
+    for (Item message : messages.listRunning(groupId)) {
+      if ((list.findEnvelopes(message.id()) != null || messages.canShare(message.id()))
+          && !messages.listOutstanding(message.id()).isEmpty()) {
+        pending.put(message.id(), message);
+      }
+    }
     if (pending.isEmpty() && list.isEmpty()) {
       return Epochs.NEVER;
     }
     Set<Device> members = listMembers(groupId);
     dropKeyIfExposed(list, members);
     for (SharedEnvelopes shared : list.listEnvelopes()) {
-      ListMessages.Pending message = pending.get(shared.itemId());
+      Item message = pending.get(shared.itemId());
       if (message == null || message.revision() != shared.revision()) {
         withdraw(list, shared);
       }
@@ -121,8 +126,8 @@ final class ListPublisher {
       list.listHolders().forEach(holder -> changes.markDevice(holder.deviceId()));
     }
     distributeKey(list, members);
-    for (ListMessages.Pending message : pending.values()) {
-      if (list.findEnvelopes(message.itemId()) == null) {
+    for (Item message : pending.values()) {
+      if (list.findEnvelopes(message.id()) == null && messages.canShare(message.id())) {
         seal(list, message, members);
       }
     }
@@ -178,20 +183,19 @@ final class ListPublisher {
         sealer.random().nextBytes(Fields.KEY_BYTES),
         Generations.drawNext(latestVersion, clock.getNowSeconds(), sealer.random()),
         directory.getBindHash(groupId, directory.getHead(groupId)),
-        messages.getStart(groupId).stream(),
+        messages.getStream(groupId),
         Epochs.getEpoch(clock.getConfirmedSeconds()) - 1);
   }
 
   /** Today's key would open today's earlier messages, so a later holder's starts tomorrow. */
   private void distributeKey(OwnedList list, Set<Device> members) {
     ListKey key = list.getKey();
-    int startSequence = key == null ? 0 : messages.getStart(list.getGroupId()).sequence();
     for (Device device : members) {
       KeyHolder holder = list.findHolder(device.getId());
       if (key != null && (holder == null || !holder.isCurrent(device))) {
         store.commitIfStagingIsFull();
         store.requireSpace(0);
-        list.putHolder(device, key.getUnusedEpoch(clock.getNowSeconds()), startSequence);
+        list.putHolder(device, key.getUnusedEpoch(clock.getNowSeconds()), messages.getStartSequence(list.getGroupId(), device));
         changes.markDevice(device.getId());
       }
     }
@@ -201,7 +205,7 @@ final class ListPublisher {
    * A message gets no envelope if a holder that it is not for could open it, or if its signed
    * packet exceeds the largest one.
    */
-  private void seal(OwnedList list, ListMessages.Pending message, Set<Device> members) {
+  private void seal(OwnedList list, Item message, Set<Device> members) {
     ListKey key = list.getKey();
     long nowSeconds = clock.getNowSeconds();
     if (key == null || message.endSeconds() <= clock.getWallSeconds()) {
@@ -212,10 +216,10 @@ final class ListPublisher {
     List<Device> readers = new ArrayList<>(members);
     readers.removeIf(
         device -> !Objects.requireNonNull(list.findHolder(device.getId())).canOpen(key.version(), epoch));
-    Packet packet = messages.createSharedPacket(message.itemId(), nowSeconds);
+    Packet packet = messages.createSharedPacket(message.id(), nowSeconds);
     if (readers.isEmpty()
         || !readers.stream()
-            .allMatch(device -> directory.isRecipient(list.getGroupId(), message.head(), device.getId()))
+            .allMatch(device -> messages.isRecipient(message.id(), device))
         || !Sealer.fitsEnvelope(packet.withSignature(new byte[Ed25519.SIGNATURE_BYTES]), key.stream())) {
       return;
     }
@@ -234,9 +238,9 @@ final class ListPublisher {
     list.saveKey(key);
     list.addEnvelopes(
         new SharedEnvelopes(
-            -1, message.itemId(), message.revision(), key.version(), epoch, nowSeconds,
+            -1, message.id(), message.revision(), key.version(), epoch, nowSeconds,
             message.endSeconds(), zones, addresses));
-    readers.forEach(device -> changes.markItem(device.getId(), message.itemId()));
+    readers.forEach(device -> changes.markItem(device.getId(), message.id()));
   }
 
   /** Marks the copies whose timeouts have passed, and returns the next one. */

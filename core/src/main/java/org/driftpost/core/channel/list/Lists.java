@@ -85,7 +85,7 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
         }
       }
     }
-    messages.setCoverage(this);
+    
   }
 
   private OwnedList getOwned(long groupId) {
@@ -100,10 +100,10 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
     Device owner = devices.find(directory.getDeviceId(groupId));
     if (owner != null) {
       byte[] publicKey = Ed25519.generatePublicKey(key.signatureKey());
-      ListMessages.Start start = new ListMessages.Start(stream, 0);
+      
       subscriptions.addKey(
-          owner, new KeyNotice(key.version(), bindHash, publicKey, start, key.chain().keys, 0));
-      devices.save(owner);
+          owner, new KeyNotice(key.version(), bindHash, publicKey, stream, 0, key.chain().keys, 0));
+      
       return;
     }
     messages.importStream(groupId, stream);
@@ -121,9 +121,9 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
   }
 
   @Override
-  public boolean isCovered(long itemId, Device device) {
+  public boolean isCovered(Item message, Device device) {
     for (OwnedList list : owned.values()) {
-      SharedEnvelopes shared = list.findEnvelopes(itemId);
+      SharedEnvelopes shared = list.findEnvelopes(message.id());
       if (shared != null) {
         return publisher.isCovered(list, shared, device);
       }
@@ -193,9 +193,14 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
 
   @Override
   public boolean handleAnswer(Device device, int shortId, Answer answer, long incarnation) {
+    for (OwnedList sending : owned.values()) {
+      if (sending.listEnvelopes().stream().anyMatch(shared -> (int) shared.itemId() == shortId)) {
+        // The mailbox records the answer, which may be the last that the envelopes wait for.
+        due.mark(sending.getGroupId());
+      }
+    }
     OwnedList list = findByNotice(device, shortId);
-    if (list != null
-        && answer == Answer.ACKNOWLEDGED
+    if (list != null && answer == Answer.ACKNOWLEDGED
         && incarnation == device.getPeerIncarnation()) {
       list.markAcknowledged(Objects.requireNonNull(list.findHolder(device.getId())));
     }
@@ -225,6 +230,7 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
 
   @Override
   public void reconcileGroup(long groupId) {
+ subscriptions.applyStarts();
     if (owned.containsKey(groupId)
         || (directory.contains(groupId)
             && directory.getKind(groupId) == Directory.Kind.LIST

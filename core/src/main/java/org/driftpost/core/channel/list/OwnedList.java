@@ -170,7 +170,7 @@ final class OwnedList {
             key.version(),
             key.bindHash(),
             publicSignatureKey,
-            new ListMessages.Start(key.stream(), holder.startSequence()),
+            key.stream(), holder.startSequence(),
             keys.copyFrom(Math.max(firstEpoch, keys.getFirstEpoch())),
             holder.sessionMark())
         .encode();

@@ -24,6 +24,9 @@ final class Subscription extends SharedChannel {
   final long keyVersion;
   private final byte[] signatureKey;
 
+  /** The last message that this node does not miss, until the list is known; then negative. */
+  int startSequence = -1;
+
   Subscription(
       Subscriptions subscriptions,
       long ownerId,
@@ -80,7 +83,7 @@ final class Subscription extends SharedChannel {
   @Override
   protected void encode(ByteBuffer output) {
     output.put((byte) VERSION).putLong(ownerId).putLong(bindHash).putLong(keyVersion);
-    encodeChannel(output.put(signatureKey));
+    encodeChannel(output.put(signatureKey).putInt(startSequence));
   }
 
   static Subscription decode(Subscriptions subscriptions, ByteBuffer input) {
@@ -92,7 +95,8 @@ final class Subscription extends SharedChannel {
             input.getLong(),
             input.getLong(),
             Fields.getBytes(input, Ed25519.KEY_BYTES));
-    decoded.decodeChannel(input);
+    decoded.startSequence = input.getInt();
+decoded.decodeChannel(input);
     return decoded;
   }
 }

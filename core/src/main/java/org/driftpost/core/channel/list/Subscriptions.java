@@ -54,20 +54,20 @@ final class Subscriptions {
 
   List<Device> listOwners() {
     return all.stream()
-        .filter(subscription -> getVerdict(subscription) == Directory.Admission.Verdict.ACCEPT)
+        .filter(subscription -> admit(subscription).verdict() == Directory.Admission.Verdict.ACCEPT)
         .map(this::findOwner)
         .filter(Objects::nonNull)
         .distinct()
         .collect(Collectors.toList());
   }
 
-  private Directory.Admission.Verdict getVerdict(Subscription subscription) {
-    return directory.admitGroup(subscription.ownerId, subscription.bindHash).verdict();
-  }
+  private Directory.Admission admit(Subscription subscription) {
+ return directory.admitGroup(subscription.ownerId, subscription.bindHash);
+}
 
   /** Notices may arrive in any order, and the highest version is the key that is in use. */
   void addKey(Device owner, KeyNotice notice) {
-    messages.handleStart(owner, notice.bindHash(), notice.start());
+    
     Subscription added =
         new Subscription(
             this, owner.getId(), notice.bindHash(), notice.version(), notice.signatureKey());
@@ -77,8 +77,9 @@ final class Subscriptions {
     added
         .getSession()
         .addReceiveChain(ReceiveChain.Kind.LIST, 0, notice.keys())
-        .setSender(0, notice.start().stream());
-    all.add(added);
+        .setSender(0, notice.stream());
+    added.startSequence = notice.startSequence();
+all.add(added);
     List<Subscription> sameOwner = new ArrayList<>(all);
     sameOwner.removeIf(other -> other.ownerId != owner.getId());
     int lastEpoch = Epochs.getEpoch(clock.getNowSeconds()) + 1;
@@ -92,8 +93,25 @@ final class Subscriptions {
     }
     channels.save(added);
     channels.markRekeyed(added);
+applyStarts();
     if (sameOwner.size() > MAX_COUNT) {
       removeIf(sameOwner.get(0)::equals);
+    }
+  }
+
+  /** Stages from which message on each list that has become known shows gaps. */
+  void applyStarts() {
+    for (Subscription subscription : all) {
+      Device owner = findOwner(subscription);
+      long groupId = subscription.startSequence < 0 ? 0 : admit(subscription).conversationId();
+      if (owner != null && groupId != 0) {
+        for (ReceiveChain chain : subscription.getSession().receiveChains) {
+          owner.getReceivedRanges().markListStated(groupId, chain.getDefaultStream(), subscription.startSequence);
+        }
+        subscription.startSequence = -1;
+        channels.save(owner);
+        channels.save(subscription);
+      }
     }
   }
 
@@ -103,8 +121,7 @@ final class Subscriptions {
       return Outcome.DEFERRED;
     }
     Outcome outcome =
-        receipts.answerItem(
-            owner, packet, messages.handleSharedPacket(owner, subscription.bindHash, packet));
+        receipts.answerItem(owner, packet, messages.handleSharedPacket(owner, subscription.bindHash, packet));
     if (outcome != Outcome.DEFERRED) {
       channels.save(owner);
     }
@@ -134,7 +151,7 @@ final class Subscriptions {
   /** Lets the keys of the lists end that this node has left. A late message is still answered. */
   void endRefused() {
     for (Subscription subscription : all) {
-      if (getVerdict(subscription) == Directory.Admission.Verdict.REFUSE
+      if (admit(subscription).verdict() == Directory.Admission.Verdict.REFUSE
           && subscription.endAfter(Epochs.getEpoch(clock.getNowSeconds()) + 1)) {
         channels.save(subscription);
       }

@@ -117,8 +117,8 @@ public final class Receipts {
     ledgers.values().forEach(ledger -> ledger.pending.removeBefore(limitSeconds));
   }
 
-  /** Returns false if too many refusals are pending. */
-  private boolean requestRefusal(Device device, int shortId) {
+  /** Returns false if too many refusals are pending. The caller saves the device. */
+  public boolean requestRefusal(Device device, int shortId) {
     if (device.getReplies().hasMaxRefusals()) {
       return false;
     }
