@@ -2,7 +2,6 @@ package org.driftpost.core.channel.list;
 
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import org.driftpost.core.channel.mailbox.ListMessages;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.MessageHeader;
@@ -20,7 +19,9 @@ record KeyNotice(
     long version,
     long bindHash,
     byte[] signatureKey,
-    long stream, int startSequence, KeyChain keys,
+    long stream,
+    int startSequence,
+    KeyChain keys,
     int salt) {
   static final int CODE = 48;
 
@@ -41,9 +42,10 @@ record KeyNotice(
       long bindHash = input.getLong();
       byte[] signatureKey = Fields.getBytes(input, Ed25519.KEY_BYTES);
       long stream = Fields.getStream(input);
-int startSequence = input.getInt() & MessageHeader.MAX_SEQUENCE;
+      int startSequence = input.getInt() & MessageHeader.MAX_SEQUENCE;
       int salt = input.getInt();
-      return new KeyNotice(version, bindHash, signatureKey, stream, startSequence, KeyChain.decode(input), salt);
+      return new KeyNotice(
+          version, bindHash, signatureKey, stream, startSequence, KeyChain.decode(input), salt);
     } catch (BufferUnderflowException truncated) {
       return null;
     }

@@ -18,6 +18,7 @@ import org.driftpost.core.channel.device.Timeouts;
 import org.driftpost.core.channel.device.ZoneResolver;
 import org.driftpost.core.channel.mailbox.ListMessages;
 import org.driftpost.core.channel.protocol.Dispatcher;
+import org.driftpost.core.channel.protocol.Item;
 import org.driftpost.core.channel.protocol.MarkerSender;
 import org.driftpost.core.channel.protocol.Scheduler;
 import org.driftpost.core.channel.protocol.Sealer;
@@ -137,7 +138,8 @@ final class ListPublisher {
   Set<Device> listMembers(long groupId) {
     Set<Device> members = new LinkedHashSet<>();
     if (!directory.isRemoved(groupId)) {
-      for (Directory.Recipient member : directory.listRecipients(groupId, directory.getHead(groupId))) {
+      for (Directory.Recipient member :
+          directory.listRecipients(groupId, directory.getHead(groupId))) {
         Device device = devices.find(member.deviceId());
         if (member.standing() == Directory.Recipient.Standing.PRESENT
             && member.isReachable()
@@ -159,7 +161,7 @@ final class ListPublisher {
     }
     for (KeyHolder holder : list.listHolders()) {
       // The key's notice is not repeated any more, so such a holder may never open what has left.
-      if (list.getKey() != null && !list.hasAcknowledged(holder) ) {
+      if (list.getKey() != null && !list.hasAcknowledged(holder)) {
         obsolete.add(holder);
       }
     }
@@ -195,7 +197,10 @@ final class ListPublisher {
       if (key != null && (holder == null || !holder.isCurrent(device))) {
         store.commitIfStagingIsFull();
         store.requireSpace(0);
-        list.putHolder(device, key.getUnusedEpoch(clock.getNowSeconds()), messages.getStartSequence(list.getGroupId(), device));
+        list.putHolder(
+            device,
+            key.getUnusedEpoch(clock.getNowSeconds()),
+            messages.getStartSequence(list.getGroupId(), device));
         changes.markDevice(device.getId());
       }
     }
@@ -215,12 +220,13 @@ final class ListPublisher {
     int epoch = chain.getEpoch(nowSeconds);
     List<Device> readers = new ArrayList<>(members);
     readers.removeIf(
-        device -> !Objects.requireNonNull(list.findHolder(device.getId())).canOpen(key.version(), epoch));
+        device ->
+            !Objects.requireNonNull(list.findHolder(device.getId())).canOpen(key.version(), epoch));
     Packet packet = messages.createSharedPacket(message.id(), nowSeconds);
     if (readers.isEmpty()
-        || !readers.stream()
-            .allMatch(device -> messages.isRecipient(message.id(), device))
-        || !Sealer.fitsEnvelope(packet.withSignature(new byte[Ed25519.SIGNATURE_BYTES]), key.stream())) {
+        || !readers.stream().allMatch(device -> messages.isRecipient(message.id(), device))
+        || !Sealer.fitsEnvelope(
+            packet.withSignature(new byte[Ed25519.SIGNATURE_BYTES]), key.stream())) {
       return;
     }
     int[] zones = sealer.zones().getDestinations(readers);
@@ -238,8 +244,15 @@ final class ListPublisher {
     list.saveKey(key);
     list.addEnvelopes(
         new SharedEnvelopes(
-            -1, message.id(), message.revision(), key.version(), epoch, nowSeconds,
-            message.endSeconds(), zones, addresses));
+            -1,
+            message.id(),
+            message.revision(),
+            key.version(),
+            epoch,
+            nowSeconds,
+            message.endSeconds(),
+            zones,
+            addresses));
     readers.forEach(device -> changes.markItem(device.getId(), message.id()));
   }
 

@@ -85,7 +85,6 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
         }
       }
     }
-    
   }
 
   private OwnedList getOwned(long groupId) {
@@ -100,10 +99,10 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
     Device owner = devices.find(directory.getDeviceId(groupId));
     if (owner != null) {
       byte[] publicKey = Ed25519.generatePublicKey(key.signatureKey());
-      
+
       subscriptions.addKey(
           owner, new KeyNotice(key.version(), bindHash, publicKey, stream, 0, key.chain().keys, 0));
-      
+
       return;
     }
     messages.importStream(groupId, stream);
@@ -200,7 +199,8 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
       }
     }
     OwnedList list = findByNotice(device, shortId);
-    if (list != null && answer == Answer.ACKNOWLEDGED
+    if (list != null
+        && answer == Answer.ACKNOWLEDGED
         && incarnation == device.getPeerIncarnation()) {
       list.markAcknowledged(Objects.requireNonNull(list.findHolder(device.getId())));
     }
@@ -230,7 +230,7 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
 
   @Override
   public void reconcileGroup(long groupId) {
- subscriptions.applyStarts();
+    subscriptions.applyStarts();
     if (owned.containsKey(groupId)
         || (directory.contains(groupId)
             && directory.getKind(groupId) == Directory.Kind.LIST

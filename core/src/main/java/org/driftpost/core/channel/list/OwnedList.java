@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.driftpost.core.channel.device.Device;
-import org.driftpost.core.channel.mailbox.ListMessages;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.KeyChain;
@@ -170,7 +169,8 @@ final class OwnedList {
             key.version(),
             key.bindHash(),
             publicSignatureKey,
-            key.stream(), holder.startSequence(),
+            key.stream(),
+            holder.startSequence(),
             keys.copyFrom(Math.max(firstEpoch, keys.getFirstEpoch())),
             holder.sessionMark())
         .encode();

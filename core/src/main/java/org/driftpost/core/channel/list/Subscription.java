@@ -96,7 +96,7 @@ final class Subscription extends SharedChannel {
             input.getLong(),
             Fields.getBytes(input, Ed25519.KEY_BYTES));
     decoded.startSequence = input.getInt();
-decoded.decodeChannel(input);
+    decoded.decodeChannel(input);
     return decoded;
   }
 }

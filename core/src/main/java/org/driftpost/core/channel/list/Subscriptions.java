@@ -62,12 +62,12 @@ final class Subscriptions {
   }
 
   private Directory.Admission admit(Subscription subscription) {
- return directory.admitGroup(subscription.ownerId, subscription.bindHash);
-}
+    return directory.admitGroup(subscription.ownerId, subscription.bindHash);
+  }
 
   /** Notices may arrive in any order, and the highest version is the key that is in use. */
   void addKey(Device owner, KeyNotice notice) {
-    
+
     Subscription added =
         new Subscription(
             this, owner.getId(), notice.bindHash(), notice.version(), notice.signatureKey());
@@ -79,7 +79,7 @@ final class Subscriptions {
         .addReceiveChain(ReceiveChain.Kind.LIST, 0, notice.keys())
         .setSender(0, notice.stream());
     added.startSequence = notice.startSequence();
-all.add(added);
+    all.add(added);
     List<Subscription> sameOwner = new ArrayList<>(all);
     sameOwner.removeIf(other -> other.ownerId != owner.getId());
     int lastEpoch = Epochs.getEpoch(clock.getNowSeconds()) + 1;
@@ -93,7 +93,7 @@ all.add(added);
     }
     channels.save(added);
     channels.markRekeyed(added);
-applyStarts();
+    applyStarts();
     if (sameOwner.size() > MAX_COUNT) {
       removeIf(sameOwner.get(0)::equals);
     }
@@ -106,7 +106,9 @@ applyStarts();
       long groupId = subscription.startSequence < 0 ? 0 : admit(subscription).conversationId();
       if (owner != null && groupId != 0) {
         for (ReceiveChain chain : subscription.getSession().receiveChains) {
-          owner.getReceivedRanges().markListStated(groupId, chain.getDefaultStream(), subscription.startSequence);
+          owner
+              .getReceivedRanges()
+              .markListStated(groupId, chain.getDefaultStream(), subscription.startSequence);
         }
         subscription.startSequence = -1;
         channels.save(owner);
@@ -121,7 +123,8 @@ applyStarts();
       return Outcome.DEFERRED;
     }
     Outcome outcome =
-        receipts.answerItem(owner, packet, messages.handleSharedPacket(owner, subscription.bindHash, packet));
+        receipts.answerItem(
+            owner, packet, messages.handleSharedPacket(owner, subscription.bindHash, packet));
     if (outcome != Outcome.DEFERRED) {
       channels.save(owner);
     }

@@ -45,6 +45,11 @@ public final class GroupOrders {
     return getOrder(groupId).stream();
   }
 
+  void setStream(long groupId, SendStream stream) {
+    orders.put(groupId, new Order(getOrder(groupId).recordId(), stream));
+    save(groupId, 0);
+  }
+
   long getLatestKey(long groupId) {
     return store.records.getState(getOrder(groupId).recordId());
   }

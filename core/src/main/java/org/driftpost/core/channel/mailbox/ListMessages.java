@@ -5,12 +5,13 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import org.driftpost.core.channel.contact.Directory;
-import org.driftpost.core.channel.contact.Directory.Admission;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.SendStream;
 import org.driftpost.core.channel.protocol.Item;
 import org.driftpost.core.channel.protocol.Outcome;
 import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.wire.GroupOption;
+import org.driftpost.core.channel.wire.MessageHeader;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.time.NodeClock;
 
@@ -128,11 +129,19 @@ public final class ListMessages {
     return sequence;
   }
 
-  /** Shows a message whose signature the caller has verified. The caller saves {@code owner}. */
-  public Outcome handleSharedPacket(
-      Device owner, long groupId, Packet packet, boolean opensWithKeyFromBackup) {
-    Admission admission = new Admission(Admission.Verdict.ACCEPT, groupId);
-    return receiver.apply(owner, admission, packet, opensWithKeyFromBackup);
+  /** Stages that an imported list, which has no message yet, uses {@code stream}. */
+  public void importStream(long groupId, long stream) {
+    orders.setStream(groupId, new SendStream(stream, 0, 0));
+  }
+
+  /**
+   * Handles a message whose signature the caller has verified, under a key that only this
+   * incarnation was given. The caller saves {@code owner}.
+   */
+  public Outcome handleSharedPacket(Device owner, long bindHash, Packet packet) {
+    MessageHeader header = packet.getMessage().withGroup(new GroupOption(bindHash, 0, 0));
+    return receiver.applyOrHold(
+        owner, Packet.createMessage(header, packet.body(), packet.sealedSeconds()), false);
   }
 
   private OutboxEntry getEntry(long messageId) {

@@ -37,7 +37,11 @@ record MessageReceiver(
     if (group != null) {
       directory.compareFacts(author.getId(), group.bindHash(), group.digest());
     }
-    Admission admission = admit(author, group);
+    return applyOrHold(author, packet, opensWithKeyFromBackup);
+  }
+
+  Outcome applyOrHold(Device author, Packet packet, boolean opensWithKeyFromBackup) {
+    Admission admission = admit(author, packet.getMessage().group());
     if (admission.verdict() != Admission.Verdict.HOLD
         || inbox.contains(author.getId(), packet.getId())) {
       return apply(author, admission, packet, opensWithKeyFromBackup);

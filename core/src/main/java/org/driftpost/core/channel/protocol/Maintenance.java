@@ -18,6 +18,8 @@ import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.ResetId;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
 import org.driftpost.core.time.NodeClock;
 
 /** The tasks for all channels: restores, clock corrections, and the daily erasure of keys. */
@@ -122,6 +124,21 @@ public record Maintenance(
       store.commitAndErase();
     }
     identity.finishErasure(oldestEpoch);
+  }
+
+  /** Such a record may hold a text or a key. Its state is the time at which it was first seen. */
+  public void removeOldUndecodable(int retentionDays) {
+    RecordStore records = store.records;
+    long confirmedSeconds = clock.getConfirmedSeconds();
+    for (int id : records.listIds(RecordType.UNDECODABLE)) {
+      if (records.getState(id) == 0) {
+        records.setState(id, confirmedSeconds);
+      } else if (records.getState(id) + (long) retentionDays * Epochs.EPOCH_SECONDS
+          < confirmedSeconds) {
+        records.remove(id);
+        identity.requestErasure();
+      }
+    }
   }
 
   /** Returns whether it dropped a key. */

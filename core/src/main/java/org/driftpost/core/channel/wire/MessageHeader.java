@@ -44,6 +44,20 @@ public record MessageHeader(
     return Fields.hash64(input.putInt((int) writtenSeconds).put(text).array());
   }
 
+  public MessageHeader withGroup(GroupOption option) {
+    return new MessageHeader(
+        id,
+        stream,
+        sequence,
+        writtenSeconds,
+        orderSeconds,
+        attemptSeconds,
+        expirySeconds,
+        hasEarlierCopy,
+        urgent,
+        option);
+  }
+
   /** Returns whether the times are possible for an honest author. */
   boolean isValid() {
     return sequence >= 0
