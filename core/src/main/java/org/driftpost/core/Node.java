@@ -240,6 +240,17 @@ public final class Node implements AutoCloseable {
   }
 
   /**
+   * For simulators: returns whether a full reconciliation of all contacts, groups and devices finds
+   * nothing to change. It commits what was pending.
+   */
+  public boolean checkReconciled() {
+    LoadedNode node = refreshNode();
+    boolean isReconciled = node.endpoint.checkReconciled();
+    node.commit();
+    return isReconciled;
+  }
+
+  /**
    * Removes what has expired, erases old keys, and saves the uptime and the routing state. Call it
    * every five minutes: after a kill, the time since the last call counts as time in motion.
    * Retries the suspended channels hourly, and throws a {@link ChannelFailureException} only after

@@ -79,27 +79,25 @@ import org.driftpost.core.time.NodeClock;
 public final class Endpoint {
   private static final int MAX_RECEIVING_ZONES = 4;
 
+  // Tests read the fields without a modifier.
   final Channels channels;
-  final PacketBuilder packets;
-  private final ChannelContext context;
-  private final Outbox outbox;
   final AddressTable addresses;
+  final PacketBuilder packets;
   final Receiver receiver;
-  private final DirectDelivery direct;
+  final Dispatcher dispatcher;
+  final Directory directory;
+  private final AddressingPolicy policy;
+  private final Suspensions suspensions;
+  private final ContactBook contacts;
   private final UnsentResets unsentResets;
-  private final Scheduler scheduler;
-  private final Transmitter transmitter;
   private final Maintenance maintenance;
-  private final MessageComposer composer;
-
-  private final GroupManager groups;
   private final MarkerSender markers;
-  private final LossCheck losses;
-  private final ReferralNotices referralNotices;
-  private final GroupMessageMigration groupMigration;
-  private final Messenger messenger;
+  private final Lists lists;
+  private final Reconciler reconciler;
+  private final DirectDelivery direct;
+  private final StoredMessenger messenger;
 
-  /** Loads the channels, inbox and outbox; stages a new identity if {@code create} is set. */
+  /** Loads the devices, contacts and messages; stages a new identity if {@code create} is set. */
   public Endpoint(
       boolean create,
       NetworkFile network,
@@ -109,130 +107,82 @@ public final class Endpoint {
       NodeListener listener,
       Counters counters,
       Carrier carrier) {
-
     ChannelStore store = new ChannelStore(records, carrier);
-    AddressingPolicy policy = AddressingPolicy.create(network);
-    ZoneResolver zones = new ZoneResolver(policy, network.getZoneMap(), carrier);
+    Changes changes = new Changes(random, listener);
+    policy = AddressingPolicy.create(network);
+    suspensions = new Suspensions(records);
+    channels = new Channels(store, changes, suspensions);
+    Identity identity = new Identity(store, create, () -> channels.recoverPrivateKey(random));
+    ZoneResolver zones = new ZoneResolver(policy, network.getZoneMap(), carrier, this::isOperator);
     Timeouts timeouts = new Timeouts(policy, clock, random, zones);
+    Handshaker handshaker = new Handshaker(channels, identity, clock, random, zones);
+    Devices devices = new Devices(channels, identity, random, zones, handshaker);
+    Invitations invitations =
+        new Invitations(store, devices, handshaker, Invitation.computeNetworkId(network));
 
-    channels = new Channels(store, random, listener);
-    Identity identity = new Identity(store, random, create, channels);
-    Groups groupChannels = new Groups(store, channels);
-    Inbox inbox = new Inbox(store, clock, identity, channels);
-    outbox = new Outbox(store, clock, carrier, identity, channels, groupChannels);
-    Drafts drafts = new Drafts(store, identity, channels);
-    Receipts receipts = new Receipts(store, channels, timeouts);
-    context =
-        new ChannelContext(
-            store,
-            clock,
-            random,
-            listener,
-            counters,
-            carrier,
-            policy,
-            zones,
-            timeouts,
-            identity,
-            channels,
-            groupChannels,
-            inbox,
-            outbox,
-            drafts,
-            receipts);
-
-    groupMigration = new GroupMessageMigration(context);
-    Handshaker handshaker = new Handshaker(context);
-    KeyUpdater keyUpdater = new KeyUpdater(context, handshaker);
-    packets = new PacketBuilder(context, keyUpdater);
-    unsentResets = new UnsentResets(context);
-    transmitter = new Transmitter(context, packets, unsentResets);
-    transmitter.reloadEnvelopes();
-    // The time of each channel's last packet is not stored, and may be this second.
-    channels.getAll().forEach(channel -> channel.markSealed(clock.getNowSeconds()));
-    channels.getRemoved().forEach(channel -> channel.markSealed(clock.getNowSeconds()));
+    Traffics traffics = new Traffics();
+    Receipts receipts = new Receipts(store, channels, timeouts, traffics);
+    KeyUpdater keyUpdater = new KeyUpdater(handshaker, channels, identity, clock, random);
+    packets = new PacketBuilder(clock, zones, keyUpdater, receipts);
+    Sealer sealer = new Sealer(store, channels, clock, random, zones, carrier);
+    Transmissions transmissions = new Transmissions(store, channels, carrier);
+    ItemSender sender =
+        new ItemSender(sealer, packets, transmissions, timeouts, changes, listener, counters);
+    dispatcher =
+        new Dispatcher(store, channels, clock, carrier, traffics, transmissions, receipts, sender);
+    unsentResets = new UnsentResets(channels, carrier, clock);
+    Transmitter transmitter = new Transmitter(sealer, packets, unsentResets, zones, carrier, counters);
+    Connections connections =
+        Connections.create(devices, invitations, handshaker, transmitter, dispatcher);
+    ContactSearch search = new ContactSearch(transmitter, dispatcher, timeouts, zones, clock);
     ZoneUpdater zoneUpdater =
-        new ZoneUpdater(context, transmitter, new ContactSearch(context, transmitter));
-
+        new ZoneUpdater(transmitter, search, receipts, channels, timeouts, zones, clock);
     addresses = new AddressTable(clock, random, policy, zones, channels);
-    MessageHandler messages = new MessageHandler(context, transmitter);
-    losses = new LossCheck(context, transmitter);
-    ResetHandler resets = new ResetHandler(context, handshaker, transmitter, losses);
-    HandshakeHandler handshakes = new HandshakeHandler(context, handshaker, transmitter, resets);
+    receiver =
+        new Receiver(store, channels, clock, carrier, addresses, dispatcher, zoneUpdater, keyUpdater, connections);
+    maintenance = new Maintenance(store, channels, identity, clock, handshaker, invitations, dispatcher);
+    markers = new MarkerSender(sealer, channels, clock, zones);
 
-    scheduler = new Scheduler(context, transmitter, handshaker, zoneUpdater);
-    maintenance = new Maintenance(context, handshaker, scheduler);
-    composer = new MessageComposer(context, transmitter);
-
-    referralNotices = new ReferralNotices(context, transmitter);
-    ContactMerger merger = new ContactMerger(context, transmitter);
-    ContactDevices devices = new ContactDevices(context, referralNotices, merger, losses);
-    PairHandshakes pairs = new PairHandshakes(context, handshaker, handshakes, devices);
-    ContactManager contacts =
-        new ContactManager(
-            context,
-            handshaker,
-            resets,
-            scheduler,
-            composer,
-            network,
-            devices,
-            pairs,
-            new SentReports(context, composer));
-    maintenance.setMergeResumer(contacts::resumeMerges);
-    Referrals referrals = new Referrals(context, devices, pairs);
-    GroupNotices notices = new GroupNotices(context, transmitter);
-    TeamRosters rosters = new TeamRosters(context, devices);
-    TeamSync teams = new TeamSync(context, referrals, rosters, notices);
-    ListOwner listOwner = new ListOwner(context, notices);
-    ListSubscriber subscriber = new ListSubscriber(context, referrals, notices, messages);
-    ListSender lists = new ListSender(context, transmitter, listOwner);
-    markers = new MarkerSender(context, transmitter);
-    HeldPackets held = new HeldPackets(context);
-    MessageRouter router =
-        new MessageRouter(
-            context, messages, held, referrals, teams, listOwner, subscriber, notices, losses);
-    Reconnections reconnections =
-        new Reconnections(context, handshakes, contacts, devices, merger, pairs);
-    Receiver.Handlers handlers = new Receiver.Handlers(router, reconnections, subscriber, pairs);
-    receiver = new Receiver(context, addresses, zoneUpdater, keyUpdater, handlers);
-    GroupSender sender = new GroupSender(context, transmitter, lists, notices);
-    direct =
-        new DirectDelivery(
-            context,
-            addresses,
-            receiver,
-            handshakes,
-            packets,
-            new ListDelivery(context, sender, notices));
-    sender.reserveRecipientIndexes();
-    TeamContacts teamContacts = new TeamContacts(context, referrals, devices, pairs, contacts);
-    groups =
-        new GroupManager(
-            context,
-            composer,
-            contacts,
-            pairs,
-            rosters,
-            teamContacts,
-            teams,
-            listOwner,
-            subscriber,
-            notices,
-            sender,
-            router);
-    ContactViews views = new ContactViews(context);
-    SentMessageViews sentViews = new SentMessageViews(context, composer, sender);
-    messenger =
-        new StoredMessenger(
-            context,
+    contacts =
+        new ContactBook(store, changes, identity, clock, random, devices, invitations, connections, zones);
+    directory = contacts.getDirectory();
+    Mailbox mailbox =
+        new Mailbox(store, clock, random, carrier, listener, identity, changes, devices, receipts, directory, this::isCovered);
+    lists =
+        new Lists(markers, receipts, timeouts, changes, suspensions, devices, directory, mailbox.getListMessages(), listener);
+    // A group's facts and its key precede its messages.
+    traffics.add(contacts.getTraffic());
+    traffics.add(lists);
+    mailbox.listTraffic().forEach(traffics::add);
+    reconciler =
+        new Reconciler(
+            changes,
+            suspensions,
+            connections,
+            new Scheduler(dispatcher, connections, zoneUpdater, timeouts),
             maintenance,
-            contacts,
-            composer,
-            groups,
-            views,
-            sentViews,
-            new Conversations(context, views, sentViews));
+            Arrays.asList(contacts.getReconcilable(), mailbox, lists, new Retention(maintenance, contacts.getCommands(), mailbox)),
+            contacts::getKeyPolicy);
+    direct = new DirectDelivery(receiver, packets, random, lists::listOwners);
+    messenger =
+        new StoredMessenger(store, clock, identity, changes, suspensions, reconciler, directory, contacts.getCommands(),
+            contacts.createViews(mailbox.getConversations()::countMissing), mailbox, lists);
+
+    receipts.loadRecent();
+    for (Channel channel : channels.getListening()) {
+      transmitter.reloadUnsentHandshakes(channel);
+      }
+ // The time of the last packet to each device is not stored, and may be this second.
+    devices.list().forEach(device -> device.markSealed(clock.getNowSeconds()));
+  }
+
+  private boolean isOperator(Channel channel) {
+    Device device = channel.findDevice();
+    return device != null && contacts.isOperator(device.getId());
+  }
+
+  private boolean isCovered(Item message, Device member) {
+    return lists.isCovered(message, member);
   }
 
   public Messenger getMessenger() {
@@ -241,8 +191,8 @@ public final class Endpoint {
 
   /** Appends the addresses to test against one announcement, the likeliest first. */
   public void collectExpectedAddresses(Role announcer, LongArrayList expected) {
-    maintenance.runDeferredTasks();
-    if (maintenance.isReady()) {
+    reconciler.runDeferredTasks();
+    if (reconciler.isReady()) {
       addresses.collectExpected(announcer, expected);
     }
   }
@@ -262,7 +212,7 @@ public final class Endpoint {
    * the last call, or all of them.
    */
   public void collectLocalAddresses(boolean includesCollected, LongArrayList expected) {
-    if (maintenance.isReady()) {
+    if (reconciler.isReady()) {
       addresses.collectLocal(includesCollected, expected);
     }
   }
@@ -274,43 +224,30 @@ public final class Endpoint {
 
   /** Stages the delivery of an envelope, and returns whether it was authentic and stored. */
   public boolean acceptEnvelope(byte[] buffer, int offset) {
-    maintenance.runDeferredTasks();
-    return maintenance.isReady() && receiver.acceptEnvelope(buffer, offset);
+    reconciler.runDeferredTasks();
+    boolean isAccepted = reconciler.isReady() && receiver.acceptEnvelope(buffer, offset);
+    reconciler.applyChanges();
+    return isAccepted;
   }
 
   /** Stages that a copy of this node's envelope at {@code address} leaves, or may have left. */
   public void handleEnvelopeSent(long address) {
-    outbox.handleEnvelopeSent(address);
-    transmitter.handleEnvelopeSent(address);
+    dispatcher.handleEnvelopeSent(address);
+ lists.handleEnvelopeSent(address);
     unsentResets.handleEnvelopeSent(address);
   }
 
   /** Stages a receipt: a valid vaccine matched this node's envelope at {@code address}. */
   public void handleVaccine(long address) {
-    outbox.handleVaccine(address);
+    dispatcher.handleVaccine(address);
   }
 
   /** Stages new envelopes for all unacknowledged messages and handshakes, after an erasure. */
   public void resealPending() {
-    for (Channel channel : channels.getAll()) {
-      outbox.withdrawEnvelopes(channel);
-      markers.forgetMarkers(channel);
-      if (!channel.session.handshakes.isEmpty() || channel.zones.isUpdatePending()) {
-        channel.session.scheduleHandshakes(0);
-        channel.zones.setFirstSearchErased(channel.zones.searchCount == 1);
-        channel.zones.scheduleUpdate(channel.zones.isUpdatePending() ? 0 : Epochs.NEVER);
-        context.store().commitIfStagingIsFull();
-        if (context.store().reserveSpace(0)) {
-          channels.save(channel);
-        }
-      }
-    }
-    // The erasure may have taken the only copies of their receipts and vaccines.
-    context.inbox().selectUnexpired().forEach(context.receipts()::requestAcknowledgment);
-    channels.setNextDueSeconds(0);
-    context.groups().requestScan();
-    runDueTasks();
-  }
+ reconciler.runDeferredTasks();
+ maintenance.handleErasure();
+ lists.handleErasure();
+ runDueTasks(); }
 
   /**
    * The salts are secret to the link and the round; the peer passes them swapped. The link's rate
@@ -319,10 +256,10 @@ public final class Endpoint {
   public DirectExchange startDirectExchange(byte[] ownSalt, byte[] peerSalt, LinkProperties link) {
     unsentResets.handleEncounter();
     DirectSlots slots =
-        context.policy().padsDirectDelivery()
+        policy.padsDirectDelivery()
             ? DirectSlots.createPadded(link)
             : DirectSlots.createUnpadded(link);
-    return new DirectExchange(direct, maintenance, slots, ownSalt, peerSalt);
+    return new DirectExchange(direct, reconciler, slots, ownSalt, peerSalt);
   }
 
   /**
@@ -330,60 +267,68 @@ public final class Endpoint {
    * day it erases old keys, which commits.
    */
   public void runDueTasks() {
-    resumeDeletion();
-    maintenance.runDeferredTasks();
-    if (maintenance.isReady()) {
-      groupMigration.runDueTasks();
-      maintenance.runDailyTasks();
-      groups.runDueTasks();
-      for (OutboxEntry entry : outbox.takeDueCancellations()) {
-        context.store().commitIfStagingIsFull();
-        channels.runIsolated(
-            entry.channel,
-            () -> {
-              composer.sendCancellation(entry);
-              groups.handleWithdrawal(entry);
-            });
-      }
-      referralNotices.runDueTasks();
-      losses.runDueTasks();
-      unsentResets.runDueTasks();
-      scheduler.runDueTasks();
-      addresses.checkRanking();
-    }
+    reconciler.runDueTasks();
+    addresses.checkRanking();
+  }
+
+  /**
+   * Applies what is pending, then reconciles every contact, group and device again. Returns whether
+   * that second pass changed nothing, as it must unless a change was left unmarked.
+   */
+  public boolean checkReconciled() {
+    return reconciler.checkReconciled();
   }
 
   /** Stages the count markers that are due. Call it when a peer is about to take envelopes. */
   public void sendDueMarkers() {
-    if (maintenance.isReady()) {
+    if (reconciler.isReady()) {
       markers.sendDueMarkers();
+ lists.sendDueMarkers();
     }
   }
 
   /** Erases and commits what an interrupted deletion has left on disk. Cheap if there is none. */
   public void resumeDeletion() {
-    maintenance.resumeDeletion();
+    reconciler.resumeDeletion();
   }
 
   /** Returns the names of the contacts and groups whose tasks a bug has failed. */
   public List<String> listSuspendedNames() {
-    return channels.getSuspended().stream()
-        .map(channel -> channel.name)
+    return suspensions.listIds().stream()
+        .flatMap(id -> listConversations(id).stream())
+        .map(directory::getName)
+        .distinct()
         .collect(Collectors.toList());
+  }
+
+  /** Returns the conversation that a suspension of {@code id} affects most, if there is one. */
+  private List<Long> listConversations(long id) {
+    Channel channel = channels.find(id);
+    if (channel instanceof PendingInvitation invitation) {
+      return Collections.singletonList(invitation.getContactId());
+    }
+    List<Long> ids =
+        channel == null ? Collections.singletonList(id) : directory.listConversations(channel.getSender().getId());
+    return ids.subList(0, Math.min(1, ids.size()));
   }
 
   /** Keeps the suspensions of the endpoint that this one replaces after a reload. */
   public void copySuspensions(Endpoint previous) {
-    channels.copySuspensions(previous.channels);
+    suspensions.copyFrom(previous.suspensions);
   }
 
   public void resumeSuspended() {
-    channels.resumeSuspended();
+    List<Long> ids = suspensions.listIds();
+    suspensions.clear();
+    ids.stream().map(channels::find).filter(Objects::nonNull).forEach(channels::markRekeyed);
+    if (!ids.isEmpty()) {
+      reconciler.markAll();
+    }
   }
 
   /** Starts the recovery from an old or damaged disk. Commits only if the disk has free space. */
   public void handleRestore() {
-    maintenance.handleRestore();
+    reconciler.handleRestore();
   }
 
   /**
@@ -391,6 +336,6 @@ public final class Endpoint {
    * before the change may hold further envelopes for this node.
    */
   public int getKeyVersion() {
-    return channels.keyVersion;
+    return channels.getKeyVersion();
   }
 }

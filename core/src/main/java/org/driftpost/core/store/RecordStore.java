@@ -187,7 +187,12 @@ public final class RecordStore {
     return commitCount;
   }
 
-  public int getUndecodableCount() {
+  /** Returns how many changes have been staged since the store was opened. */
+ public long getChangeCount() {
+ return staged.getChangeCount();
+ }
+
+ public int getUndecodableCount() {
     return listIds(RecordType.UNDECODABLE).length;
   }
 

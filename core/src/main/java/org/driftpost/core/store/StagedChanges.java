@@ -35,13 +35,18 @@ final class StagedChanges {
 
   private long liveBytesDelta;
   boolean hasProtectedChange;
+  private long changeCount;
 
   StagedChanges(SegmentTable segments) {
     budget = segments.budget;
     index = segments.index;
   }
 
-  boolean isEmpty() {
+  long getChangeCount() {
+ return changeCount;
+ }
+
+ boolean isEmpty() {
     return changes.isEmpty();
   }
 
@@ -51,6 +56,7 @@ final class StagedChanges {
 
   /** Returns the change of record {@code id}, which starts with its committed value. */
   Change stageChange(int id, int typeCode) {
+ changeCount++;
     hasProtectedChange |= RecordType.isProtected(typeCode);
     Change change = find(id);
     if (change == null) {

@@ -91,13 +91,13 @@ public final class Channels {
     }
   }
 
-  /** Returns the copy of this node's static private key that a session holds, or null. */
-  public byte @Nullable [] findOwnPrivateKey() {
+  /** Returns the copy of this node's static private key that a session holds, or else a new key. */
+  public byte[] recoverPrivateKey(RandomSource random) {
     return listening.stream()
         .map(channel -> channel.getSession().staticPrivateKey)
         .filter(Objects::nonNull)
         .findFirst()
-        .orElse(null);
+        .orElseGet(() -> random.nextBytes(Fields.KEY_BYTES));
   }
 
   public @Nullable Channel find(long id) {

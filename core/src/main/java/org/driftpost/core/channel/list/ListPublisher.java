@@ -95,9 +95,11 @@ final class ListPublisher {
 
   private long getTimeoutSeconds(SharedEnvelopes shared, Device device) {
     long envelopeEndSeconds = shared.sealedSeconds() + Envelope.MAX_TTL_SECONDS;
+    long seconds = timeouts.getOverdueSeconds(device, shared.sealedSeconds(), 0, shared.endSeconds());
+    // Rounded, so that one pass serves many members.
     return Math.min(
         envelopeEndSeconds < shared.endSeconds() ? envelopeEndSeconds : Epochs.NEVER,
-        timeouts.getOverdueSeconds(device, shared.sealedSeconds(), 0, shared.endSeconds()));
+        seconds - seconds % Scheduler.RETRY_SECONDS);
   }
 
   /** Brings the key, its holders and the envelopes up to date, and returns the next deadline. */
@@ -263,6 +265,7 @@ final class ListPublisher {
     for (SharedEnvelopes shared : list.listEnvelopes()) {
       // Timeouts follow the measured delays, so they are evaluated at least daily.
       nextSeconds = Math.min(nextSeconds, nowSeconds + Epochs.EPOCH_SECONDS);
+ nextSeconds = Math.min(nextSeconds, Math.max(nowSeconds + 1, shared.endSeconds()));
       for (Device device : members) {
         long timeoutSeconds = getTimeoutSeconds(shared, device);
         if (timeoutSeconds > nowSeconds) {
@@ -272,7 +275,7 @@ final class ListPublisher {
         }
       }
     }
-    return Math.max(nextSeconds, nowSeconds + Scheduler.RETRY_SECONDS);
+    return nextSeconds;
   }
 
   void withdraw(OwnedList list, SharedEnvelopes shared) {

@@ -239,6 +239,25 @@ public final class Reconciler implements Readiness {
     scheduler.scheduleAll();
   }
 
+  /** Applies what is pending, and returns whether a full pass then changes nothing. */
+  public boolean checkReconciled() {
+    runDeferredTasks();
+    // An item ends by the clock alone, and the scheduler notices that later.
+    devices.list().forEach(dispatcher::removeEnded);
+    reconcile();
+    long changeCount = countChanges();
+    markAll();
+    applyChanges();
+    if (isReady()) {
+      sealShared();
+    }
+    return countChanges() == changeCount;
+  }
+
+  private long countChanges() {
+    return store.records.getChangeCount() + dispatcher.transmissions().getChangeCount();
+  }
+
   private void handleClockCorrection() {
     maintenance.handleClockCorrection();
     postponedUntilSeconds = 0;

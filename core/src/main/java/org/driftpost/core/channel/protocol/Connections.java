@@ -48,8 +48,21 @@ public record Connections(
   /** Longer than most first handshakes take, which a probe that overtakes them starts over. */
   private static final int FIRST_PROBE_DELAY_SECONDS = Epochs.EPOCH_SECONDS;
 
-  /**
-   * Returns false if a handshake must wait for space, for a home zone, or until {@code isReady}.
+  /** Builds the handlers of handshakes, resets and holder keys too. */
+  public static Connections create(
+      Devices devices, Invitations invitations, Handshaker handshaker, Transmitter transmitter, Dispatcher dispatcher) {
+    Channels channels = handshaker.channels();
+    Identity identity = handshaker.identity();
+    NodeClock clock = handshaker.clock();
+    Receipts receipts = dispatcher.receipts();
+    HandshakeHandler handshakes =
+        new HandshakeHandler(handshaker, invitations, transmitter, receipts,
+            new ResetHandler(handshaker, transmitter, receipts, channels, clock),
+            new HolderKeys(identity, clock, invitations, transmitter, dispatcher), identity, clock);
+    return new Connections(dispatcher.store(), channels, devices, handshaker, handshakes, transmitter, identity, clock, handshaker.zones());
+  }
+
+  /** Returns false if a handshake must wait for space, for a home zone, or until {@code isReady}.
    */
   public boolean applyPolicy(Device device, KeyPolicy policy, boolean isReady) {
     Session session = device.getSession();

@@ -112,6 +112,15 @@ public record Dispatcher(
     store.removeInParts(new ArrayList<>(transmissions.getAll(device)), this::remove);
   }
 
+  /** Drops the device's transmissions whose items have ended. */
+  public void removeEnded(Device device) {
+    for (Transmission transmission : new ArrayList<>(transmissions.getAll(device))) {
+      if (transmission.getEndSeconds() <= clock.getWallSeconds()) {
+        reconcileItem(device, transmission.item.id());
+      }
+    }
+  }
+
   /** Makes the device's items be sealed again, after an erasure of this node's envelopes. */
   void resealAll(Device device) {
     transmissions.getAll(device).forEach(transmissions::withdrawEnvelopes);

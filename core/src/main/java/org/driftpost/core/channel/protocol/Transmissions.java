@@ -54,8 +54,9 @@ public final class Transmissions {
 
   private final IntArrayList orphanedRecordIds = new IntArrayList(0);
   private int sharedCount;
+ private long changeCount;
 
-  public Transmissions(ChannelStore store, Channels channels, Carrier carrier) {
+ public Transmissions(ChannelStore store, Channels channels, Carrier carrier) {
     this.store = store;
     this.carrier = carrier;
     store.forEach(
@@ -125,7 +126,13 @@ public final class Transmissions {
     return sharedCount;
   }
 
+  /** Returns how many transmissions have been added or removed, stored or not. */
+  public long getChangeCount() {
+    return changeCount;
+  }
+
   Queue add(Transmission transmission) {
+    changeCount++;
     Queue queue = queues.computeIfAbsent(transmission.device.getId(), id -> new Queue());
     queue.byId.put(transmission.item.id(), transmission);
     queue.byShortId.put((int) transmission.item.id(), transmission);
@@ -171,6 +178,7 @@ public final class Transmissions {
 
   /** Stages the removal of the record, and of the envelopes that it still names. */
   void remove(Transmission transmission) {
+ changeCount++;
     withdrawEnvelopes(transmission);
     forgetEnvelopes(transmission);
     if (transmission.recordId >= 0) {
