@@ -1,0 +1,53 @@
+package org.driftpost.core.channel.list;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.KeyChain;
+import org.driftpost.core.channel.wire.MessageHeader;
+import org.driftpost.core.crypto.Ed25519;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a member the key of a list.
+ *
+ * @param signatureKey the public one
+ * @param startSequence the last message in {@code stream} that the member does not miss
+ * @param salt differs for each session of the member, so that an old receipt does not count
+ */
+record KeyNotice(
+    long version,
+    long bindHash,
+    byte[] signatureKey,
+    long stream,
+    int startSequence,
+    KeyChain keys,
+    int salt) {
+  static final int CODE = 48;
+
+  byte[] encode() {
+    return Fields.encode(
+        output -> {
+          output.put((byte) CODE).putLong(version).putLong(bindHash).put(signatureKey);
+          Fields.putStream(output, stream).putInt(startSequence);
+          keys.encode(output.putInt(salt));
+        });
+  }
+
+  /** Returns null if {@code body} is malformed. */
+  static @Nullable KeyNotice decode(byte[] body) {
+    try {
+      ByteBuffer input = ByteBuffer.wrap(body, 1, body.length - 1);
+      long version = input.getLong();
+      long bindHash = input.getLong();
+      byte[] signatureKey = Fields.getBytes(input, Ed25519.KEY_BYTES);
+      long stream = Fields.getStream(input);
+      int startSequence = input.getInt() & MessageHeader.MAX_SEQUENCE;
+      int salt = input.getInt();
+      return new KeyNotice(
+          version, bindHash, signatureKey, stream, startSequence, KeyChain.decode(input), salt);
+    } catch (BufferUnderflowException truncated) {
+      return null;
+    }
+  }
+}
