@@ -27,7 +27,6 @@ public final class ContactBook {
   private final FactStore facts;
   private final MemberContacts memberContacts;
   private final StoredDirectory directory;
-  private final ListDirectory lists;
   private final KeyRules keyRules;
   private final Traffic traffic;
   private final Reconcilable reconciler;
@@ -55,15 +54,16 @@ public final class ContactBook {
     FactSender sender = new FactSender(identity, groups, peers, rules);
     HeaderReceiver headers = new HeaderReceiver(random, groups, signer);
     FactReceiver receiver =
-        new FactReceiver(store, changes, facts, peers, new EarlyNotices(store), headers, sender, signer);
+        new FactReceiver(
+            store, changes, facts, peers, new EarlyNotices(store), headers, sender, signer);
     memberContacts = new MemberContacts(store, random, groups, binder, signer);
     GroupReconciler groupReconciler =
         new GroupReconciler(store, changes, groups, facts, peers, signer, memberContacts);
     directory = new StoredDirectory(groups, binder, signer, receiver);
-    lists = new ListDirectory(groups, signer);
     keyRules = new KeyRules(devices, groups, binder, rules);
     traffic = new FactTraffic(sender, receiver);
-    reconciler = new ContactReconciler(changes, contacts, groups, binder, receiver, groupReconciler);
+    reconciler =
+        new ContactReconciler(changes, contacts, groups, binder, receiver, groupReconciler);
     commands =
         new ContactCommands(
             connections,
@@ -73,10 +73,6 @@ public final class ContactBook {
 
   public Directory getDirectory() {
     return directory;
-  }
-
-  public ListDirectory getLists() {
-    return lists;
   }
 
   public Traffic getTraffic() {

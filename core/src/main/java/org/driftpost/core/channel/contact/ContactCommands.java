@@ -23,8 +23,8 @@ import org.driftpost.core.platform.RandomSource;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The owner's changes to contacts and groups, as {@code Messenger} describes them. Every method only
- * stages, and a refusal precedes every change.
+ * The owner's changes to contacts and groups, as {@code Messenger} describes them. Every method
+ * only stages, and a refusal precedes every change.
  */
 public final class ContactCommands {
   private final ChannelStore store;
@@ -111,7 +111,9 @@ public final class ContactCommands {
     return contact.id;
   }
 
-  /** A held contact's device may be another person's by now, unless the owner names that contact. */
+  /**
+   * A held contact's device may be another person's by now, unless the owner names that contact.
+   */
   private @Nullable ContactRecord findInviter(String name, long deviceId) {
     ContactRecord named = contacts.find(name);
     Fact offer = named == null ? null : rules.findOffer(named);
@@ -323,7 +325,8 @@ public final class ContactCommands {
     if (unconfirmed != null) {
       declineInvitationUse(contact, unconfirmed);
     } else if (contact.isPending()
-        || (binder.findRejectedInvitation(contact) != null && findAcceptableBind(contact) != null)) {
+        || (binder.findRejectedInvitation(contact) != null
+            && findAcceptableBind(contact) != null)) {
       contact.dismiss(memberContacts.listBinds(contact.deviceId));
       contacts.save(contact);
     } else if (rules.isHeld(contact)) {

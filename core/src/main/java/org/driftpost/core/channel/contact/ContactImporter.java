@@ -228,14 +228,19 @@ public final class ContactImporter {
 
   /** Passes the type and the body of each record. */
   public void forEachRecord(BiConsumer<RecordType, byte[]> writer) {
-    contacts.values().forEach(each -> writer.accept(RecordType.CONTACT, Fields.encode(each::encode)));
-    groups.values().forEach(each -> writer.accept(RecordType.GROUP_STATE, Fields.encode(each::encode)));
+    contacts
+        .values()
+        .forEach(each -> writer.accept(RecordType.CONTACT, Fields.encode(each::encode)));
+    groups
+        .values()
+        .forEach(each -> writer.accept(RecordType.GROUP_STATE, Fields.encode(each::encode)));
     peers.values().forEach(each -> writer.accept(RecordType.PEER_LOG, Fields.encode(each::encode)));
     issuers.forEach(
         (id, issuer) -> {
           boolean isLocal = id.issuerId() == ownId && id.id() != CONTACT_LOG_ID;
           for (Fact fact : issuer.getIssued()) {
-            writer.accept(RecordType.FACT, FactStore.encode(isLocal ? fact : fact.copyAsReceived()));
+            writer.accept(
+                RecordType.FACT, FactStore.encode(isLocal ? fact : fact.copyAsReceived()));
           }
         });
     leaves.forEach(leave -> writer.accept(RecordType.FACT, FactStore.encode(leave)));
@@ -255,7 +260,8 @@ public final class ContactImporter {
   }
 
   private FactIssuer getProvisionalIssuer(LogId logId) {
-    return issuers.computeIfAbsent(logId, id -> FactIssuer.createProvisional(FactLog.createEmpty(id)));
+    return issuers.computeIfAbsent(
+        logId, id -> FactIssuer.createProvisional(FactLog.createEmpty(id)));
   }
 
   private FactIssuer getOwnIssuer(long recipientContactId) {

@@ -78,7 +78,8 @@ record ContactReconciler(
       changes.markConversation(contact.id);
     }
     for (GroupRecord group : groups.getAll()) {
-      if (group.isCatchingUp() && FactSender.isAwaited(Roster.of(group, binder.rules()), device.getId())) {
+      if (group.isCatchingUp()
+          && FactSender.isAwaited(Roster.of(group, binder.rules()), device.getId())) {
         changes.markGroup(group.id);
       }
     }

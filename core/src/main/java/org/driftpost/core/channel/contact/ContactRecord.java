@@ -69,7 +69,9 @@ final class ContactRecord {
   /** Of the request that created its invitation; 0 for none. */
   long idempotencyKeyHash;
 
-  /** The node's count of blocks and unblocks after the latest of each; 0 if it was never blocked. */
+  /**
+   * The node's count of blocks and unblocks after the latest of each; 0 if it was never blocked.
+   */
   int blockSerial;
 
   int unblockSerial;

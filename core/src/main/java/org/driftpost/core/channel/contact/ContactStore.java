@@ -195,7 +195,8 @@ final class ContactStore {
     }
     Entry previous = entries.get(contact);
     byte[] body = Fields.encode(contact::encode);
-    int recordId = store.put(previous == null ? -1 : previous.recordId(), RecordType.CONTACT, body, 0);
+    int recordId =
+        store.put(previous == null ? -1 : previous.recordId(), RecordType.CONTACT, body, 0);
     unindex(contact);
     index(contact, recordId);
     changes.markContact(contact.id);

@@ -143,7 +143,8 @@ public final class ContactViews {
     return ids;
   }
 
-  private List<Contact> describeAll(Collection<ContactRecord> all, Predicate<ContactRecord> filter) {
+  private List<Contact> describeAll(
+      Collection<ContactRecord> all, Predicate<ContactRecord> filter) {
     List<Contact> described = new ArrayList<>();
     all.stream().filter(filter).forEach(contact -> described.add(describe(contact)));
     described.sort(Comparator.comparing(Contact::name).thenComparingLong(Contact::id));
@@ -189,7 +190,9 @@ public final class ContactViews {
     if (contact.isPending() || isIntroducedAgain(contact)) {
       return State.INTRODUCED;
     }
-    return device == null ? State.INVITED : device.isConnected() ? State.ESTABLISHED : State.CONNECTING;
+    return device == null
+        ? State.INVITED
+        : device.isConnected() ? State.ESTABLISHED : State.CONNECTING;
   }
 
   private boolean isIntroducedAgain(ContactRecord contact) {
@@ -255,7 +258,8 @@ public final class ContactViews {
       }
     }
     Set<Long> memberIds = new LinkedHashSet<>();
-    for (ContactRecord member : membership == Membership.ACTIVE ? members : List.<ContactRecord>of()) {
+    for (ContactRecord member :
+        membership == Membership.ACTIVE ? members : List.<ContactRecord>of()) {
       if (member != null && member.status != ContactRecord.Status.REMOVED) {
         memberIds.add(member.id);
       }

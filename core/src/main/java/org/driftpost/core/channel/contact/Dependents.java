@@ -33,7 +33,8 @@ record Dependents(
     Set<Long> deviceIds = new TreeSet<>(List.of(id.issuerId()));
     for (Fact fact : added) {
       facts.getMember(fact).getFacts().forEach(other -> deviceIds.add(other.getDeviceId()));
-      ContactRecord named = id.issuerId() == ownId ? contacts.findBySubject(fact.getSubject()) : null;
+      ContactRecord named =
+          id.issuerId() == ownId ? contacts.findBySubject(fact.getSubject()) : null;
       if (named != null) {
         markContact(named);
       }

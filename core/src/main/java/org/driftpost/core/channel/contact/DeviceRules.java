@@ -44,7 +44,8 @@ record DeviceRules(FactIndex facts, ContactStore contacts, long ownId) {
   /** Returns the device that the owner can accept for the contact, or null unless there is one. */
   @Nullable Fact findOffer(ContactRecord contact) {
     List<Fact> offers = contact.isAccepted() ? listSuccessors(contact) : new ArrayList<>(0);
-    offers.removeIf(bind -> isRetired(bind.getLog().issuerId()) || isBlockedItself(bind.getDeviceId()));
+    offers.removeIf(
+        bind -> isRetired(bind.getLog().issuerId()) || isBlockedItself(bind.getDeviceId()));
     return offers.isEmpty()
             || offers.stream().anyMatch(bind -> bind.getDeviceId() != offers.get(0).getDeviceId())
         ? null
@@ -184,7 +185,8 @@ record DeviceRules(FactIndex facts, ContactStore contacts, long ownId) {
     return facts.getMember(bind).getRetirements().stream()
         .anyMatch(
             retire ->
-                retire.getDeviceId() == sharedDeviceId && contact.getBinding().isExemptFrom(retire));
+                retire.getDeviceId() == sharedDeviceId
+                    && contact.getBinding().isExemptFrom(retire));
   }
 
   /**

@@ -250,17 +250,18 @@ record FactReceiver(
     }
   }
 
-  private void applyInventory(Device device, GroupRecord group, Inventory inventory, Notice notice) {
+  private void applyInventory(
+      Device device, GroupRecord group, Inventory inventory, Notice notice) {
     if (notice.arrival().peerIncarnation() != device.getPeerIncarnation()) {
       return;
     }
     Roster roster = Roster.of(group, signer.rules());
     PeerLog peer = peers.get(device, group.logId);
-    boolean isContradicted =
-        inventory.contradicts(sender.listVisibleFacts(roster, device.getId()));
+    boolean isContradicted = inventory.contradicts(sender.listVisibleFacts(roster, device.getId()));
     peer.acknowledged = isContradicted ? Inventory.EMPTY : inventory;
     peer.isServed = sender.lacksFacts(roster, peer);
-    if (notice.body()[0] == NoticeCodes.INVENTORY_REQUEST && peer.dueInventory == DueInventory.NONE) {
+    if (notice.body()[0] == NoticeCodes.INVENTORY_REQUEST
+        && peer.dueInventory == DueInventory.NONE) {
       peer.dueInventory = DueInventory.REPLY;
     }
     if (!notice.arrival().opensWithKeyFromBackup()) {

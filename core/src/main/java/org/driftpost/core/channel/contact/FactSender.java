@@ -52,7 +52,8 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
       GroupRecord group = groups.find(id);
       if (group != null && group.signatureKey.length > 0) {
         collectGroupNotices(device, Roster.of(group, rules), peers.get(device, id), due);
-      } else if (id.issuerId() == UNKNOWN_ISSUER_ID && groups.listByShortId((int) id.id()).isEmpty()) {
+      } else if (id.issuerId() == UNKNOWN_ISSUER_ID
+          && groups.listByShortId((int) id.id()).isEmpty()) {
         collectHeaderRequest(peers.get(device, id), due);
       }
     }
@@ -78,7 +79,8 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
     }
   }
 
-  private void collectGroupNotices(Device device, Roster roster, PeerLog peer, List<DueNotice> due) {
+  private void collectGroupNotices(
+      Device device, Roster roster, PeerLog peer, List<DueNotice> due) {
     List<Fact> facts = listDueFacts(roster, peer);
     GroupHeader header = findDueHeader(device, roster, peer, !facts.isEmpty());
     if (header != null) {
@@ -149,7 +151,8 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
         listVisibleFacts(roster, peer.deviceId).stream().filter(isOffered).forEach(facts::add);
       }
     }
-    if (isForCreator || (!roster.group().isList && roster.findActiveMember(peer.deviceId) != null)) {
+    if (isForCreator
+        || (!roster.group().isList && roster.findActiveMember(peer.deviceId) != null)) {
       roster.listOwnLeaves().stream().filter(leave -> !facts.contains(leave)).forEach(facts::add);
     }
     facts.removeIf(peer.acknowledged::contains);
@@ -255,7 +258,8 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
             : roster.log().getFacts();
     return Fields.encode(
         output -> {
-          output.put((byte) (requests ? NoticeCodes.INVENTORY_REQUEST : NoticeCodes.INVENTORY_REPLY));
+          output.put(
+              (byte) (requests ? NoticeCodes.INVENTORY_REQUEST : NoticeCodes.INVENTORY_REPLY));
           Inventory.of(facts, MAX_INVENTORY_BYTES).encode(output.putLong(peer.logId.id()));
           Fields.putVarints(output, identity.getIncarnation() + 3 * peer.peerIncarnation);
         });
@@ -298,7 +302,8 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
         : isInUse && member.getHeads().contains(fact);
   }
 
-  private static DueNotice createFactNotice(int code, Fact fact, boolean isExclusion, PeerLog peer) {
+  private static DueNotice createFactNotice(
+      int code, Fact fact, boolean isExclusion, PeerLog peer) {
     return new DueNotice(
         Arrays.prepend(fact.encode(), (byte) code),
         isExclusion ? Item.Kind.EXCLUSION : Item.Kind.NOTICE,

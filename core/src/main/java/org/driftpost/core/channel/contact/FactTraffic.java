@@ -40,7 +40,9 @@ record FactTraffic(FactSender sender, FactReceiver receiver) implements Traffic 
       notice.receiptHandler().accept(peer);
       GroupRecord group = sender.groups().find(peer.logId);
       peer.isServed =
-          peer.isServed && group != null && sender.lacksFacts(Roster.of(group, sender.rules()), peer);
+          peer.isServed
+              && group != null
+              && sender.lacksFacts(Roster.of(group, sender.rules()), peer);
       sender.peers().save(peer);
       receiver.changes().markDevice(device.getId());
     }

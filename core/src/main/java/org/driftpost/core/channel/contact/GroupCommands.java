@@ -84,7 +84,9 @@ record GroupCommands(
     return group.id;
   }
 
-  /** Adds a list whose keys derive from {@code secret}; {@code owner} is null on the owner's node. */
+  /**
+   * Adds a list whose keys derive from {@code secret}; {@code owner} is null on the owner's node.
+   */
   long importList(
       String name, @Nullable ContactRecord owner, List<String> memberNames, byte[] secret) {
     ContactRecord label = createContact(name);
@@ -121,7 +123,8 @@ record GroupCommands(
     Roster roster = group == null ? null : Roster.of(group, getRules());
     if (roster == null || !roster.isOwned() || roster.getMembership() != Membership.ACTIVE) {
       throw new RefusedException(
-          "contact_blocked", "'" + label.name + "' is not a group that this node created and is in");
+          "contact_blocked",
+          "'" + label.name + "' is not a group that this node created and is in");
     }
     FactIssuer issuer = signer.createIssuer(roster.group());
     signDifference(roster.group(), issuer, memberNames);

@@ -41,7 +41,9 @@ record GroupReconciler(
     updateTrust(roster);
     updateTimers(roster);
     ContactRecord label = signer.rules().contacts().find(group.id);
-    if ((label == null || !label.isListed()) && !roster.listOwnBinds().isEmpty() && !group.isLeaving) {
+    if ((label == null || !label.isListed())
+        && !roster.listOwnBinds().isEmpty()
+        && !group.isLeaving) {
       offerAgain(group, label);
     }
     if (!group.isList) {
@@ -127,7 +129,9 @@ record GroupReconciler(
       return null;
     }
     ContactRecord contact = signer.rules().findContact(member);
-    if (contact != null && !contact.isPending() && !contact.subjects.contains(member.getSubject())) {
+    if (contact != null
+        && !contact.isPending()
+        && !contact.subjects.contains(member.getSubject())) {
       store.requireSpace(0);
       contact.subjects.add(member.getSubject());
       signer.rules().contacts().save(contact);
@@ -148,7 +152,8 @@ record GroupReconciler(
         && (contact.status == ContactRecord.Status.REMOVED
             || member.getHeads().stream()
                 .allMatch(
-                    head -> Position.getIncarnation(head.getPosition()) < contact.blockIncarnation));
+                    head ->
+                        Position.getIncarnation(head.getPosition()) < contact.blockIncarnation));
   }
 
   /** Returns whether it has signed anything. */

@@ -39,7 +39,9 @@ record HeaderReceiver(RandomSource random, GroupStore groups, GroupSigner signer
     return true;
   }
 
-  /** Returns an empty array unless the channel, the ID or this node's own key proves the creator. */
+  /**
+   * Returns an empty array unless the channel, the ID or this node's own key proves the creator.
+   */
   private byte[] findCreatorKey(Device sender, GroupHeader header) {
     if (header.isFromCreator()) {
       return header.isList() || !sender.isImported() ? sender.getKey() : new byte[0];
@@ -56,7 +58,8 @@ record HeaderReceiver(RandomSource random, GroupStore groups, GroupSigner signer
         : new byte[0];
   }
 
-  private void add(ContactRecord introducer, byte[] creatorKey, GroupHeader header, Arrival arrival) {
+  private void add(
+      ContactRecord introducer, byte[] creatorKey, GroupHeader header, Arrival arrival) {
     ContactStore contacts = signer.rules().contacts();
     LogId logId = new LogId(Device.computeId(creatorKey), header.logId());
     boolean isOwned = logId.issuerId() == signer.rules().ownId();

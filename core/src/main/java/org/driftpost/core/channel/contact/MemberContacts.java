@@ -87,7 +87,10 @@ record MemberContacts(
     }
     if (best == null && pending != null) {
       contacts.delete(pending);
-    } else if (best != null && (pending == null || pending.status != best.status() || !best.bind().equals(pending.origin))) {
+    } else if (best != null
+        && (pending == null
+            || pending.status != best.status()
+            || !best.bind().equals(pending.origin))) {
       apply(best, pending);
     }
   }
@@ -204,7 +207,9 @@ record MemberContacts(
     contact.status = claim.status();
     contact.deviceId = bind.getDeviceId();
     contact.origin = bind;
-    if (team != null && bind.getPosition() <= team.group().unknownBlockPosition && !bind.isProvisional()) {
+    if (team != null
+        && bind.getPosition() <= team.group().unknownBlockPosition
+        && !bind.isProvisional()) {
       binder.block(contact, 0);
     }
     contacts.save(contact);

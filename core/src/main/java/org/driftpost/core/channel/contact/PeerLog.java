@@ -53,7 +53,11 @@ final class PeerLog {
   void encode(ByteBuffer output) {
     output.put((byte) VERSION).putLong(deviceId).putLong(logId.issuerId()).putLong(logId.id());
     Fields.putVarints(
-        output, peerIncarnation, headerPosition - REQUESTED, askedIncarnation + 1, answeredIncarnation + 1);
+        output,
+        peerIncarnation,
+        headerPosition - REQUESTED,
+        askedIncarnation + 1,
+        answeredIncarnation + 1);
     acknowledged.encode(output.put((byte) (isServed ? 1 : 0)).put((byte) dueInventory.ordinal()));
   }
 

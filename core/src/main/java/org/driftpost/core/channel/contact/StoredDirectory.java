@@ -338,7 +338,9 @@ record StoredDirectory(
                 && head.seconds() >= roster.group().catchUpSeconds));
   }
 
-  /** The group's short ID, above the low bits of the Bind's hash: 0 in a list, or if provisional. */
+  /**
+   * The group's short ID, above the low bits of the Bind's hash: 0 in a list, or if provisional.
+   */
   @Override
   public long getBindHash(long groupId, GroupHead head) {
     Roster roster = Objects.requireNonNull(findRoster(groupId), "not a group");
@@ -426,7 +428,8 @@ record StoredDirectory(
     ContactRecord contact =
         member == null ? getRules().findContact(authorDeviceId) : getRules().findContact(member);
     Fact bind = member == null ? null : member.findFirstBind(authorDeviceId);
-    String rosterName = bind == null ? "" : HeaderReceiver.toValidName(bind.getProfile().name(), "");
+    String rosterName =
+        bind == null ? "" : HeaderReceiver.toValidName(bind.getProfile().name(), "");
     if (contact == null) {
       return rosterName;
     }

@@ -91,7 +91,7 @@ public record StoredMessenger(
       String name, byte[] secret, List<String> memberNames, long agreedSeconds) {
     run(
         () -> {
-          contacts.importOwnedList(name, secret, memberNames, agreedSeconds);
+          contacts.importOwnedList(name, secret, memberNames);
           lists.importKey(views.getId(name), secret, agreedSeconds);
         });
   }
@@ -100,7 +100,7 @@ public record StoredMessenger(
   public void importJoinedList(String name, String ownerName, byte[] secret, long agreedSeconds) {
     run(
         () -> {
-          contacts.importJoinedList(name, ownerName, secret, agreedSeconds);
+          contacts.importJoinedList(name, ownerName, secret);
           lists.importKey(views.getId(name), secret, agreedSeconds);
         });
   }
