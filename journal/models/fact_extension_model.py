@@ -1,0 +1,221 @@
+"""Extends device_fact_model.py to leaves, blocks, lists, migration and several issuers.
+
+Usage: fact_extension_model.py MAX_STEP_COUNT
+
+Each search runs the built rule, and controls that omit one part of it.
+"""
+import sys
+from collections import Counter, namedtuple
+
+from device_fact_model import BIND, REMOVE, RETIRE, Fact, awaits_device, find_active_device, list_heads, list_retirements
+
+RULE = "proposed"
+# A provisional fact has the incarnation -1, and no issuer names it.
+PROVISIONAL = -1
+
+# `leaves` holds the indexes of the Bind facts that have a Leave.
+Disk = namedtuple("Disk", "facts leaves device retired is_blocked block_stream")
+# `last_exclusion` is None unless the last command that a disk or a fact records excludes the member.
+World = namedtuple("World", "disk backup stream facts leaves last_exclusion")
+
+
+def search(name, start, list_successors, check, max_step_count):
+    frontier, visited, counts, examples = [(start, ())], {start}, Counter(), {}
+    for _ in range(max_step_count):
+        next_frontier = []
+        for state, history in frontier:
+            for step, successor in list_successors(state):
+                if successor not in visited:
+                    visited.add(successor)
+                    next_frontier.append((successor, history + (step,)))
+                    for result in check(successor):
+                        counts[result] += 1
+                        examples.setdefault(result, history + (step,))
+        frontier = next_frontier
+    print(f"{name}: {len(visited)} states")
+    for result, count in sorted(counts.items()):
+        print(f"  {count:7} {result}: {', '.join(examples[result])}")
+
+
+def select_facts(facts):
+    """Any numbered fact supersedes the provisional ones."""
+    return frozenset(fact for fact in facts if fact.stream != PROVISIONAL) or facts
+
+
+def get_status(disk):
+    facts = select_facts(disk.facts)
+    if find_active_device(facts, RULE):
+        return "left" if all(head.index in disk.leaves for head in list_heads(facts, RULE)) else "active"
+    return "awaiting" if awaits_device(facts, RULE) else "out"
+
+
+def sign_fact(world, kind, device):
+    facts = frozenset(fact for fact in world.disk.facts if fact.stream != PROVISIONAL)
+    parents = {fact.index for fact in list_heads(facts, RULE)}
+    if kind == BIND:
+        parents |= {fact.index for fact in list_retirements(facts, device, RULE)}
+    fact = Fact(len(world.facts), kind, device, world.stream, frozenset(parents), 0)
+    return world._replace(disk=world.disk._replace(facts=world.disk.facts | {fact}), facts=world.facts | {fact})
+
+
+def reconcile_member(world, options, is_caught_up):
+    disk = world.disk
+    facts, status = select_facts(disk.facts), get_status(disk)
+    predates_block = "block_stream" in options and all(
+        head.stream < disk.block_stream for head in list_heads(facts, RULE)
+    )
+    if status in ("active", "awaiting") and (disk.is_blocked or predates_block):
+        return sign_fact(world, REMOVE, None)
+    active = find_active_device(facts, RULE)
+    if status == "active" and active in disk.retired:
+        return reconcile_member(sign_fact(world, RETIRE, active), options, is_caught_up)
+    is_complete = all(fact.parents <= {other.index for other in facts} for fact in facts)
+    if status == "awaiting" and is_complete and not list_retirements(facts, disk.device, RULE):
+        return sign_fact(world, BIND, disk.device)
+    if facts and all(fact.stream == PROVISIONAL for fact in facts) and (is_caught_up or "wait" not in options):
+        return sign_fact(world, BIND, active) if status == "active" else sign_fact(world, REMOVE, None)
+    return world
+
+
+def receive_fact(world, fact, options):
+    was_present = get_status(world.disk) in ("active", "awaiting")
+    world = world._replace(disk=world.disk._replace(facts=world.disk.facts | {fact}))
+    return sign_fact(world, REMOVE, None) if "list" in options and fact.kind == BIND and not was_present else world
+
+
+def list_member_steps(world, options):
+    disk, now = world.disk, len(world.facts)
+    if get_status(disk) in ("active", "awaiting"):
+        yield "remove", sign_fact(world, REMOVE, None)._replace(last_exclusion=now)
+    elif not disk.is_blocked:
+        yield "add", sign_fact(world, BIND, disk.device)._replace(last_exclusion=None)
+    if disk.is_blocked:
+        yield "unblock", world._replace(disk=disk._replace(is_blocked=False))
+    else:
+        blocked = disk._replace(is_blocked=True, block_stream=world.stream or PROVISIONAL)
+        blocked = world._replace(disk=blocked, last_exclusion=("block", world.stream))
+        # A disk without facts stands for a backup from before the group.
+        is_precautionary = "precaution" in options and world.stream > 0 and disk.facts
+        yield "block", sign_fact(blocked, REMOVE, None) if is_precautionary else blocked
+        if disk.device == "A":
+            yield "replace", world._replace(disk=disk._replace(device="B", retired=frozenset("A")))
+    if world.backup != disk:
+        yield "backup", world._replace(backup=disk)
+        # A block that only the lost disk had is K59.
+        lost = isinstance(world.last_exclusion, tuple)
+        yield "restore", world._replace(
+            disk=world.backup, stream=world.stream + 1, last_exclusion=None if lost else world.last_exclusion
+        )
+    for fact in sorted(world.facts):
+        if fact not in disk.facts:
+            yield f"receive {fact.index}", receive_fact(world, fact, options)
+        if fact.kind == BIND and fact.stream != PROVISIONAL and fact.index not in world.leaves:
+            yield f"leave {fact.index}", world._replace(leaves=world.leaves | {fact.index})
+        if fact in disk.facts and fact.index in world.leaves - disk.leaves:
+            yield f"receive leave {fact.index}", world._replace(disk=disk._replace(leaves=disk.leaves | {fact.index}))
+
+
+def check_member(world, options):
+    def catch_up(facts):
+        state = world._replace(disk=world.disk._replace(leaves=world.leaves))
+        for fact in sorted(facts - state.disk.facts):
+            state = receive_fact(state, fact, options)
+        return reconcile_member(state, options, True)
+
+    final = catch_up(world.facts)
+    is_active = get_status(final.disk) == "active"
+    if is_active and world.last_exclusion is not None:
+        yield "removed or blocked member is active"
+    binds = [fact for fact in select_facts(final.facts) if fact.kind == BIND]
+    if is_active and all(bind.index in world.leaves for bind in binds):
+        yield "member that left each addition is active"
+    if is_active and find_active_device(select_facts(final.disk.facts), RULE) in final.disk.retired:
+        yield "replaced device is active"
+    if reconcile_member(final, options, True) != final:
+        yield "reconciler is not idempotent"
+    if "few_witnesses" in options and world.last_exclusion is not None and get_status(world.disk) == "out":
+        if get_status(catch_up(frozenset(fact for fact in world.facts if fact.kind == BIND)).disk) == "active":
+            yield "member that withholds its removal is active"
+
+
+def search_member(options, max_step_count):
+    facts = frozenset([Fact(0, BIND, "A", PROVISIONAL, frozenset(), 0)] if "migrated" in options else [])
+    disk = Disk(facts, frozenset(), "A", frozenset(), False, PROVISIONAL)
+    start = reconcile_member(World(disk, disk, 0, facts, frozenset(), None), options, True)
+    search(
+        " + ".join(options) or "no option",
+        start,
+        lambda world: (
+            (step, reconcile_member(successor, options, successor.stream == 0))
+            for step, successor in list_member_steps(world, options)
+        ),
+        lambda world: set(check_member(world, options)),
+        max_step_count,
+    )
+
+
+# Two creators are members of each other's teams, which both have device A. Each log alternates
+# between Bind (even length) and a retirement (odd length), so lengths stand for the logs.
+# `firsthand` marks the creators whose present retirement follows their own `contact replace`.
+Creators = namedtuple("Creators", "lengths known is_replaced firsthand known_firsthand")
+
+
+def set_item(values, index, value):
+    return values[:index] + (value,) + values[index + 1 :]
+
+
+def reconcile_creator(state, index, has_suspend):
+    is_reported = state.known[index] % 2 == 1 and (state.known_firsthand[index] or not has_suspend)
+    is_replaced = index == 0 and state.is_replaced
+    if (state.lengths[index] % 2 == 1) == (is_reported or is_replaced):
+        return state
+    return state._replace(
+        lengths=set_item(state.lengths, index, state.lengths[index] + 1),
+        firsthand=set_item(state.firsthand, index, is_replaced),
+    )
+
+
+def deliver_log(state, index):
+    return state._replace(
+        known=set_item(state.known, index, state.lengths[1 - index]),
+        known_firsthand=set_item(state.known_firsthand, index, state.firsthand[1 - index]),
+    )
+
+
+def reconcile_both(state, has_suspend):
+    return reconcile_creator(reconcile_creator(state, 0, has_suspend), 1, has_suspend)
+
+
+def search_creators(has_suspend, max_step_count):
+    def list_successors(state):
+        step = "reconnect" if state.is_replaced else "replace"
+        yield step, reconcile_both(state._replace(is_replaced=not state.is_replaced), has_suspend)
+        for index in (0, 1):
+            yield f"deliver to {index}", reconcile_both(deliver_log(state, index), has_suspend)
+
+    def check(state):
+        for _ in range(8):
+            previous, state = state, reconcile_both(deliver_log(deliver_log(state, 0), 1), has_suspend)
+        if state != previous:
+            yield "the creators sign for ever"
+        elif any((length % 2 == 1) != state.is_replaced for length in state.lengths):
+            yield "a retirement outlasts its cause"
+
+    start = Creators((0, 0), (0, 0), False, (False, False), (False, False))
+    search(f"two creators{' + suspend' * has_suspend}", start, list_successors, check, max_step_count)
+
+
+if __name__ == "__main__":
+    step_count = int(sys.argv[1])
+    for is_built in (True, False):
+        search_creators(is_built, step_count)
+    for selected in (
+        "precaution block_stream",
+        "precaution",
+        "block_stream",
+        "migrated wait precaution block_stream",
+        "migrated precaution block_stream",
+        "list few_witnesses block_stream",
+        "few_witnesses precaution block_stream",
+    ):
+        search_member(selected.split(), step_count)
