@@ -2,69 +2,55 @@ package org.driftpost.core.channel;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.api.Messenger;
-import org.driftpost.core.channel.contact.ContactDevices;
-import org.driftpost.core.channel.contact.ContactManager;
-import org.driftpost.core.channel.contact.ContactMerger;
-import org.driftpost.core.channel.contact.ContactViews;
-import org.driftpost.core.channel.contact.Conversations;
-import org.driftpost.core.channel.contact.GroupManager;
-import org.driftpost.core.channel.contact.GroupMessageMigration;
-import org.driftpost.core.channel.contact.GroupNotices;
-import org.driftpost.core.channel.contact.GroupSender;
-import org.driftpost.core.channel.contact.HeldPackets;
-import org.driftpost.core.channel.contact.ListDelivery;
-import org.driftpost.core.channel.contact.ListOwner;
-import org.driftpost.core.channel.contact.ListSender;
-import org.driftpost.core.channel.contact.ListSubscriber;
-import org.driftpost.core.channel.contact.MessageRouter;
-import org.driftpost.core.channel.contact.PairHandshakes;
-import org.driftpost.core.channel.contact.Reconnections;
-import org.driftpost.core.channel.contact.ReferralNotices;
-import org.driftpost.core.channel.contact.Referrals;
-import org.driftpost.core.channel.contact.SentMessageViews;
-import org.driftpost.core.channel.contact.SentReports;
-import org.driftpost.core.channel.contact.StoredMessenger;
-import org.driftpost.core.channel.contact.TeamContacts;
-import org.driftpost.core.channel.contact.TeamRosters;
-import org.driftpost.core.channel.contact.TeamSync;
+import org.driftpost.core.channel.contact.Directory;
+import org.driftpost.core.channel.device.Channel;
+import org.driftpost.core.channel.device.Channels;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Devices;
+import org.driftpost.core.channel.device.Handshaker;
+import org.driftpost.core.channel.device.Invitations;
+import org.driftpost.core.channel.device.PendingInvitation;
+import org.driftpost.core.channel.device.Timeouts;
+import org.driftpost.core.channel.device.ZoneResolver;
 import org.driftpost.core.channel.direct.DirectDelivery;
 import org.driftpost.core.channel.direct.DirectExchange;
-import org.driftpost.core.channel.mailbox.Drafts;
-import org.driftpost.core.channel.mailbox.Inbox;
-import org.driftpost.core.channel.mailbox.Outbox;
-import org.driftpost.core.channel.mailbox.Receipts;
-import org.driftpost.core.channel.mailbox.Timeouts;
-import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.list.Lists;
+import org.driftpost.core.channel.mailbox.Mailbox;
+import org.driftpost.core.channel.messenger.Reconciler;
+import org.driftpost.core.channel.messenger.Retention;
+import org.driftpost.core.channel.messenger.StoredMessenger;
+import org.driftpost.core.channel.protocol.Connections;
 import org.driftpost.core.channel.protocol.ContactSearch;
-import org.driftpost.core.channel.protocol.HandshakeHandler;
-import org.driftpost.core.channel.protocol.Handshaker;
+import org.driftpost.core.channel.protocol.Dispatcher;
+import org.driftpost.core.channel.protocol.Item;
+import org.driftpost.core.channel.protocol.ItemSender;
 import org.driftpost.core.channel.protocol.KeyUpdater;
-import org.driftpost.core.channel.protocol.LossCheck;
 import org.driftpost.core.channel.protocol.Maintenance;
 import org.driftpost.core.channel.protocol.MarkerSender;
-import org.driftpost.core.channel.protocol.MessageComposer;
-import org.driftpost.core.channel.protocol.MessageHandler;
 import org.driftpost.core.channel.protocol.PacketBuilder;
+import org.driftpost.core.channel.protocol.Receipts;
 import org.driftpost.core.channel.protocol.Receiver;
-import org.driftpost.core.channel.protocol.ResetHandler;
 import org.driftpost.core.channel.protocol.Scheduler;
+import org.driftpost.core.channel.protocol.Sealer;
+import org.driftpost.core.channel.protocol.Traffics;
+import org.driftpost.core.channel.protocol.Transmissions;
 import org.driftpost.core.channel.protocol.Transmitter;
 import org.driftpost.core.channel.protocol.UnsentResets;
 import org.driftpost.core.channel.protocol.ZoneUpdater;
 import org.driftpost.core.channel.state.Carrier;
-import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
-import org.driftpost.core.channel.state.Groups;
 import org.driftpost.core.channel.state.Identity;
-import org.driftpost.core.channel.state.OutboxEntry;
-import org.driftpost.core.channel.state.ZoneResolver;
+import org.driftpost.core.channel.state.Suspensions;
 import org.driftpost.core.channel.wire.DirectSlots;
-import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Role;
@@ -131,7 +117,8 @@ public final class Endpoint {
     dispatcher =
         new Dispatcher(store, channels, clock, carrier, traffics, transmissions, receipts, sender);
     unsentResets = new UnsentResets(channels, carrier, clock);
-    Transmitter transmitter = new Transmitter(sealer, packets, unsentResets, zones, carrier, counters);
+    Transmitter transmitter =
+        new Transmitter(sealer, packets, unsentResets, zones, carrier, counters);
     Connections connections =
         Connections.create(devices, invitations, handshaker, transmitter, dispatcher);
     ContactSearch search = new ContactSearch(transmitter, dispatcher, timeouts, zones, clock);
@@ -139,17 +126,48 @@ public final class Endpoint {
         new ZoneUpdater(transmitter, search, receipts, channels, timeouts, zones, clock);
     addresses = new AddressTable(clock, random, policy, zones, channels);
     receiver =
-        new Receiver(store, channels, clock, carrier, addresses, dispatcher, zoneUpdater, keyUpdater, connections);
-    maintenance = new Maintenance(store, channels, identity, clock, handshaker, invitations, dispatcher);
+        new Receiver(
+            store,
+            channels,
+            clock,
+            carrier,
+            addresses,
+            dispatcher,
+            zoneUpdater,
+            keyUpdater,
+            connections);
+    maintenance =
+        new Maintenance(store, channels, identity, clock, handshaker, invitations, dispatcher);
     markers = new MarkerSender(sealer, channels, clock, zones);
 
     contacts =
-        new ContactBook(store, changes, identity, clock, random, devices, invitations, connections, zones);
+        new ContactBook(
+            store, changes, identity, clock, random, devices, invitations, connections, zones);
     directory = contacts.getDirectory();
     Mailbox mailbox =
-        new Mailbox(store, clock, random, carrier, listener, identity, changes, devices, receipts, directory, this::isCovered);
+        new Mailbox(
+            store,
+            clock,
+            random,
+            carrier,
+            listener,
+            identity,
+            changes,
+            devices,
+            receipts,
+            directory,
+            this::isCovered);
     lists =
-        new Lists(markers, receipts, timeouts, changes, suspensions, devices, directory, mailbox.getListMessages(), listener);
+        new Lists(
+            markers,
+            receipts,
+            timeouts,
+            changes,
+            suspensions,
+            devices,
+            directory,
+            mailbox.getListMessages(),
+            listener);
     // A group's facts and its key precede its messages.
     traffics.add(contacts.getTraffic());
     traffics.add(lists);
@@ -161,18 +179,32 @@ public final class Endpoint {
             connections,
             new Scheduler(dispatcher, connections, zoneUpdater, timeouts),
             maintenance,
-            Arrays.asList(contacts.getReconcilable(), mailbox, lists, new Retention(maintenance, contacts.getCommands(), mailbox)),
+            Arrays.asList(
+                contacts.getReconcilable(),
+                mailbox,
+                lists,
+                new Retention(maintenance, contacts.getCommands(), mailbox)),
             contacts::getKeyPolicy);
     direct = new DirectDelivery(receiver, packets, random, lists::listOwners);
     messenger =
-        new StoredMessenger(store, clock, identity, changes, suspensions, reconciler, directory, contacts.getCommands(),
-            contacts.createViews(mailbox.getConversations()::countMissing), mailbox, lists);
+        new StoredMessenger(
+            store,
+            clock,
+            identity,
+            changes,
+            suspensions,
+            reconciler,
+            directory,
+            contacts.getCommands(),
+            contacts.createViews(mailbox.getConversations()::countMissing),
+            mailbox,
+            lists);
 
     receipts.loadRecent();
     for (Channel channel : channels.getListening()) {
       transmitter.reloadUnsentHandshakes(channel);
-      }
- // The time of the last packet to each device is not stored, and may be this second.
+    }
+    // The time of the last packet to each device is not stored, and may be this second.
     devices.list().forEach(device -> device.markSealed(clock.getNowSeconds()));
   }
 
@@ -233,7 +265,7 @@ public final class Endpoint {
   /** Stages that a copy of this node's envelope at {@code address} leaves, or may have left. */
   public void handleEnvelopeSent(long address) {
     dispatcher.handleEnvelopeSent(address);
- lists.handleEnvelopeSent(address);
+    lists.handleEnvelopeSent(address);
     unsentResets.handleEnvelopeSent(address);
   }
 
@@ -244,10 +276,11 @@ public final class Endpoint {
 
   /** Stages new envelopes for all unacknowledged messages and handshakes, after an erasure. */
   public void resealPending() {
- reconciler.runDeferredTasks();
- maintenance.handleErasure();
- lists.handleErasure();
- runDueTasks(); }
+    reconciler.runDeferredTasks();
+    maintenance.handleErasure();
+    lists.handleErasure();
+    runDueTasks();
+  }
 
   /**
    * The salts are secret to the link and the round; the peer passes them swapped. The link's rate
@@ -283,7 +316,7 @@ public final class Endpoint {
   public void sendDueMarkers() {
     if (reconciler.isReady()) {
       markers.sendDueMarkers();
- lists.sendDueMarkers();
+      lists.sendDueMarkers();
     }
   }
 
@@ -308,7 +341,9 @@ public final class Endpoint {
       return Collections.singletonList(invitation.getContactId());
     }
     List<Long> ids =
-        channel == null ? Collections.singletonList(id) : directory.listConversations(channel.getSender().getId());
+        channel == null
+            ? Collections.singletonList(id)
+            : directory.listConversations(channel.getSender().getId());
     return ids.subList(0, Math.min(1, ids.size()));
   }
 

@@ -188,11 +188,11 @@ public final class RecordStore {
   }
 
   /** Returns how many changes have been staged since the store was opened. */
- public long getChangeCount() {
- return staged.getChangeCount();
- }
+  public long getChangeCount() {
+    return staged.getChangeCount();
+  }
 
- public int getUndecodableCount() {
+  public int getUndecodableCount() {
     return listIds(RecordType.UNDECODABLE).length;
   }
 

@@ -43,10 +43,10 @@ final class StagedChanges {
   }
 
   long getChangeCount() {
- return changeCount;
- }
+    return changeCount;
+  }
 
- boolean isEmpty() {
+  boolean isEmpty() {
     return changes.isEmpty();
   }
 
@@ -56,7 +56,7 @@ final class StagedChanges {
 
   /** Returns the change of record {@code id}, which starts with its committed value. */
   Change stageChange(int id, int typeCode) {
- changeCount++;
+    changeCount++;
     hasProtectedChange |= RecordType.isProtected(typeCode);
     Change change = find(id);
     if (change == null) {

@@ -18,6 +18,7 @@ import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.DueSet;
 import org.driftpost.core.channel.state.Suspensions;
 import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 

@@ -95,7 +95,8 @@ final class ListPublisher {
 
   private long getTimeoutSeconds(SharedEnvelopes shared, Device device) {
     long envelopeEndSeconds = shared.sealedSeconds() + Envelope.MAX_TTL_SECONDS;
-    long seconds = timeouts.getOverdueSeconds(device, shared.sealedSeconds(), 0, shared.endSeconds());
+    long seconds =
+        timeouts.getOverdueSeconds(device, shared.sealedSeconds(), 0, shared.endSeconds());
     // Rounded, so that one pass serves many members.
     return Math.min(
         envelopeEndSeconds < shared.endSeconds() ? envelopeEndSeconds : Epochs.NEVER,
@@ -265,7 +266,7 @@ final class ListPublisher {
     for (SharedEnvelopes shared : list.listEnvelopes()) {
       // Timeouts follow the measured delays, so they are evaluated at least daily.
       nextSeconds = Math.min(nextSeconds, nowSeconds + Epochs.EPOCH_SECONDS);
- nextSeconds = Math.min(nextSeconds, Math.max(nowSeconds + 1, shared.endSeconds()));
+      nextSeconds = Math.min(nextSeconds, Math.max(nowSeconds + 1, shared.endSeconds()));
       for (Device device : members) {
         long timeoutSeconds = getTimeoutSeconds(shared, device);
         if (timeoutSeconds > nowSeconds) {

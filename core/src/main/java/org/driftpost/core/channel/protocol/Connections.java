@@ -9,6 +9,7 @@ import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.device.HandshakeKeys;
 import org.driftpost.core.channel.device.Handshaker;
+import org.driftpost.core.channel.device.Invitations;
 import org.driftpost.core.channel.device.KeyPolicy;
 import org.driftpost.core.channel.device.PendingHandshake;
 import org.driftpost.core.channel.device.ReceiveChain;
@@ -50,19 +51,39 @@ public record Connections(
 
   /** Builds the handlers of handshakes, resets and holder keys too. */
   public static Connections create(
-      Devices devices, Invitations invitations, Handshaker handshaker, Transmitter transmitter, Dispatcher dispatcher) {
+      Devices devices,
+      Invitations invitations,
+      Handshaker handshaker,
+      Transmitter transmitter,
+      Dispatcher dispatcher) {
     Channels channels = handshaker.channels();
     Identity identity = handshaker.identity();
     NodeClock clock = handshaker.clock();
     Receipts receipts = dispatcher.receipts();
     HandshakeHandler handshakes =
-        new HandshakeHandler(handshaker, invitations, transmitter, receipts,
+        new HandshakeHandler(
+            handshaker,
+            invitations,
+            transmitter,
+            receipts,
             new ResetHandler(handshaker, transmitter, receipts, channels, clock),
-            new HolderKeys(identity, clock, invitations, transmitter, dispatcher), identity, clock);
-    return new Connections(dispatcher.store(), channels, devices, handshaker, handshakes, transmitter, identity, clock, handshaker.zones());
+            new HolderKeys(identity, clock, invitations, transmitter, dispatcher),
+            identity,
+            clock);
+    return new Connections(
+        dispatcher.store(),
+        channels,
+        devices,
+        handshaker,
+        handshakes,
+        transmitter,
+        identity,
+        clock,
+        handshaker.zones());
   }
 
-  /** Returns false if a handshake must wait for space, for a home zone, or until {@code isReady}.
+  /**
+   * Returns false if a handshake must wait for space, for a home zone, or until {@code isReady}.
    */
   public boolean applyPolicy(Device device, KeyPolicy policy, boolean isReady) {
     Session session = device.getSession();

@@ -54,9 +54,9 @@ public final class Transmissions {
 
   private final IntArrayList orphanedRecordIds = new IntArrayList(0);
   private int sharedCount;
- private long changeCount;
+  private long changeCount;
 
- public Transmissions(ChannelStore store, Channels channels, Carrier carrier) {
+  public Transmissions(ChannelStore store, Channels channels, Carrier carrier) {
     this.store = store;
     this.carrier = carrier;
     store.forEach(
@@ -178,7 +178,7 @@ public final class Transmissions {
 
   /** Stages the removal of the record, and of the envelopes that it still names. */
   void remove(Transmission transmission) {
- changeCount++;
+    changeCount++;
     withdrawEnvelopes(transmission);
     forgetEnvelopes(transmission);
     if (transmission.recordId >= 0) {
