@@ -10,10 +10,10 @@ public final class AddressList {
   /** Beyond this size a scan costs so much that the filter gets a word for each address. */
   private static final int MAX_SMALL_SIZE = 4096;
 
-  public long[] addresses;
-  public ReceiveWindow[] windows;
+  long[] addresses;
+  ReceiveWindow[] windows;
   int[] indexes;
-  public int size;
+  int size;
 
   /**
    * A blocked Bloom filter of the first {@link #filteredCount} addresses. Every received envelope
@@ -27,6 +27,18 @@ public final class AddressList {
     addresses = new long[capacity];
     windows = new ReceiveWindow[capacity];
     indexes = new int[capacity];
+  }
+
+  public ReceiveWindow[] getWindows() {
+    return windows;
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  public long[] getAddresses() {
+    return addresses;
   }
 
   void add(long address, ReceiveWindow window, int index) {

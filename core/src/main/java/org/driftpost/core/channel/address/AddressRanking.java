@@ -156,7 +156,7 @@ final class AddressRanking {
     int firstEpoch = Epochs.getOldestLiveEpoch(nowSeconds);
     int lastEpoch = Epochs.getEpoch(untilSeconds + Epochs.CLOCK_SKEW_SECONDS);
     for (ReceiveChain chain : chains) {
-      Channel sender = chain.channel.getSender();
+      Channel sender = chain.getChannel().getSender();
       // A sender that has used today's recovery addresses goes on to tomorrow's.
       int endEpoch = chain.kind.isPermanent() ? Epochs.getEpoch(untilSeconds) + 1 : lastEpoch;
       for (int epoch = chain.getSendingEpoch(firstEpoch);
@@ -175,7 +175,7 @@ final class AddressRanking {
   }
 
   private void addCursors(ReceiveWindow window) {
-    int knownCount = window.knownCount;
+    int knownCount = window.getKnownCount();
     window.setTestedRange(knownCount, knownCount);
     double weight = byTraffic ? getArrivalWeight(window) : 1;
     int gap = window.findGapBelow(knownCount);
@@ -194,14 +194,14 @@ final class AddressRanking {
     }
     ReceiveChain chain = window.chain;
     // Traffic comes in bursts, and an epoch that has begun shows that the contact is active.
-    double rate = Math.max(chain.channel.getEnvelopeRate(), knownCount);
+    double rate = Math.max(chain.getChannel().getEnvelopeRate(), knownCount);
     double probability = (rate + ACTIVE_PRIOR) / (rate + TOTAL_PRIOR);
     double decay = MIN_DECAY + IDLE_DECAY / (rate + DECAY_PRIOR);
     if (window.isReusable()) {
-      Device device = chain.channel.findDevice();
+      Device device = chain.getChannel().findDevice();
       boolean isPair = chain.kind == ReceiveChain.Kind.PAIR;
       Session session =
-          (isPair && device != null ? device.getSendingChannel() : chain.channel).getSession();
+          (isPair && device != null ? device.getSendingChannel() : chain.getChannel()).getSession();
       boolean awaitsAnswer =
           session.findHandshake(chain.kind) != null
               || (isPair && session.findHandshake(ReceiveChain.Kind.INVITATION) != null);
@@ -215,7 +215,8 @@ final class AddressRanking {
       int resetEpoch =
           Epochs.getEpoch(
               Math.max(
-                  recovery.ownId.serial(), device == null ? 0 : device.getRestoreNoticeSeconds()));
+                  recovery.getOwnId().serial(),
+                  device == null ? 0 : device.getRestoreNoticeSeconds()));
       if (!isPair && (awaitsAnswer || Math.abs(window.getEpoch() - resetEpoch) <= 1)) {
         addReusableCursor(
             window,
@@ -226,7 +227,7 @@ final class AddressRanking {
       return;
     }
     if (isUnexpected(window)) {
-      probability = !byTraffic && window.complete ? 1 : UNEXPECTED_PROBABILITY;
+      probability = !byTraffic && window.isComplete() ? 1 : UNEXPECTED_PROBABILITY;
       decay = 1;
     } else if (!byTraffic) {
       probability = 1;
@@ -255,14 +256,14 @@ final class AddressRanking {
   /** Returns whether only a wrong clock or a reused invitation can add an envelope. */
   private static boolean isUnexpected(ReceiveWindow window) {
     ReceiveChain chain = window.chain;
-    Session session = chain.channel.getSession();
-    return window.complete
-        || (chain.kind == ReceiveChain.Kind.INVITATION && session.invitationSecret == null);
+    Session session = chain.getChannel().getSession();
+    return window.isComplete()
+        || (chain.kind == ReceiveChain.Kind.INVITATION && session.getInvitationSecret() == null);
   }
 
   /** Returns the share of the window's envelopes that reach this node's zone around now. */
   private double getArrivalWeight(ReceiveWindow window) {
-    int delaySeconds = window.chain.channel.getDelaySeconds();
+    int delaySeconds = window.chain.getChannel().getDelaySeconds();
     long oldestAge = middleSeconds - (long) window.getEpoch() * Epochs.EPOCH_SECONDS;
     long youngestAge = oldestAge - Epochs.EPOCH_SECONDS - FETCH_SECONDS;
     double share =

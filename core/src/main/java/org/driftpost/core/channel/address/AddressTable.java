@@ -66,7 +66,7 @@ public final class AddressTable {
   private final IntArrayList rankedZones = new IntArrayList(0);
   private long rankingPeriod = -1;
   private final Set<Channel> unranked = new LinkedHashSet<>();
-  public int rankingCount;
+  int rankingCount;
   private int rankingZones;
   private boolean outdated;
   private long directPeriod = -1;
@@ -180,7 +180,7 @@ public final class AddressTable {
   private List<ReceiveChain> selectUnrankedChains(Collection<Channel> selected, boolean ofLists) {
     List<ReceiveChain> chains = new ArrayList<>();
     for (Channel channel : selected) {
-      for (ReceiveChain chain : channel.getSession().receiveChains) {
+      for (ReceiveChain chain : channel.getSession().getReceiveChains()) {
         if (channels.isOpen(channel)
             && (chain.kind == ReceiveChain.Kind.LIST) == ofLists
             && chain.enterRanking(rankingCount)) {
@@ -210,7 +210,7 @@ public final class AddressTable {
   private void addBackupAddresses(ReceiveChain chain, long nowSeconds, long untilSeconds) {
     int lastEpoch = Epochs.getEpoch(untilSeconds + Epochs.CLOCK_SKEW_SECONDS);
     for (int epoch = Epochs.getOldestLiveEpoch(nowSeconds); epoch <= lastEpoch; epoch++) {
-      for (int zone : zones.getBackupZones(chain.channel, epoch).toArray()) {
+      for (int zone : zones.getBackupZones(chain.getChannel(), epoch).toArray()) {
         local.addRange(
             Objects.requireNonNull(chain.getWindow(epoch, zone)),
             0,
@@ -299,15 +299,16 @@ public final class AddressTable {
             MAX_FOLLOWING_COUNT,
             getBudget(Role.PHONE) / Math.max(1, channels.getListening().size()) + 1);
     int start = Math.max(0, index - count);
-    int limit = window.complete ? window.knownCount : SendChain.MAX_INDEX_COUNT;
+    int limit = window.isComplete() ? window.getKnownCount() : SendChain.MAX_INDEX_COUNT;
     int end = Math.min(index + 1 + count, limit);
     for (int next = start; next < end; next++) {
-      if ((next < window.testedStart || next >= window.testedEnd) && !window.isRetired(next)) {
+      if ((next < window.getTestedStart() || next >= window.getTestedEnd())
+          && !window.isRetired(next)) {
         (window.chain.kind == ReceiveChain.Kind.LIST ? listed : following)
             .add(window.computeAddress(next), window, next);
       }
     }
-    if (start <= window.testedEnd && end >= window.testedStart) {
+    if (start <= window.getTestedEnd() && end >= window.getTestedStart()) {
       window.widenTestedRange(start, end);
     } else {
       window.setTestedRange(start, end);
@@ -333,7 +334,7 @@ public final class AddressTable {
     int lastEpoch = Epochs.getEpoch(nowSeconds + Epochs.CLOCK_SKEW_SECONDS);
     // Any zone's window has the epoch's direct address; the home zone's is already cached.
     int zone = zones.getSpaceZone(Zones.getHome(zones.getOwnZones()));
-    for (ReceiveChain chain : channel.getSession().receiveChains) {
+    for (ReceiveChain chain : channel.getSession().getReceiveChains()) {
       for (int epoch = chain.getSendingEpoch(firstEpoch);
           epoch <= chain.getSendingEpoch(lastEpoch);
           epoch++) {

@@ -37,17 +37,17 @@ final class LocalAddresses {
     }
     window.setLocalEnd(0);
     extendWindow(window);
-    if (!window.complete) {
+    if (!window.isComplete()) {
       addRange(window, CountMarker.FIRST_INDEX, CountMarker.FIRST_INDEX + CountMarker.MAX_COUNT);
     }
   }
 
   /** Adds the indexes that the window's known count has brought within the lookahead. */
   void extendWindow(ReceiveWindow window) {
-    int knownCount = window.knownCount;
-    int end = window.complete ? knownCount : CountMarker.getLookaheadEnd(knownCount);
+    int knownCount = window.getKnownCount();
+    int end = window.isComplete() ? knownCount : CountMarker.getLookaheadEnd(knownCount);
 
-    int start = Math.max(window.localEnd, end - MAX_WINDOW_COUNT);
+    int start = Math.max(window.getLocalEnd(), end - MAX_WINDOW_COUNT);
     if (extraCount >= MAX_EXTRA_COUNT) {
       start = Math.max(start, knownCount - CountMarker.MIN_LOOKAHEAD_COUNT);
       end = Math.min(end, knownCount + CountMarker.MIN_LOOKAHEAD_COUNT);
@@ -55,7 +55,7 @@ final class LocalAddresses {
     int previousSize = list.size;
     addRange(window, start, end);
     extraCount += Math.max(0, list.size - previousSize - CountMarker.MIN_LOOKAHEAD_COUNT);
-    window.setLocalEnd(Math.max(window.localEnd, end));
+    window.setLocalEnd(Math.max(window.getLocalEnd(), end));
   }
 
   /** Adds the outstanding indexes in [{@code start}, {@code end}). */

@@ -13,20 +13,36 @@ public final class KeyUpdate {
   public static final int PERIOD_SECONDS = 5 * Epochs.EPOCH_SECONDS;
 
   /** Erased once the contact's share has arrived. */
-  public byte @Nullable [] privateKey;
+  byte @Nullable [] privateKey;
 
   /** This node's share, which states whether the contact's has arrived. */
-  public KeyShare share;
+  KeyShare share;
 
   /** Set once the contact's share has arrived. */
-  public @Nullable KeyChain nextSendKeys;
+  @Nullable KeyChain nextSendKeys;
 
   /** When the share is next worth a larger envelope. Not stored. */
-  public long repeatDueSeconds;
+  long repeatDueSeconds;
 
   public KeyUpdate(byte @Nullable [] privateKey, KeyShare share) {
     this.privateKey = privateKey;
     this.share = share;
+  }
+
+  public KeyShare getShare() {
+    return share;
+  }
+
+  public long getRepeatDueSeconds() {
+    return repeatDueSeconds;
+  }
+
+  public byte @Nullable [] getPrivateKey() {
+    return privateKey;
+  }
+
+  public @Nullable KeyChain getNextSendKeys() {
+    return nextSendKeys;
   }
 
   void encode(ByteBuffer output) {

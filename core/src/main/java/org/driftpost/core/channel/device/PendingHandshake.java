@@ -15,8 +15,8 @@ public final class PendingHandshake {
   /** The inputs from which an initiator rebuilds its Noise state, or a reset's private key. */
   public final byte[] initiatorSecrets;
 
-  public long dueSeconds;
-  public int sendCount;
+  long dueSeconds;
+  int sendCount;
 
   /** The second of the ended session's last packet, in which this one seems stale. Not stored. */
   private long ambiguousSeconds;
@@ -35,6 +35,14 @@ public final class PendingHandshake {
     this.chain = chain;
     this.message = message;
     this.initiatorSecrets = initiatorSecrets;
+  }
+
+  public int getSendCount() {
+    return sendCount;
+  }
+
+  public long getDueSeconds() {
+    return dueSeconds;
   }
 
   void encode(ByteBuffer output) {

@@ -51,7 +51,7 @@ public final class ReceiveChain {
   private static final int UNLIMITED_EPOCH = 0xffff;
   private static final int END_OF_WINDOWS = -1;
 
-  public Channel channel;
+  Channel channel;
   public final Kind kind;
   public final long sessionId;
 
@@ -76,6 +76,10 @@ public final class ReceiveChain {
     this.kind = kind;
     this.sessionId = sessionId;
     this.keys = keys;
+  }
+
+  public Channel getChannel() {
+    return channel;
   }
 
   public long getSenderIncarnation() {

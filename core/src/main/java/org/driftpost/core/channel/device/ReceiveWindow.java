@@ -25,12 +25,12 @@ public final class ReceiveWindow {
   public final int space;
 
   /** The indexes in [{@code testedStart}, {@code testedEnd}) are part of every address test. */
-  public int testedStart;
+  int testedStart;
 
-  public int testedEnd;
+  int testedEnd;
 
   /** The outstanding indexes below this one are tested against arriving envelopes. */
-  public int localEnd;
+  int localEnd;
 
   /** One bit for each handled marker. Not stored. */
   private int retiredMarkers;
@@ -50,14 +50,34 @@ public final class ReceiveWindow {
   private int handledIndexes;
 
   /** How many addresses the contact is known to have used. */
-  public int knownCount;
+  int knownCount;
 
   /** Whether the contact has stated the final count of this epoch. */
-  public boolean complete;
+  boolean complete;
 
   ReceiveWindow(ReceiveChain chain, int space) {
     this.chain = chain;
     this.space = space;
+  }
+
+  public int getTestedStart() {
+    return testedStart;
+  }
+
+  public int getTestedEnd() {
+    return testedEnd;
+  }
+
+  public int getLocalEnd() {
+    return localEnd;
+  }
+
+  public int getKnownCount() {
+    return knownCount;
+  }
+
+  public boolean isComplete() {
+    return complete;
   }
 
   public int getEpoch() {

@@ -15,10 +15,10 @@ public final class Recovery {
 
   private static final byte[] NO_RESET = new byte[0];
 
-  public ResetId ownId = ResetId.NONE;
+  ResetId ownId = ResetId.NONE;
 
   /** The highest reset of the contact since this node's last restore. */
-  public ResetId peerId = ResetId.NONE;
+  ResetId peerId = ResetId.NONE;
 
   /** The generation of the contact's latest reset, which a restore of this node keeps. */
   private long peerGeneration;
@@ -35,8 +35,24 @@ public final class Recovery {
   /** The latest reset whose recovery key this node lacks, and its sender's zones. */
   private byte[] unverifiedReset = NO_RESET;
 
-  public int unverifiedZones;
-  public boolean awaitsDecision;
+  int unverifiedZones;
+  boolean awaitsDecision;
+
+  public int getUnverifiedZones() {
+    return unverifiedZones;
+  }
+
+  public ResetId getPeerId() {
+    return peerId;
+  }
+
+  public ResetId getOwnId() {
+    return ownId;
+  }
+
+  public boolean awaitsDecision() {
+    return awaitsDecision;
+  }
 
   /** The contact's stored generation may be a lost disk's, which its present one never exceeded. */
   public void startGeneration(long generation) {

@@ -65,24 +65,24 @@ public final class Session {
   /** Each chain costs an envelope for each day without an answer. */
   private static final int MAX_HOLDER_KEY_CHAIN_COUNT = 3;
 
-  public Channel channel;
-  public State state = State.NONE;
+  Channel channel;
+  State state = State.NONE;
 
   /** This node's static private key; null on an imported channel, which derives its own. */
-  public byte @Nullable [] staticPrivateKey;
+  byte @Nullable [] staticPrivateKey;
 
-  public byte @Nullable [] peerStaticKey;
+  byte @Nullable [] peerStaticKey;
 
   /** The secret of this node's invitation, until it is used. */
-  public byte @Nullable [] invitationSecret;
+  byte @Nullable [] invitationSecret;
 
   /** The invitation's first epoch; 0 if it is not known, and its URI cannot be shown again. */
-  public int invitationEpoch;
+  int invitationEpoch;
 
-  public @Nullable UsedInvitation usedInvitation;
+  @Nullable UsedInvitation usedInvitation;
 
   /** The hash of the accepted invitation's secret, to refuse a second use. */
-  public long acceptedInvitationHash;
+  long acceptedInvitationHash;
 
   /**
    * Each reaches an inviter that has restored a backup with nothing but one of the accepted
@@ -91,36 +91,96 @@ public final class Session {
   private List<SendChain> holderKeyChains = Collections.emptyList();
 
   /** Fixed by the first handshake, so that every backup of the channel holds it. */
-  public byte @Nullable [] rootKey;
+  byte @Nullable [] rootKey;
 
   /** Whether this node began the first handshake, which selects its direction of derived keys. */
-  public boolean firstInitiator;
+  boolean firstInitiator;
 
   /** Identifies the handshake that keys {@link #sendChain}. */
-  public long id;
+  long id;
 
   /** The key updates of {@link #sendChain} since that handshake. */
-  public int updateCount;
+  int updateCount;
 
-  public @Nullable SendChain sendChain;
+  @Nullable SendChain sendChain;
 
   /** Outlives each reset, so that the next one avoids its addresses. */
-  public @Nullable SendChain recoverySendChain;
+  @Nullable SendChain recoverySendChain;
 
   /** In the order in which this node learned of their keys, after the recovery chain. */
-  public final List<ReceiveChain> receiveChains = new ArrayList<>(2);
+  final List<ReceiveChain> receiveChains = new ArrayList<>(2);
 
-  public final List<PendingHandshake> handshakes = new ArrayList<>(0);
+  final List<PendingHandshake> handshakes = new ArrayList<>(0);
   public final RecoveryKeys recoveryKeys = new RecoveryKeys();
   public final Recovery recovery = new Recovery();
-  public @Nullable KeyUpdate keyUpdate;
-  public long keyUpdateDueSeconds;
+  @Nullable KeyUpdate keyUpdate;
+  long keyUpdateDueSeconds;
 
   /** Whether its keys come from the disk, which may have been rolled back unnoticed. Not stored. */
-  public boolean loaded;
+  boolean loaded;
 
   Session(Channel channel) {
     this.channel = channel;
+  }
+
+  public @Nullable UsedInvitation getUsedInvitation() {
+    return usedInvitation;
+  }
+
+  public int getUpdateCount() {
+    return updateCount;
+  }
+
+  public State getState() {
+    return state;
+  }
+
+  public @Nullable SendChain getSendChain() {
+    return sendChain;
+  }
+
+  public List<ReceiveChain> getReceiveChains() {
+    return Collections.unmodifiableList(receiveChains);
+  }
+
+  public byte @Nullable [] getPeerStaticKey() {
+    return peerStaticKey;
+  }
+
+  public boolean isLoaded() {
+    return loaded;
+  }
+
+  public long getKeyUpdateDueSeconds() {
+    return keyUpdateDueSeconds;
+  }
+
+  public @Nullable KeyUpdate getKeyUpdate() {
+    return keyUpdate;
+  }
+
+  public byte @Nullable [] getInvitationSecret() {
+    return invitationSecret;
+  }
+
+  public long getId() {
+    return id;
+  }
+
+  public List<PendingHandshake> getHandshakes() {
+    return Collections.unmodifiableList(handshakes);
+  }
+
+  public boolean isFirstInitiator() {
+    return firstInitiator;
+  }
+
+  public Channel getChannel() {
+    return channel;
+  }
+
+  public long getAcceptedInvitationHash() {
+    return acceptedInvitationHash;
   }
 
   /** Omits the chain of an invitation that another holder has, or may have, used first. */
@@ -159,8 +219,16 @@ public final class Session {
     receiveChains.forEach(chain -> chain.channel = newChannel);
   }
 
+  public boolean hasRootKey() {
+    return rootKey != null;
+  }
+
   public byte[] getRootKey() {
     return Objects.requireNonNull(rootKey, "a session has no rootKey before its first handshake");
+  }
+
+  public boolean isRecoveryChain(SendChain chain) {
+    return chain.equals(recoverySendChain);
   }
 
   public SendChain getRecoverySendChain() {
@@ -228,6 +296,10 @@ public final class Session {
     return receiveChains.stream()
         .flatMap(chain -> chain.windows.stream())
         .anyMatch(ReceiveWindow::isCrowded);
+  }
+
+  public void cancelHandshakes() {
+    handshakes.clear();
   }
 
   public void scheduleHandshakes(long dueSeconds) {

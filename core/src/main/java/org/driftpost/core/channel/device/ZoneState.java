@@ -30,33 +30,33 @@ public final class ZoneState {
   private static final int HOME_UNCONFIRMED = 1;
   private static final int PEER_OUTDATED = 2;
 
-  public int peer = Zones.UNKNOWN;
+  int peer = Zones.UNKNOWN;
 
   /** Whether {@link #peer} predates a period in which this node had no updates of the contact. */
-  public boolean isPeerOutdated;
+  boolean isPeerOutdated;
 
   /** When the contact sealed the packet that {@link #peer} came from. */
-  public long peerSeconds;
+  long peerSeconds;
 
   /** The zones of this node that the contact knows, or is being told. */
-  public int announced = Zones.UNKNOWN;
+  int announced = Zones.UNKNOWN;
 
-  public long updateDueSeconds = Epochs.NEVER;
-  public int updateCount;
+  long updateDueSeconds = Epochs.NEVER;
+  int updateCount;
 
   /** Whether the contact may send to none of this node's present zones once a trip ends. */
-  public boolean isHomeUnconfirmed;
+  boolean isHomeUnconfirmed;
 
   /** Before this time, an update for a home that this node has left again may still arrive. */
   private long settledSeconds;
 
   /** The start of the present wait for an answer, or 0, and the searches since the last answer. */
-  public long searchStartSeconds;
+  long searchStartSeconds;
 
-  public int searchCount;
+  int searchCount;
 
   /** Whether the envelopes of the only search so far may have been erased unsent. Not stored. */
-  public boolean isFirstSearchErased;
+  boolean isFirstSearchErased;
 
   /** For each zone that this node has left, the last address space that the contact may use. */
   int[] formerSpaces = Packet.NO_IDS;
@@ -66,6 +66,46 @@ public final class ZoneState {
 
   /** The last epoch in which the contact may know an earlier home of this node, or 0. */
   private int formerHomeEpoch;
+
+  public long getUpdateDueSeconds() {
+    return updateDueSeconds;
+  }
+
+  public int getUpdateCount() {
+    return updateCount;
+  }
+
+  public long getSearchStartSeconds() {
+    return searchStartSeconds;
+  }
+
+  public int getSearchCount() {
+    return searchCount;
+  }
+
+  public long getPeerSeconds() {
+    return peerSeconds;
+  }
+
+  public int getPeer() {
+    return peer;
+  }
+
+  public boolean isPeerOutdated() {
+    return isPeerOutdated;
+  }
+
+  public boolean isHomeUnconfirmed() {
+    return isHomeUnconfirmed;
+  }
+
+  public boolean isFirstSearchErased() {
+    return isFirstSearchErased;
+  }
+
+  public int getAnnounced() {
+    return announced;
+  }
 
   /**
    * Replaces {@link #announced} at {@code seconds}, and keeps the zones that it loses as former.

@@ -72,10 +72,10 @@ public final class DirectDelivery {
 
   /** Returns the answer to an offer of {@code chain}, or null if it exceeds {@code maxBytes}. */
   @Nullable Packet createAnswer(ReceiveChain chain, int maxBytes) {
-    Packet packet = packets.createReceipt(chain.channel).withReplyRequested(false);
+    Packet packet = packets.createReceipt(chain.getChannel()).withReplyRequested(false);
     if (!chain.kind.carriesMessages()) {
       // On a handshake's chain the answer proves the key, and names who has used an invitation.
-      Session.UsedInvitation used = chain.channel.getSession().usedInvitation;
+      Session.UsedInvitation used = chain.getChannel().getSession().getUsedInvitation();
       packet = packet.withStatus(null);
       if (chain.kind == ReceiveChain.Kind.INVITATION && used != null) {
         packet = packet.withAnswers(new int[] {(int) used.sessionId()}, Packet.NO_IDS);
@@ -85,7 +85,7 @@ public final class DirectDelivery {
     if (spareBytes < 0) {
       return null;
     }
-    if (!chain.kind.carriesMessages() || !(chain.channel instanceof Device device)) {
+    if (!chain.kind.carriesMessages() || !(chain.getChannel() instanceof Device device)) {
       return packet;
     }
     // Repeated acknowledgments must leave the slot's space to packets.
@@ -110,7 +110,7 @@ public final class DirectDelivery {
     if ((handshake != null && !isRejection) || !store.reserveSpace(0)) {
       return false;
     }
-    Channel channel = offer.session().channel;
+    Channel channel = offer.session().getChannel();
     if (isRejection) {
       receiver.connections().handshakes().rejectInvitation(channel);
     } else {
@@ -133,7 +133,7 @@ public final class DirectDelivery {
    * Moves the items that fit from {@code unsentIds} to {@code output}, or writes another packet.
    */
   void putItems(DirectOffer offer, ArrayDeque<Long> unsentIds, ByteBuffer output) {
-    Channel channel = offer.session().channel;
+    Channel channel = offer.session().getChannel();
     for (; !unsentIds.isEmpty(); unsentIds.remove()) {
       Device device = Objects.requireNonNull(channel.findDevice());
       DueItem due = dispatcher.findDirectItem(device, unsentIds.getFirst());
@@ -155,7 +155,7 @@ public final class DirectDelivery {
     boolean fits =
         putPacket(
             offer,
-            packets.createItemPacket(offer.session().channel, due),
+            packets.createItemPacket(offer.session().getChannel(), due),
             dispatcher.findPosition(device, itemId, offer.sessionId(), offer.chainNumber()),
             output);
     if (fits) {
@@ -167,7 +167,7 @@ public final class DirectDelivery {
   /** Returns false, with nothing changed, if the packet does not fit. */
   private boolean putPacket(
       DirectOffer offer, Packet bare, Dispatcher.@Nullable Position envelope, ByteBuffer output) {
-    Channel channel = offer.session().channel;
+    Channel channel = offer.session().getChannel();
     long stream = PacketBuilder.getDefaultStream(channel);
     // The receiver's answer on this link serves as the reply.
     Packet packet = bare.withReplyRequested(false);
@@ -175,7 +175,7 @@ public final class DirectDelivery {
     if (packet.getEncodedBytes(stream) > maxBytes) {
       return false;
     }
-    if (offer.chain().equals(offer.session().sendChain)
+    if (offer.chain().equals(offer.session().getSendChain())
         && output.position() == 0
         && store.reserveSpace(0)) {
       packet = addOptions(channel, packet, maxBytes);
@@ -195,7 +195,7 @@ public final class DirectDelivery {
     int preferredBytes =
         packets.getPreferredBytes(channel, packet, true)
             + packets.getStatusBytes(channel)
-            + (channel.getSession().keyUpdate == null ? 0 : KeyShare.OPTION_BYTES);
+            + (channel.getSession().getKeyUpdate() == null ? 0 : KeyShare.OPTION_BYTES);
     Receipts.Filled filled =
         packets.fillPacket(channel, packet, Math.min(maxBytes, preferredBytes), true);
     if (channel instanceof Device device) {
@@ -220,7 +220,7 @@ public final class DirectDelivery {
       if (packet == null) {
         break;
       }
-      current.chain.channel.getZones().handlePeerClock(packet.sealedSeconds());
+      current.chain.getChannel().getZones().handlePeerClock(packet.sealedSeconds());
       Outcome outcome = receiver.applyPacket(current, DirectRecords.NO_INDEX, packet);
       if (outcome == Outcome.DEFERRED) {
         break;
@@ -248,7 +248,7 @@ public final class DirectDelivery {
     if (index < 0
         || index >= SendChain.MAX_INDEX_COUNT
         || epoch > current.getEpoch()
-        || !zones.getReceivingZones(current.chain.channel, epoch).contains(zone)) {
+        || !zones.getReceivingZones(current.chain.getChannel(), epoch).contains(zone)) {
       return null;
     }
     ReceiveWindow window = current.chain.getWindow(epoch, zone);

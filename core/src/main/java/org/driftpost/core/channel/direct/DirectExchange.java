@@ -58,7 +58,7 @@ public final class DirectExchange {
       // The handshake may also have come in an envelope, beside these slots.
       keyVersion = delivery.channels.getKeyVersion();
       receiver.findMatches();
-      receiver.matches.values().forEach(window -> sender.requestOffer(window.chain.channel));
+      receiver.matches.values().forEach(window -> sender.requestOffer(window.chain.getChannel()));
     }
     boolean hasContent = readiness.isReady() && (receiver.hasDueRecord() || sender.hasDueRecord());
     int mandatorySlotCount = slots.hasSummary() ? 2 : 1;
@@ -131,7 +131,7 @@ public final class DirectExchange {
     }
     if (type == DirectRecords.OFFER) {
       receiver.handleOffer(record);
-      receiver.matches.values().forEach(window -> offerPending(window.chain.channel));
+      receiver.matches.values().forEach(window -> offerPending(window.chain.getChannel()));
       return false;
     }
     int entry = Fields.getUnsignedByte(record);

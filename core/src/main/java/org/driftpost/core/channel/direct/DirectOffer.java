@@ -24,11 +24,11 @@ record DirectOffer(
     int chainNumber) {
   /** Returns false once the contact is removed, replaced, blocked or rekeyed in the encounter. */
   boolean isLive(Channels channels) {
-    return session.equals(session.channel.getSession())
-        && channels.isOpen(session.channel)
+    return session.equals(session.getChannel().getSession())
+        && channels.isOpen(session.getChannel())
         && epoch >= chain.keys.getFirstEpoch()
         && (handshake == null
             ? session.sendsOn(sessionId)
-            : session.handshakes.contains(handshake));
+            : session.getHandshakes().contains(handshake));
   }
 }

@@ -70,13 +70,14 @@ final class DirectReceiver {
     List<Long> addresses = new ArrayList<>();
     if (ready && peerSummary != null) {
       AddressList expected = delivery.addresses.getDirectAddresses();
-      int[] values = DirectSummary.computeValues(peerSalt, expected.addresses, expected.size);
+      int[] values =
+          DirectSummary.computeValues(peerSalt, expected.getAddresses(), expected.getSize());
       for (int i = 0; i < values.length; i++) {
-        ReceiveWindow window = expected.windows[i];
+        ReceiveWindow window = expected.getWindows()[i];
         if (Arrays.binarySearch(peerSummary, values[i]) >= 0
             && window.isLive()
             && canAnswer(window.chain)) {
-          addresses.add(expected.addresses[i]);
+          addresses.add(expected.getAddresses()[i]);
         }
       }
     }
@@ -104,7 +105,7 @@ final class DirectReceiver {
     int entry = receiptsDue.remove();
     if (window.chain.kind.carriesMessages()
         && packet.acknowledgments().length + packet.refusals().length > 0
-        && delivery.hasPendingAnswers(window.chain.channel)) {
+        && delivery.hasPendingAnswers(window.chain.getChannel())) {
       receiptsDue.add(entry);
     }
     byte[] plaintext = Fields.encode(output -> DirectRecords.putPacket(output, packet, 0));
@@ -121,7 +122,7 @@ final class DirectReceiver {
     if (plaintext == null || delivery.applyItems(window, plaintext) == 0) {
       return false;
     }
-    delivery.channels.saveIfStored(window.chain.channel);
+    delivery.channels.saveIfStored(window.chain.getChannel());
     if (window.chain.kind.carriesMessages() && !receiptsDue.contains(entry)) {
       receiptsDue.add(entry);
     }
@@ -130,10 +131,11 @@ final class DirectReceiver {
 
   void findMatches() {
     AddressList expected = delivery.addresses.getDirectAddresses();
-    long[] entries = DirectRecords.computeEntries(peerSalt, expected.addresses, expected.size);
+    long[] entries =
+        DirectRecords.computeEntries(peerSalt, expected.getAddresses(), expected.getSize());
     for (int i = 0; i < entries.length; i++) {
       int entry = peerEntries.getOrDefault((int) entries[i], -1);
-      ReceiveWindow window = expected.windows[i];
+      ReceiveWindow window = expected.getWindows()[i];
       if (entry >= 0 && !matches.containsKey(entry) && window.isLive() && canAnswer(window.chain)) {
         matches.put(entry, window);
         receiptsDue.add(entry);
@@ -143,9 +145,9 @@ final class DirectReceiver {
 
   /** A restored node takes messages once the contact knows of that, and can prove them new. */
   private boolean canAnswer(ReceiveChain chain) {
-    Session session = chain.channel.getSession();
+    Session session = chain.getChannel().getSession();
     boolean isRecovered = !session.recovery.isUnconfirmed() || session.sendsOn(chain.sessionId);
-    return delivery.channels.isOpen(chain.channel)
+    return delivery.channels.isOpen(chain.getChannel())
         && (isRecovered || !chain.kind.carriesMessages());
   }
 

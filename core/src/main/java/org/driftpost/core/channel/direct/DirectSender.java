@@ -90,8 +90,8 @@ final class DirectSender {
   void requestOffer(Channel channel) {
     Session session = channel.getSession();
     boolean isOffered =
-        (session.sendChain == null || isOffered(session.sendChain, null))
-            && session.handshakes.stream()
+        (session.getSendChain() == null || isOffered(session.getSendChain(), null))
+            && session.getHandshakes().stream()
                 .allMatch(handshake -> isOffered(handshake.chain, handshake));
     if (!isOffered
         && offerCount + offersDue.size() < DirectRecords.MAX_OFFER_COUNT
@@ -125,7 +125,7 @@ final class DirectSender {
     ArrayDeque<Long> unsent = Objects.requireNonNull(unsentIds.get(offer));
     ByteBuffer plaintext = ByteBuffer.allocate(maxBytes - DirectRecords.SEALED_OVERHEAD_BYTES);
     delivery.channels.callIsolated(
-        offer.session().channel,
+        offer.session().getChannel(),
         false,
         () -> {
           delivery.putItems(offer, unsent, plaintext);
@@ -157,17 +157,18 @@ final class DirectSender {
   private boolean applyReceipts(DirectOffer offer, Packet packet) {
     if (!unsentIds.containsKey(offer)) {
       queuePackets(offer);
-      if (offer.entry() >= ENTRY_COUNT && delivery.channels.isActive(offer.session().channel)) {
+      if (offer.entry() >= ENTRY_COUNT
+          && delivery.channels.isActive(offer.session().getChannel())) {
         // A slow link has no slots left for these packets, so the next round starts with them.
-        delivery.channels.markActive(offer.session().channel, Epochs.NEVER);
+        delivery.channels.markActive(offer.session().getChannel(), Epochs.NEVER);
       }
     }
     return delivery.channels.callIsolated(
-        offer.session().channel, false, () -> delivery.applyAnswer(offer, packet));
+        offer.session().getChannel(), false, () -> delivery.applyAnswer(offer, packet));
   }
 
   private void queuePackets(DirectOffer offer) {
-    Channel channel = offer.session().channel;
+    Channel channel = offer.session().getChannel();
     ArrayDeque<Long> unsent = new ArrayDeque<>();
     if (offer.handshake() == null) {
       unsent.addAll(delivery.listItemIds(channel));
@@ -180,11 +181,11 @@ final class DirectSender {
     int firstIndex = offers.size();
     for (Channel channel : selected) {
       Session session = channel.getSession();
-      if (delivery.channels.isOpen(channel) && session.sendChain != null) {
-        for (PendingHandshake handshake : session.handshakes) {
+      if (delivery.channels.isOpen(channel) && session.getSendChain() != null) {
+        for (PendingHandshake handshake : session.getHandshakes()) {
           addOffer(firstIndex, session, handshake.chain, handshake);
         }
-        addOffer(firstIndex, session, session.sendChain, null);
+        addOffer(firstIndex, session, session.getSendChain(), null);
       }
     }
     long[] addresses = new long[ENTRY_COUNT];
@@ -210,12 +211,12 @@ final class DirectSender {
       return;
     }
     int epoch = chain.getEpoch(delivery.clock.getNowSeconds());
-    int earlierIndex = findOffer(session.channel, chain.getDirectAddress(epoch));
+    int earlierIndex = findOffer(session.getChannel(), chain.getDirectAddress(epoch));
     DirectOffer earlier = earlierIndex < 0 ? null : offers.get(earlierIndex);
     int entry = earlier == null ? offerCount * ENTRY_COUNT + position : earlier.entry();
     DirectOffer offer =
         new DirectOffer(
-            session, chain, epoch, handshake, entry, session.id, session.getSendChainNumber());
+            session, chain, epoch, handshake, entry, session.getId(), session.getSendChainNumber());
     if (earlier == null) {
       offers.add(offer);
       return;
@@ -231,7 +232,7 @@ final class DirectSender {
   private int findOffer(Channel channel, long address) {
     for (int index = 0; index < offers.size(); index++) {
       DirectOffer offer = offers.get(index);
-      if (offer.session().channel.equals(channel)
+      if (offer.session().getChannel().equals(channel)
           && offer.epoch() >= offer.chain().keys.getFirstEpoch()
           && offer.chain().getDirectAddress(offer.epoch()) == address) {
         return index;

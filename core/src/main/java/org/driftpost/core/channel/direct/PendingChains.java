@@ -95,11 +95,11 @@ final class PendingChains {
   private void selectChains() {
     Map<SendChain, Channel> furtherChains = new LinkedHashMap<>();
     for (Channel channel : channels) {
-      SendChain sendChain = channel.getSession().sendChain;
+      SendChain sendChain = channel.getSession().getSendChain();
       if (delivery.channels.isOpen(channel) && sendChain != null) {
         List<SendChain> chains = new ArrayList<>(2);
         chains.add(sendChain);
-        for (PendingHandshake handshake : channel.getSession().handshakes) {
+        for (PendingHandshake handshake : channel.getSession().getHandshakes()) {
           // A contact that lacks the reply has its own handshake pending, and lists that.
           chains.add(
               handshake.kind == ReceiveChain.Kind.REPLY ? chains.size() : 0, handshake.chain);

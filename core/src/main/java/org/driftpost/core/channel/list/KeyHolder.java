@@ -20,7 +20,7 @@ record KeyHolder(
     int firstEpoch,
     int startSequence) {
   static int computeSessionMark(Device device) {
-    return Arrays.hashCode(device.getSession().rootKey)
+    return (device.hasKeys() ? Arrays.hashCode(device.getSession().getRootKey()) : 0)
         + Long.hashCode(device.getPeerIncarnation());
   }
 

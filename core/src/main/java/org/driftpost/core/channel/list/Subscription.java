@@ -50,7 +50,7 @@ final class Subscription extends SharedChannel {
 
   /** Records that the owner sends nothing after {@code epoch}; returns whether that is new. */
   boolean endAfter(int epoch) {
-    List<ReceiveChain> chains = getSession().receiveChains;
+    List<ReceiveChain> chains = getSession().getReceiveChains();
     boolean isNew = chains.stream().anyMatch(chain -> !chain.hasEnded());
     chains.forEach(chain -> chain.endAfter(epoch));
     return isNew;

@@ -105,7 +105,7 @@ final class Subscriptions {
       Device owner = findOwner(subscription);
       long groupId = subscription.startSequence < 0 ? 0 : admit(subscription).conversationId();
       if (owner != null && groupId != 0) {
-        for (ReceiveChain chain : subscription.getSession().receiveChains) {
+        for (ReceiveChain chain : subscription.getSession().getReceiveChains()) {
           owner
               .getReceivedRanges()
               .markListStated(groupId, chain.getDefaultStream(), subscription.startSequence);
@@ -138,7 +138,7 @@ final class Subscriptions {
           Device owner = findOwner(subscription);
           return owner == null
               || !owner.hasKeys()
-              || subscription.getSession().receiveChains.isEmpty();
+              || subscription.getSession().getReceiveChains().isEmpty();
         });
   }
 

@@ -88,7 +88,7 @@ public record Connections(
   public boolean applyPolicy(Device device, KeyPolicy policy, boolean isReady) {
     Session session = device.getSession();
     devices.setPaused(device, policy == KeyPolicy.PAUSE);
-    if (policy == KeyPolicy.ERASE && !session.receiveChains.isEmpty()) {
+    if (policy == KeyPolicy.ERASE && !session.getReceiveChains().isEmpty()) {
       devices.eraseKeys(device);
     }
     boolean connects =
@@ -134,7 +134,7 @@ public record Connections(
     Device.ReconnectRequest request = device.getReconnectRequest();
     if (request != null && !request.isDeclined()) {
       device.setReconnectRequest(new Device.ReconnectRequest(request.sessionId(), 0, true));
-    } else if (device.getSession().recovery.awaitsDecision) {
+    } else if (device.getSession().recovery.awaitsDecision()) {
       device.getSession().recovery.endDecision();
     } else {
       return false;
@@ -149,7 +149,7 @@ public record Connections(
     handshaker.restartSession(device);
     ZoneState state = device.getZones();
     // A message 1 from before this time may belong to the session that this node has lost.
-    state.ignorePacketsBefore(Math.max(state.peerSeconds, identity.getRestoreSeconds()));
+    state.ignorePacketsBefore(Math.max(state.getPeerSeconds(), identity.getRestoreSeconds()));
     Session session = device.getSession();
     handshaker.acceptInvitation(session, handshaker.createPairInvitation(device, zone, true));
     session.removeReceiveChains(Kind.REJECTION);
@@ -169,7 +169,7 @@ public record Connections(
   long getProbeSeconds(Channel channel) {
     Session session = channel.getSession();
     Device device = channel.findDevice();
-    if (session.handshakes.isEmpty()
+    if (session.getHandshakes().isEmpty()
         || device == null
         || device.isImported()
         || session.findHandshake(Kind.PAIR) != null
@@ -178,13 +178,13 @@ public record Connections(
       return Epochs.NEVER;
     }
     if (session.findHandshake(Kind.REPLY) != null) {
-      return session.usedInvitation == null || device.hasAcceptedInvitation()
-          ? channel.getZones().peerSeconds + PROBE_DELAY_SECONDS
+      return session.getUsedInvitation() == null || device.hasAcceptedInvitation()
+          ? channel.getZones().getPeerSeconds() + PROBE_DELAY_SECONDS
           : Epochs.NEVER;
     }
     if (session.findHandshake(Kind.RECOVERY) != null) {
       // A reset's serial is the time of its start.
-      return session.recovery.ownId.serial() + PROBE_DELAY_SECONDS;
+      return session.recovery.getOwnId().serial() + PROBE_DELAY_SECONDS;
     }
     // The inviter may not listen for its invitation, and yet have keys with this node.
     return channel.equals(device) || channel.getUnansweredSinceSeconds() == 0
@@ -217,13 +217,13 @@ public record Connections(
         .streamSessions()
         .noneMatch(
             session ->
-                session.rootKey != null
+                session.hasRootKey()
                     && Arrays.equals(probe.body(), HandshakeKeys.createProbe(session)));
   }
 
   /** Handles message 1 or a probe, and returns whether it had an effect. The caller saves. */
   boolean handlePacket(ReceiveChain chain, Packet packet) {
-    Device device = (Device) chain.channel;
+    Device device = (Device) chain.getChannel();
     Session session = device.getSession();
     int senderZones = HandshakeHandler.getSenderZones(packet);
     boolean isProbe = packet.body().length == Long.BYTES;
@@ -236,7 +236,8 @@ public record Connections(
     PendingHandshake reply = session.findHandshake(Kind.REPLY);
     PendingHandshake own = session.findHandshake(Kind.INVITATION);
     // Within one second, a pair handshake follows that of an invitation, and may precede another.
-    long staleSeconds = device.getZones().peerSeconds - (session.usedInvitation == null ? 0 : 1);
+    long staleSeconds =
+        device.getZones().getPeerSeconds() - (session.getUsedInvitation() == null ? 0 : 1);
     if (reply != null && reply.sessionId == sessionId) {
       handshaker.queueHandshake(session, reply);
     } else if (packet.sealedSeconds() <= staleSeconds
@@ -284,7 +285,7 @@ public record Connections(
   }
 
   private boolean answer(Device device, Packet packet) {
-    boolean followsInvitation = device.getSession().usedInvitation != null;
+    boolean followsInvitation = device.getSession().getUsedInvitation() != null;
     handshaker.restartSession(device);
     Session session = device.getSession();
     session.setPeerStaticKey(device.getKey());

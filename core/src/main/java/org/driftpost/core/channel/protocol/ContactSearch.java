@@ -40,13 +40,13 @@ public record ContactSearch(
   long getDueSeconds(Channel channel) {
     ZoneState state = channel.getZones();
     if (!awaitsAnswer(channel)) {
-      return state.searchStartSeconds == 0 ? Epochs.NEVER : 0;
+      return state.getSearchStartSeconds() == 0 ? Epochs.NEVER : 0;
     }
-    return state.isFirstSearchErased
-            || state.searchStartSeconds == 0
-            || state.searchStartSeconds > clock.getNowSeconds()
+    return state.isFirstSearchErased()
+            || state.getSearchStartSeconds() == 0
+            || state.getSearchStartSeconds() > clock.getNowSeconds()
         ? 0
-        : state.searchStartSeconds + getIntervalSeconds(channel);
+        : state.getSearchStartSeconds() + getIntervalSeconds(channel);
   }
 
   /**
@@ -56,9 +56,10 @@ public record ContactSearch(
     ZoneState state = channel.getZones();
     if (!awaitsAnswer(channel)) {
       state.endSearch(channel.getUnansweredSinceSeconds() == 0);
-    } else if (state.searchStartSeconds == 0 || state.searchStartSeconds > clock.getNowSeconds()) {
+    } else if (state.getSearchStartSeconds() == 0
+        || state.getSearchStartSeconds() > clock.getNowSeconds()) {
       state.postponeSearch(clock.getNowSeconds());
-    } else if (state.isFirstSearchErased) {
+    } else if (state.isFirstSearchErased()) {
       // It is not counted, or a phone that crosses a border daily would never search further.
       state.setFirstSearchErased(false);
       if (hasSearchSpace()) {
@@ -81,11 +82,11 @@ public record ContactSearch(
     ZoneState state = channel.getZones();
     if (!hasSearchSpace()) {
       // An immediate search would be due again in each second.
-      if (state.isPeerOutdated && state.searchCount == 0) {
+      if (state.isPeerOutdated() && state.getSearchCount() == 0) {
         state.countSearch();
       }
     } else if (transmitter.sendSearch(
-        channel, selectDestinations(channel, includesHome, state.searchCount))) {
+        channel, selectDestinations(channel, includesHome, state.getSearchCount()))) {
       state.countSearch();
     }
     state.postponeSearch(clock.getNowSeconds());
@@ -98,7 +99,7 @@ public record ContactSearch(
 
   private int[] selectDestinations(Channel channel, boolean includesHome, int searchIndex) {
     ZoneState state = channel.getZones();
-    int[] byDistance = zones.listByDistance(Zones.getHome(state.peer));
+    int[] byDistance = zones.listByDistance(Zones.getHome(state.getPeer()));
     int nearbyEnd = Math.min(byDistance.length, 1 + NEARBY_ZONE_COUNT);
     IntStream selected = IntStream.range(includesHome ? 0 : 1, nearbyEnd);
     int distantCount = byDistance.length - nearbyEnd;
@@ -109,10 +110,12 @@ public record ContactSearch(
       selected = IntStream.concat(selected, IntStream.range(start, end));
     }
     int[] destinations = selected.map(index -> byDistance[index]).toArray();
-    if (!channel.getSession().handshakes.isEmpty()) {
+    if (!channel.getSession().getHandshakes().isEmpty()) {
       // A handshake has repeats of its own for the contact's known zones.
       destinations =
-          Arrays.stream(destinations).filter(zone -> !Zones.covers(state.peer, zone)).toArray();
+          Arrays.stream(destinations)
+              .filter(zone -> !Zones.covers(state.getPeer(), zone))
+              .toArray();
     }
     return destinations;
   }
@@ -120,21 +123,22 @@ public record ContactSearch(
   private boolean awaitsAnswer(Channel channel) {
     boolean isUnanswered =
         channel.getUnansweredSinceSeconds() != 0
-            && (channel.getZones().searchCount == 0 || dispatcher.hasItem(channel));
+            && (channel.getZones().getSearchCount() == 0 || dispatcher.hasItem(channel));
     return zones.tracksContacts()
         && zones.carrier().receivesEnvelopes()
-        && Zones.getHome(channel.getZones().peer) != Zones.NONE
+        && Zones.getHome(channel.getZones().getPeer()) != Zones.NONE
         && (isUnanswered || mayHaveMissedAMove(channel));
   }
 
   private static boolean mayHaveMissedAMove(Channel channel) {
-    return !channel.getSession().handshakes.isEmpty() || channel.getZones().isHomeUnconfirmed;
+    return !channel.getSession().getHandshakes().isEmpty()
+        || channel.getZones().isHomeUnconfirmed();
   }
 
   /** Only a pending message of the owner keeps the interval from growing to months. */
   private long getIntervalSeconds(Channel channel) {
-    int doublingCount = Math.min(channel.getZones().searchCount, MAX_DOUBLING_COUNT);
-    boolean isPrompt = channel.getZones().isPeerOutdated && doublingCount < PROMPT_SEARCH_COUNT;
+    int doublingCount = Math.min(channel.getZones().getSearchCount(), MAX_DOUBLING_COUNT);
+    boolean isPrompt = channel.getZones().isPeerOutdated() && doublingCount < PROMPT_SEARCH_COUNT;
     if (isPrompt && doublingCount == 0) {
       // A handshake in the second of the ended session's last packet would be refused as stale.
       return 1;

@@ -76,9 +76,7 @@ public record Dispatcher(
 
   private boolean isReachable(Device device) {
     Channel channel = device.getSendingChannel();
-    return channel.getSession().rootKey != null
-        && channels.isOpen(device)
-        && channels.isOpen(channel);
+    return channel.getSession().hasRootKey() && channels.isOpen(device) && channels.isOpen(channel);
   }
 
   private static boolean isCurrent(Transmission transmission, @Nullable DueItem due) {

@@ -46,10 +46,10 @@ public record HandshakeHandler(
 
   /** Returns whether the packet is from the channel's peer, and has had its effect. */
   boolean handlePacket(ReceiveChain chain, Packet packet) {
-    Channel channel = chain.channel;
+    Channel channel = chain.getChannel();
     Session session = channel.getSession();
     if (Zones.getHome(getSenderZones(packet)) == Zones.NONE
-        && channel.getZones().peer == Zones.UNKNOWN) {
+        && channel.getZones().getPeer() == Zones.UNKNOWN) {
       return false;
     }
     PendingInvitation invitation = channel instanceof PendingInvitation pending ? pending : null;
@@ -57,7 +57,7 @@ public record HandshakeHandler(
       invitations.finish(invitation, PendingInvitation.State.SUCCEEDED);
       return false;
     }
-    if (session.state == Session.State.STALE) {
+    if (session.getState() == Session.State.STALE) {
       handshaker.startRecovery(session);
     }
     boolean isApplied =
@@ -85,7 +85,7 @@ public record HandshakeHandler(
     return (chain.kind == ReceiveChain.Kind.REPLY || chain.kind == ReceiveChain.Kind.RECOVERY)
         && device != null
         && device.hasKeys()
-        && device.getZones().peerSeconds > packet.sealedSeconds();
+        && device.getZones().getPeerSeconds() > packet.sealedSeconds();
   }
 
   private void passKeys(PendingInvitation invitation, Packet packet) {
@@ -101,10 +101,10 @@ public record HandshakeHandler(
     boolean isAmbiguous =
         !isInviter
             && device.hasKeys()
-            && device.getZones().peerSeconds == packet.sealedSeconds()
+            && device.getZones().getPeerSeconds() == packet.sealedSeconds()
             && invitation.hasOverlappedHandshake();
     invitations.passKeys(invitation);
-    if (isInviter && mayHaveCrossed && session.state == Session.State.ANSWERED) {
+    if (isInviter && mayHaveCrossed && session.getState() == Session.State.ANSWERED) {
       // The device may have given this handshake up for one that crossed it.
       handshaker.queueProbe(session);
     } else if (isAmbiguous) {
@@ -115,14 +115,14 @@ public record HandshakeHandler(
 
   /** Handles message 1. If it {@code wasAnswered} before, that reply may yet complete it. */
   boolean handleInitiation(ReceiveChain chain, Packet packet, boolean wasAnswered) {
-    Session session = chain.channel.getSession();
+    Session session = chain.getChannel().getSession();
     long sessionId = HandshakeKeys.getSessionId(packet.body());
     PendingHandshake reply = session.findHandshake(ReceiveChain.Kind.REPLY);
     if (reply != null && reply.sessionId == sessionId) {
       handshaker.queueHandshake(session, reply);
       return true;
     }
-    byte[] secret = session.invitationSecret;
+    byte[] secret = session.getInvitationSecret();
     if (secret == null) {
       reportReuse(session, packet);
       return false;
@@ -133,12 +133,12 @@ public record HandshakeHandler(
       return false;
     }
     byte[] key = noise.getRemoteStaticKey();
-    if (chain.channel instanceof PendingInvitation invitation) {
+    if (chain.getChannel() instanceof PendingInvitation invitation) {
       if (Arrays.equals(key, identity.getPublicKey())) {
         return false;
       }
       invitations.recordUse(invitation, key, Zones.getHome(getSenderZones(packet)));
-    } else if (!Arrays.equals(key, session.peerStaticKey)) {
+    } else if (!Arrays.equals(key, session.getPeerStaticKey())) {
       return false;
     }
     session.spendInvitation(key, sessionId, secret);
@@ -149,14 +149,14 @@ public record HandshakeHandler(
   }
 
   private void reportReuse(Session session, Packet packet) {
-    Session.UsedInvitation used = session.usedInvitation;
+    Session.UsedInvitation used = session.getUsedInvitation();
     long sessionId = HandshakeKeys.getSessionId(packet.body());
     int epoch = Epochs.getEpoch(clock.getNowSeconds());
     if (used != null
         && used.sessionId() != sessionId
         && used.rejectionChain().getEpochCount(epoch) < MAX_REPORTS_PER_EPOCH) {
       transmitter.sendToSender(
-          session.channel,
+          session.getChannel(),
           used.rejectionChain(),
           getSenderZones(packet),
           Pack.longToBigEndian(sessionId));
@@ -180,15 +180,15 @@ public record HandshakeHandler(
   }
 
   private boolean handleReply(ReceiveChain chain, Packet packet) {
-    Session session = chain.channel.getSession();
+    Session session = chain.getChannel().getSession();
     PendingHandshake pending = session.findHandshake(ReceiveChain.Kind.INVITATION);
     // Without a pending handshake it is a repeat: the peer awaits a packet on the final chain.
     boolean isApplied =
         pending != null && pending.sessionId == chain.sessionId
             ? handshaker.completeHandshake(session, pending, packet)
-            : session.state == Session.State.ESTABLISHED && session.sendsOn(chain.sessionId);
+            : session.getState() == Session.State.ESTABLISHED && session.sendsOn(chain.sessionId);
     if (isApplied) {
-      receipts.requestReply(chain.channel);
+      receipts.requestReply(chain.getChannel());
     }
     return isApplied;
   }

@@ -65,7 +65,7 @@ public record HolderKeys(
         byte[] statement =
             org.bouncycastle.util.Arrays.concatenate(
                 identity.getPublicKey(), computeProof(peerKey, chain.keys));
-        transmitter.sendToSender(channel, chain, channel.getZones().peer, statement);
+        transmitter.sendToSender(channel, chain, channel.getZones().getPeer(), statement);
       }
     }
   }
@@ -99,7 +99,7 @@ public record HolderKeys(
     long nowSeconds = clock.getNowSeconds();
     long limitSeconds = nowSeconds - SILENCE_TIMEOUT_SECONDS;
     if (channel instanceof Device device
-        && channel.getSession().acceptedInvitationHash == 0
+        && channel.getSession().getAcceptedInvitationHash() == 0
         && device.getRestoreNoticeSeconds() > limitSeconds) {
       // Its backup may hold the invitation, beside whatever has led to this later session.
       return true;
@@ -113,7 +113,7 @@ public record HolderKeys(
     return dispatcher.hasItem(
         channel,
         transmission ->
-            transmission.sealedSeconds > channel.getZones().peerSeconds
+            transmission.sealedSeconds > channel.getZones().getPeerSeconds()
                 && (transmission.sealedSeconds <= limitSeconds || transmission.timeoutCount > 0));
   }
 }

@@ -189,7 +189,7 @@ public final class ItemSender {
       return Reason.ENVELOPE_ENDED;
     }
     if (sealer.zones().tracksContacts()
-        && !Zones.coversAll(transmission.zones, channel.getZones().peer)) {
+        && !Zones.coversAll(transmission.zones, channel.getZones().getPeer())) {
       return Reason.MOVE;
     }
     return getOverdueSeconds(channel, transmission) <= nowSeconds ? Reason.TIMEOUT : null;
@@ -206,7 +206,7 @@ public final class ItemSender {
   /** Returns false, with nothing changed, if the channel cannot send now. */
   private boolean seal(Channel channel, Transmission transmission, Reason reason) {
     Session session = channel.getSession();
-    SendChain chain = session.sendChain;
+    SendChain chain = session.getSendChain();
     int[] destinations = sealer.zones().getDestinations(channel);
     if (chain == null) {
       return false;
@@ -224,14 +224,14 @@ public final class ItemSender {
         Arrays.stream(destinations).filter(zone -> !Zones.covers(coveredZones, zone)).toArray();
     long nowSeconds = clock.getNowSeconds();
     transmission.timeoutCount += reason == Reason.TIMEOUT ? 1 : 0;
-    transmission.sessionId = session.id;
+    transmission.sessionId = session.getId();
     transmission.sealedSeconds = nowSeconds;
-    transmission.zones = channel.getZones().peer;
+    transmission.zones = channel.getZones().getPeer();
     if (timeouts.policy().sendsReceipts()) {
       channel.markUnanswered(nowSeconds);
       // If the disk was rolled back before this start, its lost state may have used the addresses.
       startEpoch = startEpoch == 0 ? chain.getEpoch(nowSeconds) : startEpoch;
-      transmission.needsReceipt |= session.loaded && chain.getEpoch(nowSeconds) <= startEpoch;
+      transmission.needsReceipt |= session.isLoaded() && chain.getEpoch(nowSeconds) <= startEpoch;
     }
     if (uncovered.length > 0) {
       sendEnvelopes(

@@ -37,32 +37,32 @@ public record KeyUpdater(
 
   /** Returns whether the next packet should carry a share, even at the cost of a larger class. */
   boolean isShareDue(Session session) {
-    KeyUpdate update = session.keyUpdate;
-    return session.state == Session.State.ESTABLISHED
+    KeyUpdate update = session.getKeyUpdate();
+    return session.getState() == Session.State.ESTABLISHED
         && clock.getNowSeconds()
-            >= (update == null ? session.keyUpdateDueSeconds : update.repeatDueSeconds);
+            >= (update == null ? session.getKeyUpdateDueSeconds() : update.getRepeatDueSeconds());
   }
 
   /** Returns the share for a packet with space for it, or null. Starts an update that is due. */
   @Nullable KeyShare takeShare(Session session) {
-    if (session.keyUpdate == null && !isShareDue(session)) {
+    if (session.getKeyUpdate() == null && !isShareDue(session)) {
       return null;
     }
     KeyUpdate update = startUpdate(session);
     update.scheduleRepeat(clock.getNowSeconds() + REPEAT_SECONDS);
-    return update.share;
+    return update.getShare();
   }
 
   /** Handles an authentic packet on a final chain. */
   void handlePacket(ReceiveChain chain, Packet packet) {
-    Session session = chain.channel.getSession();
-    if (session.state != Session.State.ESTABLISHED || chain.sessionId != session.id) {
+    Session session = chain.getChannel().getSession();
+    if (session.getState() != Session.State.ESTABLISHED || chain.sessionId != session.getId()) {
       return;
     }
-    if (chain.updateCount == session.updateCount + 1) {
+    if (chain.updateCount == session.getUpdateCount() + 1) {
       finishUpdate(session);
     }
-    if (packet.keyShare() != null && chain.updateCount == session.updateCount) {
+    if (packet.keyShare() != null && chain.updateCount == session.getUpdateCount()) {
       try {
         applyShare(chain, packet.keyShare());
       } catch (MalformedDataException lowOrderKey) {
@@ -72,38 +72,40 @@ public record KeyUpdater(
   }
 
   private void applyShare(ReceiveChain chain, KeyShare peerShare) {
-    Session session = chain.channel.getSession();
+    Session session = chain.getChannel().getSession();
     KeyUpdate update = startUpdate(session);
     boolean peerHasShare = peerShare.peerKeyCheck() != 0;
-    if ((peerHasShare && peerShare.peerKeyCheck() != update.share.computeCheck())
-        || (update.privateKey == null && update.share.peerKeyCheck() != peerShare.computeCheck())) {
+    if ((peerHasShare && peerShare.peerKeyCheck() != update.getShare().computeCheck())
+        || (update.getPrivateKey() == null
+            && update.getShare().peerKeyCheck() != peerShare.computeCheck())) {
       // One side has drawn two shares for this update, so its disk was rolled back or cloned.
       handshaker.startRecovery(session);
       return;
     }
-    if (update.privateKey != null) {
-      deriveKeys(chain, update, X25519.agree(update.privateKey, peerShare.publicKey()), peerShare);
+    if (update.getPrivateKey() != null) {
+      deriveKeys(
+          chain, update, X25519.agree(update.getPrivateKey(), peerShare.publicKey()), peerShare);
     }
     if (peerHasShare) {
       finishUpdate(session);
     } else {
       update.scheduleRepeat(0);
-      channels.markActive(session.channel, Epochs.NEVER);
+      channels.markActive(session.getChannel(), Epochs.NEVER);
     }
   }
 
   private KeyUpdate startUpdate(Session session) {
-    return session.keyUpdate != null
-        ? session.keyUpdate
+    return session.getKeyUpdate() != null
+        ? session.getKeyUpdate()
         : session.startKeyUpdate(random.nextBytes(Fields.KEY_BYTES), handshaker.getFirstEpoch());
   }
 
   private void deriveKeys(
       ReceiveChain chain, KeyUpdate update, byte[] sharedSecret, KeyShare peerShare) {
-    Session session = chain.channel.getSession();
-    KeyShare ownShare = update.share;
-    KeyShare first = session.firstInitiator ? ownShare : peerShare;
-    KeyShare second = session.firstInitiator ? peerShare : ownShare;
+    Session session = chain.getChannel().getSession();
+    KeyShare ownShare = update.getShare();
+    KeyShare first = session.isFirstInitiator() ? ownShare : peerShare;
+    KeyShare second = session.isFirstInitiator() ? peerShare : ownShare;
     byte[] secret =
         Kdf.derive(
             session.getRootKey(),
@@ -112,13 +114,13 @@ public record KeyUpdater(
             first.publicKey(),
             second.publicKey());
     int firstEpoch = Math.min(ownShare.firstEpoch(), peerShare.firstEpoch());
-    update.acceptPeerShare(peerShare, createChain(secret, session.firstInitiator, firstEpoch));
-    KeyChain receiveKeys = createChain(secret, !session.firstInitiator, firstEpoch);
+    update.acceptPeerShare(peerShare, createChain(secret, session.isFirstInitiator(), firstEpoch));
+    KeyChain receiveKeys = createChain(secret, !session.isFirstInitiator(), firstEpoch);
     receiveKeys.eraseBefore(getFirstReceiveEpoch());
     session.addNextReceiveChain(chain, receiveKeys);
     session.recoveryKeys.addNewest(Kdf.derive(secret, "driftpost recovery"));
     identity.requestErasure();
-    channels.markRekeyed(session.channel);
+    channels.markRekeyed(session.getChannel());
   }
 
   /**

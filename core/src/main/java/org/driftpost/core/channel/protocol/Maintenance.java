@@ -54,12 +54,12 @@ public record Maintenance(
       store.commitIfStagingIsFull();
       handshaker.handleRestore(channel);
       PendingHandshake initiation = session.findHandshake(ReceiveChain.Kind.INVITATION);
-      if (session.rootKey != null) {
+      if (session.hasRootKey()) {
         recoverSession(session);
         if (searchesAtOnce
             && initiation == null
-            && zones.peerSeconds != 0
-            && zones.peerSeconds + Epochs.EPOCH_SECONDS < nowSeconds) {
+            && zones.getPeerSeconds() != 0
+            && zones.getPeerSeconds() + Epochs.EPOCH_SECONDS < nowSeconds) {
           // The device may have moved since, and have told only the lost disk.
           zones.markPeerOutdated();
         }
@@ -90,9 +90,9 @@ public record Maintenance(
       if (channel.findDevice() != null) {
         dispatcher.resealAll(channel.findDevice());
       }
-      if (!session.handshakes.isEmpty() || zones.isUpdatePending()) {
+      if (!session.getHandshakes().isEmpty() || zones.isUpdatePending()) {
         session.scheduleHandshakes(0);
-        zones.setFirstSearchErased(zones.searchCount == 1);
+        zones.setFirstSearchErased(zones.getSearchCount() == 1);
         zones.scheduleUpdate(zones.isUpdatePending() ? 0 : Epochs.NEVER);
         store.commitIfStagingIsFull();
         if (store.reserveSpace(0)) {
@@ -158,21 +158,21 @@ public record Maintenance(
         session.findHandshake(ReceiveChain.Kind.INVITATION) != null
             || session.findHandshake(ReceiveChain.Kind.REPLY) != null;
     if (!isConnecting
-        && session.sendChain != null
-        && session.sendChain.keys.getFirstEpoch() > today + 1) {
+        && session.getSendChain() != null
+        && session.getSendChain().keys.getFirstEpoch() > today + 1) {
       // A wrong clock was confirmed and later corrected: today's keys are gone.
-      session.handshakes.clear();
+      session.cancelHandshakes();
       recoverSession(session);
       channels.save(channel);
       return true;
     }
-    if (session.state == Session.State.ESTABLISHED
-        && (session.recoveryKeys.hasUpdated() || !session.recovery.ownId.equals(ResetId.NONE))
+    if (session.getState() == Session.State.ESTABLISHED
+        && (session.recoveryKeys.hasUpdated() || !session.recovery.getOwnId().equals(ResetId.NONE))
         && channel.isUnansweredSince(confirmedSeconds - MAX_UNANSWERED_SECONDS)) {
       recoverSession(session);
     }
     int envelopeCount = 0;
-    for (ReceiveChain chain : session.receiveChains) {
+    for (ReceiveChain chain : session.getReceiveChains()) {
       // Most envelopes of the day before yesterday have arrived.
       envelopeCount += chain.getMaxKnownCount(today - 2);
     }
@@ -188,7 +188,7 @@ public record Maintenance(
       handshaker.startRecovery(session);
     } else {
       session.enter(Session.State.STALE);
-      channels.markRekeyed(session.channel);
+      channels.markRekeyed(session.getChannel());
     }
   }
 }

@@ -44,12 +44,14 @@ public record PacketBuilder(
     channel.markSealed(packet.sealedSeconds());
     return packet.withReplyRequested(
         channel.getZones().isUpdatePending()
-            || channel.getSession().state == Session.State.ANSWERED);
+            || channel.getSession().getState() == Session.State.ANSWERED);
   }
 
   private Packet.Status createStatus(Channel channel) {
     return new Packet.Status(
-        zones.getOwnZones(), Zones.getDigest(channel.getZones().peer), Packet.Status.UNKNOWN_COUNT);
+        zones.getOwnZones(),
+        Zones.getDigest(channel.getZones().getPeer()),
+        Packet.Status.UNKNOWN_COUNT);
   }
 
   public int getStatusBytes(Channel channel) {
@@ -122,7 +124,7 @@ public record PacketBuilder(
     ZoneState state = channel.getZones();
     return packet.replyRequested()
         || (channel instanceof Device device && device.getReplies().isReplyPending())
-        || state.announced != zones.getOwnZones()
+        || state.getAnnounced() != zones.getOwnZones()
         || state.hasFormerZoneAfter(Epochs.getEpoch(packet.sealedSeconds()));
   }
 }

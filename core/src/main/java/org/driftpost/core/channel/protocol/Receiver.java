@@ -72,7 +72,7 @@ public record Receiver(
       Outcome outcome = applyPacket(window, match.index(), packets.get(position));
       if (outcome == Outcome.DEFERRED) {
         if (position > 0) {
-          channels.saveIfStored(window.chain.channel);
+          channels.saveIfStored(window.chain.getChannel());
         }
         return false;
       }
@@ -87,7 +87,7 @@ public record Receiver(
 
   private void finishEnvelope(AddressTable.Match match, Packet packet, long hash) {
     ReceiveWindow window = match.window();
-    Channel channel = window.chain.channel;
+    Channel channel = window.chain.getChannel();
     if (window.isReusable()) {
       addresses.markHandled(window, match.index(), hash);
     } else {
@@ -104,7 +104,7 @@ public record Receiver(
 
   private boolean acceptMarker(AddressTable.Match match, Packet packet, long expirySeconds) {
     ReceiveWindow window = match.window();
-    Channel channel = window.chain.channel;
+    Channel channel = window.chain.getChannel();
     int usedCount =
         CountMarker.decode(
             packet.body(),
@@ -126,7 +126,7 @@ public record Receiver(
    * may move the window's chain to another channel, which the caller then saves.
    */
   public Outcome applyPacket(ReceiveWindow window, int index, Packet packet) {
-    Channel channel = window.chain.channel;
+    Channel channel = window.chain.getChannel();
     if (!channels.isOpen(channel) || !store.reserveSpace(0)) {
       return Outcome.DEFERRED;
     }
@@ -150,11 +150,11 @@ public record Receiver(
     if (!chain.kind.carriesMessages()) {
       boolean isApplied = connections.handshakes().handlePacket(chain, packet);
       if (isApplied) {
-        applyStatus(chain.channel, packet);
+        applyStatus(chain.getChannel(), packet);
       }
       return isApplied ? Outcome.APPLIED : Outcome.UNANSWERED;
     }
-    if (!(chain.channel instanceof Device device)) {
+    if (!(chain.getChannel() instanceof Device device)) {
       // The packet has overtaken the reset that passes these keys to its device.
       return Outcome.DEFERRED;
     }
@@ -193,17 +193,17 @@ public record Receiver(
   }
 
   private void applyOptions(ReceiveChain chain, Packet packet) {
-    Session session = chain.channel.getSession();
+    Session session = chain.getChannel().getSession();
     if (chain.kind == ReceiveChain.Kind.FINAL) {
-      if (session.state == Session.State.ANSWERED && session.id == chain.sessionId) {
+      if (session.getState() == Session.State.ANSWERED && session.getId() == chain.sessionId) {
         connections.handshaker().confirmAnswer(session);
       }
       session.endChainsBefore(chain, Epochs.getEpoch(packet.sealedSeconds()));
       keyUpdater.handlePacket(chain, packet);
     }
-    applyStatus(chain.channel, packet);
+    applyStatus(chain.getChannel(), packet);
     if (packet.replyRequested()) {
-      dispatcher.receipts().requestReply(chain.channel);
+      dispatcher.receipts().requestReply(chain.getChannel());
     }
   }
 
@@ -218,7 +218,7 @@ public record Receiver(
     }
     ReceiveWindow previous =
         window.chain.getWindow(window.getEpoch() - 1, AddressSpace.getZone(window.space));
-    if (previous != null && !previous.complete) {
+    if (previous != null && !previous.isComplete()) {
       previous.setFinalCount(status.previousEpochCount());
       if (status.previousEpochCount() > 0) {
         addresses.extendTestedRange(previous, status.previousEpochCount() - 1);

@@ -50,15 +50,15 @@ public record ResetHandler(
     Recovery recovery = session.recovery;
     Reset previous = recovery.getUnverifiedReset();
     boolean isKnown =
-        reset.id().generation() == recovery.peerId.generation()
-            && !reset.id().isAfter(recovery.peerId);
+        reset.id().generation() == recovery.getPeerId().generation()
+            && !reset.id().isAfter(recovery.getPeerId());
     // The contact has not restored anything: this node's own backup lacks the key.
     isKnown |= recovery.isUnconfirmed() && reset.id().generation() == recovery.getPeerGeneration();
     if (!isKnown
         && reset.type() != Reset.Type.NOTICE
         && (previous == null || !previous.id().equals(reset.id()))) {
       recovery.requestDecision(packet.body(), HandshakeHandler.getSenderZones(packet));
-      channels.markStatus(session.channel);
+      channels.markStatus(session.getChannel());
     }
     return false;
   }
@@ -67,12 +67,12 @@ public record ResetHandler(
   void confirmReset(Session session) {
     Recovery recovery = session.recovery;
     recovery.endDecision();
-    session.channel.getZones().setPeerZones(recovery.unverifiedZones);
+    session.getChannel().getZones().setPeerZones(recovery.getUnverifiedZones());
     applyReset(
         session,
         Objects.requireNonNull(recovery.getUnverifiedReset()),
         session.recoveryKeys.acceptRoot(),
-        recovery.unverifiedZones,
+        recovery.getUnverifiedZones(),
         clock.getNowSeconds());
   }
 
@@ -83,7 +83,7 @@ public record ResetHandler(
       handshaker.stopSession(session);
       return false;
     }
-    if (reset.peerId().isAfter(recovery.ownId)) {
+    if (reset.peerId().isAfter(recovery.getOwnId())) {
       recovery.exceedId(reset.peerId());
 
       session.recoveryKeys.fallBackTo(keyIndex);
@@ -93,14 +93,14 @@ public record ResetHandler(
     if (reset.type() == Reset.Type.NOTICE) {
       return false;
     }
-    if (reset.id().generation() < recovery.peerId.generation()) {
+    if (reset.id().generation() < recovery.getPeerId().generation()) {
       Reset notice =
           handshaker.createReset(session, Reset.Type.NOTICE, new byte[Fields.KEY_BYTES], 0);
       byte[] key = session.recoveryKeys.getKey(keyIndex, session.getRootKey());
       transmitter.sendToSender(
-          session.channel, session.getRecoverySendChain(), senderZones, notice.encode(key));
+          session.getChannel(), session.getRecoverySendChain(), senderZones, notice.encode(key));
     }
-    if (recovery.peerId.isAfter(reset.id())) {
+    if (recovery.getPeerId().isAfter(reset.id())) {
       return false;
     }
     acceptReset(session, reset, keyIndex, sealedSeconds);
@@ -108,19 +108,19 @@ public record ResetHandler(
   }
 
   private void acceptReset(Session session, Reset reset, int keyIndex, long sealedSeconds) {
-    Channel channel = session.channel;
+    Channel channel = session.getChannel();
     Recovery recovery = session.recovery;
-    if (session.state == Session.State.ANSWERED
-        && reset.id().generation() > recovery.peerId.generation()) {
+    if (session.getState() == Session.State.ANSWERED
+        && reset.id().generation() > recovery.getPeerId().generation()) {
       // If two devices could complete one share, the replaced one would never hear of the other.
       handshaker.startRecovery(session);
     }
     boolean isAnswer =
         reset.type() == Reset.Type.ANSWER
-            && reset.peerId().equals(recovery.ownId)
+            && reset.peerId().equals(recovery.getOwnId())
             && session.findHandshake(ReceiveChain.Kind.RECOVERY) != null;
     boolean isRestore = false;
-    if (isAnswer || reset.id().isAfter(recovery.peerId)) {
+    if (isAnswer || reset.id().isAfter(recovery.getPeerId())) {
       isRestore = reset.id().generation() != recovery.getPeerGeneration();
       recovery.acceptPeerId(reset.id());
       session.recoveryKeys.fallBackTo(keyIndex);
@@ -154,13 +154,13 @@ public record ResetHandler(
       Recovery recovery = session.recovery;
       // A reset that names this generation stops every earlier incarnation.
       if ((recovery.isUnconfirmed() || !handshaker.isSettled())
-          && reset.peerId().generation() != recovery.ownId.generation()) {
+          && reset.peerId().generation() != recovery.getOwnId().generation()) {
         chain.markFromBackup();
       }
-      if (!reset.id().isAfter(recovery.peerId)) {
+      if (!reset.id().isAfter(recovery.getPeerId())) {
         chain.endAfter(sealedEpoch);
       }
-      channels.markRekeyed(session.channel);
+      channels.markRekeyed(session.getChannel());
     }
   }
 }

@@ -82,7 +82,7 @@ public final class Scheduler {
 
   /** Runs the channel's due tasks, and returns when its next one is due. */
   private long runChannel(Channel channel) {
-    if (channel.getSession().rootKey == null || !channels.isOpen(channel)) {
+    if (!channel.getSession().hasRootKey() || !channels.isOpen(channel)) {
       channels.setActive(channel, false);
       return Epochs.NEVER;
     }
@@ -119,23 +119,24 @@ public final class Scheduler {
   private long getHandshakeSeconds(Channel channel) {
     Session session = channel.getSession();
     long dueSeconds =
-        session.state == Session.State.STALE ? 0 : connections.getProbeSeconds(channel);
-    for (PendingHandshake handshake : session.handshakes) {
-      dueSeconds = Math.min(dueSeconds, handshake.dueSeconds);
+        session.getState() == Session.State.STALE ? 0 : connections.getProbeSeconds(channel);
+    for (PendingHandshake handshake : session.getHandshakes()) {
+      dueSeconds = Math.min(dueSeconds, handshake.getDueSeconds());
     }
     return dueSeconds;
   }
 
   private long getControlSeconds(Channel channel) {
     return Math.min(
-        Math.min(channel.getZones().updateDueSeconds, getReceiptSeconds(channel)),
+        Math.min(channel.getZones().getUpdateDueSeconds(), getReceiptSeconds(channel)),
         Math.min(zoneUpdater.search().getDueSeconds(channel), holderKeys.getDueSeconds(channel)));
   }
 
   /** Returns whether the channel changed. */
   private boolean sendControlPackets(Channel channel, boolean hasSentItem) {
     boolean isChanged =
-        isDue(channel.getZones().updateDueSeconds) && zoneUpdater.sendUpdate(channel, hasSentItem);
+        isDue(channel.getZones().getUpdateDueSeconds())
+            && zoneUpdater.sendUpdate(channel, hasSentItem);
     while (isDue(getReceiptSeconds(channel))
         && connections.transmitter().sendReceipt(channel, Priority.CONTROL)) {
       isChanged = true;
@@ -155,8 +156,10 @@ public final class Scheduler {
     Session session = channel.getSession();
     PendingHandshake reply = session.findHandshake(ReceiveChain.Kind.REPLY);
     boolean isChanged = false;
-    if (session.state == Session.State.STALE
-        || (reply != null && reply.sendCount >= MAX_REPLY_COUNT && isDue(reply.dueSeconds))) {
+    if (session.getState() == Session.State.STALE
+        || (reply != null
+            && reply.getSendCount() >= MAX_REPLY_COUNT
+            && isDue(reply.getDueSeconds()))) {
       connections.handshaker().startRecovery(session);
       isChanged = true;
     }
@@ -164,12 +167,12 @@ public final class Scheduler {
       connections.handshaker().queueProbe(session);
       isChanged = true;
     }
-    for (PendingHandshake handshake : session.handshakes) {
-      if (isDue(handshake.dueSeconds)
+    for (PendingHandshake handshake : session.getHandshakes()) {
+      if (isDue(handshake.getDueSeconds())
           && connections.transmitter().sendHandshake(channel, handshake)) {
         long intervalSeconds =
             (timeouts.getReplyTimeoutSeconds(channel) / HANDSHAKE_REPEATS_PER_TIMEOUT)
-                << Math.min(handshake.sendCount, MAX_HANDSHAKE_DOUBLINGS);
+                << Math.min(handshake.getSendCount(), MAX_HANDSHAKE_DOUBLINGS);
         long nowSeconds = clock.getNowSeconds();
         long limitSeconds =
             handshake.isAmbiguousAt(nowSeconds) ? 1 : MAX_HANDSHAKE_INTERVAL_SECONDS;
@@ -194,12 +197,12 @@ public final class Scheduler {
   /** Returns whether a direct exchange with the peer would carry anything. */
   private boolean hasWork(Channel channel) {
     Session session = channel.getSession();
-    KeyUpdate update = session.keyUpdate;
+    KeyUpdate update = session.getKeyUpdate();
     return dispatcher.hasItem(channel)
-        || !session.handshakes.isEmpty()
+        || !session.getHandshakes().isEmpty()
         || (channel instanceof Device device && needsReceipt(device))
         || channel.getZones().isUpdatePending()
-        || (update != null && update.nextSendKeys != null);
+        || (update != null && update.getNextSendKeys() != null);
   }
 
   private boolean isDue(long dueSeconds) {

@@ -31,7 +31,7 @@ public record Transmitter(
 
   /** Finds the resets and pair handshakes whose envelopes no peer has taken before the start. */
   public void reloadUnsentHandshakes(Channel channel) {
-    for (PendingHandshake handshake : channel.getSession().handshakes) {
+    for (PendingHandshake handshake : channel.getSession().getHandshakes()) {
       if (handshake.chain.keys.isRatcheted()) {
         continue;
       }
@@ -52,7 +52,7 @@ public record Transmitter(
 
   /** Sends a packet without an item; returns whether it could. */
   boolean sendReceipt(Channel channel, Priority priority) {
-    SendChain chain = channel.getSession().sendChain;
+    SendChain chain = channel.getSession().getSendChain();
     int[] destinations = zones.getDestinations(channel);
     if (chain == null || !sealer.canSend(chain, destinations)) {
       return false;
@@ -127,15 +127,15 @@ public record Transmitter(
   boolean sendSearch(Channel channel, int[] destinations) {
     Session session = channel.getSession();
     boolean isSent = false;
-    for (PendingHandshake handshake : session.handshakes) {
+    for (PendingHandshake handshake : session.getHandshakes()) {
       if (canSearch(handshake.chain, destinations)) {
         sendHandshakePackets(
             channel, handshake.chain, destinations, handshake.message, handshake, true);
         isSent = true;
       }
     }
-    SendChain chain = session.sendChain;
-    if (!session.handshakes.isEmpty() || chain == null || !canSearch(chain, destinations)) {
+    SendChain chain = session.getSendChain();
+    if (!session.getHandshakes().isEmpty() || chain == null || !canSearch(chain, destinations)) {
       return isSent;
     }
     Packet packet = packets.createReceipt(channel).withReplyRequested(true);
@@ -154,7 +154,7 @@ public record Transmitter(
       byte[] body,
       @Nullable PendingHandshake pending,
       boolean isSearch) {
-    boolean isRecovery = chain.equals(channel.getSession().recoverySendChain);
+    boolean isRecovery = channel.getSession().isRecoveryChain(chain);
     boolean isAnswer = isRecovery && body[0] != Reset.Type.REQUEST.ordinal();
     // A blind relay tells its handshakes from its reports by this priority.
     Priority priority =
@@ -193,7 +193,7 @@ public record Transmitter(
       unsentResets.addOverflowEnvelope(
           sendAt(target, todaysSpace, chain.drawOverflowIndex(random)), session, repeated);
     }
-    if (isAnswer && repeated.sendCount > 0) {
+    if (isAnswer && repeated.getSendCount() > 0) {
       // The envelopes of a lost disk may occupy all of today's addresses.
       int nextSpace = AddressSpace.addEpochs(space, 1);
       sendAt(target, nextSpace, chain.drawAnswerIndex(nextSpace, random));

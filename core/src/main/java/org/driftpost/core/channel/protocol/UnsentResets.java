@@ -70,10 +70,11 @@ public final class UnsentResets {
         (address, entry) -> {
           if (entry.isOverflow()
               ? retracted.contains(entry.reset())
-              : entry.session().handshakes.contains(entry.reset()) && entry.reset().retractSend()) {
+              : entry.session().getHandshakes().contains(entry.reset())
+                  && entry.reset().retractSend()) {
             retracted.add(entry.reset());
             carrier.removeOwnEnvelope(address);
-            channels.markActive(entry.session().channel, 0);
+            channels.markActive(entry.session().getChannel(), 0);
           }
         });
     offered.clear();

@@ -34,7 +34,7 @@ public record ZoneUpdater(
   boolean isOutdated(Channel channel, int ownZones) {
     return zones.tracksContacts()
         && Zones.getHome(ownZones) != Zones.NONE
-        && channel.getZones().announced != ownZones;
+        && channel.getZones().getAnnounced() != ownZones;
   }
 
   /** Returns whether the channel changed. */
@@ -43,14 +43,15 @@ public record ZoneUpdater(
       return false;
     }
     ZoneState state = channel.getZones();
-    boolean isCovered = Zones.coversAll(state.announced, ownZones);
+    boolean isCovered = Zones.coversAll(state.getAnnounced(), ownZones);
     // A new home that the contact has confirmed as a trip zone needs no update.
-    boolean isConfirmed = !state.isUpdatePending() && channel.getSession().handshakes.isEmpty();
+    boolean isConfirmed =
+        !state.isUpdatePending() && channel.getSession().getHandshakes().isEmpty();
     boolean isNewHome = hasMoved(channel, ownZones) && !(isConfirmed && isCovered);
     state.announceZones(ownZones, clock.getNowSeconds());
     if (isNewHome || !isCovered) {
       state.startUpdate(timeouts.drawDelayedSeconds(0, MAX_UPDATE_DELAY_FACTOR), isNewHome);
-    } else if (!state.isHomeUnconfirmed) {
+    } else if (!state.isHomeUnconfirmed()) {
       // That a trip has ended can wait for the next packet.
       state.cancelUpdate();
     }
@@ -63,14 +64,14 @@ public record ZoneUpdater(
   /** Sends a due update, unless a message was {@code justSent}; returns whether it could. */
   boolean sendUpdate(Channel channel, boolean justSent) {
     ZoneState state = channel.getZones();
-    boolean onTrip = Zones.getTrip(state.announced) != Zones.NONE;
+    boolean onTrip = Zones.getTrip(state.getAnnounced()) != Zones.NONE;
     // Every later message depends on a new home.
     Priority priority = onTrip ? Priority.CONTROL : Priority.ORDINARY;
     if (!justSent && !transmitter.sendReceipt(channel, priority)) {
       return false;
     }
     int doublingCount =
-        Math.max(0, Math.min(state.updateCount - PROMPT_UPDATE_COUNT, MAX_DOUBLING_COUNT));
+        Math.max(0, Math.min(state.getUpdateCount() - PROMPT_UPDATE_COUNT, MAX_DOUBLING_COUNT));
     long intervalSeconds = timeouts.getReplyTimeoutSeconds(channel) << doublingCount;
     state.countUpdate(
         clock.getNowSeconds() + Math.min(intervalSeconds, Timeouts.MAX_TIMER_SECONDS));
@@ -80,7 +81,7 @@ public record ZoneUpdater(
   /** Applies the status of an authentic packet, unless a later one has been applied. */
   void applyZones(Channel channel, Packet packet) {
     ZoneState state = channel.getZones();
-    if (packet.status() == null || packet.sealedSeconds() < state.peerSeconds) {
+    if (packet.status() == null || packet.sealedSeconds() < state.getPeerSeconds()) {
       return;
     }
     long nowSeconds = clock.getNowSeconds();
@@ -89,8 +90,9 @@ public record ZoneUpdater(
     boolean isAhead =
         packet.kind() != Packet.Kind.HANDSHAKE
             && packet.sealedSeconds() > nowSeconds + ZoneState.MAX_LEAD_SECONDS;
-    long orderSeconds = isAhead ? Math.max(state.peerSeconds, nowSeconds) : packet.sealedSeconds();
-    int previousZones = state.peer;
+    long orderSeconds =
+        isAhead ? Math.max(state.getPeerSeconds(), nowSeconds) : packet.sealedSeconds();
+    int previousZones = state.getPeer();
     if (state.acceptPeerZones(packet.status().senderZones(), orderSeconds)) {
       // The contact has missed whatever went to its old zone, an update of this node's included.
       if (state.isUpdatePending()) {
@@ -101,11 +103,11 @@ public record ZoneUpdater(
       if (channel instanceof Device device
           && zones.tracksContacts()
           && previousZones != Zones.UNKNOWN
-          && !Zones.coversAll(previousZones, state.peer)) {
+          && !Zones.coversAll(previousZones, state.getPeer())) {
         receipts.repeatAnswers(device);
       }
     }
-    if (state.searchStartSeconds != 0) {
+    if (state.getSearchStartSeconds() != 0) {
       state.postponeSearch(nowSeconds);
     }
     if (knowsOwnZones(packet) && !state.hasAmbiguousDigest(zones.getOwnZones())) {
@@ -124,16 +126,16 @@ public record ZoneUpdater(
       return;
     }
     ZoneState state = channel.getZones();
-    int trip = Zones.getTrip(state.announced);
+    int trip = Zones.getTrip(state.getAnnounced());
     if (packet.status() == null) {
       // A search has a status, and comes to zones that the contact does not know.
-      if (destinationZone == (trip != Zones.NONE ? trip : Zones.getHome(state.announced))) {
+      if (destinationZone == (trip != Zones.NONE ? trip : Zones.getHome(state.getAnnounced()))) {
         state.confirmLatestZone();
       }
-    } else if (packet.sealedSeconds() >= state.peerSeconds && !knowsOwnZones(packet)) {
+    } else if (packet.sealedSeconds() >= state.getPeerSeconds() && !knowsOwnZones(packet)) {
       // The contact also sends to a zone that this node has left, or misses one.
       receipts.requestReply(channel);
-    } else if (packet.sealedSeconds() >= state.peerSeconds
+    } else if (packet.sealedSeconds() >= state.getPeerSeconds()
         && !packet.replyRequested()
         && state.isProofOfZones(destinationZone, zones.getOwnZones())) {
       // It is no search, so its destination confirms a digest that former zones share.
@@ -147,6 +149,6 @@ public record ZoneUpdater(
   }
 
   private static boolean hasMoved(Channel channel, int ownZones) {
-    return Zones.getHome(channel.getZones().announced) != Zones.getHome(ownZones);
+    return Zones.getHome(channel.getZones().getAnnounced()) != Zones.getHome(ownZones);
   }
 }
