@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.contact.ContactBook;
 import org.driftpost.core.channel.contact.Directory;
 import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Channels;

@@ -118,7 +118,7 @@ record MemberContacts(
     Device device = addDevice(bind, group == null ? null : Roster.of(group, getRules()));
     Device introducer = group == null ? getDevices().find(bind.getLog().issuerId()) : null;
     if (introducer != null
-        && (Zones.getHome(introducer.getZones().announced)
+        && (Zones.getHome(introducer.getZones().getAnnounced())
                 != Zones.getHome(signer.zones().getOwnZones())
             || introducer
                 .getZones()

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.messenger;
 
+import org.driftpost.core.channel.contact.ContactCommands;
 import org.driftpost.core.channel.mailbox.Mailbox;
 import org.driftpost.core.channel.protocol.Maintenance;
 import org.driftpost.core.channel.protocol.Reconcilable;
