@@ -158,7 +158,11 @@ final class ConversationRun {
 
   private Phone createPhone(String owner, String suffix) {
     int site = hasGateways ? context.random.nextInt(2) : 0;
-    return new Phone(addDevice(owner + suffix, site).createNode(), owner);
+    Phone phone = new Phone(addDevice(owner + suffix, site).createNode(), owner);
+    if (context.checksReconciliation) {
+      phone.device.observers.add(new ReconciliationChecker(phone.device));
+    }
+    return phone;
   }
 
   private void runStep() {
@@ -184,10 +188,21 @@ final class ConversationRun {
       runAction(context.drawElement(actions), phone, group);
     }
     faulty.endDiskFault();
+    checkReconciliation();
     checker.checkChangedPhones();
     // Some faults need an action to have taken effect everywhere before the next one.
     if (context.drawChance(draw < 66 ? 0.01 : 0.12)) {
       converge(Integer.MAX_VALUE);
+    }
+  }
+
+
+  private void checkReconciliation() {
+    if (context.checksReconciliation) {
+      Phone reloaded = context.drawChance(0.25) ? context.drawElement(phones) : null;
+      for (Phone phone : phones) {
+        new ReconciliationChecker(phone.device).checkAfterStep(phone == reloaded);
+      }
     }
   }
 
@@ -368,6 +383,7 @@ final class ConversationRun {
         owners.resend(phone, Set.of(SentMessage.State.REFUSED));
       }
       meetCarriers();
+      checkReconciliation();
       advanceTime(ONE_WAY_MILLIS);
     }
   }

@@ -374,6 +374,13 @@ final class Device {
     return RecordStore.open(storage.copy(), NodeListener.NONE);
   }
 
+
+  /** Opens a node on an image of the files. It has this device's clock, and no observer. */
+  Node openNodeImage() {
+    return Node.open(
+        new Platform(storage.copy(), clock, context.createRandomSource(), NodeListener.NONE));
+  }
+
   private Platform createPlatform() {
     Class<?>[] types = {NodeListener.class};
     Object listener = Proxy.newProxyInstance(types[0].getClassLoader(), types, this::forwardEvent);

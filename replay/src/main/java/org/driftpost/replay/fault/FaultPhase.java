@@ -78,6 +78,9 @@ final class FaultPhase {
         device.storage.removeSpaceLimit();
       }
       context.runFrameChecks();
+      if (context.checksReconciliation) {
+        population.phones.forEach(phone -> new ReconciliationChecker(phone).checkAfterStep(false));
+      }
     }
   }
 

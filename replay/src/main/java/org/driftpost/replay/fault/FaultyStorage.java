@@ -69,6 +69,11 @@ final class FaultyStorage implements Storage {
     limitBytes = getTotalBytes() + freeBytes;
   }
 
+
+  boolean hasSpaceLimit() {
+    return limitBytes != Long.MAX_VALUE;
+  }
+
   void removeSpaceLimit() {
     limitBytes = Long.MAX_VALUE;
   }

@@ -55,6 +55,9 @@ final class Population {
     device.observers.add(new AnnouncementChecker(device));
     device.observers.add(new CacheChecker(device, history));
 
+    if (context.checksReconciliation) {
+      device.observers.add(new ReconciliationChecker(device));
+    }
     device.moving = context.random.nextBoolean();
     devices.add(device.createNode());
     return device;

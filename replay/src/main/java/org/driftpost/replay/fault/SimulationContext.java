@@ -23,10 +23,17 @@ final class SimulationContext {
   /** What must be checked after each frame, since a receipt may follow a delivery at once. */
   final List<Runnable> frameChecks = new ArrayList<>();
 
+  /**
+   * False in a quarter of the runs. The check commits, seals and examines all timers earlier than a
+   * host does, which could hide another bug.
+   */
+  final boolean checksReconciliation;
+
   private final @Nullable Consumer<String> log;
 
   SimulationContext(long seed, @Nullable Consumer<String> log) {
     random = new SplittableRandom(seed);
+    checksReconciliation = drawChance(0.75);
     this.log = log;
   }
 

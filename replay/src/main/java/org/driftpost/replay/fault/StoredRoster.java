@@ -1,5 +1,6 @@
 package org.driftpost.replay.fault;
 
+import org.driftpost.core.channel.contact.GroupSnapshot;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.Objects;
@@ -16,21 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a group from its creator's disk, which unlike the API tells a removal from an absence. */
 final class StoredRoster {
-  private final Channels channels;
-  private final @Nullable Group group;
+  private final @Nullable GroupSnapshot group;
 
   StoredRoster(GroupModel model) {
     Contact contact = model.creator.findGroup(model);
     ChannelStore store =
         new ChannelStore(model.creator.device.openDiskImage(), createUnusedCarrier());
-    channels = new Channels(store, () -> 0, NodeListener.NONE);
-    group =
-        new Groups(store, channels)
-            .getAll().stream()
-                .filter(channel -> contact != null && channel.id == contact.id())
-                .map(Channel::getGroup)
-                .findFirst()
-                .orElse(null);
+    group = contact == null ? null : GroupSnapshot.read(store, contact.id());
   }
 
   private static Carrier createUnusedCarrier() {
@@ -46,17 +39,12 @@ final class StoredRoster {
     return group != null && !group.isCatchingUp();
   }
 
-  /** Returns whether an entry, signed in a team, states the membership that {@code change} has. */
+  /** Returns whether the group's log states the membership that {@code change} has. */
   boolean holdsEntry(GroupModel.Entry change) {
     return group != null
-        && group.members.stream()
-            .filter(member -> group.announceOnly || member.getEntry() != null)
-            .anyMatch(
-                member -> member.isCurrent() == change.member && isOwner(member, change.owner));
+        && group.presenceByName().entrySet().stream()
+            .filter(member -> Phone.getBaseName(member.getKey()).equals(change.owner))
+            .anyMatch(member -> member.getValue() == change.member);
   }
 
-  private boolean isOwner(GroupMember member, String owner) {
-    Channel contact = channels.find(member.contactId);
-    return contact != null && Objects.equals(Phone.getBaseName(contact.name), owner);
-  }
 }
