@@ -187,6 +187,11 @@ public final class RecordStore {
     return commitCount;
   }
 
+  /** Returns how many changes have been staged since the store was opened. */
+  public long getChangeCount() {
+    return staged.getChangeCount();
+  }
+
   public int getUndecodableCount() {
     return listIds(RecordType.UNDECODABLE).length;
   }

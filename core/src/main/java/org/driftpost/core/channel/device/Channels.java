@@ -18,6 +18,7 @@ import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.DueSet;
 import org.driftpost.core.channel.state.Suspensions;
 import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
@@ -91,13 +92,13 @@ public final class Channels {
     }
   }
 
-  /** Returns the copy of this node's static private key that a session holds, or null. */
-  public byte @Nullable [] findOwnPrivateKey() {
+  /** Returns the copy of this node's static private key that a session holds, or else a new key. */
+  public byte[] recoverPrivateKey(RandomSource random) {
     return listening.stream()
         .map(channel -> channel.getSession().staticPrivateKey)
         .filter(Objects::nonNull)
         .findFirst()
-        .orElse(null);
+        .orElseGet(() -> random.nextBytes(Fields.KEY_BYTES));
   }
 
   public @Nullable Channel find(long id) {
