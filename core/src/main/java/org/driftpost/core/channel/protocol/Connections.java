@@ -9,6 +9,7 @@ import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.device.HandshakeKeys;
 import org.driftpost.core.channel.device.Handshaker;
+import org.driftpost.core.channel.device.Invitations;
 import org.driftpost.core.channel.device.KeyPolicy;
 import org.driftpost.core.channel.device.PendingHandshake;
 import org.driftpost.core.channel.device.ReceiveChain;
@@ -50,24 +51,44 @@ public record Connections(
 
   /** Builds the handlers of handshakes, resets and holder keys too. */
   public static Connections create(
-      Devices devices, Invitations invitations, Handshaker handshaker, Transmitter transmitter, Dispatcher dispatcher) {
+      Devices devices,
+      Invitations invitations,
+      Handshaker handshaker,
+      Transmitter transmitter,
+      Dispatcher dispatcher) {
     Channels channels = handshaker.channels();
     Identity identity = handshaker.identity();
     NodeClock clock = handshaker.clock();
     Receipts receipts = dispatcher.receipts();
     HandshakeHandler handshakes =
-        new HandshakeHandler(handshaker, invitations, transmitter, receipts,
+        new HandshakeHandler(
+            handshaker,
+            invitations,
+            transmitter,
+            receipts,
             new ResetHandler(handshaker, transmitter, receipts, channels, clock),
-            new HolderKeys(identity, clock, invitations, transmitter, dispatcher), identity, clock);
-    return new Connections(dispatcher.store(), channels, devices, handshaker, handshakes, transmitter, identity, clock, handshaker.zones());
+            new HolderKeys(identity, clock, invitations, transmitter, dispatcher),
+            identity,
+            clock);
+    return new Connections(
+        dispatcher.store(),
+        channels,
+        devices,
+        handshaker,
+        handshakes,
+        transmitter,
+        identity,
+        clock,
+        handshaker.zones());
   }
 
-  /** Returns false if a handshake must wait for space, for a home zone, or until {@code isReady}.
+  /**
+   * Returns false if a handshake must wait for space, for a home zone, or until {@code isReady}.
    */
   public boolean applyPolicy(Device device, KeyPolicy policy, boolean isReady) {
     Session session = device.getSession();
     devices.setPaused(device, policy == KeyPolicy.PAUSE);
-    if (policy == KeyPolicy.ERASE && !session.receiveChains.isEmpty()) {
+    if (policy == KeyPolicy.ERASE && !session.getReceiveChains().isEmpty()) {
       devices.eraseKeys(device);
     }
     boolean connects =
@@ -113,7 +134,7 @@ public record Connections(
     Device.ReconnectRequest request = device.getReconnectRequest();
     if (request != null && !request.isDeclined()) {
       device.setReconnectRequest(new Device.ReconnectRequest(request.sessionId(), 0, true));
-    } else if (device.getSession().recovery.awaitsDecision) {
+    } else if (device.getSession().recovery.awaitsDecision()) {
       device.getSession().recovery.endDecision();
     } else {
       return false;
@@ -128,7 +149,7 @@ public record Connections(
     handshaker.restartSession(device);
     ZoneState state = device.getZones();
     // A message 1 from before this time may belong to the session that this node has lost.
-    state.ignorePacketsBefore(Math.max(state.peerSeconds, identity.getRestoreSeconds()));
+    state.ignorePacketsBefore(Math.max(state.getPeerSeconds(), identity.getRestoreSeconds()));
     Session session = device.getSession();
     handshaker.acceptInvitation(session, handshaker.createPairInvitation(device, zone, true));
     session.removeReceiveChains(Kind.REJECTION);
@@ -148,7 +169,7 @@ public record Connections(
   long getProbeSeconds(Channel channel) {
     Session session = channel.getSession();
     Device device = channel.findDevice();
-    if (session.handshakes.isEmpty()
+    if (session.getHandshakes().isEmpty()
         || device == null
         || device.isImported()
         || session.findHandshake(Kind.PAIR) != null
@@ -157,13 +178,13 @@ public record Connections(
       return Epochs.NEVER;
     }
     if (session.findHandshake(Kind.REPLY) != null) {
-      return session.usedInvitation == null || device.hasAcceptedInvitation()
-          ? channel.getZones().peerSeconds + PROBE_DELAY_SECONDS
+      return session.getUsedInvitation() == null || device.hasAcceptedInvitation()
+          ? channel.getZones().getPeerSeconds() + PROBE_DELAY_SECONDS
           : Epochs.NEVER;
     }
     if (session.findHandshake(Kind.RECOVERY) != null) {
       // A reset's serial is the time of its start.
-      return session.recovery.ownId.serial() + PROBE_DELAY_SECONDS;
+      return session.recovery.getOwnId().serial() + PROBE_DELAY_SECONDS;
     }
     // The inviter may not listen for its invitation, and yet have keys with this node.
     return channel.equals(device) || channel.getUnansweredSinceSeconds() == 0
@@ -196,13 +217,13 @@ public record Connections(
         .streamSessions()
         .noneMatch(
             session ->
-                session.rootKey != null
+                session.hasRootKey()
                     && Arrays.equals(probe.body(), HandshakeKeys.createProbe(session)));
   }
 
   /** Handles message 1 or a probe, and returns whether it had an effect. The caller saves. */
   boolean handlePacket(ReceiveChain chain, Packet packet) {
-    Device device = (Device) chain.channel;
+    Device device = (Device) chain.getChannel();
     Session session = device.getSession();
     int senderZones = HandshakeHandler.getSenderZones(packet);
     boolean isProbe = packet.body().length == Long.BYTES;
@@ -215,7 +236,8 @@ public record Connections(
     PendingHandshake reply = session.findHandshake(Kind.REPLY);
     PendingHandshake own = session.findHandshake(Kind.INVITATION);
     // Within one second, a pair handshake follows that of an invitation, and may precede another.
-    long staleSeconds = device.getZones().peerSeconds - (session.usedInvitation == null ? 0 : 1);
+    long staleSeconds =
+        device.getZones().getPeerSeconds() - (session.getUsedInvitation() == null ? 0 : 1);
     if (reply != null && reply.sessionId == sessionId) {
       handshaker.queueHandshake(session, reply);
     } else if (packet.sealedSeconds() <= staleSeconds
@@ -263,7 +285,7 @@ public record Connections(
   }
 
   private boolean answer(Device device, Packet packet) {
-    boolean followsInvitation = device.getSession().usedInvitation != null;
+    boolean followsInvitation = device.getSession().getUsedInvitation() != null;
     handshaker.restartSession(device);
     Session session = device.getSession();
     session.setPeerStaticKey(device.getKey());
