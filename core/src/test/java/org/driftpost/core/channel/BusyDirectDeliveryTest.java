@@ -1,5 +1,6 @@
 package org.driftpost.core.channel;
 
+import org.driftpost.core.channel.device.ZoneState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -212,7 +213,7 @@ class BusyDirectDeliveryTest extends GroupFixture {
       expectedTexts.get(1 - side).add(text);
       addPendingChannels(sides.get(side), 20);
       addConnectingChannels(sides.get(side), 10);
-      clock.advanceSeconds(random.nextInt(Packet.MAX_LEAD_SECONDS));
+      clock.advanceSeconds(random.nextInt(ZoneState.MAX_LEAD_SECONDS));
       setLink(List.of(2700, 25_000, 1_000_000).get(random.nextInt(3)), false);
       if (random.nextInt(4) == 0) {
         setLink(2700, true);

@@ -72,7 +72,7 @@ class ContactSearchTest extends GroupFixture {
 
     exchangeAll(MAX_ROUND_TRIPS);
 
-    assertThat(alice.getInternals().getZones("bob").isHomeUnconfirmed).isFalse();
+    assertThat(alice.getInternals().getZones("bob").isHomeUnconfirmed()).isFalse();
   }
 
   @Test

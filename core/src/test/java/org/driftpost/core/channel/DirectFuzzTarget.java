@@ -9,7 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.driftpost.core.channel.direct.DirectExchange;
-import org.driftpost.core.channel.state.SendChain;
+import org.driftpost.core.channel.device.SendChain;
 import org.driftpost.core.channel.wire.DirectRecords;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.fuzz.FuzzTarget;
@@ -51,7 +51,7 @@ public final class DirectFuzzTarget implements FuzzTarget {
       FuzzedEndpoint node = new FuzzedEndpoint(new MemoryStorage(), new SettableClock(), side);
       node.messenger.importChannel("peer", new byte[32], side == 0, 0);
       node.messenger.send("peer", new byte[20], 3600, null);
-      SendChain chain = new EndpointInternals(node.endpoint).getSession("peer").sendChain;
+      SendChain chain = new EndpointInternals(node.endpoint).getSession("peer").getSendChain();
       byte[] epochKey = chain.keys.deriveEpochKey(chain.getEpoch(node.nodeClock.getNowSeconds()));
       keys.add(DirectRecords.deriveKey(epochKey, SALT, SALT));
       sides.add(node.endpoint.startDirectExchange(SALT, SALT, TestEndpoint.createLink(20_000)));

@@ -1,18 +1,20 @@
 package org.driftpost.core.channel;
 
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.device.SendChain;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.driftpost.core.channel.address.AddressTable;
-import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.DeviceRestriction;
-import org.driftpost.core.channel.state.OutboxEntry;
-import org.driftpost.core.channel.state.ReceiveChain;
-import org.driftpost.core.channel.state.Session;
-import org.driftpost.core.channel.state.ZoneState;
+import org.driftpost.core.channel.contact.Directory;
+import org.driftpost.core.channel.device.Channel;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.ReceiveChain;
+import org.driftpost.core.channel.device.Session;
+import org.driftpost.core.channel.device.ZoneState;
 import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.crypto.Siv;
@@ -20,78 +22,109 @@ import org.driftpost.core.envelope.Envelope;
 
 /** The tests' only access to state that an {@link Endpoint}'s public calls do not show. */
 record EndpointInternals(Endpoint endpoint) {
+  /** Returns the session on which the contact is written to. */
   Session getSession(String contactName) {
-    return endpoint.channels.get(contactName).session;
+    return getDevice(contactName).getSendingChannel().getSession();
   }
 
   ZoneState getZones(String contactName) {
-    return endpoint.channels.get(contactName).zones;
+    return getDevice(contactName).getZones();
   }
 
-  /** Sets the measured one-way delay, from which the re-send timeouts follow. */
+  /** Moves the average one-way delay, from which the re-send timeouts follow, to that value. */
   void setDelaySeconds(String contactName, int delaySeconds) {
-    endpoint.channels.get(contactName).delaySeconds = delaySeconds;
+    Device device = getDevice(contactName);
+    for (int previous = -1; previous != device.getDelaySeconds(); ) {
+      previous = device.getDelaySeconds();
+      device.addDelaySample(delaySeconds);
+    }
   }
 
   long getRankingCount() {
-    return endpoint.addresses.rankingCount;
+    return endpoint.addresses.getRankingCount();
   }
 
   List<ReceiveChain> listReceiveChains() {
-    return endpoint.channels.getAll().stream()
-        .flatMap(channel -> channel.session.receiveChains.stream())
+    return endpoint.channels.getListening().stream()
+        .flatMap(channel -> channel.getSession().getReceiveChains().stream())
         .toList();
   }
 
-  KeyChain getListKeys(String listName) {
-    return getSession(listName).receiveChains.get(0).keys;
-  }
-
-  /** Returns the hash of the device that gets the contact's private messages, or 0. */
+  /** Returns the ID of the device that gets the contact's private messages, or 0. */
   long findConfirmedDevice(long contactId) {
-    Channel channel = endpoint.channels.findContact(contactId);
-    return channel == null
-            || channel.session.peerStaticKey == null
-            || channel.isIntroduced()
-            || channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)
+    long resolvedId = endpoint.directory.resolveAlias(contactId);
+    return endpoint.directory.isRemoved(resolvedId)
+            || endpoint.getMessenger().findContact(resolvedId).state() == Contact.State.INTRODUCED
         ? 0
-        : channel.getDeviceHash();
+        : endpoint.directory.getDeviceId(resolvedId);
   }
 
-  /** Gives each pending group notice its vaccine, and returns the IDs of their recipients. */
-  Set<Long> acknowledgeGroupNotices(Runnable commit) {
-    Set<Long> recipientIds = new HashSet<>();
-    for (Channel contact : endpoint.channels.getAll()) {
-      for (OutboxEntry entry : List.copyOf(contact.pendingMessages)) {
-        if (entry.transmission != null && entry.transmission.groupLink != null) {
-          recipientIds.add(contact.id);
-          endpoint.handleVaccine(entry.transmission.addresses.get(0).computeValue());
-          commit.run();
-        }
+  /** Returns the IDs of the devices to which one of {@code envelopes} is addressed. */
+  Set<Long> findRecipientDevices(List<byte[]> envelopes, long nowSeconds) {
+    Set<Long> addresses = new HashSet<>();
+    envelopes.forEach(envelope -> addresses.add(Envelope.getAddress(envelope, 0)));
+    Set<Long> deviceIds = new HashSet<>();
+    for (Device device : endpoint.channels.list(Device.class)) {
+      for (SendChain chain : device.getSession().listCountedChains()) {
+        chain.forEachUsedAddress(
+            nowSeconds,
+            address -> {
+              if (addresses.contains(address)) {
+                deviceIds.add(device.getId());
+              }
+            });
       }
     }
-    return recipientIds;
+    return deviceIds;
   }
 
   boolean isRecipientOf(byte[] envelope) {
-    return endpoint.addresses.find(Envelope.getAddress(envelope, 0)) != null;
+    return findMatch(envelope) != null;
+  }
+
+  /** Returns the key that opens {@code envelope}, which is for this endpoint. */
+  byte[] getEnvelopeKey(byte[] envelope) {
+    return KeyChain.deriveEnvelopeKey(findMatch(envelope).window().deriveEpochKey());
+  }
+
+  /** Returns the packets of {@code envelope}, which is for this endpoint. */
+  List<Packet> openEnvelope(byte[] envelope) {
+    byte[] plaintext =
+        Siv.open(
+            getEnvelopeKey(envelope),
+            Arrays.copyOf(envelope, Envelope.HEADER_BYTES),
+            Arrays.copyOfRange(envelope, Envelope.HEADER_BYTES, envelope.length));
+    return Packet.decodeAll(
+        ByteBuffer.wrap(plaintext), Envelope.getExpirySeconds(envelope, 0), getStream(envelope));
   }
 
   /** Returns the envelope sealed again after {@code editor}, if it is for this endpoint. */
-  byte[] rewritePacket(byte[] envelope, Consumer<Packet> editor) {
-    AddressTable.Match match = endpoint.addresses.find(Envelope.getAddress(envelope, 0));
-    if (match == null) {
+  byte[] rewritePackets(byte[] envelope, UnaryOperator<Packet> editor) {
+    if (!isRecipientOf(envelope)) {
       return envelope;
     }
-    byte[] key = KeyChain.deriveEnvelopeKey(match.window().deriveEpochKey());
+    ByteBuffer output =
+        ByteBuffer.allocate(envelope.length - Envelope.HEADER_BYTES - Siv.OVERHEAD_BYTES);
+    Packet.encodeAll(
+        openEnvelope(envelope).stream().map(editor).toList(),
+        output,
+        Envelope.getExpirySeconds(envelope, 0),
+        getStream(envelope));
     byte[] header = Arrays.copyOf(envelope, Envelope.HEADER_BYTES);
-    byte[] plaintext =
-        Siv.open(key, header, Arrays.copyOfRange(envelope, header.length, envelope.length));
-    long expirySeconds = Envelope.getExpirySeconds(envelope, 0);
-    Packet packet = Packet.decode(ByteBuffer.wrap(plaintext), expirySeconds);
-    editor.accept(packet);
-    ByteBuffer output = ByteBuffer.allocate(plaintext.length);
-    packet.encode(output, expirySeconds);
-    return org.bouncycastle.util.Arrays.concatenate(header, Siv.seal(key, header, output.array()));
+    return org.bouncycastle.util.Arrays.concatenate(
+        header, Siv.seal(getEnvelopeKey(envelope), header, output.array()));
+  }
+
+  private long getStream(byte[] envelope) {
+    return findMatch(envelope).window().chain.getDefaultStream();
+  }
+
+  private AddressTable.Match findMatch(byte[] envelope) {
+    return endpoint.addresses.find(Envelope.getAddress(envelope, 0));
+  }
+
+  private Device getDevice(String contactName) {
+    long contactId = endpoint.getMessenger().findContact(contactName).id();
+    return (Device) endpoint.channels.find(endpoint.directory.getDeviceId(contactId));
   }
 }

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel;
 
+import org.driftpost.core.channel.device.ZoneState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -46,15 +47,13 @@ abstract class EndpointPairFixture {
 
   /** Asserts that a new message travels each way, and that both get their receipts. */
   void assertChannelWorks() {
-    alice.receiveTexts();
-    bob.receiveTexts();
-    // A restored node cannot exclude a duplicate among messages dated just after its restore.
-    clock.advanceSeconds(Packet.MAX_LEAD_SECONDS + 1);
+    alice.receiveAllTexts();
+    bob.receiveAllTexts();
     alice.send("bob", "to bob");
     bob.send("alice", "to alice");
     exchangeEnvelopes(RECEIPT_HOURS);
-    assertThat(bob.receiveTexts()).containsExactly("to bob");
-    assertThat(alice.receiveTexts()).containsExactly("to alice");
+    assertThat(bob.receiveAllTexts()).containsExactly("to bob");
+    assertThat(alice.receiveAllTexts()).containsExactly("to alice");
     assertThat(alice.getOutboxStates()).endsWith(SentMessage.State.DELIVERED);
     assertThat(bob.getOutboxStates()).endsWith(SentMessage.State.DELIVERED);
     assertThat(alice.getContact("bob").state()).isEqualTo(Contact.State.ESTABLISHED);
@@ -63,17 +62,16 @@ abstract class EndpointPairFixture {
 
   /** Asserts that a new message arrives each way without waiting for any repeat. */
   void assertRecoversWithin(int roundTripCount) {
-    alice.receiveTexts();
-    bob.receiveTexts();
-    clock.advanceSeconds(Packet.MAX_LEAD_SECONDS + 1);
+    alice.receiveAllTexts();
+    bob.receiveAllTexts();
     alice.send("bob", "in time");
     bob.send("alice", "in time");
     for (int roundTrip = 0; roundTrip < roundTripCount; roundTrip++) {
       bob.fetch(alice.takeEnvelopes());
       alice.fetch(bob.takeEnvelopes());
     }
-    assertThat(alice.receiveTexts()).containsOnlyOnce("in time");
-    assertThat(bob.receiveTexts()).containsOnlyOnce("in time");
+    assertThat(alice.receiveAllTexts()).containsOnlyOnce("in time");
+    assertThat(bob.receiveAllTexts()).containsOnlyOnce("in time");
   }
 
   /** Returns a second device that has restored a backup of {@code original}. */

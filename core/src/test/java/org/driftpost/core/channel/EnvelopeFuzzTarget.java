@@ -1,20 +1,21 @@
 package org.driftpost.core.channel;
 
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.model.Role;
+import com.carrotsearch.hppc.LongArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.ReceiveChain;
+import org.driftpost.core.channel.device.ReceiveChain;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.KeyShare;
-import org.driftpost.core.channel.wire.Notice;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.crypto.X25519;
@@ -28,67 +29,61 @@ import org.driftpost.core.testing.SettableClock;
  * receive chains, and the rest is the plaintext of an authentic envelope on it.
  */
 public final class EnvelopeFuzzTarget implements FuzzTarget {
+  private static final int TTL_SECONDS = Envelope.MAX_TTL_SECONDS;
   private static final int PLAINTEXT_BYTES =
       Envelope.MAX_BYTES - Envelope.HEADER_BYTES - Siv.OVERHEAD_BYTES;
 
   private final FuzzedEndpoint original =
       new FuzzedEndpoint(new MemoryStorage(), new SettableClock(), 1);
-  private final FuzzedEndpoint peer =
-      new FuzzedEndpoint(new MemoryStorage(), new SettableClock(), 2);
+
+  private final FuzzedEndpoint invited = new FuzzedEndpoint(new MemoryStorage(), new SettableClock(), 2);
 
   public EnvelopeFuzzTarget() {
     original.messenger.importChannel("established", new byte[32], true, 0);
     original.messenger.send("established", new byte[20], 3600, null);
-    peer.messenger.acceptInvitation("host", original.messenger.createInvitation("invited"));
+    invited.messenger.acceptInvitation("host", original.messenger.createInvitation("invited"));
     original.messenger.acceptInvitation(
         "connecting",
         new FuzzedEndpoint(new MemoryStorage(), new SettableClock(), 3)
             .messenger.createInvitation("guest"));
   }
 
+  /** Each seed has real packets of every kind, for one of the node's chains. */
   @Override
   public List<byte[]> createSeeds() {
-    Channel host = peer.endpoint.channels.find("host");
+    List<Packet> packets = new ArrayList<>();
+    FuzzedEndpoint peer = new FuzzedEndpoint(new MemoryStorage(), new SettableClock(), 5);
+    Messenger messenger = peer.messenger;
+    messenger.importChannel("host", new byte[32], false, 0);
+    messenger.importChannel("other", X25519.generatePublicKey(new byte[32]), false, 0);
+    messenger.send("host", new byte[20], TTL_SECONDS, null);
+    messenger.cancelMessage(messenger.send("host", new byte[20], TTL_SECONDS, null));
+    messenger.createGroup("team", List.of("host"), false);
+    messenger.createGroup("list", List.of("host"), true);
+    messenger.send("team", new byte[20], TTL_SECONDS, null);
+    peer.endpoint.runDueTasks();
+    EndpointInternals recipient = new EndpointInternals(original.endpoint);
+    original.endpoint.collectExpectedAddresses(Role.RELAY, new LongArrayList());
+    for (FuzzedEndpoint sender : List.of(invited, peer)) {
+      sender.sentEnvelopes.stream()
+          .filter(recipient::isRecipientOf)
+          .forEach(envelope -> packets.addAll(recipient.openEnvelope(envelope)));
+    }
+    long nowSeconds = original.nodeClock.getNowSeconds();
+    int sentId = (int) original.messenger.listOutbox(null, 1).get(0).id();
+    packets.add(
+        Packet.createReceipt(nowSeconds)
+            .withKeyShare(new KeyShare(X25519.generatePublicKey(new byte[32]), 20_000, 0))
+            .withAnswers(new int[] {sentId}, Packet.NO_IDS));
+    assertThat(packets).map(Packet::kind).contains(Packet.Kind.values());
     List<byte[]> seeds = new ArrayList<>();
-    for (int chainIndex = 0; chainIndex < listChains(original).size(); chainIndex++) {
+    for (ReceiveChain chain : listChains(original)) {
       List<byte[]> chunks = new ArrayList<>();
-      for (Packet.Kind kind : Packet.Kind.values()) {
-        Packet packet = peer.endpoint.packets.createPacket(host, kind);
-        packet.hasStatus = true;
-        packet.sequence = chunks.size();
-        packet.keyShare =
-            kind == Packet.Kind.RECEIPT
-                ? new KeyShare(X25519.generatePublicKey(new byte[32]), 20_000, 0)
-                : null;
-        packet.messageId = chunks.size();
-        packet.hasExplicitId = true;
-        packet.createdSeconds = packet.sealedSeconds;
-        packet.expirySeconds = packet.sealedSeconds + 3600;
-        packet.acknowledgments =
-            new int[] {(int) original.messenger.listOutbox(null, 1).get(0).id()};
-        byte[] introduction =
-            new Notice(
-                    Notice.Type.INTRODUCTION_TO_INITIATOR,
-                    new Invitation(
-                        X25519.generatePublicKey(new byte[32]), new byte[32], 0, 20_000, 0),
-                    "introduced",
-                    new long[1])
-                .encode();
-        packet.body =
-            kind == Packet.Kind.HANDSHAKE ? host.session.handshakes.get(0).message : introduction;
-        ByteBuffer chunk = ByteBuffer.allocate(1 + packet.getEncodedBytes()).put((byte) chainIndex);
-        packet.encode(chunk, packet.getEndSeconds());
-        chunks.add(chunk.array());
-      }
-      for (byte[] body : createGroupNotices(host)) {
-        Packet packet = peer.endpoint.packets.createPacket(host, Packet.Kind.NOTICE);
-        packet.sequence = chunks.size();
-        packet.createdSeconds = packet.sealedSeconds;
-        packet.expirySeconds = packet.sealedSeconds + 3600;
-        packet.body = body;
-        ByteBuffer chunk = ByteBuffer.allocate(1 + packet.getEncodedBytes()).put((byte) chainIndex);
-        packet.encode(chunk, packet.getEndSeconds());
-        chunks.add(chunk.array());
+      for (Packet packet : packets) {
+        long stream = chain.getDefaultStream();
+        ByteBuffer chunk = ByteBuffer.allocate(1 + PLAINTEXT_BYTES).put((byte) seeds.size());
+        packet.encode(chunk, packet.getEndSeconds(), stream);
+        chunks.add(Arrays.copyOf(chunk.array(), chunk.position()));
       }
       seeds.add(FuzzTarget.joinChunks(chunks));
     }
@@ -101,14 +96,6 @@ public final class EnvelopeFuzzTarget implements FuzzTarget {
     receiveChunks(input).checkRestart();
   }
 
-  private List<byte[]> createGroupNotices(Channel member) {
-    if (peer.messenger.findContact("team") == null) {
-      peer.messenger.createGroup("team", List.of(member.name), false);
-      peer.messenger.createGroup("list", List.of(member.name), true);
-    }
-    ChannelStore store = new ChannelStore(peer.store, peer);
-    return member.pendingMessages.stream().map(entry -> entry.readText(store)).toList();
-  }
 
   private FuzzedEndpoint receiveChunks(byte[] input) {
     FuzzedEndpoint endpoint = new FuzzedEndpoint(original.storage.copy(), new SettableClock(), 4);
@@ -126,7 +113,7 @@ public final class EnvelopeFuzzTarget implements FuzzTarget {
           AddressSpace.computeAddress(
               AddressSpace.pack(epoch, 0), KeyChain.createAddressPrf(epochKey).apply(index++));
       byte[] envelope =
-          Envelope.create(Envelope.SIZE_CLASS_COUNT - 1, address, nowSeconds + 3600, 0);
+          Envelope.create(Envelope.SIZE_CLASS_COUNT - 1, address, nowSeconds + TTL_SECONDS, 0);
       byte[] header = Arrays.copyOf(envelope, Envelope.HEADER_BYTES);
       byte[] plaintext = Arrays.copyOfRange(chunk, 1, 1 + PLAINTEXT_BYTES);
       assertThat(endpoint.endpoint.acceptEnvelope(Arrays.copyOf(header, envelope.length), 0))

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.wire.Packet;
@@ -103,9 +103,7 @@ abstract class GroupFixture extends EndpointPairFixture {
     }
   }
 
-  /**
-   * Restores a backup an hour later, and passes the time in which any message may be a duplicate.
-   */
+  /** Restores a backup between two idle hours. */
   void restore(TestEndpoint endpoint, MemoryStorage backup) {
     clock.advanceSeconds(HOUR_SECONDS);
     endpoint.restore(backup);
@@ -113,9 +111,9 @@ abstract class GroupFixture extends EndpointPairFixture {
   }
 
   /** Returns the envelope sealed again after {@code editor}, if it is for {@code recipient}. */
-  static byte[] rewritePacket(TestEndpoint recipient, byte[] envelope, Consumer<Packet> editor) {
+  static byte[] rewritePacket(TestEndpoint recipient, byte[] envelope, UnaryOperator<Packet> editor) {
     recipient.fetch(List.of());
-    return recipient.getInternals().rewritePacket(envelope, editor);
+    return recipient.getInternals().rewritePackets(envelope, editor);
   }
 
   static Contact.Membership getMembership(TestEndpoint endpoint) {

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.carrotsearch.hppc.LongArrayList;
@@ -155,14 +156,12 @@ class GroupTest extends EndpointPairFixture {
     createList(4);
     alice.send("list", "genuine");
     byte[] genuine = alice.takeEnvelopes().get(0);
-    KeyChain keys = members.get(0).getInternals().getListKeys("list");
-    byte[] key =
-        KeyChain.deriveEnvelopeKey(
-            keys.deriveEpochKey(Epochs.getEpoch(clock.getWallMillis() / 1000)));
+    members.get(0).fetch(List.of());
+    byte[] key = members.get(0).getInternals().getEnvelopeKey(genuine);
     byte[] header = Arrays.copyOf(genuine, Envelope.HEADER_BYTES);
     byte[] plaintext =
         Siv.open(key, header, Arrays.copyOfRange(genuine, header.length, genuine.length));
-    plaintext[4] = 'G';
+    plaintext[new String(plaintext, ISO_8859_1).indexOf("genuine")] = 'G';
     byte[] forged =
         ByteBuffer.allocate(genuine.length)
             .put(header)

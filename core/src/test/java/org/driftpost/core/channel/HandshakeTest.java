@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
-import org.driftpost.core.channel.state.HandshakeKeys;
+import org.driftpost.core.channel.device.HandshakeKeys;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.model.RefusedException;
 import org.junit.jupiter.api.Test;

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel;
 
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -118,10 +119,10 @@ class HolderKeyTest extends GroupFixture {
     restore(alice, backup);
     addContact("cai");
     long caiId = alice.getContact("cai").id();
-    byte[] caiKey = alice.getInternals().getSession("cai").peerStaticKey;
+    byte[] caiKey = alice.getInternals().getSession("cai").getPeerStaticKey();
 
     alice.fetch(
-        takeStatements(ben, packet -> System.arraycopy(caiKey, 0, packet.body, 0, caiKey.length)));
+        takeStatements(ben, packet -> System.arraycopy(caiKey, 0, packet.body(), 0, caiKey.length)));
 
     assertThat(alice.getContact("cai").id()).isEqualTo(caiId);
     assertThat(alice.getContact("cai").problem()).isNull();
@@ -138,9 +139,9 @@ class HolderKeyTest extends GroupFixture {
     exchangeAll(5 * 24, ben);
     restore(alice, secondBackup);
     List<byte[]> bodies = new ArrayList<>();
-    takeStatements(cai, packet -> bodies.add(packet.body));
+    takeStatements(cai, packet -> bodies.add(packet.body()));
 
-    alice.fetch(takeStatements(ben, packet -> packet.body = bodies.get(0)));
+    alice.fetch(takeStatements(ben, packet -> ByteBuffer.wrap(packet.body()).put(bodies.get(0))));
 
     assertThat(alice.getContact("ben").state()).isEqualTo(Contact.State.INVITED);
   }
@@ -314,7 +315,10 @@ class HolderKeyTest extends GroupFixture {
     List<Packet> packets = new ArrayList<>();
     List<byte[]> envelopes =
         holder.takeEnvelopes().stream()
-            .map(envelope -> rewritePacket(alice, envelope, editor.andThen(packets::add)))
+            .map(envelope -> rewritePacket(alice, envelope, packet -> {
+ editor.andThen(packets::add).accept(packet);
+ return packet;
+}))
             .toList();
     assertThat(packets).hasSize(1);
     return envelopes;

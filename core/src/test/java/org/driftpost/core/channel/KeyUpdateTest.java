@@ -99,7 +99,7 @@ class KeyUpdateTest extends EndpointPairFixture {
         network.run(12);
       }
       exchangeEnvelopes(72);
-      assertThat(alice.getInternals().getSession("bob").updateCount)
+      assertThat(alice.getInternals().getSession("bob").getUpdateCount())
           .as("seed %d", seed)
           .isGreaterThanOrEqualTo(4);
       assertChannelWorks();
@@ -171,7 +171,7 @@ class KeyUpdateTest extends EndpointPairFixture {
     bob.restart();
     bob.send("alice", "share");
     TestEndpoint.exchangeDirectly(alice, bob);
-    assertThat(alice.getInternals().getSession("bob").updateCount).isEqualTo(1);
+    assertThat(alice.getInternals().getSession("bob").getUpdateCount()).isEqualTo(1);
 
     alice.send("bob", "after the update");
     bob.fetch(alice.takeEnvelopes());

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel;
 
+import org.driftpost.core.envelope.Envelope;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -104,14 +105,21 @@ class ListTest extends GroupFixture {
     alice.send("group", "later");
     assertThat(alice.getMessenger().getOutboxUsedShare()).isBetween(0.1, 0.5);
     alice.send("ben", "direct");
-    ben.fetch(alice.takeEnvelopes());
+    List<byte[]> envelopes = alice.takeEnvelopes();
+    ben.fetch(envelopes);
     assertThat(describeInbox(ben)).containsExactly("alice: direct");
     Set<Long> keyedIds = new HashSet<>();
     for (int round = 0; round < 4; round++) {
-      keyedIds.addAll(alice.getInternals().acknowledgeGroupNotices(alice.store::commit));
+      keyedIds.addAll(
+          alice.getInternals().findRecipientDevices(envelopes, clock.getWallMillis() / 1000));
+      for (byte[] envelope : envelopes) {
+        alice.endpoint.handleVaccine(Envelope.getAddress(envelope, 0));
+        alice.store.commit();
+      }
       clock.advanceSeconds(HOUR_SECONDS);
-      alice.takeEnvelopes();
+      envelopes = alice.takeEnvelopes();
     }
+    keyedIds.remove(alice.getInternals().findConfirmedDevice(alice.getContact("ben").id()));
     assertThat(keyedIds).hasSize(4000);
   }
 

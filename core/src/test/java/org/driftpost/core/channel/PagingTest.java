@@ -1,5 +1,6 @@
 package org.driftpost.core.channel;
 
+import org.driftpost.core.channel.device.ZoneState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,7 +55,7 @@ class PagingTest extends EndpointPairFixture {
     TestEndpoint carol = new TestEndpoint(new SettableClock(), NETWORK, 3);
     importChannel();
     TestEndpoint.importChannel(carol, "carol", bob, "bob");
-    carol.clock.advanceSeconds(Packet.MAX_LEAD_SECONDS + 60);
+    carol.clock.advanceSeconds(ZoneState.MAX_LEAD_SECONDS + 60);
     carol.send("bob", "held");
     bob.fetch(carol.takeEnvelopes());
     alice.send("bob", "newest");

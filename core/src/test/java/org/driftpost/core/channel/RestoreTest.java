@@ -1,5 +1,6 @@
 package org.driftpost.core.channel;
 
+import org.driftpost.core.channel.device.ZoneState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -198,7 +199,7 @@ class RestoreTest extends EndpointPairFixture {
     List<byte[]> envelopes = alice.takeEnvelopes();
     bob.fetch(envelopes);
     int shownCount = bob.getMessenger().listInbox(null, 9).size();
-    assertThat(shownCount).isEqualTo(leadSeconds <= Packet.MAX_LEAD_SECONDS ? 1 : 0);
+    assertThat(shownCount).isEqualTo(leadSeconds <= ZoneState.MAX_LEAD_SECONDS ? 1 : 0);
     bob.restore(backup);
     clock.advanceSeconds(3 * HOUR_SECONDS);
     fastClock.advanceSeconds(3 * HOUR_SECONDS);

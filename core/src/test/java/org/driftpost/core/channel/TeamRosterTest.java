@@ -352,9 +352,9 @@ class TeamRosterTest extends GroupFixture {
     exchangeAll(1);
     TestEndpoint online = benIsOffline ? carol : ben;
     String name = benIsOffline ? "ben" : "carol";
-    byte[] rootKey = online.getInternals().getSession(name).rootKey;
+    byte[] rootKey = online.getInternals().getSession(name).getRootKey();
     exchangeAll(4 * 24, benIsOffline ? ben : carol);
-    assertThat(online.getInternals().getSession(name).rootKey).isEqualTo(rootKey);
+    assertThat(online.getInternals().getSession(name).getRootKey()).isEqualTo(rootKey);
 
     exchangeAll(RECEIPT_HOURS);
     ben.send("carol", "hello");

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel;
 
+import org.driftpost.core.channel.api.ReceivedMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.LongArrayList;
@@ -179,9 +180,16 @@ final class TestEndpoint implements Carrier, NodeListener {
   }
 
   List<String> receiveTexts() {
-    return getMessenger().receive(Integer.MAX_VALUE).stream()
-        .map(message -> new String(message.text(), UTF_8))
-        .toList();
+    return decodeTexts(getMessenger().receive(Integer.MAX_VALUE));
+  }
+
+  /** As {@link #receiveTexts}, with the possible duplicates. */
+  List<String> receiveAllTexts() {
+    return decodeTexts(getMessenger().receive(Integer.MAX_VALUE, true));
+  }
+
+  private static List<String> decodeTexts(List<ReceivedMessage> messages) {
+    return messages.stream().map(message -> new String(message.text(), UTF_8)).toList();
   }
 
   List<SentMessage.State> getOutboxStates() {

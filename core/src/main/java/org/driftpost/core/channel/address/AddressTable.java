@@ -133,6 +133,12 @@ public final class AddressTable {
     local.collectAddresses(includesCollected, addresses);
   }
 
+
+  /** Returns how often the addresses have been ranked, which takes time. */
+  public int getRankingCount() {
+    return rankingCount;
+  }
+
   /** Makes the checks that cost too much for each lookup. Call it before each encounter. */
   public void checkRanking() {
     outdated |= rankingZones != zones.getOwnZones() || following.size > getBudget(Role.PHONE) / 3;
