@@ -55,6 +55,11 @@ public final class SendStream {
     return OrderKeys.pack(lastSeconds, lastSequence);
   }
 
+  /** Takes the numbers that were used after the stream was last encoded. */
+  void skip(int count) {
+    lastSequence += count;
+  }
+
   public void encode(ByteBuffer output) {
     Fields.putVarints(Fields.putStream(output, id), lastSequence, lastSeconds);
   }
