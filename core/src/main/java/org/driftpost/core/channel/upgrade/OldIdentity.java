@@ -1,0 +1,52 @@
+package org.driftpost.core.channel.upgrade;
+
+import java.nio.ByteBuffer;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.wire.Fields;
+
+/**
+ * An {@code IDENTITY} record of releases 0.1.0 to 0.4.0, which have versions 1 to 4.
+ *
+ * @param deduplicationFloorSeconds a message that expires by then may have been forgotten
+ * @param resendFloorSeconds a message that was written by then may have been forgotten
+ * @param teamResendFloorSeconds the same for a team's message, in a full or an old inbox
+ * @param restoreListNumber the cursor numbers since the latest restore follow it; 0 without one
+ */
+record OldIdentity(
+    byte[] privateKey,
+    long restoreSeconds,
+    long lastListNumber,
+    int retentionDays,
+    int[] urgentSeconds,
+    long deduplicationFloorSeconds,
+    long resendFloorSeconds,
+    long teamResendFloorSeconds,
+    long restoreListNumber,
+    int erasedEpoch,
+    boolean isRestorePending) {
+  static final int LAST_VERSION = 4;
+
+  private static final int URGENT_COUNT = 3;
+  private static final int RESTORE_PENDING = 1;
+  private static final int LIST_NUMBER_RATE_BITS = 10;
+
+  static OldIdentity decode(ByteBuffer input, long state) {
+    int version = Fields.getVersion(input, LAST_VERSION);
+    byte[] privateKey = Fields.getBytes(input, Fields.KEY_BYTES);
+    long restoreSeconds = Fields.getSeconds(input);
+    long floorSeconds = state >>> Integer.SIZE;
+    return new OldIdentity(
+        privateKey,
+        restoreSeconds,
+        version > 1 ? input.getLong() : 0,
+        version > 1 ? Fields.getUnsignedShort(input) : Messenger.DEFAULT_RETENTION_DAYS,
+        version > 2 ? Fields.getInts(input, URGENT_COUNT) : new int[URGENT_COUNT],
+        floorSeconds,
+        // Releases up to 0.2.0 dropped the record of any deleted message at its expiry.
+        version > 3 ? Fields.getSeconds(input) : version < 3 ? floorSeconds : 0,
+        version > 3 ? Fields.getSeconds(input) : floorSeconds,
+        version > 3 ? input.getLong() : restoreSeconds << LIST_NUMBER_RATE_BITS,
+        (int) (state >>> Short.SIZE) & 0xffff,
+        (state & RESTORE_PENDING) != 0);
+  }
+}

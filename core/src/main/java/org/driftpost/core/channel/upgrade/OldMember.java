@@ -1,0 +1,74 @@
+package org.driftpost.core.channel.upgrade;
+
+import java.nio.ByteBuffer;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.crypto.Ed25519;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A present or former member of an {@link OldGroup}.
+ *
+ * @param contactId 0 while no contact has its device, or {@link #SELF_ID}
+ * @param hasListKey whether it was given the list's current key
+ * @param isUntrusted whether it was added while a thief may have had the creator's keys
+ * @param entry null in a list, and in a team until its creator has signed one
+ */
+record OldMember(
+    long contactId,
+    boolean hasListKey,
+    boolean isEnded,
+    boolean isUntrusted,
+    @Nullable Entry entry) {
+  /** The ordinal is stored. */
+  enum Kind {
+    DEVICE,
+    /** The device is cut off, and the member awaits a new one. */
+    DEVICE_REVOKED,
+    REMOVED
+  }
+
+  /** The latest that a team's creator has signed about the member. */
+  record Entry(long memberId, Kind kind, byte[] staticKey, int zone, String name, boolean hasLeft) {
+    static Entry decode(ByteBuffer input) {
+      long memberId = input.getLong();
+      Kind kind = Kind.values()[input.get()];
+      // Its own version, and the one that it follows.
+      Fields.getBytes(input, 2 * Long.BYTES);
+      byte[] staticKey = Fields.getBytes(input, Fields.KEY_BYTES);
+      int zone = Fields.getUnsignedShort(input);
+      String name = Fields.getString(input);
+      // The hash of the leave token, and the signature.
+      Fields.getBytes(input, Long.BYTES + Ed25519.SIGNATURE_BYTES);
+      return new Entry(memberId, kind, staticKey, zone, name, Fields.getVariable(input).length > 0);
+    }
+  }
+
+  static final long SELF_ID = 2;
+
+  private static final int ENDED = 1;
+  private static final int HAS_ENTRY = 4;
+  private static final int UNTRUSTED = 16;
+  private static final int HAS_START_SEQUENCE = 32;
+
+  static OldMember decode(ByteBuffer input) {
+    long contactId = input.getLong();
+    input.getLong();
+    boolean hasListKey = input.getInt() != 0;
+    // The session's mark, the zones and the first epoch of a list's key.
+    Fields.getBytes(input, 4 + 4 + 2);
+    int flags = input.get();
+    Entry entry = (flags & HAS_ENTRY) != 0 ? Entry.decode(input) : null;
+    // The due notices, and the first sequence number of a list.
+    Fields.getInts(input, Fields.getVarint(input) + ((flags & HAS_START_SEQUENCE) != 0 ? 1 : 0));
+    return new OldMember(
+        contactId, hasListKey, (flags & ENDED) != 0, (flags & UNTRUSTED) != 0, entry);
+  }
+
+  /** A removed member has the contact ID 0, and all have it if this node was removed. */
+  static OldMember decodeVersion1(ByteBuffer input) {
+    long contactId = input.getLong();
+    boolean hasListKey = input.getInt() != 0;
+    input.getInt();
+    return new OldMember(contactId, hasListKey, contactId == 0, false, null);
+  }
+}
