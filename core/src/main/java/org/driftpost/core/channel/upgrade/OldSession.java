@@ -74,7 +74,10 @@ record OldSession(
   private static final int HAS_USED_INVITATION = 2;
   private static final int HOLDER_KEY_CHAIN_COUNT_SHIFT = 2;
 
-  /** Derives what a channel record of version 1 implies. Its session ID is odd once it is final. */
+  /**
+   * Derives what a channel record of version 1 implies. Its session ID is odd once it is final. A
+   * reset replaces its message 2, because the contact's upgrade replaces message 1.
+   */
   static OldSession createVersion1(Secrets secrets, OldChains chains, boolean isRestored) {
     boolean isOpen = secrets.rootKey() == null;
     State state;
@@ -83,7 +86,7 @@ record OldSession(
     } else if ((chains.sessionId() & 1) == 0) {
       state = State.INITIATED;
     } else {
-      state = chains.findHandshake(OldChains.REPLY) != null ? State.ANSWERED : State.ESTABLISHED;
+      state = chains.findHandshake(OldChains.REPLY) != null ? State.STALE : State.ESTABLISHED;
     }
     return createFirst(
         state, secrets, chains, isRestored && isOpen ? OldRecovery.UNCONFIRMED : OldRecovery.NONE);
