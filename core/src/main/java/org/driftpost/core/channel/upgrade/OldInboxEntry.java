@@ -23,7 +23,7 @@ record OldInboxEntry(
     long createdSeconds,
     long deliveredSeconds,
     String channelName,
-    byte[] text,
+    int textOffset,
     long orderKey,
     long groupId,
     long deviceHash,
@@ -52,7 +52,8 @@ record OldInboxEntry(
     long createdSeconds = Fields.getSeconds(input);
     long deliveredSeconds = Fields.getSeconds(input);
     String channelName = Fields.getString(input);
-    byte[] text = Fields.getVariable(input);
+    int textOffset = input.position();
+    Fields.getVariable(input);
     long orderKey = version > 1 ? OldReceiveOrder.decodeKey(input) : createdSeconds;
     long[] groupIds = version > 1 ? Fields.getLongList(input) : Fields.NO_LONGS;
     long deviceHash = version > 2 ? Fields.getLongVarint(input) : 0;
@@ -67,7 +68,7 @@ record OldInboxEntry(
         createdSeconds,
         deliveredSeconds,
         channelName,
-        text,
+        textOffset,
         orderKey,
         groupIds.length > 0 ? groupIds[0] : 0,
         deviceHash,

@@ -10,6 +10,9 @@ sealed interface OldMessage permits OldInboxEntry, OldOutboxEntry {
   /** The record's state word: the cursor number less 1, above 8 flags. */
   long state();
 
+  /** The text stays on disk, at this offset of the record's body. */
+  int textOffset();
+
   /** When this node sent or received the message. */
   long getStoredSeconds();
 

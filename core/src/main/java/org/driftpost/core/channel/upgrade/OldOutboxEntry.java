@@ -27,7 +27,7 @@ record OldOutboxEntry(
     long expirySeconds,
     long createdSeconds,
     String channelName,
-    byte[] text,
+    int textOffset,
     long stream,
     int sequence,
     @Nullable OldGroupProgress progress,
@@ -96,7 +96,8 @@ record OldOutboxEntry(
     Fields.getBytes(input, version == 1 ? VERSION_1_ENVELOPE_BYTES : 0);
     long createdSeconds = Fields.getSeconds(input);
     String channelName = Fields.getString(input);
-    byte[] text = Fields.getVariable(input);
+    int textOffset = input.position();
+    Fields.getVariable(input);
     long stream = version > 1 ? Fields.getLongVarint(input) : 0;
     int sequence = version > 1 ? Fields.getVarint(input) : 0;
     int recipientCount = version > 1 ? Fields.getVarint(input) : 0;
@@ -120,7 +121,7 @@ record OldOutboxEntry(
         expirySeconds,
         createdSeconds,
         channelName,
-        text,
+        textOffset,
         stream,
         sequence,
         progress,

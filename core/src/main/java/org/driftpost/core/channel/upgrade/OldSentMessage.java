@@ -1,0 +1,80 @@
+package org.driftpost.core.channel.upgrade;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.driftpost.core.channel.wire.Fields;
+
+/**
+ * The outbox records of one message.
+ *
+ * @param sends the first send and the resends that still have a record, oldest first
+ * @param copies the members' copies of those sends
+ */
+record OldSentMessage(List<OldOutboxEntry> sends, List<OldOutboxEntry> copies) {
+  /** Returns the messages of {@code outbox}, by the cursor numbers of their earliest sends. */
+  static List<OldSentMessage> collect(List<OldOutboxEntry> outbox) {
+    List<OldSentMessage> messages = new ArrayList<>();
+    Map<Long, OldSentMessage> byId = new HashMap<>();
+    // Up to release 0.3.0, only its idempotency key links a resend to the previous send.
+    Map<Long, OldSentMessage> byResendKey = new HashMap<>();
+    for (OldOutboxEntry send : outbox) {
+      if (send.hasAnyFlag(OldOutboxEntry.UNLISTED)) {
+        continue;
+      }
+      OldSentMessage message =
+          send.origin() != null && byId.containsKey(send.origin().messageId())
+              ? byId.get(send.origin().messageId())
+              : byResendKey.get(send.idempotencyHash());
+      if (message == null) {
+        message = new OldSentMessage(new ArrayList<>(1), new ArrayList<>(0));
+        messages.add(message);
+      }
+      message.sends.add(send);
+      byId.put(send.messageId(), message);
+      byId.put(message.getFirstId(), message);
+      if (send.hasAnyFlag(OldOutboxEntry.RESENT)) {
+        byResendKey.put(computeResendKeyHash(send), message);
+      }
+    }
+    for (OldOutboxEntry copy : outbox) {
+      long parentId = copy.transmission().parentId();
+      if (parentId != 0 && byId.containsKey(parentId)) {
+        byId.get(parentId).copies.add(copy);
+      }
+    }
+    // Up to release 0.3.0, a deletion removed only the last send.
+    messages.removeIf(message -> message.getLastSend().hasAnyFlag(OldOutboxEntry.RESENT));
+    return messages;
+  }
+
+  private static long computeResendKeyHash(OldOutboxEntry send) {
+    return Fields.hash64(("driftpost resend " + send.messageId()).getBytes(UTF_8)) | 1;
+  }
+
+  OldOutboxEntry getLastSend() {
+    return sends.get(sends.size() - 1);
+  }
+
+  long getFirstId() {
+    OldOutboxEntry first = sends.get(0);
+    return first.origin() == null ? first.messageId() : first.origin().messageId();
+  }
+
+  long getWrittenSeconds() {
+    OldOutboxEntry first = sends.get(0);
+    OldOutboxEntry.Origin origin = first.origin();
+    return origin == null || origin.createdSeconds() == 0
+        ? first.createdSeconds()
+        : Math.min(first.createdSeconds(), origin.createdSeconds());
+  }
+
+  /** Returns the {@link OldMessage#getPosition} of the first send. */
+  long getPosition() {
+    OldOutboxEntry first = sends.get(0);
+    return first.origin() == null ? first.getPosition() : first.origin().position();
+  }
+}

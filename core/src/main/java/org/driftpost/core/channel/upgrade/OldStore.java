@@ -1,0 +1,148 @@
+package org.driftpost.core.channel.upgrade;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjIntConsumer;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
+import org.jspecify.annotations.Nullable;
+
+/** The decoded records of an earlier release that a store still has. */
+final class OldStore {
+  /** A {@code DEVICE_REPORT} record. A declined report or offer has the {@code reporterId} 0. */
+  record Report(long keyHash, long reporterId) {}
+
+  /** One device that a {@code SENT_REPORTS} record names. */
+  record SentReport(long recipientId, long keyHash) {}
+
+  private final RecordStore records;
+  private final Map<Long, OldChannel> channels = new LinkedHashMap<>();
+  private final Map<Long, OldGroup> groups = new LinkedHashMap<>();
+  private final List<OldInboxEntry> inbox = new ArrayList<>();
+  private final List<OldOutboxEntry> outbox = new ArrayList<>();
+  private final List<Report> reports = new ArrayList<>();
+  private final List<SentReport> sentReports = new ArrayList<>();
+
+  /** A record that cannot be decoded is quarantined, as any other. */
+  OldStore(RecordStore records) {
+    this.records = records;
+    decodeAll(
+        RecordType.CHANNEL,
+        (input, id) -> {
+          OldChannel channel = OldChannel.decode(input, records.getState(id));
+          channels.put(channel.id(), channel);
+        });
+    decodeAll(
+        RecordType.GROUP,
+        (input, id) -> {
+          OldGroup group = OldGroup.decode(input);
+          if (channels.containsKey(group.channelId())) {
+            groups.put(group.channelId(), group);
+          }
+        });
+    decodeAll(
+        RecordType.INBOX,
+        (input, id) -> inbox.add(OldInboxEntry.decode(id, input, records.getState(id))));
+    decodeAll(
+        RecordType.OUTBOX,
+        (input, id) -> outbox.add(OldOutboxEntry.decode(id, input, records.getState(id))));
+    decodeAll(RecordType.DEVICE_REPORT, (input, id) -> decodeReport(input));
+    decodeAll(RecordType.SENT_REPORTS, (input, id) -> decodeSentReports(input));
+    inbox.sort(Comparator.comparingLong(OldMessage::getListNumber));
+    outbox.sort(Comparator.comparingLong(OldMessage::getListNumber));
+    for (OldInboxEntry entry : inbox) {
+      if (!entry.hasAnyFlag(OldInboxEntry.HIDDEN)) {
+        addIfMissing(entry.channelId(), entry.channelName());
+        addIfMissing(entry.groupId(), "");
+      }
+    }
+    for (OldOutboxEntry entry : outbox) {
+      if (!entry.hasAnyFlag(OldOutboxEntry.UNLISTED)) {
+        addIfMissing(entry.channelId(), entry.channelName());
+      }
+    }
+  }
+
+  private void decodeAll(RecordType type, ObjIntConsumer<ByteBuffer> decoder) {
+    records.forEach(
+        type,
+        (id, buffer, offset, length) ->
+            decoder.accept(ByteBuffer.wrap(buffer, offset, length).slice(), id));
+  }
+
+  private void decodeReport(ByteBuffer input) {
+    Fields.getVersion(input, 1);
+    reports.add(new Report(input.getLong(), input.getLong()));
+  }
+
+  private void decodeSentReports(ByteBuffer input) {
+    Fields.getVersion(input, 1);
+    long recipientId = input.getLong();
+    // The session's mark precedes the keys, and the time of its report follows each.
+    for (input.getInt(); input.hasRemaining(); input.getInt()) {
+      sentReports.add(new SentReport(recipientId, input.getLong()));
+    }
+  }
+
+  /** Release 0.1.0 erased the record of a removed contact, and damage can do so too. */
+  private void addIfMissing(long channelId, String name) {
+    if (channelId != 0) {
+      channels.computeIfAbsent(channelId, id -> OldChannel.createRemoved(id, name));
+    }
+  }
+
+  Collection<OldChannel> getChannels() {
+    return channels.values();
+  }
+
+  @Nullable OldChannel findChannel(long channelId) {
+    return channels.get(channelId);
+  }
+
+  /** As {@link #findChannel}, but an alias or a reconnection stands for its contact. */
+  @Nullable OldChannel findContact(long channelId) {
+    OldChannel channel = channels.get(channelId);
+    return channel != null && channels.containsKey(channel.primaryId())
+        ? findContact(channel.primaryId())
+        : channel;
+  }
+
+  Collection<OldGroup> getGroups() {
+    return groups.values();
+  }
+
+  @Nullable OldGroup findGroup(long channelId) {
+    return groups.get(channelId);
+  }
+
+  /** Returns the entries by their cursor numbers. */
+  List<OldInboxEntry> getInbox() {
+    return inbox;
+  }
+
+  /** Returns the entries by their cursor numbers. */
+  List<OldOutboxEntry> getOutbox() {
+    return outbox;
+  }
+
+  List<Report> getReports() {
+    return reports;
+  }
+
+  List<SentReport> getSentReports() {
+    return sentReports;
+  }
+
+  byte[] readText(OldMessage message) {
+    byte[] body = new byte[records.getLength(message.recordId())];
+    records.read(message.recordId(), body, 0);
+    int offset = message.textOffset();
+    return Fields.getVariable(ByteBuffer.wrap(body, offset, body.length - offset));
+  }
+}
