@@ -181,6 +181,16 @@ record OldChannel(
     return restriction != null && restriction.kind() == kind;
   }
 
+  /** Returns whether the contact or group exists only as an offer. */
+  boolean isIntroduced() {
+    return !isRemoved && referral != null && session.state() == OldSession.State.NONE;
+  }
+
+  /** Returns the introduction that awaits the owner's decision, or null. */
+  @Nullable OldIntroduction findIntroduction() {
+    return referral == null ? null : referral.introduction();
+  }
+
   /** Returns the key of the session's device, or of the blocked one; null if there is none. */
   byte @Nullable [] findDeviceKey() {
     OldSession.Secrets secrets = session.secrets();

@@ -87,4 +87,14 @@ record OldGroup(
         members,
         input.hasRemaining() ? Fields.getString(input) : "");
   }
+
+  /** Returns the index of the contact's member, preferably a present one, or -1. */
+  int findIndex(long contactId) {
+    int found = -1;
+    for (int index = 0; index < members.size(); index++) {
+      OldMember member = members.get(index);
+      found = member.contactId() == contactId && (found < 0 || !member.isEnded()) ? index : found;
+    }
+    return found;
+  }
 }

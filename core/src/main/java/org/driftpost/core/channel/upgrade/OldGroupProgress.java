@@ -55,20 +55,15 @@ record OldGroupProgress(
 
   static OldGroupProgress decodeVersion2(ByteBuffer input, int recipientCount) {
     BitSet delivered = decodeSet(input);
+    return createVersion2(recipientCount, delivered, delivered, new BitSet(), new BitSet());
+  }
+
+  static OldGroupProgress createVersion2(
+      int recipientCount, BitSet recipients, BitSet delivered, BitSet refused, BitSet sent) {
     BitSet none = new BitSet();
+    long[] noIds = Fields.NO_LONGS;
     return new OldGroupProgress(
-        recipientCount,
-        0,
-        false,
-        delivered,
-        delivered,
-        none,
-        none,
-        none,
-        none,
-        Fields.NO_LONGS,
-        Fields.NO_LONGS,
-        none);
+        recipientCount, 0, false, recipients, delivered, refused, sent, none, none, noIds, noIds, none);
   }
 
   private static BitSet decodeSet(ByteBuffer input) {

@@ -137,6 +137,31 @@ record OldSession(
     OldSendChain.decode(input);
   }
 
+  /** Keeps only what reaches the contact's backups with an invitation. */
+  OldSession withoutKeys() {
+    Secrets none = new Secrets(false, null, null, null, null, 0);
+    // Another holder has, or may have, used the latest invitation first.
+    int firstIndex = awaitsInviter() || state == State.REJECTED ? 1 : 0;
+    return new OldSession(
+        State.NONE,
+        none,
+        OldChains.NONE,
+        0,
+        0,
+        0,
+        FIRST_RECOVERY_KEYS,
+        OldRecovery.NONE,
+        ABSENT,
+        ABSENT,
+        holderKeyChains.subList(
+            Math.min(firstIndex, holderKeyChains.size()), holderKeyChains.size()));
+  }
+
+  /** Returns whether the contact has yet to answer the first handshake. */
+  boolean isInitiating() {
+    return chains.findHandshake(OldChains.INVITATION) != null;
+  }
+
   boolean isImported() {
     return secrets.rootKey() != null && secrets.staticPrivateKey() == null;
   }

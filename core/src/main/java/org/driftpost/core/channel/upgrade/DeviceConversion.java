@@ -1,0 +1,191 @@
+package org.driftpost.core.channel.upgrade;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.bouncycastle.util.Pack;
+import org.driftpost.core.channel.device.HandshakeKeys;
+import org.driftpost.core.channel.device.PendingInvitation;
+import org.driftpost.core.channel.device.SendStream;
+import org.driftpost.core.channel.upgrade.OldChannel.Restriction;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.store.RecordType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the channels' sessions into {@code DEVICE} and {@code INVITATION} records of version 1. An
+ * invitation has the ID of its channel.
+ */
+final class DeviceConversion {
+  private static final int RECORD_VERSION = 1;
+  private static final int IMPORTED = 1;
+  private static final int HAS_STATED_INCARNATION = 2;
+  private static final int KEYS_ERASED = 4;
+  private static final int HAS_REQUEST = 8;
+  private static final int REQUEST_DECLINED = 16;
+
+  /**
+   * Of two sessions with one device, both ends should select the same. So this prefers the later
+   * handshake, and not the session that this end heard last.
+   */
+  private static final Comparator<OldChannel> SESSION_ORDER =
+      Comparator.comparing(DeviceConversion::hasDeviceKeys)
+          .thenComparing(channel -> channel.session().state() != OldSession.State.INITIATED)
+          .thenComparingLong(channel -> channel.session().recovery().peerRestoreSeconds())
+          .thenComparingLong(channel -> hashRootKey(channel.session()));
+
+  private final OldStore store;
+  private final byte[] privateKey;
+  private final GapConversion gaps;
+
+  DeviceConversion(OldStore store, byte[] privateKey, GapConversion gaps) {
+    this.store = store;
+    this.privateKey = privateKey;
+    this.gaps = gaps;
+  }
+
+  /** Returns the state of the channel's invitation, or null if it needs none. */
+  static PendingInvitation.@Nullable State findInvitationState(OldChannel channel) {
+    OldSession session = channel.session();
+    if (session.state() == OldSession.State.REJECTED) {
+      return PendingInvitation.State.REJECTED;
+    }
+    if (session.secrets().invitationSecret() != null && session.secrets().peerStaticKey() == null) {
+      return PendingInvitation.State.OPEN;
+    }
+    // An unfinished introduction gives way to a pair handshake.
+    return session.awaitsInviter() && channel.introducerName().isEmpty()
+        ? PendingInvitation.State.ACCEPTED
+        : null;
+  }
+
+  private static boolean hasDeviceKeys(OldChannel channel) {
+    OldSession session = channel.session();
+    return session.secrets().rootKey() != null
+        && !session.awaitsInviter()
+        && session.state() != OldSession.State.REJECTED;
+  }
+
+  private static long hashRootKey(OldSession session) {
+    byte[] rootKey = session.secrets().rootKey();
+    return rootKey == null ? 0 : Fields.hash64(rootKey);
+  }
+
+  List<NewRecord> createRecords() {
+    List<NewRecord> records = new ArrayList<>();
+    Map<Long, List<OldChannel>> byDeviceId = new LinkedHashMap<>();
+    for (OldChannel channel : store.getChannels()) {
+      if (channel.findDeviceKey() != null) {
+        byDeviceId.computeIfAbsent(channel.getDeviceId(), id -> new ArrayList<>(1)).add(channel);
+      }
+      PendingInvitation.State state = findInvitationState(channel);
+      if (state != null) {
+        byte[] body = Fields.encode(output -> encodeInvitation(channel, state, output));
+        records.add(new NewRecord(RecordType.INVITATION, body, 0));
+      }
+    }
+    for (List<OldChannel> channels : byDeviceId.values()) {
+      byte[] body = Fields.encode(output -> encodeDevice(channels, output));
+      records.add(new NewRecord(RecordType.DEVICE, body, 0));
+    }
+    return records;
+  }
+
+  private void encodeInvitation(
+      OldChannel channel, PendingInvitation.State state, ByteBuffer output) {
+    OldSession session =
+        state == PendingInvitation.State.REJECTED
+            ? channel.session().withoutKeys()
+            : channel.session();
+    boolean isOpen = state == PendingInvitation.State.OPEN;
+    output.put((byte) RECORD_VERSION).putLong(channel.id()).putLong(channel.id());
+    createStream(channel).encode(output.put((byte) state.ordinal()));
+    output.putLong(isOpen ? 0 : channel.getDeviceId());
+    output.put((byte) (isOpen && session.recovery().isUnconfirmed() ? 1 : 0));
+    encodeChannel(channel, new SessionConversion(session, false), channel.zones(), output);
+  }
+
+  /** {@code channels} have one device. */
+  private void encodeDevice(List<OldChannel> channels, ByteBuffer output) {
+    OldChannel channel = Collections.max(channels, SESSION_ORDER);
+    OldSession session = channel.session();
+    boolean hasKeys = hasDeviceKeys(channel);
+    boolean isDeclined = channel.hasRestriction(Restriction.Kind.RECONNECT_DECLINED);
+    Restriction request =
+        isDeclined || channel.hasRestriction(Restriction.Kind.RECONNECT_REQUESTED)
+            ? channel.restriction()
+            : null;
+    int flags =
+        (session.isImported() ? IMPORTED : 0)
+            | (hasKeys && !session.isInitiating() ? HAS_STATED_INCARNATION : 0)
+            | (channels.stream().anyMatch(OldChannel::isRemoved) ? KEYS_ERASED : 0)
+            | (request != null ? HAS_REQUEST : 0)
+            | (isDeclined ? REQUEST_DECLINED : 0);
+    output.put((byte) RECORD_VERSION).put((byte) flags);
+    createStream(channel).encode(output.put(Objects.requireNonNull(channel.findDeviceKey())));
+    // The present incarnation has the label 0.
+    Fields.putVarints(output, 0, 0, session.recovery().peerRestoreNoticeSeconds());
+    if (request != null) {
+      output.putLong(request.sourceId()).putShort((short) request.zone());
+    }
+    Fields.putLongList(output, channel.abandonedSessionIds());
+    Fields.putLongList(output, Fields.NO_LONGS);
+    // If the contact has selected another session, the unanswered reset leads to a pair handshake.
+    boolean hasDuplicate = channels.stream().filter(DeviceConversion::hasDeviceKeys).count() > 1;
+    encodeChannel(
+        channel,
+        new SessionConversion(hasKeys ? session : session.withoutKeys(), hasDuplicate),
+        hasKeys ? channel.zones() : OldZones.createUnconnected(findHomeZone(channel)),
+        output);
+    // No reply and no refusal is pending.
+    Fields.putVarints(output, Epochs.NEVER, 0, 0, 0, 0);
+    gaps.encodeRanges(
+        channels.stream().map(OldChannel::id).collect(Collectors.toList()),
+        hasKeys ? deriveStream(session, !session.secrets().isFirstInitiator()) : -1,
+        output);
+  }
+
+  private static void encodeChannel(
+      OldChannel channel, SessionConversion session, OldZones zones, ByteBuffer output) {
+    session.encode(output);
+    zones.encode(output);
+    Fields.putVarints(output, channel.unansweredSinceSeconds(), channel.delaySeconds());
+    output.putFloat(channel.envelopeRate());
+  }
+
+  private static int findHomeZone(OldChannel channel) {
+    Restriction block = channel.isRemoved() ? channel.restriction() : null;
+    OldIntroduction introduction = channel.findIntroduction();
+    return block != null
+        ? block.zone()
+        : introduction != null && channel.isIntroduced()
+            ? introduction.zone()
+            : Zones.getHome(channel.zones().peer());
+  }
+
+  /** Both ends derive the stream of the messages from now on, unless a handshake will state it. */
+  private SendStream createStream(OldChannel channel) {
+    OldSession session = channel.session();
+    long id =
+        session.secrets().rootKey() != null
+            ? deriveStream(session, session.secrets().isFirstInitiator())
+            : HandshakeKeys.deriveStream(
+                Kdf.derive(privateKey, "driftpost upgraded stream", Pack.longToBigEndian(channel.id())),
+                true);
+    return new SendStream(id, 0, 0);
+  }
+
+  private static long deriveStream(OldSession session, boolean isInitiator) {
+    return HandshakeKeys.deriveStream(
+        Objects.requireNonNull(session.secrets().rootKey()), isInitiator);
+  }
+}
