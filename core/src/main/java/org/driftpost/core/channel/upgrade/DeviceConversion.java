@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.device.HandshakeKeys;
 import org.driftpost.core.channel.device.PendingInvitation;
@@ -45,12 +44,12 @@ final class DeviceConversion {
 
   private final OldStore store;
   private final byte[] privateKey;
-  private final GapConversion gaps;
+  private final InboxConversion inbox;
 
-  DeviceConversion(OldStore store, byte[] privateKey, GapConversion gaps) {
+  DeviceConversion(OldStore store, byte[] privateKey, InboxConversion inbox) {
     this.store = store;
     this.privateKey = privateKey;
-    this.gaps = gaps;
+    this.inbox = inbox;
   }
 
   /** Returns the state of the channel's invitation, or null if it needs none. */
@@ -148,9 +147,9 @@ final class DeviceConversion {
         output);
     // No reply and no refusal is pending.
     Fields.putVarints(output, Epochs.NEVER, 0, 0, 0, 0);
-    gaps.encodeRanges(
-        channels.stream().map(OldChannel::id).collect(Collectors.toList()),
-        hasKeys ? deriveStream(session, !session.secrets().isFirstInitiator()) : -1,
+    inbox.encodeRanges(
+        channels,
+        hasKeys ? deriveStream(session, !session.secrets().isFirstInitiator()) : null,
         output);
   }
 

@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
  * A present or former member of an {@link OldGroup}.
  *
  * @param contactId 0 while no contact has its device, or {@link #SELF_ID}
+ * @param arrivalSeconds in a team, when {@code entry} arrived
  * @param hasListKey whether it was given the list's current key
  * @param isUntrusted whether it was added while a thief may have had the creator's keys
  * @param entry null in a list, and in a team until its creator has signed one
  */
 record OldMember(
     long contactId,
+    long arrivalSeconds,
     boolean hasListKey,
     boolean isEnded,
     boolean isUntrusted,
@@ -28,23 +30,26 @@ record OldMember(
   }
 
   /** The latest that a team's creator has signed about the member. */
-  record Entry(long memberId, Kind kind, byte[] staticKey, int zone, String name, boolean hasLeft) {
+  record Entry(long memberId, Kind kind, long signedSeconds, byte[] staticKey, int zone, String name, boolean hasLeft) {
     static Entry decode(ByteBuffer input) {
       long memberId = input.getLong();
       Kind kind = Kind.values()[input.get()];
-      // Its own version, and the one that it follows.
-      Fields.getBytes(input, 2 * Long.BYTES);
+      long signedSeconds = input.getLong() >>> VERSION_RANDOM_BITS;
+      // The version that it follows.
+      input.getLong();
       byte[] staticKey = Fields.getBytes(input, Fields.KEY_BYTES);
       int zone = Fields.getUnsignedShort(input);
       String name = Fields.getString(input);
       // The hash of the leave token, and the signature.
       Fields.getBytes(input, Long.BYTES + Ed25519.SIGNATURE_BYTES);
-      return new Entry(memberId, kind, staticKey, zone, name, Fields.getVariable(input).length > 0);
+      return new Entry(memberId, kind, signedSeconds, staticKey, zone, name, Fields.getVariable(input).length > 0);
     }
   }
 
   static final long SELF_ID = 2;
 
+  private static final int VERSION_RANDOM_BITS = 31;
+  private static final int MAX_CLOCK_LEAD_SECONDS = 15 * 60;
   private static final int ENDED = 1;
   private static final int HAS_ENTRY = 4;
   private static final int UNTRUSTED = 16;
@@ -52,7 +57,7 @@ record OldMember(
 
   static OldMember decode(ByteBuffer input) {
     long contactId = input.getLong();
-    input.getLong();
+    long arrivalSeconds = input.getLong();
     boolean hasListKey = input.getInt() != 0;
     // The session's mark, the zones and the first epoch of a list's key.
     Fields.getBytes(input, 4 + 4 + 2);
@@ -61,7 +66,7 @@ record OldMember(
     // The due notices, and the first sequence number of a list.
     Fields.getInts(input, Fields.getVarint(input) + ((flags & HAS_START_SEQUENCE) != 0 ? 1 : 0));
     return new OldMember(
-        contactId, hasListKey, (flags & ENDED) != 0, (flags & UNTRUSTED) != 0, entry);
+        contactId, arrivalSeconds, hasListKey, (flags & ENDED) != 0, (flags & UNTRUSTED) != 0, entry);
   }
 
   /** A removed member has the contact ID 0, and all have it if this node was removed. */
@@ -69,6 +74,18 @@ record OldMember(
     long contactId = input.getLong();
     boolean hasListKey = input.getInt() != 0;
     input.getInt();
-    return new OldMember(contactId, hasListKey, contactId == 0, false, null);
+    return new OldMember(contactId, 0, hasListKey, contactId == 0, false, null);
+  }
+
+  /** Returns whether it is a member, also if it awaits a new device. */
+  boolean isPresent() {
+    return entry == null ? !isEnded : entry.kind() != Kind.REMOVED && !entry.hasLeft();
+  }
+
+  /** Returns whether it was added before {@code seconds}, by any clock, and became known later. */
+  boolean wasUnknownAt(long seconds) {
+    return entry != null
+        && arrivalSeconds > seconds
+        && entry.signedSeconds() + MAX_CLOCK_LEAD_SECONDS < seconds;
   }
 }

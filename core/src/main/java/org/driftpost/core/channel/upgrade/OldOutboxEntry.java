@@ -132,8 +132,26 @@ record OldOutboxEntry(
         (options & HAS_ACKNOWLEDGMENTS) != 0 ? Fields.getLongList(input) : Fields.NO_LONGS);
   }
 
+  /** Identifies its position in its conversation. */
+  List<Long> getNumber() {
+    return List.of(channelId, stream, (long) sequence);
+  }
+
   boolean hasOption(int option) {
     return (options & option) != 0;
+  }
+
+  /** Returns whether a copy of this send or of an earlier one may have left. */
+  boolean hasEverLeft() {
+    return hasOption(LEFT_EARLIER) || hasAnyFlag(LEFT | DELIVERED | REFUSED);
+  }
+
+  /** Returns whether it is a cancelled message that was deleted, or its pending cancellation. */
+  boolean keepsCancelledNumber() {
+    return hasAnyFlag(UNLISTED)
+        && sequence > 0
+        && !transmission.isForGroup()
+        && (isUnfinished() || (hasAnyFlag(CANCELLED) && hasAnyFlag(RESENT)));
   }
 
   /** Returns whether it was neither answered, cancelled nor sent again. It may have expired. */

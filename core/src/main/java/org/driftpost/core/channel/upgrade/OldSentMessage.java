@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.driftpost.core.channel.wire.Fields;
 
 /**
@@ -51,8 +53,60 @@ record OldSentMessage(List<OldOutboxEntry> sends, List<OldOutboxEntry> copies) {
     return messages;
   }
 
+  /** Returns the deleted private messages whose cancellations may not have arrived. */
+  static List<OldSentMessage> collectDeleted(OldStore store) {
+    Set<List<Long>> numbers = new HashSet<>();
+    for (OldOutboxEntry send : store.getOutbox()) {
+      if (!send.hasAnyFlag(OldOutboxEntry.UNLISTED)) {
+        numbers.add(send.getNumber());
+      }
+    }
+    List<OldSentMessage> messages = new ArrayList<>();
+    for (OldOutboxEntry entry : store.getOutbox()) {
+      if (entry.keepsCancelledNumber()
+          && store.findChannel(entry.channelId()) != null
+          && store.findGroup(entry.channelId()) == null
+          && numbers.add(entry.getNumber())) {
+        messages.add(new OldSentMessage(List.of(entry), List.of()));
+      }
+    }
+    return messages;
+  }
+
   private static long computeResendKeyHash(OldOutboxEntry send) {
     return Fields.hash64(("driftpost resend " + send.messageId()).getBytes(UTF_8)) | 1;
+  }
+
+  /** Returns whether only its number remains, which a recipient must not show as a gap. */
+  boolean isDeleted() {
+    return getLastSend().hasAnyFlag(OldOutboxEntry.UNLISTED);
+  }
+
+  boolean isFirstSendStored() {
+    return sends.get(0).origin() == null && !hasUnknownFirstSend();
+  }
+
+  /** Returns whether {@link #getFirstId} is that of a resend of release 0.3.0. */
+  boolean hasUnknownFirstSend() {
+    OldOutboxEntry first = sends.get(0);
+    return first.hasOption(
+        first.origin() == null ? OldOutboxEntry.REPEAT : OldOutboxEntry.ORIGIN_IS_RESEND);
+  }
+
+  boolean hasEverLeft() {
+    return !isDeleted() && (getLastSend().hasEverLeft() || hasEarlierSendLeft());
+  }
+
+  boolean hasEarlierSendLeft() {
+    return hasUnknownFirstSend()
+        || sends.subList(0, sends.size() - 1).stream()
+            .anyMatch(send -> send.hasEverLeft() || !send.hasAnyFlag(OldOutboxEntry.CANCELLED));
+  }
+
+  boolean hasResendLeft() {
+    int reached = OldOutboxEntry.LEFT | OldOutboxEntry.DELIVERED | OldOutboxEntry.REFUSED;
+    return sends.stream()
+        .anyMatch(send -> send.messageId() != getFirstId() && send.hasAnyFlag(reached));
   }
 
   OldOutboxEntry getLastSend() {
