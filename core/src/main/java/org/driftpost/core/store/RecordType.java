@@ -37,6 +37,8 @@ public enum RecordType {
   TRANSMISSION(37),
   LIST_KEY(38),
   LIST_SUBSCRIPTION(39),
+  LIST_KEY_HOLDER(53),
+  LIST_ENVELOPES(54),
 
   MAILBOX(40),
   SENT_MESSAGE(41),
@@ -44,7 +46,13 @@ public enum RecordType {
   HELD_MESSAGE(43),
   GROUP_ORDER(44),
   CURSOR(45),
-  RECIPIENT_SLOTS(46);
+  RECIPIENT_SLOTS(46),
+
+  CONTACT(48),
+  GROUP_STATE(49),
+  FACT(50),
+  PEER_LOG(51),
+  EARLY_NOTICE(52);
 
   final int code;
 

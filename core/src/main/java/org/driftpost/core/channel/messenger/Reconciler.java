@@ -113,8 +113,8 @@ public final class Reconciler implements Readiness {
   public void reconcile() {
     applyChanges();
     if (isReady()) {
+      sealShared();
       scheduler.runChangedChannels();
-      parts.forEach(Reconcilable::sealDue);
       applyChanges();
     }
   }
@@ -135,8 +135,15 @@ public final class Reconciler implements Readiness {
       applyChanges();
     }
     connections.transmitter().unsentResets().runDueTasks();
+    sealShared();
     scheduler.runDueTasks();
     reconcile();
+  }
+
+  /** It precedes the devices' own envelopes, which it can make unnecessary. */
+  private void sealShared() {
+    parts.forEach(Reconcilable::sealDue);
+    applyChanges();
   }
 
   /** Drains the marks. It adds no envelope, whose timing could show that a packet has arrived. */
@@ -230,6 +237,25 @@ public final class Reconciler implements Readiness {
     parts.forEach(Reconcilable::markAll);
     devices.list().forEach(device -> changes.markDevice(device.getId()));
     scheduler.scheduleAll();
+  }
+
+  /** Applies what is pending, and returns whether a full pass then changes nothing. */
+  public boolean checkReconciled() {
+    runDeferredTasks();
+    // An item ends by the clock alone, and the scheduler notices that later.
+    devices.list().forEach(dispatcher::removeEnded);
+    reconcile();
+    long changeCount = countChanges();
+    markAll();
+    applyChanges();
+    if (isReady()) {
+      sealShared();
+    }
+    return countChanges() == changeCount;
+  }
+
+  private long countChanges() {
+    return store.records.getChangeCount() + dispatcher.transmissions().getChangeCount();
   }
 
   private void handleClockCorrection() {

@@ -76,9 +76,7 @@ public record Dispatcher(
 
   private boolean isReachable(Device device) {
     Channel channel = device.getSendingChannel();
-    return channel.getSession().rootKey != null
-        && channels.isOpen(device)
-        && channels.isOpen(channel);
+    return channel.getSession().hasRootKey() && channels.isOpen(device) && channels.isOpen(channel);
   }
 
   private static boolean isCurrent(Transmission transmission, @Nullable DueItem due) {
@@ -110,6 +108,15 @@ public record Dispatcher(
   /** Drops the device's transmissions. Those that are still due return when it is next marked. */
   public void withdrawAll(Device device) {
     store.removeInParts(new ArrayList<>(transmissions.getAll(device)), this::remove);
+  }
+
+  /** Drops the device's transmissions whose items have ended. */
+  public void removeEnded(Device device) {
+    for (Transmission transmission : new ArrayList<>(transmissions.getAll(device))) {
+      if (transmission.getEndSeconds() <= clock.getWallSeconds()) {
+        reconcileItem(device, transmission.item.id());
+      }
+    }
   }
 
   /** Makes the device's items be sealed again, after an erasure of this node's envelopes. */
