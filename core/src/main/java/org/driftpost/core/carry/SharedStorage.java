@@ -145,7 +145,7 @@ public final class SharedStorage extends ForwardingStorage {
   }
 
   /** Deletes every cache file, so that no power loss brings one back. */
-  void eraseCacheFiles() throws IOException {
+  public void eraseCacheFiles() throws IOException {
     for (String name : listCacheFiles(CACHE_PREFIX)) {
       delete(name);
     }

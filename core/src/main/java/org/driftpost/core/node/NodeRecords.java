@@ -11,7 +11,8 @@ import org.driftpost.core.store.RecordType;
 
 /** The records with which a node is created: its role and its network file. */
 public final class NodeRecords {
-  private static final byte NODE_RECORD_VERSION = 1;
+  /** Releases that know only version 1 cannot read the other records, and so refuse the store. */
+  private static final byte NODE_RECORD_VERSION = 2;
 
   private NodeRecords() {}
 

@@ -124,6 +124,11 @@ public final class RecordStore {
     return budget.getChargedBytes(type.code, bodyLength);
   }
 
+  public boolean hasAny(RecordType type) {
+    log.checkNotFailed();
+    return liveIds.stream().anyMatch(id -> getTypeCode(id) == type.code);
+  }
+
   /** Returns the IDs of the live records of {@code type}, in ascending order. */
   public int[] listIds(RecordType type) {
     log.checkNotFailed();
@@ -254,6 +259,12 @@ public final class RecordStore {
   /** Returns false if the disk is so full that what is left must be kept for removals. */
   public boolean hasDiskSpace() {
     return log.hasDiskSpace(true);
+  }
+
+  /** Returns whether the log can grow by {@code addedBytes} on the disk, and still be compacted. */
+  public boolean hasDiskSpaceFor(long addedBytes) {
+    return log.hasFreeBytes(
+        addedBytes + 2L * budget.getSegmentBytes(index.getChargedBytes() + addedBytes));
   }
 
   /** As {@link #hasDiskSpace}, for queries: a compaction can fail on a full disk. */

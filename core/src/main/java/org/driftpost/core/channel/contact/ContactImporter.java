@@ -1,6 +1,7 @@
 package org.driftpost.core.channel.contact;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,9 +25,6 @@ import org.driftpost.core.store.RecordType;
  * come the groups.
  */
 public final class ContactImporter {
-  /** The head of a group's message whose members are those that were imported. */
-  public static final GroupHead IMPORTED_HEAD = new GroupHead(LogHead.PROVISIONAL, 0, 0);
-
   /** The state of a contact, or of a group's name. */
   public enum Status {
     /** Only for a person. It stays while an introduction or a team names its device. */
@@ -115,6 +113,11 @@ public final class ContactImporter {
     return Ed25519.generatePublicKey(GroupSigner.derivePrivateKey(ownPrivateKey, tag));
   }
 
+  /** Returns the head of a message to the members with these indexes, in the order of addition. */
+  public static GroupHead createHead(BitSet members) {
+    return new GroupHead(LogHead.PROVISIONAL, 0, 0, members);
+  }
+
   public void addContact(ContactData data) {
     ContactRecord.Status status =
         switch (data.status()) {
@@ -132,7 +135,7 @@ public final class ContactImporter {
     contact.namesByInvitationId.putAll(data.namesByInvitationId());
     if (data.status() == Status.BLOCKED) {
       // Unlike a block before the writing, it shows in an imported message's recipients.
-      contact.blockSerial = IMPORTED_HEAD.blockSerial() + 1;
+      contact.blockSerial = 1;
       contact.unblockSerial = ContactRecord.STILL_BLOCKED;
     }
     contacts.put(data.id(), contact);
@@ -161,7 +164,9 @@ public final class ContactImporter {
    */
   public void addMember(
       long groupId, long subject, MemberState state, DeviceData device, long contactId) {
-    LogId logId = Objects.requireNonNull(groups.get(groupId)).logId;
+    GroupRecord group = Objects.requireNonNull(groups.get(groupId));
+    group.addImportedSubject(subject);
+    LogId logId = group.logId;
     FactIssuer issuer = getProvisionalIssuer(logId);
     ContactRecord contact = logId.issuerId() == ownId ? contacts.get(contactId) : null;
     if (contact != null && !contact.subjects.contains(subject)) {

@@ -1,23 +1,38 @@
 package org.driftpost.core.channel.contact;
 
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import org.driftpost.core.channel.fact.LogHead;
 import org.driftpost.core.channel.wire.Fields;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a group at one moment, which determines the recipients of a message.
  *
  * @param blockSerial how many blocks and unblocks the owner had made
  * @param seconds only tells a missed member from a later one
+ * @param importedMembers if not null, it selects the recipients in place of {@code log}, by the
+ *     order of {@link ContactImporter#addMember}
  */
-public record GroupHead(LogHead log, int blockSerial, long seconds) {
+public record GroupHead(
+    LogHead log, int blockSerial, long seconds, @Nullable BitSet importedMembers) {
+  public GroupHead(LogHead log, int blockSerial, long seconds) {
+    this(log, blockSerial, seconds, null);
+  }
+
   public void encode(ByteBuffer output) {
     log.encode(output);
-    Fields.putVarints(output, blockSerial, seconds);
+    byte[] members = importedMembers == null ? new byte[0] : importedMembers.toByteArray();
+    Fields.putVarints(output, blockSerial, seconds, importedMembers == null ? 0 : members.length + 1);
+    output.put(members);
   }
 
   public static GroupHead decode(ByteBuffer input) {
+    LogHead log = LogHead.decode(input);
+    int blockSerial = Fields.getVarint(input);
+    long seconds = Fields.getLongVarint(input);
+    int length = Fields.getVarint(input) - 1;
     return new GroupHead(
-        LogHead.decode(input), Fields.getVarint(input), Fields.getLongVarint(input));
+        log, blockSerial, seconds, length < 0 ? null : BitSet.valueOf(Fields.getBytes(input, length)));
   }
 }

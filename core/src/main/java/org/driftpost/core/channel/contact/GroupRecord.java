@@ -1,7 +1,9 @@
 package org.driftpost.core.channel.contact;
 
 import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import org.driftpost.core.channel.fact.LogId;
 import org.driftpost.core.channel.fact.LogSummary;
@@ -83,6 +85,9 @@ final class GroupRecord {
    */
   @Nullable Set<Long> trustedDeviceIds;
 
+  /** The index of each imported subject in {@link GroupHead#importedMembers}. */
+  final Map<Long, Integer> importedIndexes = new LinkedHashMap<>(0);
+
   GroupRecord(long id, LogId logId, boolean isList) {
     this.id = id;
     this.logId = logId;
@@ -92,6 +97,10 @@ final class GroupRecord {
   /** Returns the 32 bits by which a message's copy names the group. */
   int getShortId() {
     return (int) logId.id();
+  }
+
+  void addImportedSubject(long subject) {
+    importedIndexes.putIfAbsent(subject, importedIndexes.size());
   }
 
   boolean isCatchingUp() {
@@ -114,6 +123,7 @@ final class GroupRecord {
     output.putInt(acceptedLeaveCount).putInt((int) catchUpSeconds).putInt((int) leaveSeconds);
     output.putInt((int) pullSeconds).putInt((int) provisionalSeconds);
     Fields.putVarints(output, unknownBlockPosition);
+    Ids.encode(output, importedIndexes.keySet());
     if (summary != null) {
       summary.encode(output);
     }
@@ -142,6 +152,7 @@ final class GroupRecord {
     group.pullSeconds = Fields.getSeconds(input);
     group.provisionalSeconds = Fields.getSeconds(input);
     group.unknownBlockPosition = Fields.getLongVarint(input);
+    Ids.decode(input).forEach(group::addImportedSubject);
     group.summary = (flags & HAS_SUMMARY) != 0 ? LogSummary.decode(input) : null;
     group.trustedDeviceIds =
         (flags & UNTRUSTED) != 0 ? new LinkedHashSet<>(Ids.decode(input)) : null;

@@ -291,7 +291,7 @@ record StoredDirectory(
         roster.isPeer(member)
             && (bind == null || member.findBind() == null || roster.isTrusted(deviceId))
             && (bind == null || !getRules().isBlocked(bind));
-    if (!wasPresent(head, member)) {
+    if (!wasPresent(roster, head, member)) {
       return isPresent && wasAddedBefore(head, member) ? Standing.MISSED : null;
     }
     if (!isPresent) {
@@ -300,7 +300,11 @@ record StoredDirectory(
     return member.isInterruptedAfter(head.log().position()) ? Standing.MISSED : standing;
   }
 
-  private static boolean wasPresent(GroupHead head, Member member) {
+  private static boolean wasPresent(Roster roster, GroupHead head, Member member) {
+    if (head.importedMembers() != null) {
+      Integer index = roster.group().importedIndexes.get(member.getSubject());
+      return index != null && head.importedMembers().get(index);
+    }
     Member past = member.restrictTo(head.log());
     return past != null && past.isPresent();
   }
@@ -318,7 +322,7 @@ record StoredDirectory(
   /** A merge of two contacts leaves two subjects with one device. */
   private static boolean isDuplicate(Roster roster, GroupHead head, Member member, long deviceId) {
     Member first = member.isActiveOn(deviceId) ? roster.findActiveMember(deviceId) : null;
-    return first != null && !first.equals(member) && wasPresent(head, first);
+    return first != null && !first.equals(member) && wasPresent(roster, head, first);
   }
 
   @Override

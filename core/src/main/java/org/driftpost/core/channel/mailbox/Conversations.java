@@ -41,7 +41,7 @@ public final class Conversations {
       OutboxEntry.Header header = entry.getHeader();
       return isTeam
           ? new Row(header.orderKey(), header.id(), null, entry, 0)
-          : new Row(header.position(), -Long.MAX_VALUE, null, entry, 0);
+          : new Row(header.position(), header.orderKey() - Long.MAX_VALUE, null, entry, 0);
     }
 
     boolean isUnread() {

@@ -3,6 +3,7 @@ package org.driftpost.core.channel.state;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
@@ -21,17 +22,22 @@ public final class ChannelStore {
   /** For reading and staging. */
   public final RecordStore records;
 
-  private final Carrier carrier;
+  private final IntPredicate spaceReserver;
   private int batchDepth;
 
   public ChannelStore(RecordStore records, Carrier carrier) {
+    this(records, (IntPredicate) carrier::reserveSpace);
+  }
+
+  /** {@code spaceReserver} does what {@link Carrier#reserveSpace} does. */
+  public ChannelStore(RecordStore records, IntPredicate spaceReserver) {
     this.records = records;
-    this.carrier = carrier;
+    this.spaceReserver = spaceReserver;
   }
 
   /** Frees space for a record of {@code bodyLength} and for a change of one channel. */
   public boolean reserveSpace(int bodyLength) {
-    return carrier.reserveSpace(RecordStore.getRecordBytes(bodyLength) + CHANNEL_GROWTH_BYTES);
+    return spaceReserver.test(RecordStore.getRecordBytes(bodyLength) + CHANNEL_GROWTH_BYTES);
   }
 
   /** As {@link #reserveSpace} for a channel that a deletion changes, also on a full disk. */

@@ -11,7 +11,7 @@ import org.driftpost.core.channel.mailbox.RecipientTable.Slot;
 import org.jspecify.annotations.Nullable;
 
 /** Records in {@code deliveries} what has become of one message at each of its recipients. */
-record DeliveryConversion(OldStore store, OldSentMessage message, Deliveries deliveries) {
+record DeliveryConversion(OldStore store, GroupConversion groups, OldSentMessage message, Deliveries deliveries) {
   /** The label of any incarnation before a device's present one, whose label is 0. */
   private static final long EARLIER_INCARNATION = 1;
 
@@ -34,7 +34,7 @@ record DeliveryConversion(OldStore store, OldSentMessage message, Deliveries del
     for (int index : audience.stream().toArray()) {
       addMember(group, progress, index, isRestricted && progress.recipients().get(index));
     }
-    return GroupConversion.createHead(audience, message.getWrittenSeconds());
+    return groups.createHead(last.channelId(), audience);
   }
 
   private void addContact(OldChannel contact) {
@@ -104,7 +104,7 @@ record DeliveryConversion(OldStore store, OldSentMessage message, Deliveries del
             || (progress.covered().get(index) && last.hasAnyFlag(OldOutboxEntry.LEFT));
     boolean isRefused = progress.refused().get(index);
     long writtenSeconds = message.getWrittenSeconds();
-    long subject = GroupConversion.getSubject(group, index);
+    long subject = groups.getSubject(last.channelId(), index);
     boolean isLaterDevice = LongStream.of(progress.laterDeviceHashes()).anyMatch(id -> id == deviceId);
     addSlot(
         subject,

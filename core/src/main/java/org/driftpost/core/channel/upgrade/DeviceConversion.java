@@ -15,7 +15,6 @@ import org.driftpost.core.channel.device.SendStream;
 import org.driftpost.core.channel.upgrade.OldChannel.Restriction;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
-import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +54,9 @@ final class DeviceConversion {
   /** Returns the state of the channel's invitation, or null if it needs none. */
   static PendingInvitation.@Nullable State findInvitationState(OldChannel channel) {
     OldSession session = channel.session();
+    if (channel.findClaimedHolder() != null) {
+      return PendingInvitation.State.SUCCEEDED;
+    }
     if (session.state() == OldSession.State.REJECTED) {
       return PendingInvitation.State.REJECTED;
     }
@@ -83,8 +85,8 @@ final class DeviceConversion {
     List<NewRecord> records = new ArrayList<>();
     Map<Long, List<OldChannel>> byDeviceId = new LinkedHashMap<>();
     for (OldChannel channel : store.getChannels()) {
-      if (channel.findDeviceKey() != null) {
-        byDeviceId.computeIfAbsent(channel.getDeviceId(), id -> new ArrayList<>(1)).add(channel);
+      for (OldChannel source : listDeviceSources(channel)) {
+        byDeviceId.computeIfAbsent(source.getDeviceId(), id -> new ArrayList<>(1)).add(source);
       }
       PendingInvitation.State state = findInvitationState(channel);
       if (state != null) {
@@ -99,17 +101,31 @@ final class DeviceConversion {
     return records;
   }
 
+  /** Returns a channel for each device that the contact needs a record of. */
+  private static List<OldChannel> listDeviceSources(OldChannel channel) {
+    List<OldChannel> sources = new ArrayList<>(List.of(channel));
+    Restriction confirmed = channel.restriction();
+    OldChannel holder = channel.findClaimedHolder();
+    if (confirmed != null && confirmed.kind() == Restriction.Kind.UNCONFIRMED) {
+      sources.add(OldChannel.createKeyless(~channel.id(), confirmed.staticKey(), confirmed.zone()));
+    } else if (holder != null) {
+      sources.add(holder);
+    }
+    sources.removeIf(source -> source.findDeviceKey() == null);
+    return sources;
+  }
+
   private void encodeInvitation(
       OldChannel channel, PendingInvitation.State state, ByteBuffer output) {
-    OldSession session =
-        state == PendingInvitation.State.REJECTED
-            ? channel.session().withoutKeys()
-            : channel.session();
     boolean isOpen = state == PendingInvitation.State.OPEN;
-    output.put((byte) RECORD_VERSION).putLong(channel.id()).putLong(channel.id());
+    OldSession session =
+        isOpen || state == PendingInvitation.State.ACCEPTED ? channel.session() : OldSession.NONE;
+    OldChannel holder = channel.findClaimedHolder();
+    long contactId = Objects.requireNonNull(store.findContact(channel.id())).id();
+    output.put((byte) RECORD_VERSION).putLong(channel.id()).putLong(contactId);
     createStream(channel).encode(output.put((byte) state.ordinal()));
-    output.putLong(isOpen ? 0 : channel.getDeviceId());
-    output.put((byte) (isOpen && session.recovery().isUnconfirmed() ? 1 : 0));
+    output.putLong(isOpen ? 0 : (holder != null ? holder : channel).getDeviceId());
+    output.put((byte) (holder != null || (isOpen && session.recovery().isUnconfirmed()) ? 1 : 0));
     encodeChannel(channel, new SessionConversion(session, false), channel.zones(), output);
   }
 
@@ -143,7 +159,7 @@ final class DeviceConversion {
     encodeChannel(
         channel,
         new SessionConversion(hasKeys ? session : session.withoutKeys(), hasDuplicate),
-        hasKeys ? channel.zones() : OldZones.createUnconnected(findHomeZone(channel)),
+        hasKeys ? channel.zones() : OldZones.createUnconnected(channel.getHomeZone()),
         output);
     // No reply and no refusal is pending.
     Fields.putVarints(output, Epochs.NEVER, 0, 0, 0, 0);
@@ -159,16 +175,6 @@ final class DeviceConversion {
     zones.encode(output);
     Fields.putVarints(output, channel.unansweredSinceSeconds(), channel.delaySeconds());
     output.putFloat(channel.envelopeRate());
-  }
-
-  private static int findHomeZone(OldChannel channel) {
-    Restriction block = channel.isRemoved() ? channel.restriction() : null;
-    OldIntroduction introduction = channel.findIntroduction();
-    return block != null
-        ? block.zone()
-        : introduction != null && channel.isIntroduced()
-            ? introduction.zone()
-            : Zones.getHome(channel.zones().peer());
   }
 
   /** Both ends derive the stream of the messages from now on, unless a handshake will state it. */

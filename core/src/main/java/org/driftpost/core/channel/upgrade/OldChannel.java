@@ -2,8 +2,10 @@ package org.driftpost.core.channel.upgrade;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import org.driftpost.core.channel.device.HandshakeKeys;
 import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Zones;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,6 +156,15 @@ record OldChannel(
 
   /** Returns the removed contact of a message whose channel has no record. */
   static OldChannel createRemoved(long id, String name) {
+    return createRemoved(id, name, null);
+  }
+
+  /** Returns a channel that has nothing but the key and the zone of a device. */
+  static OldChannel createKeyless(long id, byte[] key, int zone) {
+    return createRemoved(id, "", new Restriction(Restriction.Kind.BLOCKED, 0, key, zone));
+  }
+
+  private static OldChannel createRemoved(long id, String name, @Nullable Restriction block) {
     return new OldChannel(
         id,
         name,
@@ -170,7 +181,7 @@ record OldChannel(
         OldReceiveOrder.EMPTY,
         null,
         Fields.NO_LONGS,
-        null,
+        block,
         0,
         Fields.NO_LONGS,
         List.of(),
@@ -200,6 +211,34 @@ record OldChannel(
     return isRemoved && restriction != null && restriction.staticKey().length > 0
         ? restriction.staticKey()
         : secrets.peerStaticKey();
+  }
+
+  /** Returns the key of the device that gets the contact's private messages, or null. */
+  byte @Nullable [] findConfirmedKey() {
+    if (restriction == null || restriction.kind() != Restriction.Kind.UNCONFIRMED) {
+      return findDeviceKey();
+    }
+    return restriction.staticKey().length > 0 ? restriction.staticKey() : null;
+  }
+
+  /** Returns the device that says it has used an invitation which a restore has reopened. */
+  @Nullable OldChannel findClaimedHolder() {
+    if (hasRestriction(Restriction.Kind.UNCONFIRMED)) {
+      return Objects.requireNonNull(restriction).sourceId() == 0 ? this : null;
+    }
+    OldIntroduction offer = referral == null || referral.sourceId() != 0 ? null : findIntroduction();
+    return offer == null || offer.staticKey() == null || isRemoved
+        ? null
+        : createKeyless(~id, offer.staticKey(), offer.zone());
+  }
+
+  /** Returns the home zone of the device of {@link #findDeviceKey}. */
+  int getHomeZone() {
+    OldIntroduction introduction = findIntroduction();
+    if (isRemoved && restriction != null) {
+      return restriction.zone();
+    }
+    return introduction != null && isIntroduced() ? introduction.zone() : Zones.getHome(zones.peer());
   }
 
   /** Returns the ID of the contact's latest device, or the channel's if it has had none. */

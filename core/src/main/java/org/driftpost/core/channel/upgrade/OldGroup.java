@@ -26,11 +26,10 @@ record OldGroup(
     byte[] signatureKey,
     long lastOrderKey,
     @Nullable OldSendChain sendChain,
-    boolean isCatchingUp,
+    long catchUpSeconds,
     byte[] creatorKey,
     Membership membership,
     boolean isLeavePending,
-    int expectedEntryCount,
     List<OldMember> members,
     String creatorName) {
   private static final int LAST_VERSION = 3;
@@ -48,20 +47,20 @@ record OldGroup(
     Fields.getBytes(input, isFirstVersion ? 8 : 4);
     long lastOrderKey = isFirstVersion ? 0 : input.getLong();
     OldSendChain sendChain = input.get() == 0 ? null : OldSendChain.decode(input);
-    boolean isCatchingUp = false;
+    long catchUpSeconds = 0;
     byte[] creatorKey = new byte[0];
     Membership membership = Membership.ACTIVE;
     int flags = 0;
-    int expectedEntryCount = 0;
     if (!isFirstVersion) {
       input.getLong();
-      isCatchingUp = input.getInt() != 0;
+      catchUpSeconds = Fields.getSeconds(input);
       creatorKey = Fields.getVariable(input);
       input.getLong();
       Fields.getLongList(input);
       membership = Membership.values()[Fields.getVarint(input)];
       flags = Fields.getVarint(input);
-      expectedEntryCount = Fields.getVarint(input);
+      // The expected number of entries.
+      OldFields.skipVarints(input, 1);
     }
     List<OldMember> members =
         OldFields.getList(
@@ -79,11 +78,10 @@ record OldGroup(
         signatureKey,
         isList ? 0 : lastOrderKey,
         sendChain,
-        isCatchingUp,
+        catchUpSeconds,
         creatorKey,
         membership,
         (flags & LEAVE_PENDING) != 0,
-        expectedEntryCount,
         members,
         input.hasRemaining() ? Fields.getString(input) : "");
   }

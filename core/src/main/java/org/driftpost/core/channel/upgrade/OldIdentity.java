@@ -9,7 +9,6 @@ import org.driftpost.core.channel.wire.Fields;
  *
  * @param deduplicationFloorSeconds a message that expires by then may have been forgotten
  * @param resendFloorSeconds a message that was written by then may have been forgotten
- * @param teamResendFloorSeconds the same for a team's message, in a full or an old inbox
  * @param restoreListNumber the cursor numbers since the latest restore follow it; 0 without one
  */
 record OldIdentity(
@@ -20,15 +19,20 @@ record OldIdentity(
     int[] urgentSeconds,
     long deduplicationFloorSeconds,
     long resendFloorSeconds,
-    long teamResendFloorSeconds,
     long restoreListNumber,
-    int erasedEpoch,
     boolean isRestorePending) {
-  static final int LAST_VERSION = 4;
+  /** This bit of the state word has the same meaning in the present record. */
+  static final int RESTORE_PENDING = 1;
 
+  private static final int LAST_VERSION = 4;
   private static final int URGENT_COUNT = 3;
-  private static final int RESTORE_PENDING = 1;
   private static final int LIST_NUMBER_RATE_BITS = 10;
+
+  /** Stands for a record that damage has lost, which has the effect of a restore. */
+  static OldIdentity createLost(byte[] privateKey) {
+    return new OldIdentity(
+        privateKey, 0, 0, Messenger.DEFAULT_RETENTION_DAYS, new int[URGENT_COUNT], 0, 0, 0, true);
+  }
 
   static OldIdentity decode(ByteBuffer input, long state) {
     int version = Fields.getVersion(input, LAST_VERSION);
@@ -42,11 +46,9 @@ record OldIdentity(
         version > 1 ? Fields.getUnsignedShort(input) : Messenger.DEFAULT_RETENTION_DAYS,
         version > 2 ? Fields.getInts(input, URGENT_COUNT) : new int[URGENT_COUNT],
         floorSeconds,
-        // Releases up to 0.2.0 dropped the record of any deleted message at its expiry.
-        version > 3 ? Fields.getSeconds(input) : version < 3 ? floorSeconds : 0,
-        version > 3 ? Fields.getSeconds(input) : floorSeconds,
+        // Version 4 has its own floor, and the one at its upgrade from an earlier release.
+        version > 3 ? Math.max(Fields.getSeconds(input), Fields.getSeconds(input)) : floorSeconds,
         version > 3 ? input.getLong() : restoreSeconds << LIST_NUMBER_RATE_BITS,
-        (int) (state >>> Short.SIZE) & 0xffff,
         (state & RESTORE_PENDING) != 0);
   }
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param arrivalSeconds in a team, when {@code entry} arrived
  * @param hasListKey whether it was given the list's current key
  * @param isUntrusted whether it was added while a thief may have had the creator's keys
+ * @param hasDueNotice whether it has yet to acknowledge a notice about the group
  * @param entry null in a list, and in a team until its creator has signed one
  */
 record OldMember(
@@ -20,6 +21,7 @@ record OldMember(
     boolean hasListKey,
     boolean isEnded,
     boolean isUntrusted,
+    boolean hasDueNotice,
     @Nullable Entry entry) {
   /** The ordinal is stored. */
   enum Kind {
@@ -63,10 +65,10 @@ record OldMember(
     Fields.getBytes(input, 4 + 4 + 2);
     int flags = input.get();
     Entry entry = (flags & HAS_ENTRY) != 0 ? Entry.decode(input) : null;
-    // The due notices, and the first sequence number of a list.
-    Fields.getInts(input, Fields.getVarint(input) + ((flags & HAS_START_SEQUENCE) != 0 ? 1 : 0));
+    boolean hasDueNotice = Fields.getInts(input, Fields.getVarint(input)).length > 0;
+    Fields.getInts(input, (flags & HAS_START_SEQUENCE) != 0 ? 1 : 0);
     return new OldMember(
-        contactId, arrivalSeconds, hasListKey, (flags & ENDED) != 0, (flags & UNTRUSTED) != 0, entry);
+        contactId, arrivalSeconds, hasListKey, (flags & ENDED) != 0, (flags & UNTRUSTED) != 0, hasDueNotice, entry);
   }
 
   /** A removed member has the contact ID 0, and all have it if this node was removed. */
@@ -74,7 +76,7 @@ record OldMember(
     long contactId = input.getLong();
     boolean hasListKey = input.getInt() != 0;
     input.getInt();
-    return new OldMember(contactId, 0, hasListKey, contactId == 0, false, null);
+    return new OldMember(contactId, 0, hasListKey, contactId == 0, false, false, null);
   }
 
   /** Returns whether it is a member, also if it awaits a new device. */

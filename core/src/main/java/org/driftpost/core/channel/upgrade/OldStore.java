@@ -4,7 +4,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Objects;
+import org.driftpost.core.platform.RandomSource;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
@@ -23,6 +26,7 @@ final class OldStore {
 
   private final RecordStore records;
   private final Map<Long, OldChannel> channels = new LinkedHashMap<>();
+  private final Map<Long, OldChannel> firstByDeviceId = new HashMap<>();
   private final Map<Long, OldGroup> groups = new LinkedHashMap<>();
   private final List<OldInboxEntry> inbox = new ArrayList<>();
   private final List<OldOutboxEntry> outbox = new ArrayList<>();
@@ -37,6 +41,9 @@ final class OldStore {
         (input, id) -> {
           OldChannel channel = OldChannel.decode(input, records.getState(id));
           channels.put(channel.id(), channel);
+          if (isMergeable(channel)) {
+            firstByDeviceId.putIfAbsent(channel.getDeviceId(), channel);
+          }
         });
     decodeAll(
         RecordType.GROUP,
@@ -105,12 +112,49 @@ final class OldStore {
     return channels.get(channelId);
   }
 
-  /** As {@link #findChannel}, but an alias or a reconnection stands for its contact. */
+  /**
+   * As {@link #findChannel}, but an alias or a reconnection stands for its contact. So does a
+   * further contact of one device, which release 0.3.0 added for each invitation.
+   */
   @Nullable OldChannel findContact(long channelId) {
     OldChannel channel = channels.get(channelId);
-    return channel != null && channels.containsKey(channel.primaryId())
-        ? findContact(channel.primaryId())
+    if (channel != null && channels.containsKey(channel.primaryId())) {
+      return findContact(channel.primaryId());
+    }
+    return channel != null && isMergeable(channel)
+        ? firstByDeviceId.get(channel.getDeviceId())
         : channel;
+  }
+
+  private static boolean isMergeable(OldChannel channel) {
+    return !channel.isRemoved()
+        && channel.primaryId() == 0
+        && channel.referral() == null
+        && channel.findDeviceKey() != null
+        && !channel.hasRestriction(OldChannel.Restriction.Kind.UNCONFIRMED);
+  }
+
+  /** Each session holds a copy of the private key, so that damage does not lose it. */
+  OldIdentity readIdentity(RandomSource random) {
+    List<OldIdentity> stored = new ArrayList<>();
+    decodeAll(
+        RecordType.IDENTITY,
+        (input, id) -> stored.add(OldIdentity.decode(input, records.getState(id))));
+    // Once the identity is replaced, only its key is needed.
+    decodeAll(
+        RecordType.DEVICE_IDENTITY,
+        (input, id) -> {
+          input.get();
+          stored.add(OldIdentity.createLost(Fields.getBytes(input, Fields.KEY_BYTES)));
+        });
+    return !stored.isEmpty()
+        ? stored.get(0)
+        : OldIdentity.createLost(
+            channels.values().stream()
+                .map(channel -> channel.session().secrets().staticPrivateKey())
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseGet(() -> random.nextBytes(Fields.KEY_BYTES)));
   }
 
   Collection<OldGroup> getGroups() {
@@ -129,6 +173,18 @@ final class OldStore {
   /** Returns the entries by their cursor numbers. */
   List<OldOutboxEntry> getOutbox() {
     return outbox;
+  }
+
+  /** Returns the unacknowledged notices that have neither a number nor a group. */
+  List<OldOutboxEntry> listPendingNotices() {
+    List<OldOutboxEntry> notices = new ArrayList<>(outbox);
+    notices.removeIf(
+        entry ->
+            !entry.hasAnyFlag(OldOutboxEntry.UNLISTED)
+                || !entry.isUnfinished()
+                || entry.sequence() != 0
+                || entry.transmission().isForGroup());
+    return notices;
   }
 
   List<Report> getReports() {

@@ -40,6 +40,7 @@ final class OutboxConversion {
   private record Plan(OutboxEntry.Header header, @Nullable OldGroupProgress progress) {}
 
   private final OldStore store;
+  private final GroupConversion groups;
   private final List<OldSentMessage> messages;
   private final Map<OldSentMessage, Plan> plans = new IdentityHashMap<>();
   private final Map<Long, Long> latestKeys = new HashMap<>();
@@ -47,7 +48,8 @@ final class OutboxConversion {
   /** The cursor numbers of the received messages of release 0.1.0, by their positions. */
   private final NavigableMap<Long, Long> firstInboxNumbers = new TreeMap<>();
 
-  OutboxConversion(OldStore store) {
+  OutboxConversion(OldStore store, GroupConversion groups) {
+    this.groups = groups;
     this.store = store;
     for (OldInboxEntry entry : store.getInbox()) {
       if (!entry.hasAnyFlag(OldMessage.SHARED_NUMBERING)) {
@@ -150,7 +152,7 @@ final class OutboxConversion {
     message.sends().forEach(send -> target.records.remove(send.recordId()));
     message.copies().forEach(copy -> target.records.remove(copy.recordId()));
     RecipientTable table = tables.computeIfAbsent(last.channelId(), RecipientTable::new);
-    DeliveryConversion deliveries = new DeliveryConversion(store, message, new Deliveries(table));
+    DeliveryConversion deliveries = new DeliveryConversion(store, groups, message, new Deliveries(table));
     GroupHead head = deliveries.addSlots(plan.progress());
     if (!table.trySave(target)) {
       throw new RefusedException("store_full", "the store has no space for a message's recipients");
