@@ -1,6 +1,7 @@
 package org.driftpost.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -87,12 +88,17 @@ class ArchitectureTest {
         Stream.of(
                 ".api",
                 ".wire",
+                ".fact",
                 ".state",
-                ".mailbox",
+                ".device",
                 ".address",
                 ".protocol",
                 ".direct",
                 ".contact",
+                ".mailbox",
+                ".list",
+                ".messenger",
+                ".upgrade",
                 "")
             .map(suffix -> prefix + suffix)
             .toList();
@@ -114,19 +120,15 @@ class ArchitectureTest {
   }
 
   @Test
-  void stateOfAChannelChangesOnlyThroughMethods() {
-    noClasses()
+  void stateOfTheChannelLayerChangesOnlyThroughMethods() {
+    fields()
         .that()
-        .resideOutsideOfPackage("..core.channel.state")
+        .areDeclaredInClassesThat()
+        .resideInAPackage("..core.channel..")
+        .and()
+        .arePublic()
         .should()
-        .setFieldWhere(
-            DescribedPredicate.<JavaAccess<?>>describe(
-                "the field is in channel.state, and not a group's",
-                access ->
-                    access
-                        .getTargetOwner()
-                        .getName()
-                        .matches(".*\\.channel\\.state\\.(?!Group).*")))
+        .beFinal()
         .check(CLASSES);
   }
 
