@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -124,9 +125,11 @@ public final class RecordStore {
     return budget.getChargedBytes(type.code, bodyLength);
   }
 
-  public boolean hasAny(RecordType type) {
+  /** Returns whether a live record has one of {@code types}. */
+  public boolean hasAny(Collection<RecordType> types) {
     log.checkNotFailed();
-    return liveIds.stream().anyMatch(id -> getTypeCode(id) == type.code);
+    long codeBits = types.stream().mapToLong(type -> 1L << type.code).sum();
+    return liveIds.stream().anyMatch(id -> (codeBits >>> getTypeCode(id) & 1) != 0);
   }
 
   /** Returns the IDs of the live records of {@code type}, in ascending order. */

@@ -1,6 +1,5 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.channel.device.ZoneState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -13,10 +12,10 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.channel.device.ZoneState;
 import org.driftpost.core.channel.direct.DirectExchange;
 import org.driftpost.core.channel.wire.DirectRecords;
 import org.driftpost.core.channel.wire.DirectSummary;
-import org.driftpost.core.channel.wire.Packet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -1,7 +1,5 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.channel.api.Contact;
-import org.driftpost.core.channel.device.SendChain;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -9,10 +7,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.driftpost.core.channel.address.AddressTable;
-import org.driftpost.core.channel.contact.Directory;
-import org.driftpost.core.channel.device.Channel;
+import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.ReceiveChain;
+import org.driftpost.core.channel.device.SendChain;
 import org.driftpost.core.channel.device.Session;
 import org.driftpost.core.channel.device.ZoneState;
 import org.driftpost.core.channel.wire.KeyChain;

@@ -1,19 +1,16 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.channel.api.Messenger;
-import org.driftpost.core.model.Role;
-import com.carrotsearch.hppc.LongArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.carrotsearch.hppc.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.device.ReceiveChain;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.Epochs;
-import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.KeyShare;
 import org.driftpost.core.channel.wire.Packet;
@@ -21,6 +18,7 @@ import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.crypto.X25519;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.fuzz.FuzzTarget;
+import org.driftpost.core.model.Role;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.SettableClock;
 
@@ -36,7 +34,8 @@ public final class EnvelopeFuzzTarget implements FuzzTarget {
   private final FuzzedEndpoint original =
       new FuzzedEndpoint(new MemoryStorage(), new SettableClock(), 1);
 
-  private final FuzzedEndpoint invited = new FuzzedEndpoint(new MemoryStorage(), new SettableClock(), 2);
+  private final FuzzedEndpoint invited =
+      new FuzzedEndpoint(new MemoryStorage(), new SettableClock(), 2);
 
   public EnvelopeFuzzTarget() {
     original.messenger.importChannel("established", new byte[32], true, 0);
@@ -95,7 +94,6 @@ public final class EnvelopeFuzzTarget implements FuzzTarget {
   public void runInput(byte[] input) {
     receiveChunks(input).checkRestart();
   }
-
 
   private FuzzedEndpoint receiveChunks(byte[] input) {
     FuzzedEndpoint endpoint = new FuzzedEndpoint(original.storage.copy(), new SettableClock(), 4);

@@ -111,7 +111,8 @@ abstract class GroupFixture extends EndpointPairFixture {
   }
 
   /** Returns the envelope sealed again after {@code editor}, if it is for {@code recipient}. */
-  static byte[] rewritePacket(TestEndpoint recipient, byte[] envelope, UnaryOperator<Packet> editor) {
+  static byte[] rewritePacket(
+      TestEndpoint recipient, byte[] envelope, UnaryOperator<Packet> editor) {
     recipient.fetch(List.of());
     return recipient.getInternals().rewritePackets(envelope, editor);
   }

@@ -10,8 +10,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.channel.wire.Epochs;
-import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Role;

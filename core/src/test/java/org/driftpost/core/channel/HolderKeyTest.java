@@ -1,9 +1,9 @@
 package org.driftpost.core.channel;
 
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -122,7 +122,8 @@ class HolderKeyTest extends GroupFixture {
     byte[] caiKey = alice.getInternals().getSession("cai").getPeerStaticKey();
 
     alice.fetch(
-        takeStatements(ben, packet -> System.arraycopy(caiKey, 0, packet.body(), 0, caiKey.length)));
+        takeStatements(
+            ben, packet -> System.arraycopy(caiKey, 0, packet.body(), 0, caiKey.length)));
 
     assertThat(alice.getContact("cai").id()).isEqualTo(caiId);
     assertThat(alice.getContact("cai").problem()).isNull();
@@ -315,10 +316,15 @@ class HolderKeyTest extends GroupFixture {
     List<Packet> packets = new ArrayList<>();
     List<byte[]> envelopes =
         holder.takeEnvelopes().stream()
-            .map(envelope -> rewritePacket(alice, envelope, packet -> {
- editor.andThen(packets::add).accept(packet);
- return packet;
-}))
+            .map(
+                envelope ->
+                    rewritePacket(
+                        alice,
+                        envelope,
+                        packet -> {
+                          editor.andThen(packets::add).accept(packet);
+                          return packet;
+                        }))
             .toList();
     assertThat(packets).hasSize(1);
     return envelopes;

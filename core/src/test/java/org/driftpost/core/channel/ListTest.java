@@ -1,6 +1,5 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.envelope.Envelope;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.Set;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

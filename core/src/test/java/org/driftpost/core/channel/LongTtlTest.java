@@ -84,7 +84,8 @@ class LongTtlTest extends GroupFixture {
     long id = send("bob", Messenger.MAX_TTL_SECONDS);
     clock.advanceSeconds(29L * DAY_SECONDS);
 
-    SentMessage resend = alice.getMessenger().findSentMessage(alice.getMessenger().resendMessage(id));
+    SentMessage resend =
+        alice.getMessenger().findSentMessage(alice.getMessenger().resendMessage(id));
 
     assertThat(resend.expirySeconds() - resend.createdSeconds())
         .isEqualTo((long) Messenger.DEFAULT_RETENTION_DAYS * DAY_SECONDS);

@@ -1,6 +1,5 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.channel.device.ZoneState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +11,7 @@ import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.MessageQuery;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.channel.device.ZoneState;
 import org.driftpost.core.testing.SettableClock;
 import org.junit.jupiter.api.Test;
 

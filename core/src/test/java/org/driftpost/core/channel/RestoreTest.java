@@ -1,13 +1,12 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.channel.device.ZoneState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Random;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.channel.device.ZoneState;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.SettableClock;

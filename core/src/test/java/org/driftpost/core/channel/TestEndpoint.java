@@ -1,6 +1,5 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.channel.api.ReceivedMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.LongArrayList;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.direct.DirectExchange;
 import org.driftpost.core.channel.state.Carrier;

@@ -133,7 +133,6 @@ public final class AddressTable {
     local.collectAddresses(includesCollected, addresses);
   }
 
-
   /** Returns how often the addresses have been ranked, which takes time. */
   public int getRankingCount() {
     return rankingCount;

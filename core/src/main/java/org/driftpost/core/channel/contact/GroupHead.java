@@ -23,7 +23,8 @@ public record GroupHead(
   public void encode(ByteBuffer output) {
     log.encode(output);
     byte[] members = importedMembers == null ? new byte[0] : importedMembers.toByteArray();
-    Fields.putVarints(output, blockSerial, seconds, importedMembers == null ? 0 : members.length + 1);
+    Fields.putVarints(
+        output, blockSerial, seconds, importedMembers == null ? 0 : members.length + 1);
     output.put(members);
   }
 
@@ -33,6 +34,9 @@ public record GroupHead(
     long seconds = Fields.getLongVarint(input);
     int length = Fields.getVarint(input) - 1;
     return new GroupHead(
-        log, blockSerial, seconds, length < 0 ? null : BitSet.valueOf(Fields.getBytes(input, length)));
+        log,
+        blockSerial,
+        seconds,
+        length < 0 ? null : BitSet.valueOf(Fields.getBytes(input, length)));
   }
 }

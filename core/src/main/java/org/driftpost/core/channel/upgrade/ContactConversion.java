@@ -157,7 +157,9 @@ final class ContactConversion {
     } else if (referral != null && key != null) {
       // Releases 0.2.0 and 0.3.0 stored a report with the contact.
       importer.addReport(getIssuerId(referral.sourceId()), Fields.hash64(key));
-    } else if (restriction != null && restriction.kind() == Restriction.Kind.UNCONFIRMED && key != null) {
+    } else if (restriction != null
+        && restriction.kind() == Restriction.Kind.UNCONFIRMED
+        && key != null) {
       DeviceData device = new DeviceData(key, channel.getHomeZone(), channel.name());
       importer.addOffer(contactId, getIssuerId(restriction.sourceId()), device);
     }
@@ -165,7 +167,8 @@ final class ContactConversion {
 
   private static DeviceData describe(OldIntroduction introduction) {
     byte[] key = introduction.staticKey();
-    return new DeviceData(key == null ? new byte[0] : key, introduction.zone(), introduction.name());
+    return new DeviceData(
+        key == null ? new byte[0] : key, introduction.zone(), introduction.name());
   }
 
   private void importSentNotices() {

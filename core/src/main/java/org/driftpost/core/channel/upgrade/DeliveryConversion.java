@@ -11,7 +11,8 @@ import org.driftpost.core.channel.mailbox.RecipientTable.Slot;
 import org.jspecify.annotations.Nullable;
 
 /** Records in {@code deliveries} what has become of one message at each of its recipients. */
-record DeliveryConversion(OldStore store, GroupConversion groups, OldSentMessage message, Deliveries deliveries) {
+record DeliveryConversion(
+    OldStore store, GroupConversion groups, OldSentMessage message, Deliveries deliveries) {
   /** The label of any incarnation before a device's present one, whose label is 0. */
   private static final long EARLIER_INCARNATION = 1;
 
@@ -105,7 +106,8 @@ record DeliveryConversion(OldStore store, GroupConversion groups, OldSentMessage
     boolean isRefused = progress.refused().get(index);
     long writtenSeconds = message.getWrittenSeconds();
     long subject = groups.getSubject(last.channelId(), index);
-    boolean isLaterDevice = LongStream.of(progress.laterDeviceHashes()).anyMatch(id -> id == deviceId);
+    boolean isLaterDevice =
+        LongStream.of(progress.laterDeviceHashes()).anyMatch(id -> id == deviceId);
     addSlot(
         subject,
         contact != null && isAcknowledged && !isLaterDevice

@@ -184,7 +184,8 @@ final class DeviceConversion {
         session.secrets().rootKey() != null
             ? deriveStream(session, session.secrets().isFirstInitiator())
             : HandshakeKeys.deriveStream(
-                Kdf.derive(privateKey, "driftpost upgraded stream", Pack.longToBigEndian(channel.id())),
+                Kdf.derive(
+                    privateKey, "driftpost upgraded stream", Pack.longToBigEndian(channel.id())),
                 true);
     return new SendStream(id, 0, 0);
   }

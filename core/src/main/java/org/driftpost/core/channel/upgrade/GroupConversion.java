@@ -46,7 +46,8 @@ final class GroupConversion {
     for (OldGroup group : store.getGroups()) {
       List<Member> converted = new ArrayList<>();
       Map<Long, Integer> indexes = new HashMap<>();
-      for (OldMember old : group.isList() && group.ownerId() != 0 ? List.<OldMember>of() : group.members()) {
+      for (OldMember old :
+          group.isList() && group.ownerId() != 0 ? List.<OldMember>of() : group.members()) {
         Member member = convertMember(group, old, converted.size());
         converted.add(member);
         indexes.putIfAbsent(member.subject(), indexes.size());

@@ -61,7 +61,8 @@ final class GroupRecipients {
   }
 
   private void addRecipients(OldOutboxEntry send, OldGroup group, int count, BitSet recipients) {
-    int minIndexLimit = Math.max(indexLimits.getOrDefault(group.channelId(), 0), recipients.length());
+    int minIndexLimit =
+        Math.max(indexLimits.getOrDefault(group.channelId(), 0), recipients.length());
     // Each removal from a list replaced its key before the next message.
     boolean hasCurrentKey = isSealedWithCurrentKey(send, group);
     List<Integer> removedIndexes = new ArrayList<>();

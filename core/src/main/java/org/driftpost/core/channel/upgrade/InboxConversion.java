@@ -99,7 +99,9 @@ final class InboxConversion {
                 ? LamportKeys.computeMessageId(team, entry.createdSeconds(), entry.orderKey())
                 : entry.firstId(),
             entry.messageId(),
-            team != null ? entry.orderKey() : orderKeysByRecordId.getOrDefault(entry.recordId(), 0L),
+            team != null
+                ? entry.orderKey()
+                : orderKeysByRecordId.getOrDefault(entry.recordId(), 0L),
             entry.writtenSeconds(),
             entry.createdSeconds(),
             entry.expirySeconds(),

@@ -226,7 +226,8 @@ record OldChannel(
     if (hasRestriction(Restriction.Kind.UNCONFIRMED)) {
       return Objects.requireNonNull(restriction).sourceId() == 0 ? this : null;
     }
-    OldIntroduction offer = referral == null || referral.sourceId() != 0 ? null : findIntroduction();
+    OldIntroduction offer =
+        referral == null || referral.sourceId() != 0 ? null : findIntroduction();
     return offer == null || offer.staticKey() == null || isRemoved
         ? null
         : createKeyless(~id, offer.staticKey(), offer.zone());
@@ -238,7 +239,9 @@ record OldChannel(
     if (isRemoved && restriction != null) {
       return restriction.zone();
     }
-    return introduction != null && isIntroduced() ? introduction.zone() : Zones.getHome(zones.peer());
+    return introduction != null && isIntroduced()
+        ? introduction.zone()
+        : Zones.getHome(zones.peer());
   }
 
   /** Returns the ID of the contact's latest device, or the channel's if it has had none. */

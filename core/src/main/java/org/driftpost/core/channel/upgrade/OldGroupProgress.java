@@ -63,7 +63,18 @@ record OldGroupProgress(
     BitSet none = new BitSet();
     long[] noIds = Fields.NO_LONGS;
     return new OldGroupProgress(
-        recipientCount, 0, false, recipients, delivered, refused, sent, none, none, noIds, noIds, none);
+        recipientCount,
+        0,
+        false,
+        recipients,
+        delivered,
+        refused,
+        sent,
+        none,
+        none,
+        noIds,
+        noIds,
+        none);
   }
 
   private static BitSet decodeSet(ByteBuffer input) {

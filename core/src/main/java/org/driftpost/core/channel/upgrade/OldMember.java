@@ -32,7 +32,14 @@ record OldMember(
   }
 
   /** The latest that a team's creator has signed about the member. */
-  record Entry(long memberId, Kind kind, long signedSeconds, byte[] staticKey, int zone, String name, boolean hasLeft) {
+  record Entry(
+      long memberId,
+      Kind kind,
+      long signedSeconds,
+      byte[] staticKey,
+      int zone,
+      String name,
+      boolean hasLeft) {
     static Entry decode(ByteBuffer input) {
       long memberId = input.getLong();
       Kind kind = Kind.values()[input.get()];
@@ -44,7 +51,14 @@ record OldMember(
       String name = Fields.getString(input);
       // The hash of the leave token, and the signature.
       Fields.getBytes(input, Long.BYTES + Ed25519.SIGNATURE_BYTES);
-      return new Entry(memberId, kind, signedSeconds, staticKey, zone, name, Fields.getVariable(input).length > 0);
+      return new Entry(
+          memberId,
+          kind,
+          signedSeconds,
+          staticKey,
+          zone,
+          name,
+          Fields.getVariable(input).length > 0);
     }
   }
 
@@ -68,7 +82,13 @@ record OldMember(
     boolean hasDueNotice = Fields.getInts(input, Fields.getVarint(input)).length > 0;
     Fields.getInts(input, (flags & HAS_START_SEQUENCE) != 0 ? 1 : 0);
     return new OldMember(
-        contactId, arrivalSeconds, hasListKey, (flags & ENDED) != 0, (flags & UNTRUSTED) != 0, hasDueNotice, entry);
+        contactId,
+        arrivalSeconds,
+        hasListKey,
+        (flags & ENDED) != 0,
+        (flags & UNTRUSTED) != 0,
+        hasDueNotice,
+        entry);
   }
 
   /** A removed member has the contact ID 0, and all have it if this node was removed. */

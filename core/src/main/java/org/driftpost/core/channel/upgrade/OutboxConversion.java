@@ -5,10 +5,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.channel.contact.GroupHead;
@@ -75,6 +77,17 @@ final class OutboxConversion {
     return messages;
   }
 
+  /** Returns the records that are part of no message. */
+  List<Integer> listUnusedRecordIds() {
+    Set<Integer> ids = new LinkedHashSet<>();
+    store.getOutbox().forEach(entry -> ids.add(entry.recordId()));
+    for (OldSentMessage message : messages) {
+      message.sends().forEach(send -> ids.remove(send.recordId()));
+      message.copies().forEach(copy -> ids.remove(copy.recordId()));
+    }
+    return new ArrayList<>(ids);
+  }
+
   /** Returns the highest order key of the conversation's sent messages, or 0. */
   long getLatestKey(long conversationId) {
     return latestKeys.getOrDefault(conversationId, 0L);
@@ -82,7 +95,8 @@ final class OutboxConversion {
 
   long computeMaxGrowthBytes(OldSentMessage message) {
     OldGroup group = store.findGroup(message.getLastSend().channelId());
-    return MAX_GROWTH_BYTES + (group == null ? 0 : group.members().size() * MAX_MEMBER_GROWTH_BYTES);
+    return MAX_GROWTH_BYTES
+        + (group == null ? 0 : group.members().size() * MAX_MEMBER_GROWTH_BYTES);
   }
 
   private OutboxEntry.Header createHeader(OldSentMessage message) {
@@ -115,7 +129,8 @@ final class OutboxConversion {
           statedSequence > 0
               ? statedSequence
               : (int) (message.sends().get(0).getListNumber() % MessageHeader.MAX_SEQUENCE) + 1;
-      orderKey = OrderKeys.pack(Math.max(writtenSeconds, OrderKeys.getSeconds(latestKey)), sequence);
+      orderKey =
+          OrderKeys.pack(Math.max(writtenSeconds, OrderKeys.getSeconds(latestKey)), sequence);
       orderKey += orderKey <= latestKey ? OrderKeys.pack(1, 0) : 0;
     }
     latestKeys.put(channel.id(), Math.max(latestKey, orderKey));
@@ -152,7 +167,8 @@ final class OutboxConversion {
     message.sends().forEach(send -> target.records.remove(send.recordId()));
     message.copies().forEach(copy -> target.records.remove(copy.recordId()));
     RecipientTable table = tables.computeIfAbsent(last.channelId(), RecipientTable::new);
-    DeliveryConversion deliveries = new DeliveryConversion(store, groups, message, new Deliveries(table));
+    DeliveryConversion deliveries =
+        new DeliveryConversion(store, groups, message, new Deliveries(table));
     GroupHead head = deliveries.addSlots(plan.progress());
     if (!table.trySave(target)) {
       throw new RefusedException("store_full", "the store has no space for a message's recipients");

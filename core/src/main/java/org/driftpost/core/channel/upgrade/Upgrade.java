@@ -35,9 +35,10 @@ import org.driftpost.core.store.RecordType;
  * </ol>
  */
 public final class Upgrade {
-  /** In the order of their removal: a remaining channel marks an unfinished upgrade. */
+  /** In the order of their removal, in which no record precedes one that refers to it. */
   private static final List<RecordType> OLD_TYPES =
       List.of(
+          RecordType.IDENTITY,
           RecordType.OUTBOX,
           RecordType.INBOX,
           RecordType.HELD_PACKET,
@@ -95,11 +96,11 @@ public final class Upgrade {
    * @param cacheEraser deletes the files with further carried envelopes
    */
   public static void run(RecordStore records, RandomSource random, Runnable cacheEraser) {
-    if (!records.hasAny(RecordType.IDENTITY) && OLD_TYPES.stream().noneMatch(records::hasAny)) {
+    if (!records.hasAny(OLD_TYPES)) {
       return;
     }
     Upgrade upgrade = new Upgrade(records, random);
-    boolean hasStarted = records.hasAny(RecordType.DEVICE_IDENTITY);
+    boolean hasStarted = records.hasAny(List.of(RecordType.DEVICE_IDENTITY));
     if (records.isRollbackPossible()) {
       // The first commit ends the store's report of the damage.
       upgrade.requestRestore(hasStarted);
@@ -225,6 +226,8 @@ public final class Upgrade {
   }
 
   private void replaceMessages() {
+    // First, because a later run could not tell which message a remaining notice belongs to.
+    target.removeInParts(outbox.listUnusedRecordIds(), records::remove);
     Map<Long, RecipientTable> tables = RecipientTable.loadAll(target);
     target.removeInParts(
         outbox.listMessages(),

@@ -108,7 +108,16 @@ class PacketTest {
     long expirySeconds = NOW_SECONDS + Messenger.DEFAULT_TTL_SECONDS;
     MessageHeader header =
         new MessageHeader(
-            id, STREAM, 1, NOW_SECONDS, NOW_SECONDS, NOW_SECONDS, expirySeconds, false, false, null);
+            id,
+            STREAM,
+            1,
+            NOW_SECONDS,
+            NOW_SECONDS,
+            NOW_SECONDS,
+            expirySeconds,
+            false,
+            false,
+            null);
     return Packet.createMessage(header, text, NOW_SECONDS);
   }
 
