@@ -1,6 +1,5 @@
 package org.driftpost.cli;
 
-import org.driftpost.cli.node.CursorCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.FileDescriptor;
@@ -22,6 +21,7 @@ import org.driftpost.cli.node.ClockCommand;
 import org.driftpost.cli.node.ContactCommand;
 import org.driftpost.cli.node.ConversationCommand;
 import org.driftpost.cli.node.Converters;
+import org.driftpost.cli.node.CursorCommand;
 import org.driftpost.cli.node.GroupCommand;
 import org.driftpost.cli.node.InitCommand;
 import org.driftpost.cli.node.InviteCommand;

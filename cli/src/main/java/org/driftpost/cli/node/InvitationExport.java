@@ -1,19 +1,16 @@
 package org.driftpost.cli.node;
 
-import java.util.Collection;
-import java.util.UUID;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.driftpost.host.api.Json.createObject;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -21,6 +18,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.crypto.Sha256;
@@ -108,7 +108,8 @@ final class InvitationExport {
     }
     String line = "Wrote no file.";
     if (!rows.isEmpty()) {
-      PrivateFiles.createFile(outputFile, new ContactTables.Table(table.otherLabels(), rows).format());
+      PrivateFiles.createFile(
+          outputFile, new ContactTables.Table(table.otherLabels(), rows).format());
       line = "Wrote " + rows.size() + " invitations to " + outputFile + ".";
     }
     Files.delete(checkpointFile);
@@ -164,7 +165,8 @@ final class InvitationExport {
             dueInvitees.keySet(),
             name -> requireNonNull(dueInvitees.get(name)).createRequest(name),
             (name, invitation) -> requireNonNull(dueInvitees.get(name)).setInvitation(invitation));
-    if (!dueInvitees.isEmpty() && dueInvitees.values().stream().allMatch(each -> each.uri == null)) {
+    if (!dueInvitees.isEmpty()
+        && dueInvitees.values().stream().allMatch(each -> each.uri == null)) {
       // A request that met a disk error may have taken effect.
       collectInvitations(dueInvitees.values(), new ContactIndex(node));
     }
@@ -178,12 +180,11 @@ final class InvitationExport {
   }
 
   private Path getCheckpointFile() throws IOException {
-    String names = table.rows().stream().map(ContactTables.Row::name).collect(Collectors.joining("\n"));
+    String names =
+        table.rows().stream().map(ContactTables.Row::name).collect(Collectors.joining("\n"));
     String hash = HexFormat.of().formatHex(Sha256.hash(names.getBytes(UTF_8)), 0, 8);
     return node.getClient().getDirectory().getPath().resolve("invite-export-" + hash);
   }
-
-
 
   /** Asks again under each name that is in use, which returns only the row's own invitation. */
   private void collectInvitations(Collection<Invitee> candidates, ContactIndex contacts) {

@@ -1,6 +1,5 @@
 package org.driftpost.cli.node;
 
-import org.driftpost.core.channel.api.Messenger;
 import static org.driftpost.host.api.Json.createObject;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,8 +10,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.daemon.api.NodeClient;
 import org.driftpost.daemon.host.RetryTimer;
@@ -116,7 +115,7 @@ public final class MailboxCommands {
               defaultValue = "0s",
               description = "If there is no message, wait this long for one, such as 30s.")
           Duration timeout,
- @Mixin DuplicateOption duplicates)
+      @Mixin DuplicateOption duplicates)
       throws IOException {
     NodeClient client = node.getClient();
     ObjectNode parameters = duplicates.createParameters().put("limit", RECEIVE_BATCH_SIZE);
@@ -148,7 +147,11 @@ public final class MailboxCommands {
         node.printDiagnostic(gap);
       }
       node.printRecord(
-          message, OutputLines.formatSender(message) + OutputLines.formatDuplicateMark(message) + ": " + message.path("text").asText());
+          message,
+          OutputLines.formatSender(message)
+              + OutputLines.formatDuplicateMark(message)
+              + ": "
+              + message.path("text").asText());
     }
     if (node.getCommandLine().getOut().checkError()) {
       throw new IOException("cannot write to standard output; 'inbox' shows the messages");
@@ -159,7 +162,8 @@ public final class MailboxCommands {
       name = "inbox",
       description =
           "Print the delivered messages, each contact's in the order of writing. Changes nothing.")
-  static void showInbox(@Mixin ListingSession node, @Mixin DuplicateOption duplicates) throws IOException {
+  static void showInbox(@Mixin ListingSession node, @Mixin DuplicateOption duplicates)
+      throws IOException {
     String order = node.cursor == null ? "writing" : "delivery";
     node.listMessages(Route.LIST_INBOX, duplicates.createParameters().put("order", order));
   }

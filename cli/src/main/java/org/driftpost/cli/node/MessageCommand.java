@@ -83,13 +83,16 @@ public final class MessageCommand {
           boolean includesUnconfirmed) {
     long givenCount = Stream.of(id, name).filter(Objects::nonNull).count() + (all ? 1 : 0);
     node.checkUsage(givenCount == 1, "give exactly one of ID, --contact and --all");
-    ObjectNode request = createObject().put("id", id).put("contact", name).put("include_unconfirmed", includesUnconfirmed);
+    ObjectNode request =
+        createObject()
+            .put("id", id)
+            .put("contact", name)
+            .put("include_unconfirmed", includesUnconfirmed);
     int resentCount = 0;
     JsonNode messages;
     // A call that has sent some messages leaves the refusal of the others to the next one.
     do {
-      messages =
-          node.execute(Route.RESEND_MESSAGES, request);
+      messages = node.execute(Route.RESEND_MESSAGES, request);
       messages.forEach(message -> node.printFields(message, "%s  %s", "id", "to"));
       resentCount += messages.size();
     } while (id == null && !messages.isEmpty());

@@ -57,7 +57,10 @@ final class OutputLines {
   static String formatMessage(JsonNode message) {
     String party =
         message.has("from")
-            ? "from " + formatSender(message) + formatDuplicateMark(message) + (message.path("late").asBoolean() ? " (late)" : "")
+            ? "from "
+                + formatSender(message)
+                + formatDuplicateMark(message)
+                + (message.path("late").asBoolean() ? " (late)" : "")
             : formatFields(message, "%-11s  to %s", "state", "to") + describeProgress(message);
     return formatFields(message, "%s  %s  ", "id", "created")
         + party
@@ -74,7 +77,6 @@ final class OutputLines {
     long count = message.path("missing_before_count").asLong();
     return count == 0 ? null : formatGap(count, message.path("from").asText());
   }
-
 
   static String formatDuplicateMark(JsonNode message) {
     return message.path("possible_duplicate").asBoolean() ? " (possible duplicate)" : "";

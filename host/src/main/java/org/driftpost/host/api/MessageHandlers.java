@@ -23,8 +23,6 @@ import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.api.SentMessage.State;
-import org.driftpost.core.envelope.Envelope;
-import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +57,8 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
   JsonNode sendMessage() {
     String text = parameters.getText("text");
     int ttlSeconds =
-        parameters.getCount("ttl_seconds", Messenger.MAX_TTL_SECONDS, Messenger.DEFAULT_TTL_SECONDS);
+        parameters.getCount(
+            "ttl_seconds", Messenger.MAX_TTL_SECONDS, Messenger.DEFAULT_TTL_SECONDS);
     String key = parameters.getIdempotencyKey();
     Contact contact = parameters.getContact(messenger, "to", "contact_id");
     byte[] bytes = MessageText.encodeForSending(text);
@@ -124,7 +123,6 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
     return results;
   }
 
-
   private static boolean needsResend(SentMessage message, boolean includesUnconfirmed) {
     return (message.refusedCount() > 0 && !message.resent())
         || (includesUnconfirmed && message.state() == State.UNCONFIRMED && message.canResend());
@@ -142,7 +140,8 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
 
   JsonNode receiveMessages() {
     int limit = parameters.getCount("limit", Integer.MAX_VALUE, DEFAULT_RECEIVE_LIMIT);
-    return toArray(messenger.receive(limit, parameters.includesPossibleDuplicates()), JsonViews::toJson);
+    return toArray(
+        messenger.receive(limit, parameters.includesPossibleDuplicates()), JsonViews::toJson);
   }
 
   JsonNode listInbox() {

@@ -73,7 +73,6 @@ public final class Parameters {
     return has(name) ? getText(name) : null;
   }
 
-
   @Nullable String getIdempotencyKey() {
     String key = getOptionalText("idempotency_key");
     if ("".equals(key)) {
@@ -115,7 +114,6 @@ public final class Parameters {
         ? MessageQuery.selectBefore(contactName, getSequenceNumber("before"), limit)
         : MessageQuery.selectNewest(contactName, limit);
   }
-
 
   boolean includesPossibleDuplicates() {
     return getFlag(POSSIBLE_DUPLICATES_FLAG);

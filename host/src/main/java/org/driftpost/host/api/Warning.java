@@ -22,7 +22,7 @@ enum Warning {
   CLOCK_DIFFERS("Nearby devices show another time. Check the clock."),
   RESTORED(
       "The data directory is a copy, or was damaged, so its latest changes may be missing. Your contacts are told which messages to send again."
-+ " Your messages that were queued in the copy are unconfirmed, and wait for 'driftpost message resend'."),
+          + " Your messages that were queued in the copy are unconfirmed, and wait for 'driftpost message resend'."),
   ZONE_UNKNOWN("The zone is unknown. %s"),
   POSITION_NEEDED(
       "Without a recent position, this phone only receives, carries, and delivers directly. %s"),

@@ -221,8 +221,7 @@ final class ConvergenceChecker {
       long absentCount =
           posts.stream()
               .filter(post -> post.group == group && !member.inbox.contains(post))
-              .filter(
-                  post -> post.mayBeGap() || !isReachable(post, member.owner))
+              .filter(post -> post.mayBeGap() || !isReachable(post, member.owner))
               .count();
       if (contact != null && contact.missingCount() > absentCount) {
         addPending("gap", "%s reports over %s missing messages in %s", member, absentCount, group);

@@ -196,7 +196,6 @@ final class ConversationRun {
     }
   }
 
-
   private void checkReconciliation() {
     if (context.checksReconciliation) {
       Phone reloaded = context.drawChance(0.25) ? context.drawElement(phones) : null;

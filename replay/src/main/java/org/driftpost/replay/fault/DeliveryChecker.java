@@ -1,14 +1,13 @@
 package org.driftpost.replay.fault;
 
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.driftpost.replay.fault.Violation.failIf;
 
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.driftpost.core.Node;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.time.NodeClock;
@@ -70,9 +69,6 @@ final class DeliveryChecker implements Device.Observer {
         repeatedIds.add(messageId);
       }
     }
-    if (message != null) {
-      message.held |= message.createdSeconds > wallMillis / 1000 + Message.MAX_LEAD_SECONDS;
-    }
     inboxChanged = true;
   }
 
@@ -108,9 +104,7 @@ final class DeliveryChecker implements Device.Observer {
   @Override
   public void checkRecoveredNode(Node node) {
     Set<Message> listed = checkInbox(node);
-    // A held message is listed later, if it reached the disk.
-    Stream<Message> held = messagesByText.values().stream().filter(message -> message.held);
-    uncertainDeliveries.keySet().retainAll(held.map(message -> message.id).toList());
+    uncertainDeliveries.clear();
     for (Message message : messagesByText.values()) {
       if (message.recipient == device
           && message.delivered
@@ -189,7 +183,6 @@ final class DeliveryChecker implements Device.Observer {
     inboxChanged = false;
     return listed;
   }
-
 
   private void checkMark(Message message, boolean possibleDuplicate) {
     if (possibleDuplicate) {

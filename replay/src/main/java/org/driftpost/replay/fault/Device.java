@@ -23,7 +23,6 @@ import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.store.RecordStore;
-import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** A real {@link Node} on a faulty disk and clock, and the host that restarts it. */
@@ -259,7 +258,6 @@ final class Device {
     }
   }
 
-
   /** Replaces the disk by an empty one, on which the node must not start by itself. */
   void replaceDisk() {
     storage = storage.createEmpty();
@@ -373,7 +371,6 @@ final class Device {
   RecordStore openDiskImage() {
     return RecordStore.open(storage.copy(), NodeListener.NONE);
   }
-
 
   /** Opens a node on an image of the files. It has this device's clock, and no observer. */
   Node openNodeImage() {

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import org.driftpost.core.Node;
 import org.driftpost.core.channel.api.Messenger;
-import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
@@ -20,7 +19,13 @@ final class FaultPhase {
   private static final int STEP_COUNT = 28;
   private static final int FLOOD_ENCOUNTER_COUNT = 8;
   private static final List<Integer> TTLS_SECONDS =
-      List.of(20, 600, 3 * 3600, Messenger.DEFAULT_TTL_SECONDS, Messenger.DEFAULT_TTL_SECONDS, Messenger.MAX_TTL_SECONDS);
+      List.of(
+          20,
+          600,
+          3 * 3600,
+          Messenger.DEFAULT_TTL_SECONDS,
+          Messenger.DEFAULT_TTL_SECONDS,
+          Messenger.MAX_TTL_SECONDS);
 
   private final SimulationContext context;
   private final Population population;

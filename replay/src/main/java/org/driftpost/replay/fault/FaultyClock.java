@@ -39,7 +39,6 @@ final class FaultyClock implements Clock {
     return aheadMillis >= CONFIRMATION_MILLIS && maxWallMillis / 1000 >= seconds;
   }
 
-
   @Override
   public long getWallMillis() {
     long driftMillis = (long) ((context.nowMillis - driftStartMillis) * driftRate);

@@ -69,7 +69,6 @@ final class FaultyStorage implements Storage {
     limitBytes = getTotalBytes() + freeBytes;
   }
 
-
   boolean hasSpaceLimit() {
     return limitBytes != Long.MAX_VALUE;
   }

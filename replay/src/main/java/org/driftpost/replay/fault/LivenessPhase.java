@@ -1,6 +1,5 @@
 package org.driftpost.replay.fault;
 
-import org.driftpost.core.channel.api.Messenger;
 import static org.driftpost.replay.fault.Violation.failIf;
 
 import java.util.ArrayList;
@@ -9,8 +8,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import org.driftpost.core.carry.CountedRecords;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
@@ -73,7 +72,6 @@ record LivenessPhase(SimulationContext context, Population population) {
     }
   }
 
-
   /** Once a restored node's channel has carried a message, new ones need no mark. */
   private void checkMarksEnd(List<Message> probes) {
     List<Message> later = new ArrayList<>();
@@ -98,7 +96,7 @@ record LivenessPhase(SimulationContext context, Population population) {
 
   /** A message that was queued when its sender lost data waits for a resend, and must show that. */
   private boolean isDeliveredOrReported(Message message) {
-    if (message.delivered || (message.held && message.recipientLostData)) {
+    if (message.delivered) {
       return true;
     }
     SentMessage sent = message.sender.getMessenger().findSentMessage(message.id);

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** One call of {@code send}, and what became of it. */
 final class Message {
   /** How far ahead of the recipient's clock a message may be dated and still be shown. */
-  static final int MAX_LEAD_SECONDS = 15 * 60;
+  static final int MAX_LEAD_SECONDS = 2 * 24 * 3600;
 
   final Device sender;
   final Device recipient;
@@ -24,9 +24,6 @@ final class Message {
   boolean acknowledged;
   @Nullable String refusal;
   boolean delivered;
-
-  /** Stored by the recipient, but dated too far ahead of its clock to be shown at once. */
-  boolean held;
 
   boolean handedOut;
 
@@ -66,10 +63,8 @@ final class Message {
     recipientLostData = true;
     handedOutByPresentDisk = false;
     // A node finds damage, and finishes a restore under a clock that it does not trust, later.
-    lostAfterDelivery |=
-        delivered || held || recipient.damaged || recipient.clock.getWallMillis() <= 0;
+    lostAfterDelivery |= delivered || recipient.damaged || recipient.clock.getWallMillis() <= 0;
   }
-
 
   /** Returns the time from which the recipient neither delivers the message nor hands it out. */
   long getDeadlineSeconds() {

@@ -16,7 +16,9 @@ record OutboxChecker(Device device, Map<String, Message> messagesByText)
     messagesByText.values().stream()
         .skip(loss == Device.DataLoss.RESTORE ? device.backupMessageCount : 0)
         .forEach(message -> message.senderLostData |= message.sender == device);
-    messagesByText.values().forEach(message -> message.precedesSenderLoss |= message.sender == device);
+    messagesByText
+        .values()
+        .forEach(message -> message.precedesSenderLoss |= message.sender == device);
   }
 
   @Override
@@ -33,7 +35,7 @@ record OutboxChecker(Device device, Map<String, Message> messagesByText)
       if (message.refusal != null) {
         throw new Violation("P1", "%s was refused, but is in the outbox", message);
       }
-      if (sent.state() == SentMessage.State.DELIVERED && !message.delivered && !message.held) {
+      if (sent.state() == SentMessage.State.DELIVERED && !message.delivered) {
         throw new Violation("P3", "%s shows as delivered, but is not", message);
       }
       message.id = sent.id();
@@ -49,7 +51,6 @@ record OutboxChecker(Device device, Map<String, Message> messagesByText)
   private boolean mustBeStored(Message message) {
     return message.acknowledged
         && !message.delivered
-        && !message.held
         && !message.senderLostData
         && device.context.nowMillis / 1000 < message.getExpirySeconds();
   }

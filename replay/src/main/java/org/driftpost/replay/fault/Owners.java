@@ -1,6 +1,5 @@
 package org.driftpost.replay.fault;
 
-import org.driftpost.core.channel.api.Messenger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -14,9 +13,9 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.envelope.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /** The owners' actions in a {@link ConversationRun}. Each also updates what the checkers expect. */
@@ -301,7 +300,8 @@ final class Owners {
     byte[] text = post.text.getBytes(UTF_8);
     String name = author.getContactName(target);
     if (!author.change(
-        messenger -> post.id = messenger.send(name, text, Messenger.DEFAULT_TTL_SECONDS, post.text))) {
+        messenger ->
+            post.id = messenger.send(name, text, Messenger.DEFAULT_TTL_SECONDS, post.text))) {
       return null;
     }
     context.recordEvent(
@@ -338,7 +338,10 @@ final class Owners {
     }
   }
 
-  /** Sends each message of {@code phone} again that is refused, lost, held back by a restore, or in {@code states}. */
+  /**
+   * Sends each message of {@code phone} again that is refused, lost, held back by a restore, or in
+   * {@code states}.
+   */
   void resend(Phone phone, Set<SentMessage.State> states) {
     for (Post post : listPosts(post -> post.author == phone)) {
       SentMessage sent = phone.getMessenger().findSentMessage(post.id);

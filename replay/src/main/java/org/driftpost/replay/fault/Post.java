@@ -74,7 +74,6 @@ final class Post {
         && !permittedExpiries.getOrDefault(reader, Set.of()).contains(expirySeconds);
   }
 
-
   boolean mayBeGap() {
     return resent || !cancelled || cancellationLost || !inOutbox;
   }

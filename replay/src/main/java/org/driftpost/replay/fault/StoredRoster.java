@@ -1,18 +1,11 @@
 package org.driftpost.replay.fault;
 
-import org.driftpost.core.channel.contact.GroupSnapshot;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
-import java.util.Objects;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.contact.GroupSnapshot;
 import org.driftpost.core.channel.state.Carrier;
-import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
-import org.driftpost.core.channel.state.Group;
-import org.driftpost.core.channel.state.GroupMember;
-import org.driftpost.core.channel.state.Groups;
-import org.driftpost.core.platform.NodeListener;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a group from its creator's disk, which unlike the API tells a removal from an absence. */
@@ -46,5 +39,4 @@ final class StoredRoster {
             .filter(member -> Phone.getBaseName(member.getKey()).equals(change.owner))
             .anyMatch(member -> member.getValue() == change.member);
   }
-
 }

@@ -73,7 +73,6 @@ class ExclusionCheckTest {
     run.checkFinalState();
   }
 
-
   private static long getExpirySeconds(Post post) {
     return post.author.getMessenger().findSentMessage(post.id).expirySeconds();
   }
