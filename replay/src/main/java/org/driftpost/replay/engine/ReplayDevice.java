@@ -13,7 +13,6 @@ import java.util.stream.Collectors;
 import org.driftpost.core.Node;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
-import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
@@ -190,15 +189,11 @@ public final class ReplayDevice {
     int deliveryCount = state.unreadCount;
     state.unreadCount = 0;
     if (deliveryCount > 0) {
-      callNode(running -> readInbox(running.getMessenger(), deliveryCount));
+      callNode(running -> readInbox(running.getMessenger()));
     }
   }
 
-  private void readInbox(Messenger messenger, int deliveryCount) {
-    // The app waits for a message from a sender whose clock is so far ahead that it is held.
-    for (ReceivedMessage message : messenger.listInbox(null, deliveryCount)) {
-      clock.advanceToWall((message.createdSeconds() - Packet.MAX_LEAD_SECONDS) * 1000);
-    }
+  private void readInbox(Messenger messenger) {
     for (ReceivedMessage message : messenger.receive(Integer.MAX_VALUE)) {
       int sender = ChannelSetup.parseSender(message.from());
       long senderAndHash = pack(sender, Arrays.hashCode(message.text()));

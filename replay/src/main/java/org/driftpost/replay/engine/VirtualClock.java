@@ -22,10 +22,6 @@ public final class VirtualClock implements Clock {
     return copy;
   }
 
-  void advanceToWall(long wallMillis) {
-    elapsedMillis += Math.max(0, wallMillis - getWallMillis());
-  }
-
   void advanceTo(long millis) {
     elapsedMillis = Math.max(elapsedMillis, millis);
   }
