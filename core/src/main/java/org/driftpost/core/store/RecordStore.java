@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -122,6 +123,13 @@ public final class RecordStore {
   /** Returns the bytes that a live record counts against {@link #getLiveLimitBytes}. */
   public int getChargedBytes(RecordType type, int bodyLength) {
     return budget.getChargedBytes(type.code, bodyLength);
+  }
+
+  /** Returns whether a live record has one of {@code types}. */
+  public boolean hasAny(Collection<RecordType> types) {
+    log.checkNotFailed();
+    long codeBits = types.stream().mapToLong(type -> 1L << type.code).sum();
+    return liveIds.stream().anyMatch(id -> (codeBits >>> getTypeCode(id) & 1) != 0);
   }
 
   /** Returns the IDs of the live records of {@code type}, in ascending order. */
@@ -254,6 +262,12 @@ public final class RecordStore {
   /** Returns false if the disk is so full that what is left must be kept for removals. */
   public boolean hasDiskSpace() {
     return log.hasDiskSpace(true);
+  }
+
+  /** Returns whether the log can grow by {@code addedBytes} on the disk, and still be compacted. */
+  public boolean hasDiskSpaceFor(long addedBytes) {
+    return log.hasFreeBytes(
+        addedBytes + 2L * budget.getSegmentBytes(index.getChargedBytes() + addedBytes));
   }
 
   /** As {@link #hasDiskSpace}, for queries: a compaction can fail on a full disk. */
