@@ -155,14 +155,14 @@ class BlockTest extends GroupFixture {
     cai.send("ben", "once");
     inFlight.addAll(cai.takeEnvelopes());
     ben.fetch(inFlight);
-    assertThat(ben.deliveredIds).hasSize(1);
+    assertThat(ben.receiveTexts()).containsExactly("once");
 
     restore(ben, backup);
     clock.advanceSeconds(12 * HOUR_SECONDS);
     ben.fetch(cai.takeEnvelopes());
     ben.fetch(inFlight);
 
-    assertThat(ben.deliveredIds).hasSize(1);
+    assertThat(ben.receiveTexts()).isEmpty();
   }
 
   @Test

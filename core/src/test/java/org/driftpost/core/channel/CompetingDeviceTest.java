@@ -6,7 +6,6 @@ import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A team and one of its members have replaced ben's first device by different ones. */
 class CompetingDeviceTest extends GroupFixture {
@@ -130,9 +129,6 @@ class CompetingDeviceTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the name distinguishes a member from the next holder of its first device",
-      withExceptions = AssertionError.class)
   void competingDeviceIsOfferedForAContactWithAnotherName() {
     replaceContactOfCai();
     cai.getMessenger().renameContact(cai.getContact("ben").id(), "Ben Smith");

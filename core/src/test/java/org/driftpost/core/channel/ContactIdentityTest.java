@@ -85,10 +85,13 @@ class ContactIdentityTest extends GroupFixture {
   }
 
   @Test
-  void offerAcceptedAfterTheRemovalOfItsDuplicateConnects() {
+  void blockedDeviceIsOfferedAgainAfterItsUnblock() {
     TestEndpoint newPhone = connectOfferedDevice();
+    long duplicateId = cai.getContact("ben new").id();
     cai.getMessenger().removeContact("ben new");
+    assertRefused("nothing_pending", () -> cai.confirmContact("ben"));
 
+    cai.getMessenger().unblockContact(duplicateId);
     cai.confirmContact("ben");
     cai.send("ben", "hello");
     exchangeAll(RECEIPT_HOURS);
@@ -202,7 +205,8 @@ class ContactIdentityTest extends GroupFixture {
     ben.send("group", "from dawa");
     exchangeAll(RECEIPT_HOURS);
 
-    assertThat(listMemberNames(cai)).containsExactlyInAnyOrder("alice", "ben", "dawa");
+    assertThat(listMemberNames(cai)).containsExactlyInAnyOrder("alice", "ben-2", "dawa");
+    assertThat(cai.getContact("ben").state()).isEqualTo(Contact.State.INVITED);
     assertThat(ben.receiveTexts()).containsExactly("from cai");
     assertThat(cai.receiveTexts()).containsExactly("from dawa");
   }

@@ -34,13 +34,14 @@ class DeferredLeaveTest extends GroupFixture {
 
   @Test
   void messagesReachOnlyThePresentMembersAndTheLeaveFollows() {
-    bob.send("group", "from the backup");
+    long earlierId = bob.send("group", "from the backup");
     MemoryStorage backup = bob.storage.copy();
     bob.takeEnvelopes();
     setMembers("bob", "carol");
     exchangeAll(RECEIPT_HOURS);
     inFlight.clear();
     restore(bob, backup);
+    bob.getMessenger().resendMessage(earlierId);
     long id = bob.send("group", "goodbye");
 
     leaveGroup(bob);
@@ -48,7 +49,7 @@ class DeferredLeaveTest extends GroupFixture {
     alice.send("group", "after the leave");
     exchangeAll(2 * RECEIPT_HOURS);
 
-    assertThat(carol.receiveTexts()).contains("from the backup", "goodbye");
+    assertThat(describeInbox(carol)).contains("group: from the backup", "group: goodbye");
     assertThat(dana.receiveTexts()).doesNotContain("goodbye");
     assertThat(bob.receiveTexts()).isEmpty();
     assertThat(getState(bob, id)).isEqualTo(State.DELIVERED);

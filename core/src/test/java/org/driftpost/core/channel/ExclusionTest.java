@@ -271,7 +271,7 @@ class ExclusionTest extends GroupFixture {
   }
 
   @Test
-  void listMemberWhoseInvitationARestoreRevivedIsFoundByItsTerm() {
+  void listMemberWhoseInvitationARestoreRevivedIsOffered() {
     TestEndpoint dawa = createEndpoint();
     dawa.getMessenger().acceptInvitation("alice", alice.getMessenger().createInvitation("dawa"));
     alice.getMessenger().createGroup("news", List.of("dawa"), true);
@@ -284,6 +284,8 @@ class ExclusionTest extends GroupFixture {
     exchangeAll(RECEIPT_HOURS);
     acceptGroup(alice);
     exchangeAll(2 * RECEIPT_HOURS);
+    alice.confirmContact("dawa");
+
     alice.send("news", "to the list");
     exchangeAll(RECEIPT_HOURS);
 

@@ -8,7 +8,6 @@ import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A member that gets an entry's successor without the entry expects one entry too many, until the
@@ -88,9 +87,6 @@ class ExpectedEntryCountTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the creator can confirm that no entry is missing",
-      withExceptions = AssertionError.class)
   void messageIsDeliveredAfterTheCreatorHasLeft() {
     createTeamWithLostEntries(CAI_ENTRY_INDEX);
     addCaiAgain();

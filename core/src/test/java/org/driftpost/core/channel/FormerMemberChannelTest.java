@@ -50,9 +50,9 @@ class FormerMemberChannelTest extends GroupFixture {
     exchangeAll(24);
 
     assertThat(listMemberNames(cai)).containsExactly("alice");
-    assertThat(getState(ben, id))
-        .isEqualTo(isWrittenBeforeRestore ? State.REFUSED : State.DELIVERED);
-    assertThat(cai.receiveTexts()).hasSize(isWrittenBeforeRestore ? 0 : 1);
+    assertThat(getState(ben, id)).isEqualTo(State.DELIVERED);
+    assertThat(describeInbox(cai)).containsExactly("group: goodbye");
+    assertThat(cai.receiveTexts()).as("a possible duplicate").isEmpty();
   }
 
   @Test

@@ -2,11 +2,13 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
+import java.util.List;
 import org.driftpost.core.store.RecordType;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Damage can leave a group's record older than its messages. */
+/** Damage can leave a group's log older than its messages. */
 class GroupDamageTest extends GroupFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -15,10 +17,13 @@ class GroupDamageTest extends GroupFixture {
     TestEndpoint cai = addContact("cai");
     TestEndpoint dawa = addContact("dawa");
     createGroup(announceOnly, "ben");
-    byte[] oldRecord = alice.store.readSingle(RecordType.GROUP, body -> body).orElseThrow();
+    List<Integer> oldIds = Arrays.stream(alice.store.listIds(RecordType.FACT)).boxed().toList();
     setMembers("ben", "cai");
     alice.send("group", "before the damage");
-    alice.store.putSingle(RecordType.GROUP, oldRecord);
+    alice.meetCarrier();
+    Arrays.stream(alice.store.listIds(RecordType.FACT))
+        .filter(id -> !oldIds.contains(id))
+        .forEach(alice.store::remove);
     alice.store.commit();
     restore(alice, alice.storage.copy());
 

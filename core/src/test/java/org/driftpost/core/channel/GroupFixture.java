@@ -117,6 +117,11 @@ abstract class GroupFixture extends EndpointPairFixture {
     return recipient.getInternals().rewritePackets(envelope, editor);
   }
 
+  static List<byte[]> listEnvelopesFor(TestEndpoint recipient, List<byte[]> envelopes) {
+    recipient.fetch(List.of());
+    return envelopes.stream().filter(each -> recipient.getInternals().isRecipientOf(each)).toList();
+  }
+
   static Contact.Membership getMembership(TestEndpoint endpoint) {
     return endpoint.getContact("group").group().membership();
   }

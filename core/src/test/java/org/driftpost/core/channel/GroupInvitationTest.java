@@ -112,11 +112,6 @@ class GroupInvitationTest extends GroupFixture {
     assertThat(getState(ben, messageId)).isEqualTo(SentMessage.State.DELIVERED);
   }
 
-  private static List<byte[]> listEnvelopesFor(TestEndpoint recipient, List<byte[]> envelopes) {
-    recipient.fetch(List.of());
-    return envelopes.stream().filter(each -> recipient.getInternals().isRecipientOf(each)).toList();
-  }
-
   @Test
   void teamRefusesTwoMembersWhoseNamesItsEntriesCutToTheSame() {
     List<String> names = List.of("क".repeat(30) + "१", "क".repeat(30) + "२");

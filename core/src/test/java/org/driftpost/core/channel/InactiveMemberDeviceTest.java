@@ -7,7 +7,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a member learns about a replaced device from an entry that is not active. */
 class InactiveMemberDeviceTest extends GroupFixture {
@@ -68,9 +67,6 @@ class InactiveMemberDeviceTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a revocation may be undone, and a report of its device cannot",
-      withExceptions = AssertionError.class)
   void revokedDeviceGetsNoPrivateMessage() {
     alice.getMessenger().replaceContact("ben");
     exchangeAll(RECEIPT_HOURS);
@@ -82,9 +78,6 @@ class InactiveMemberDeviceTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a contact keeps a revoked device until its next one is in the roster",
-      withExceptions = AssertionError.class)
   void nextHolderOfARevokedDeviceGetsNoMessageForItsFormerHolder() {
     alice.getMessenger().replaceContact("ben");
     addRevokedDevice();
@@ -117,7 +110,7 @@ class InactiveMemberDeviceTest extends GroupFixture {
   }
 
   @Test
-  void deviceAddedAgainUnderItsNameKeepsARenamedContact() {
+  void deviceAddedAgainAsAnotherMemberIsANewContactWhateverItsName() {
     cai.getMessenger().renameContact(cai.getContact("ben").id(), "Ben Smith");
     alice.getMessenger().replaceContact("ben");
     exchangeAll(RECEIPT_HOURS);
@@ -126,10 +119,13 @@ class InactiveMemberDeviceTest extends GroupFixture {
     setMembers("lost", "cai", "ben");
     exchangeAll(RECEIPT_HOURS);
 
-    cai.send("Ben Smith", "private");
+    cai.send("Ben Smith", "for the former user");
+    cai.send("ben", "private");
     exchangeAll(RECEIPT_HOURS);
 
     assertThat(ben.receiveTexts()).containsExactly("private");
+    assertThat(cai.getContact("Ben Smith").problem())
+        .isEqualTo(Contact.Problem.REPLACEMENT_REPORTED);
   }
 
   @Test
@@ -150,9 +146,6 @@ class InactiveMemberDeviceTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the owner's decline ends the report that a removal has caused",
-      withExceptions = AssertionError.class)
   void holdEndsWhenTheTeamAddsTheContactsDeviceAgain() {
     replaceAndEndMembership(false);
 
@@ -165,9 +158,6 @@ class InactiveMemberDeviceTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the member stays bound to the invited contact, which has no device to switch",
-      withExceptions = AssertionError.class)
   void teamConnectsTheNewDeviceWhileTheOwnInvitationIsUnused() {
     cai.getMessenger().replaceContact("ben");
     TestEndpoint newPhone = replaceDevice("ben");
@@ -208,34 +198,30 @@ class InactiveMemberDeviceTest extends GroupFixture {
         .containsExactlyInAnyOrder("alice", "ben", "group");
   }
 
-  @Test
-  void entryFromBeforeTheOwnersReplacementConnectsNoDevice() {
-    TestEndpoint stolenPhone = replaceDevice("ben");
+  /** Cai cannot tell whether the phone that it has replaced is the team's old or its new one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void teamsNewDeviceGetsNoPrivateMessageAfterTheOwnersReplacement(boolean isSignedFirst) {
+    if (!isSignedFirst) {
+      cai.getMessenger().replaceContact("ben");
+      clock.advanceSeconds(HOUR_SECONDS);
+    }
+    TestEndpoint teamsPhone = replaceDevice("ben");
     exchangeAll(2, cai);
-    acceptGroup(stolenPhone);
+    acceptGroup(teamsPhone);
     exchangeAll(2, cai);
-    cai.getMessenger().replaceContact("ben");
+    if (isSignedFirst) {
+      cai.getMessenger().replaceContact("ben");
+    }
     exchangeAll(RECEIPT_HOURS);
 
+    cai.send("ben", "private");
     cai.send("group", "to the team");
     exchangeAll(RECEIPT_HOURS);
 
-    assertThat(stolenPhone.receiveTexts()).isEmpty();
-  }
-
-  @Test
-  void entrySignedAfterTheOwnersReplacementConnectsNoDevice() {
-    cai.getMessenger().replaceContact("ben");
-    clock.advanceSeconds(HOUR_SECONDS);
-    TestEndpoint stolenPhone = replaceDevice("ben");
-    exchangeAll(2);
-    acceptGroup(stolenPhone);
-    exchangeAll(RECEIPT_HOURS);
-
-    cai.send("group", "to the team");
-    exchangeAll(RECEIPT_HOURS);
-
-    assertThat(stolenPhone.receiveTexts()).isEmpty();
+    assertThat(teamsPhone.receiveTexts()).containsExactly("to the team");
+    assertThat(ben.receiveTexts()).isEmpty();
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
   }
 
   @Test
@@ -254,9 +240,6 @@ class InactiveMemberDeviceTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a removal does not say that its device was replaced",
-      withExceptions = AssertionError.class)
   void nextHolderOfARemovedMembersDeviceIsANewContact() {
     alice.getMessenger().replaceContact("ben");
     connect(alice, "alice", ben, "dawa");

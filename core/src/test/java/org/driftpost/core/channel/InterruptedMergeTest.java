@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Kills a node at each disk operation of a confirmation whose merge takes several commits. */
+/** Kills a node at each disk operation of a confirmation that merges two contacts. */
 class InterruptedMergeTest extends GroupFixture {
   private static final String PADDING = "x".repeat(200);
 
@@ -89,9 +89,7 @@ class InterruptedMergeTest extends GroupFixture {
     }
     MemoryStorage danaImage = dana.storage.copy();
     MemoryStorage phoneImage = newPhone.storage.copy();
-    long syncCount = dana.storage.getSyncCount();
     dana.confirmContact("ben");
-    assertThat(dana.storage.getSyncCount() - syncCount).isGreaterThan(2);
     List<String> expected = finishConversation(newPhone);
 
     boolean isConfirmed = false;

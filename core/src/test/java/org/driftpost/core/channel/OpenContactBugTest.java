@@ -14,9 +14,6 @@ class OpenContactBugTest extends GroupFixture {
   private final TestEndpoint cai = addContact("cai");
 
   @Test
-  @ExpectedToFail(
-      value = "a moved message takes the next number",
-      withExceptions = AssertionError.class)
   void mergeKeepsTheOrderOfWriting() {
     String invitation = alice.getMessenger().createInvitation("ben 2");
     alice.send("ben 2", "first");
@@ -29,9 +26,6 @@ class OpenContactBugTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a reported device is never offered, because it may be stolen",
-      withExceptions = AssertionError.class)
   void returnedDeviceIsOffered() {
     connect(ben, "ben", cai, "cai");
     replaceDevice("ben");
@@ -84,9 +78,6 @@ class OpenContactBugTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an entry holds 72 bytes of a name",
-      withExceptions = AssertionError.class)
   void membersSeeEachOthersWholeName() {
     String name = "क".repeat(30);
     alice.getMessenger().renameContact(alice.getContact("ben").id(), name);

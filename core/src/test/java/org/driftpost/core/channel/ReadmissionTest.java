@@ -89,9 +89,6 @@ class ReadmissionTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only two clocks order the addition and the writing if the rosters differ",
-      withExceptions = AssertionError.class)
   void teamMessageFromASlowClockIsShownIfTheRostersDiffer() {
     TestEndpoint dan = addContact("dan");
     createGroup(false, "ben", "cai", "dan");

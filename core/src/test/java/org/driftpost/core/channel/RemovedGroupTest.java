@@ -9,7 +9,6 @@ import org.driftpost.core.model.RefusedException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node removes a group while its notices or messages are pending. */
 class RemovedGroupTest extends GroupFixture {
@@ -37,8 +36,8 @@ class RemovedGroupTest extends GroupFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void creatorDoesNotRepeatAnAddition(boolean wasMember) {
-    addContact("dan");
+  void creatorRepeatsAnAddition(boolean wasMember) {
+    TestEndpoint dan = addContact("dan");
     if (wasMember) {
       createGroup(false, "ben", "cai", "dan");
       setMembers("ben", "cai");
@@ -51,31 +50,33 @@ class RemovedGroupTest extends GroupFixture {
     clock.advanceSeconds(EXPIRY_HOURS * HOUR_SECONDS);
     exchangeAll(2 * RECEIPT_HOURS);
 
+    acceptGroup(dan);
+
     long id = ben.send("group", "hello");
     exchangeAll(2 * RECEIPT_HOURS);
 
-    assertThat(listStates(ben, id)).containsExactly("cai DELIVERED");
+    assertThat(listStates(ben, id)).containsExactly("cai DELIVERED", "dan DELIVERED");
   }
 
   @Test
-  void creatorRepeatsARevocation() {
-    createGroup(false, "ben", "cai");
+  void creatorThatRemovesTheTeamRemovesAMemberWithoutADevice() {
+    addContact("dan");
+    createGroup(false, "ben", "cai", "dan");
     alice.getMessenger().replaceContact("ben");
     alice.runDueTasks();
     alice.getMessenger().removeContact("group");
     clock.advanceSeconds(EXPIRY_HOURS * HOUR_SECONDS);
     exchangeAll(2 * RECEIPT_HOURS);
 
-    cai.send("group", "hello");
+    long id = cai.send("group", "hello");
     exchangeAll(RECEIPT_HOURS);
 
     assertThat(ben.receiveTexts()).isEmpty();
+    assertThat(listStates(cai, id)).containsExactly("dan DELIVERED");
+    assertThat(getState(cai, id)).isEqualTo(State.DELIVERED);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the new device's entry supersedes the revocation, and is erased like an addition",
-      withExceptions = AssertionError.class)
   void creatorRepeatsTheEntryOfAReplacedDevice() {
     createGroup(false, "ben", "cai");
     replaceDevice("ben");
@@ -96,17 +97,11 @@ class RemovedGroupTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a restart resumes the message, and each returned entry counts as newly learned",
-      withExceptions = AssertionError.class)
   void messageWrittenDuringABlockExcludesThatMemberAfterARejoinAndARestart() {
     assertRejoinExcludesBlockedMember(true);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "GR144: removing the team erases an addition that the others lack",
-      withExceptions = AssertionError.class)
   void memberAddedJustBeforeTheRemovalOfTheTeamGetsItsMessages() {
     TestEndpoint eve = addContact("eve");
     createGroup(false, "ben", "cai");
@@ -162,9 +157,6 @@ class RemovedGroupTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the removal stops the message in memory, and only a restart resumes it",
-      withExceptions = AssertionError.class)
   void sentMessageResumesOnceTheTeamIsAcceptedAgain() {
     assertSentMessageResumesAfterRejoin(false);
   }

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the replacement of a member's device does to another member's contacts. */
 class ReplacedMemberTest extends GroupFixture {
@@ -41,18 +40,15 @@ class ReplacedMemberTest extends GroupFixture {
     assertThat(ben.receiveTexts()).doesNotContain("private");
 
     if (isContact && replacementCount == 2) {
-      // The offer of the second device has ended with that device's replacement.
-      assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_REPORTED);
+      // The third device is offered in place of the second.
       assertThat(cai.getContact("ben new").problem())
           .isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
-      return;
     }
     cai.confirmContact("ben");
     cai.send("group", "to the team");
     exchangeAll(RECEIPT_HOURS);
 
-    assertThat(newPhone.receiveTexts())
-        .containsAll(isContact ? List.of("private") : List.of("private", "to the team"));
+    assertThat(newPhone.receiveTexts()).contains("private", "to the team");
     assertThat(cai.getMessenger().findContact("ben").problem()).isNull();
   }
 
@@ -100,13 +96,8 @@ class ReplacedMemberTest extends GroupFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "dawa, ben,",
-    "Ben, ben new, REPLACEMENT_OFFERED",
-    "neighbor, ben new, REPLACEMENT_REPORTED"
-  })
-  void nameDecidesAboutTheFirstDevicesContactAfterTheTeamIsAccepted(
-      String firstDeviceName, String newDeviceName, Contact.Problem expectedProblem) {
+  @CsvSource({"dawa, ben", "Ben, ben new", "neighbor, ben new"})
+  void firstDevicesContactIsHeldWhateverItsName(String firstDeviceName, String newDeviceName) {
     createGroup(false, "ben");
     TestEndpoint newPhone = replaceDevice("ben");
     exchangeAndAcceptGroup();
@@ -116,33 +107,37 @@ class ReplacedMemberTest extends GroupFixture {
     exchangeAll(RECEIPT_HOURS);
     newPhone.send("group", "before the acceptance");
     exchangeAll(RECEIPT_HOURS);
-    assertThat(cai.getMessenger().listContacts())
-        .filteredOn(contact -> contact.group() == null)
-        .allMatch(contact -> contact.problem() == null);
-    cai.restart();
 
+    cai.restart();
     acceptGroup(cai);
     exchangeAll(4 * RECEIPT_HOURS);
 
-    assertThat(cai.getContact(firstDeviceName).problem()).isEqualTo(expectedProblem);
+    assertThat(cai.getContact(firstDeviceName).problem())
+        .isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
+    assertThat(cai.getContact(newDeviceName).problem()).isNull();
     assertThat(listMemberNames(cai)).containsExactlyInAnyOrder("alice", newDeviceName);
     assertThat(describeInbox(cai)).containsExactly("group: before the acceptance");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a roster does not say who holds a member's first device now",
-      withExceptions = AssertionError.class)
   void nextHolderOfTheFirstDeviceKeepsItIfTheNewDeviceIsNoContact() {
     createGroup(false, "ben");
-    replaceDevice("ben");
+    TestEndpoint newPhone = replaceDevice("ben");
     exchangeAndAcceptGroup();
     connect(ben, "dawa", cai, "cai");
+    String safetyNumber = cai.getContact("dawa").safetyNumber();
+
     setMembers("ben", "cai");
-
     exchangeAndAcceptGroup();
+    cai.send("dawa", "private");
+    exchangeAll(2);
+    assertThat(cai.getContact("dawa").safetyNumber()).isEqualTo(safetyNumber);
+    cai.getMessenger().declineContact(cai.getContact("dawa").id());
+    exchangeAll(2);
 
-    assertThat(cai.getContact("dawa").problem()).isNull();
+    assertThat(ben.receiveTexts()).containsExactly("private");
+    assertThat(newPhone.receiveTexts()).isEmpty();
+    assertThat(listMemberNames(cai)).containsExactly("alice", "ben");
   }
 
   @ParameterizedTest

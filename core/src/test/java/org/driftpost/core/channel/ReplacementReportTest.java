@@ -341,7 +341,11 @@ class ReplacementReportTest extends GroupFixture {
     otherDevice.confirmContact("cai");
     createGroup(false, "ben", "cai");
 
-    assertThat(cai.getContact("ben").state()).isEqualTo(Contact.State.INTRODUCED);
+    assertThat(otherDevice.getContact("cai").state()).isEqualTo(Contact.State.CONNECTING);
+    assertThat(cai.getMessenger().listContacts())
+        .filteredOn(contact -> contact.name().startsWith("ben"))
+        .map(Contact::problem)
+        .containsExactly(Problem.REPLACEMENT_OFFERED);
   }
 
   private long blockBen() {

@@ -6,7 +6,6 @@ import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Contact.Membership;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which members a creator keeps if its backup predates their addition. */
 class RestoredCreatorRosterTest extends GroupFixture {
@@ -21,9 +20,6 @@ class RestoredCreatorRosterTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "after the catch-up timeout, the creator removes each member without an entry",
-      withExceptions = AssertionError.class)
   void memberThatAnswersAfterTheCatchUpTimeoutStays() {
     restoreCreatorWithOfflineMember(96);
 

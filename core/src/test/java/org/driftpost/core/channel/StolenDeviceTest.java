@@ -86,8 +86,9 @@ class StolenDeviceTest extends GroupFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"dawa, 0", "Dawa, 0", "dawa, 7"})
-  void introductionLeavesANextHolderOutsideTeamsAlone(String holderName, int delayDays) {
+  @CsvSource({"dawa, 0", "Dawa, 0", "neighbor, 0", "dawa, 7"})
+  void introductionAsksAboutANextHolderOutsideTeamsWhateverItsName(
+      String holderName, int delayDays) {
     replaceDevice("ben");
     connect(alice, "alice", ben, "dawa");
     connect(ben, holderName, cai, "cai");
@@ -96,6 +97,8 @@ class StolenDeviceTest extends GroupFixture {
     exchangeAll(delayDays * 24, cai);
     exchangeAll(2);
 
+    assertThat(cai.getContact(holderName).problem()).isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
+    cai.getMessenger().declineContact(cai.getContact(holderName).id());
     assertThat(cai.getContact(holderName).problem()).isNull();
     assertThat(cai.getContact("ben").state()).isEqualTo(Contact.State.INTRODUCED);
   }
@@ -147,8 +150,8 @@ class StolenDeviceTest extends GroupFixture {
   }
 
   @Test
-  void introductionLeavesABlockedNextHolderAlone() {
-    replaceDevice("ben");
+  void blockOfANextHolderCoversTheFormerHoldersNewDeviceUntilAnInvitation() {
+    TestEndpoint newPhone = replaceDevice("ben");
     connect(alice, "alice", ben, "dawa");
     connect(ben, "dawa", cai, "cai");
     cai.getMessenger().removeContact("dawa");
@@ -156,21 +159,12 @@ class StolenDeviceTest extends GroupFixture {
     alice.getMessenger().introduceContacts("ben", "cai");
     exchangeAll(2);
 
-    assertThat(cai.getMessenger().listContacts()).map(Contact::name).contains("ben");
-  }
-
-  @Test
-  void reusedDeviceUnderAThirdNameIsHeldWithoutAnOffer() {
-    replaceDevice("ben");
-    connect(alice, "alice", ben, "dawa");
-    connect(ben, "neighbor", cai, "cai");
-
-    alice.getMessenger().introduceContacts("ben", "cai");
+    assertThat(cai.getMessenger().listContacts()).map(Contact::name).containsExactly("alice");
+    connect(cai, "cai", newPhone, "ben");
+    cai.send("ben", "hello");
     exchangeAll(2);
-
-    assertThat(cai.getContact("neighbor").problem())
-        .isEqualTo(Contact.Problem.REPLACEMENT_REPORTED);
-    assertThat(cai.getContact("ben").state()).isEqualTo(Contact.State.INTRODUCED);
+    assertThat(newPhone.receiveTexts()).containsExactly("hello");
+    assertThat(cai.getMessenger().listBlockedContacts()).map(Contact::name).containsExactly("dawa");
   }
 
   @Test
@@ -188,6 +182,7 @@ class StolenDeviceTest extends GroupFixture {
     exchangeAll(7 * 24, cai);
     exchangeAll(2);
 
+    cai.getMessenger().declineContact(cai.getContact("holder 4").id());
     assertThat(cai.getMessenger().listContacts())
         .hasSize(3)
         .allMatch(contact -> contact.problem() == null);
@@ -224,7 +219,9 @@ class StolenDeviceTest extends GroupFixture {
     newPhone.send("cai", "from the new phone");
     exchangeAll(RECEIPT_HOURS);
 
-    assertThat(cai.getMessenger().findContact("ben")).isEqualTo(cai.getContact("ben new"));
+    assertThat(cai.getMessenger().findContact("ben"))
+        .isEqualTo(cai.getMessenger().findContact("ben new"))
+        .isEqualTo(cai.getContact(isPending ? "ben" : "ben new"));
     assertThat(newPhone.receiveTexts()).containsExactly("waiting");
     assertThat(cai.receiveTexts()).containsExactly("from the new phone");
     assertThat(ben.receiveTexts()).isEmpty();

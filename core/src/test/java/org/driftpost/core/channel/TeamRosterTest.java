@@ -259,7 +259,7 @@ class TeamRosterTest extends GroupFixture {
   }
 
   @Test
-  void additionAfterTheCreatorsRestoreOutranksALostRemoval() {
+  void additionThatConflictsWithALostRemovalHoldsOnceItIsRepeated() {
     createGroup(false, "ben");
     MemoryStorage backup = alice.storage.copy();
     setMembers("ben", "carol");
@@ -270,6 +270,12 @@ class TeamRosterTest extends GroupFixture {
     setMembers("ben", "carol");
     alice.restart();
     exchangeAll(3 * RECEIPT_HOURS);
+    assertThat(listMemberNames(alice)).containsExactly("ben");
+    assertThat(listMemberNames(ben)).containsExactly("alice");
+    assertThat(getMembership(carol)).isEqualTo(Contact.Membership.REMOVED);
+
+    setMembers("ben", "carol");
+    exchangeAll(2);
 
     assertThat(listMemberNames(alice)).containsExactly("ben", "carol");
     assertThat(listMemberNames(ben)).containsExactly("alice", "carol");
@@ -295,7 +301,7 @@ class TeamRosterTest extends GroupFixture {
   void restoredMemberThatReceivesOnlyTheOldInvitationAsksTheCreatorForTheRoster() {
     MemoryStorage backup = ben.storage.copy();
     alice.getMessenger().createGroup("group", List.of("ben", "carol"), false);
-    List<byte[]> notices = alice.takeEnvelopes();
+    List<byte[]> notices = listEnvelopesFor(ben, alice.takeEnvelopes());
     ben.fetch(notices);
     exchangeAll(RECEIPT_HOURS, carol);
     inFlight.clear();
@@ -328,6 +334,7 @@ class TeamRosterTest extends GroupFixture {
     MemoryStorage backup = ben.storage.copy();
     alice.getMessenger().createGroup("group", List.of("ben", "carol"), false);
     List<byte[]> notices = alice.takeEnvelopes();
+    List<byte[]> header = listEnvelopesFor(ben, notices).subList(0, 1);
     if (rosterArrives) {
       inFlight.addAll(notices);
     } else {
@@ -336,7 +343,7 @@ class TeamRosterTest extends GroupFixture {
       inFlight.clear();
       restore(ben, backup);
     }
-    ben.fetch(notices.subList(0, 1));
+    ben.fetch(header);
     ben.getMessenger().declineContact(ben.getContact("group").id());
     exchangeAll(2 * RECEIPT_HOURS);
 
@@ -449,7 +456,7 @@ class TeamRosterTest extends GroupFixture {
     MemoryStorage backup = alice.storage.copy();
     alice.getMessenger().createGroup("group", List.of("ben", "carol"), false);
     // The invitation, and the entries of alice and ben.
-    ben.fetch(alice.takeEnvelopes().subList(0, 3));
+    ben.fetch(listEnvelopesFor(ben, alice.takeEnvelopes()).subList(0, 3));
     restore(alice, backup);
     exchangeAll(3 * RECEIPT_HOURS);
     endpoints.forEach(GroupFixture::acceptGroup);

@@ -1,6 +1,7 @@
 package org.driftpost.core.channel.contact;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Devices;
@@ -44,7 +45,7 @@ public final class ContactBook {
       ZoneResolver zones) {
     this.changes = changes;
     ownId = Device.computeId(identity.getPublicKey());
-    contacts = new ContactStore(store, changes, this::markContactsOf);
+    contacts = new ContactStore(store, changes, this::markContact);
     groups = new GroupStore(store, this::markGroup);
     facts = new FactStore(store, this::markFacts);
     PeerLogStore peers = new PeerLogStore(store);
@@ -102,8 +103,8 @@ public final class ContactBook {
     return operator != null && operator.deviceId == deviceId;
   }
 
-  private void markContactsOf(long deviceId) {
-    getDependents().markContactsOf(deviceId);
+  private void markContact(ContactRecord contact, Set<Long> deviceIds) {
+    getDependents().markContact(contact, deviceIds);
   }
 
   private void markGroup(GroupRecord group) {

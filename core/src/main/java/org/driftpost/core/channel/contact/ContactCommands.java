@@ -308,8 +308,13 @@ public final class ContactCommands {
     if (!contact.isListed()) {
       contact.name = contacts.selectUnusedName(contact.name);
     }
+    ContactRecord holder = rules.findUsableContact(device.getId());
     binder.removeInvitations(contact);
     binder.bind(contact, device.getId(), bind);
+    if (holder != null && holder.origin == null && contact.aliasIds.contains(holder.id)) {
+      // The owner has chosen that name for this device.
+      binder.renameKeepingName(contact, holder.name);
+    }
     contacts.save(contact);
     groups.trustDevice(device.getId());
   }

@@ -10,7 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongConsumer;
+import java.util.function.BiConsumer;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
@@ -42,17 +42,17 @@ final class ContactStore {
 
   private final ChannelStore store;
   private final Changes changes;
-  private final LongConsumer deviceMarker;
+  private final BiConsumer<ContactRecord, Set<Long>> marker;
   private final Map<ContactRecord, Entry> entries = new LinkedHashMap<>();
   private final Map<Key, List<ContactRecord>> byKey = new HashMap<>();
   private final Set<ContactRecord> removed = new LinkedHashSet<>(0);
   private int blockSerial;
 
-  /** {@code deviceMarker} marks whatever depends on the contacts of a device. */
-  ContactStore(ChannelStore store, Changes changes, LongConsumer deviceMarker) {
+  /** {@code marker} marks whatever depends on a contact, and on the devices that it has or had. */
+  ContactStore(ChannelStore store, Changes changes, BiConsumer<ContactRecord, Set<Long>> marker) {
     this.store = store;
     this.changes = changes;
-    this.deviceMarker = deviceMarker;
+    this.marker = marker;
     store.forEach(
         RecordType.CONTACT,
         (input, recordId) -> {
@@ -197,15 +197,16 @@ final class ContactStore {
     byte[] body = Fields.encode(contact::encode);
     int recordId =
         store.put(previous == null ? -1 : previous.recordId(), RecordType.CONTACT, body, 0);
-    unindex(contact);
+    Set<Long> deviceIds = unindex(contact);
     index(contact, recordId);
+    deviceIds.addAll(contact.listDeviceIds());
     changes.markContact(contact.id);
     changes.markConversation(contact.id);
-    contact.listDeviceIds().forEach(deviceMarker::accept);
+    marker.accept(contact, deviceIds);
   }
 
   void delete(ContactRecord contact) {
-    unindex(contact);
+    marker.accept(contact, unindex(contact));
     Entry entry = entries.remove(contact);
     if (entry != null) {
       store.records.remove(entry.recordId());
@@ -229,16 +230,19 @@ final class ContactStore {
         Math.max(blockSerial, contact.isBlocked() ? contact.blockSerial : contact.unblockSerial);
   }
 
-  private void unindex(ContactRecord contact) {
+  /** Returns the devices by which the contact was found. */
+  private Set<Long> unindex(ContactRecord contact) {
+    Set<Long> deviceIds = new LinkedHashSet<>();
     Entry entry = entries.get(contact);
     removed.remove(contact);
     for (Key key : entry == null ? List.<Key>of() : entry.keys()) {
       byKey.computeIfPresent(
           key, (present, matches) -> matches.remove(contact) && matches.isEmpty() ? null : matches);
-      if (key.field() == Field.DEVICE) {
-        deviceMarker.accept((Long) key.value());
+      if (key.field() == Field.DEVICE || key.field() == Field.FORMER_DEVICE) {
+        deviceIds.add((Long) key.value());
       }
     }
+    return deviceIds;
   }
 
   private static List<Key> listKeys(ContactRecord contact) {

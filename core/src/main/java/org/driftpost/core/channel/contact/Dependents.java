@@ -14,8 +14,17 @@ import org.driftpost.core.channel.state.Changes;
 /** Marks the contacts, groups and devices whose computed state a change of a record can affect. */
 record Dependents(
     Changes changes, FactIndex facts, ContactStore contacts, GroupStore groups, long ownId) {
-  /** Follows a change of a contact that has or had the device, which may also be an issuer. */
-  void markContactsOf(long deviceId) {
+  /** Follows a change of the contact, which has or had the devices, or names a group. */
+  void markContact(ContactRecord contact, Set<Long> deviceIds) {
+    GroupRecord group = groups.find(contact.id);
+    if (group != null) {
+      markGroup(group);
+    }
+    deviceIds.forEach(this::markContactsOf);
+  }
+
+  /** The device may also be an issuer. */
+  private void markContactsOf(long deviceId) {
     Set<Long> deviceIds = new TreeSet<>(List.of(deviceId));
     groups.listBySourceOrCreator(deviceId).forEach(group -> markLog(group.logId));
     for (LogId id : facts.listIssuedLogs(deviceId)) {
@@ -48,8 +57,17 @@ record Dependents(
           .filter(deviceId -> !facts.listIssuedLogs(deviceId).isEmpty())
           .forEach(this::markContactsOf);
     }
-    if (group != null && added.stream().anyMatch(fact -> fact.getKind() == Fact.Kind.REMOVE)) {
-      markGroup(group);
+    if (group != null && group.isList) {
+      Roster.listWitnesses(facts.getLog(id), Roster.WITNESS_COUNT + added.size())
+          .forEach(member -> changes.markDevice(member.getHeads().get(0).getDeviceId()));
+      if (added.stream()
+          .anyMatch(
+              fact ->
+                  !fact.isProvisional()
+                      && facts.getMember(fact).getFacts().get(0).isProvisional())) {
+        // The headers wait until the last provisional member is signed anew.
+        markGroup(group);
+      }
     }
   }
 

@@ -89,6 +89,12 @@ record FactReceiver(
       if (group.isList || digest == roster.log().getInventory().digest()) {
         continue;
       }
+      if (roster.findActiveMember(author.getId()) == null) {
+        // A former member learns why at once.
+        PeerLog peer = peers.get(author, group.logId);
+        peer.isServed = sender.lacksFacts(roster, peer);
+        save(peer);
+      }
       if (roster.isComplete() || author.getId() == roster.getCreatorId()) {
         requestInventory(author, group.logId);
       } else if (Math.abs(nowSeconds - group.pullSeconds) >= PULL_INTERVAL_SECONDS

@@ -30,9 +30,6 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
   /** The issuer in the {@link PeerLog} that stands for a request for an unknown group's header. */
   static final long UNKNOWN_ISSUER_ID = 0;
 
-  /** How many of a list's members keep its Remove facts for an owner that restores a backup. */
-  private static final int WITNESS_COUNT = 8;
-
   private static final int MAX_INVENTORY_BYTES = Messenger.MAX_MESSAGE_BYTES - 1 - 8 - 10;
 
   /**
@@ -194,16 +191,12 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
 
   private static boolean isWitness(FactLog log, Member member) {
     return !member.isProvisional()
-        && log.getMembers().stream()
-            .filter(other -> other.getStatus() == Member.Status.ACTIVE)
-            .limit(WITNESS_COUNT)
-            .anyMatch(member::equals);
+        && Roster.listWitnesses(log, Roster.WITNESS_COUNT).contains(member);
   }
 
   private @Nullable GroupHeader findDueHeader(
       Device device, Roster roster, PeerLog peer, boolean hasDueFacts) {
     Member active = roster.findActiveMember(device.getId());
-    long position = roster.getHeadPosition(identity.getIncarnation());
     boolean isDue;
     if (!roster.isOwned()) {
       // Only a device that has restored a backup, or has asked, may lack it.
@@ -226,12 +219,20 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
     }
     // A member drops its provisional facts once it has all that the creator's header counts.
     return isDue && !(roster.isOwned() && GroupReconciler.hasUnsignedMember(roster))
-        ? createHeader(roster, position, roster.isOwned() && active == null)
+        ? createHeader(roster, device.getId(), roster.isOwned() && active == null)
         : null;
   }
 
-  private GroupHeader createHeader(Roster roster, long position, boolean isDenied) {
+  private GroupHeader createHeader(Roster roster, long deviceId, boolean isDenied) {
     GroupRecord group = roster.group();
+    long position = roster.getHeadPosition(identity.getIncarnation());
+    if (group.isList && roster.isOwned()) {
+      // A list's member learns nothing of later additions.
+      position = Position.pack(identity.getIncarnation(), 0);
+      for (Fact fact : listVisibleFacts(roster, deviceId)) {
+        position = Math.max(position, fact.getPosition());
+      }
+    }
     ContactRecord label = rules.contacts().find(group.id);
     ContactRecord creator = roster.isOwned() ? null : rules.findContact(roster.getCreatorId());
     return new GroupHeader(

@@ -2,6 +2,7 @@ package org.driftpost.core.channel.contact;
 
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.List;
 import org.driftpost.core.channel.fact.LogHead;
 import org.driftpost.core.channel.wire.Fields;
 import org.jspecify.annotations.Nullable;
@@ -11,17 +12,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param blockSerial how many blocks and unblocks the owner had made
  * @param seconds only tells a missed member from a later one
+ * @param untrustedSubjects the members that only an untrusted creator had added
  * @param importedMembers if not null, it selects the recipients in place of {@code log}, by the
  *     order of {@link ContactImporter#addMember}
  */
 public record GroupHead(
-    LogHead log, int blockSerial, long seconds, @Nullable BitSet importedMembers) {
-  public GroupHead(LogHead log, int blockSerial, long seconds) {
-    this(log, blockSerial, seconds, null);
-  }
+    LogHead log,
+    int blockSerial,
+    long seconds,
+    List<Long> untrustedSubjects,
+    @Nullable BitSet importedMembers) {
 
   public void encode(ByteBuffer output) {
     log.encode(output);
+    Ids.encode(output, untrustedSubjects);
     byte[] members = importedMembers == null ? new byte[0] : importedMembers.toByteArray();
     Fields.putVarints(
         output, blockSerial, seconds, importedMembers == null ? 0 : members.length + 1);
@@ -30,6 +34,7 @@ public record GroupHead(
 
   public static GroupHead decode(ByteBuffer input) {
     LogHead log = LogHead.decode(input);
+    List<Long> untrustedSubjects = Ids.decode(input);
     int blockSerial = Fields.getVarint(input);
     long seconds = Fields.getLongVarint(input);
     int length = Fields.getVarint(input) - 1;
@@ -37,6 +42,7 @@ public record GroupHead(
         log,
         blockSerial,
         seconds,
+        untrustedSubjects,
         length < 0 ? null : BitSet.valueOf(Fields.getBytes(input, length)));
   }
 }

@@ -221,9 +221,14 @@ record GroupReconciler(
       return;
     }
     List<Fact> leaves = new ArrayList<>();
-    roster.listOwnBinds().forEach(bind -> leaves.add(signer.createLeave(group, bind)));
-    facts.add(leaves);
     Fact latest = roster.findLatestOwnBind();
+    Set<Fact> binds = new LinkedHashSet<>(roster.listOwnBinds());
+    // A removal that has overtaken the leave must not spare a later addition the owner's consent.
+    if (latest != null && !facts.getIndex().getMember(latest).hasLeave(latest)) {
+      binds.add(latest);
+    }
+    binds.forEach(bind -> leaves.add(signer.createLeave(group, bind)));
+    facts.add(leaves);
     if (!group.isCatchingUp() && (group.isDenied || (latest != null && !latest.isProvisional()))) {
       group.isLeaving = false;
       groups.save(group);

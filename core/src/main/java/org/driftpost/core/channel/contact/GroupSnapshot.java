@@ -24,7 +24,8 @@ public record GroupSnapshot(boolean isCatchingUp, Map<String, Boolean> presenceB
     DeviceRules rules =
         new DeviceRules(
             new FactStore(store, added -> {}).getIndex(),
-            new ContactStore(store, new Changes(() -> 0, NodeListener.NONE), deviceId -> {}),
+            new ContactStore(
+                store, new Changes(() -> 0, NodeListener.NONE), (contact, deviceIds) -> {}),
             group.logId.issuerId());
     Map<String, Boolean> presenceByName = new HashMap<>();
     for (Member member : Roster.of(group, rules).log().getMembers()) {

@@ -2,6 +2,7 @@ package org.driftpost.core.channel.contact;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.driftpost.core.channel.api.Contact.Membership;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.FactLog;
@@ -13,6 +14,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A group as its log shows it at one moment. Every method is a pure function of the two. */
 record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
+  /** How many of a list's members keep its Remove facts for an owner that restores a backup. */
+  static final int WITNESS_COUNT = 8;
+
+  /** Returns the first active members. */
+  static List<Member> listWitnesses(FactLog log, int maxCount) {
+    return log.getMembers().stream()
+        .filter(member -> member.getStatus() == Status.ACTIVE)
+        .limit(maxCount)
+        .collect(Collectors.toList());
+  }
+
   static Roster of(GroupRecord group, DeviceRules rules) {
     return new Roster(group, rules.facts().getLog(group.logId), rules);
   }
@@ -190,6 +202,17 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
   /** Returns false for a device that only a creator has added who may be a thief. */
   boolean isTrusted(long deviceId) {
     return group.trustedDeviceIds == null || group.trustedDeviceIds.contains(deviceId);
+  }
+
+  List<Long> listUntrustedSubjects() {
+    List<Long> subjects = new ArrayList<>(0);
+    for (Member member : group.trustedDeviceIds == null ? List.<Member>of() : log.getMembers()) {
+      if (member.getStatus() == Status.ACTIVE
+          && !isTrusted(member.getHeads().get(0).getDeviceId())) {
+        subjects.add(member.getSubject());
+      }
+    }
+    return subjects;
   }
 
   /** Returns whether the group's traffic may go to the member's device. */

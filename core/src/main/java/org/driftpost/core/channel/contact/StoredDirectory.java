@@ -223,7 +223,9 @@ record StoredDirectory(
             roster.getHeadPosition(signer.identity().getIncarnation()),
             roster.log().getInventory().leaves()),
         getRules().contacts().getBlockSerial(),
-        signer.clock().getWallSeconds());
+        signer.clock().getWallSeconds(),
+        roster.listUntrustedSubjects(),
+        null);
   }
 
   @Override
@@ -273,7 +275,8 @@ record StoredDirectory(
         || isDuplicate(roster, head, member, deviceId)) {
       return null;
     }
-    Standing standing = Standing.PRESENT;
+    boolean wasUntrusted = head.untrustedSubjects().contains(member.getSubject());
+    Standing standing = wasUntrusted ? Standing.MISSED : Standing.PRESENT;
     ContactRecord contact = getRules().findContact(member);
     List<ContactRecord> users = bind == null ? new ArrayList<>() : getRules().listUsers(bind);
     if (contact != null) {
@@ -289,7 +292,7 @@ record StoredDirectory(
     }
     boolean isPresent =
         roster.isPeer(member)
-            && (bind == null || member.findBind() == null || roster.isTrusted(deviceId))
+            && !(wasUntrusted && !roster.isTrusted(deviceId))
             && (bind == null || !getRules().isBlocked(bind));
     if (!wasPresent(roster, head, member)) {
       return isPresent && wasAddedBefore(head, member) ? Standing.MISSED : null;
