@@ -114,7 +114,8 @@ public final class Endpoint {
     Sealer sealer = new Sealer(store, channels, clock, random, zones, carrier);
     Transmissions transmissions = new Transmissions(store, channels, carrier);
     ItemSender sender =
-        new ItemSender(sealer, packets, transmissions, timeouts, changes, listener, counters);
+        new ItemSender(
+            sealer, packets, transmissions, traffics, timeouts, changes, listener, counters);
     dispatcher =
         new Dispatcher(store, channels, clock, carrier, traffics, transmissions, receipts, sender);
     unsentResets = new UnsentResets(channels, carrier, clock);

@@ -146,7 +146,7 @@ class ContactSearchTest extends GroupFixture {
   }
 
   @Test
-  void endedTripStartsNoHandshakeOrSearchOfAnIntroducedResponder() {
+  void endedTripStartsNoSearchAtAnIntroduction() {
     addContact("ben");
     TestEndpoint cai = addContact("cai");
     cai.tripZone = 2;
@@ -158,7 +158,7 @@ class ContactSearchTest extends GroupFixture {
 
     cai.confirmContact("ben");
 
-    assertThat(listDestinations(cai)).isEmpty();
+    assertThat(listDestinations(cai)).containsExactly(0);
   }
 
   @Test

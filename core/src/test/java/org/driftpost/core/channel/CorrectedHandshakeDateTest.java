@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.driftpost.core.testing.SettableClock;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An invitation that is accepted under a date that is ahead, and corrected 10 minutes later. */
 class CorrectedHandshakeDateTest extends EndpointPairFixture {
@@ -14,9 +13,6 @@ class CorrectedHandshakeDateTest extends EndpointPairFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a correction reschedules only a handshake that is due over 3 days ahead",
-      withExceptions = AssertionError.class)
   void messageArrivesAfterALeadOf46Hours() {
     assertDeliversAfterLead(46);
   }

@@ -62,14 +62,16 @@ abstract class EndpointPairFixture {
   void assertRecoversWithin(int roundTripCount) {
     alice.receiveAllTexts();
     bob.receiveAllTexts();
-    alice.send("bob", "in time");
-    bob.send("alice", "in time");
+    // A restore can bring an earlier call's text back, as a possible duplicate.
+    String text = "in time at " + clock.getWallMillis();
+    alice.send("bob", text);
+    bob.send("alice", text);
     for (int roundTrip = 0; roundTrip < roundTripCount; roundTrip++) {
       bob.fetch(alice.takeEnvelopes());
       alice.fetch(bob.takeEnvelopes());
     }
-    assertThat(alice.receiveAllTexts()).containsOnlyOnce("in time");
-    assertThat(bob.receiveAllTexts()).containsOnlyOnce("in time");
+    assertThat(alice.receiveAllTexts()).containsOnlyOnce(text);
+    assertThat(bob.receiveAllTexts()).containsOnlyOnce(text);
   }
 
   /** Returns a second device that has restored a backup of {@code original}. */

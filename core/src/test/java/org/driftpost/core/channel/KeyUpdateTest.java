@@ -76,7 +76,9 @@ class KeyUpdateTest extends EndpointPairFixture {
       alice.confirmContact("bob");
       exchangeEnvelopes(RECEIPT_HOURS);
       assertThat(alice.receiveTexts()).containsExactly("from the backup");
-      assertThat(bob.receiveTexts()).containsExactly("to the contact");
+      // A copy has left for the incarnation that went on running.
+      assertThat(bob.receiveTexts()).isEmpty();
+      assertThat(bob.receiveAllTexts()).containsExactly("to the contact");
     } else {
       alice.getMessenger().declineContact(alice.getContact("bob").id());
       exchangeEnvelopes(24);

@@ -235,16 +235,22 @@ class RecoveryTest extends EndpointPairFixture {
 
   @Test
   void messageShownBeforeARestoreIsNotRepeatedOnANewChannel() {
+    alice = new TestEndpoint(clock, NETWORK, 3);
+    bob = new TestEndpoint(clock, NETWORK, 4);
+    MemoryStorage backup = bob.storage.copy();
+    acceptInvitation();
+    exchangeEnvelopes(RECEIPT_HOURS);
     alice.send("bob", "once");
     bob.fetch(alice.takeEnvelopes());
-    bob = new TestEndpoint(clock, NETWORK, 3);
-    bob.restore(bob.storage);
-    bob.getMessenger().acceptInvitation("alice", alice.getMessenger().replaceContact("bob"));
+    assertThat(bob.receiveTexts()).containsExactly("once");
+    bob.restore(backup);
 
+    bob.getMessenger().acceptInvitation("alice", alice.getMessenger().replaceContact("bob"));
     exchangeEnvelopes(RECEIPT_HOURS);
 
-    assertThat(bob.deliveredIds).isEmpty();
-    assertThat(alice.getOutboxStates()).containsExactly(SentMessage.State.REFUSED);
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(bob.receiveAllTexts()).containsExactly("once");
+    assertThat(alice.getOutboxStates()).containsExactly(SentMessage.State.DELIVERED);
   }
 
   @Test
@@ -307,17 +313,21 @@ class RecoveryTest extends EndpointPairFixture {
   @Test
   void refusalOutlivesTheWithdrawnEnvelopeThatHeldIt() {
     MemoryStorage backup = bob.storage.copy();
-    alice.send("bob", "text");
-    alice.takeEnvelopes();
+    long id = alice.send("bob", "text");
+    exchangeEnvelopes(RECEIPT_HOURS);
     bob.restore(backup);
     clock.advanceSeconds(1);
     alice.fetch(bob.takeEnvelopes());
+    // It refuses the ID that alice's query names.
     bob.fetch(alice.takeEnvelopes());
+
     bob.getMessenger().cancelMessage(bob.send("alice", "cancelled"));
+    for (int hour = 0; hour < RECEIPT_HOURS; hour++) {
+      clock.advanceSeconds(HOUR_SECONDS);
+      alice.fetch(bob.takeEnvelopes());
+    }
 
-    exchangeEnvelopes(RECEIPT_HOURS);
-
-    assertThat(alice.getOutboxStates()).containsExactly(SentMessage.State.REFUSED);
+    assertThat(alice.getMessenger().findSentMessage(id).refusedCount()).isOne();
   }
 
   @Test

@@ -35,13 +35,14 @@ class ResealTest extends GroupFixture {
   @Test
   void listMessageIsSealedAfterARestoreAndARestartDuringTheCatchUp() {
     createGroup(true, "bob");
-    alice.send("group", "pending");
+    long id = alice.send("group", "pending");
     restore(alice, alice.storage);
+    alice.getMessenger().resendMessage(id);
     alice.restart();
 
     exchangeAll(RECEIPT_HOURS);
 
-    assertThat(bob.receiveTexts()).containsExactly("pending");
+    assertThat(bob.receiveAllTexts()).containsExactly("pending");
   }
 
   @Test

@@ -38,9 +38,11 @@ class VaccineTest extends EndpointPairFixture {
   void senderReleasesVaccinesForTheOtherEnvelopesOfADeliveredMessage() {
     alice.send("bob", "hello");
     long firstAddress = Envelope.getAddress(alice.takeEnvelopes().get(0), 0);
-    clock.advanceSeconds(HOUR_SECONDS);
-    alice.restore(alice.storage);
-    alice.takeEnvelopes();
+    // The receipt is overdue, so the message gets a second envelope.
+    alice.getInternals().setDelaySeconds("bob", 60);
+    clock.advanceSeconds(2 * DAY_SECONDS);
+    assertThat(alice.takeEnvelopes()).hasSize(1);
+
     alice.endpoint.handleVaccine(firstAddress);
     assertThat(alice.vaccines).hasSize(1);
     assertThat(alice.usedAddresses.subList(1, alice.usedAddresses.size()))

@@ -83,16 +83,17 @@ class ZoneUpdateTest extends EndpointPairFixture {
   void refusalReachesATravellerInEitherZone(int currentZone) {
     alice.tripZone = 2;
     exchangeEnvelopes(RECEIPT_HOURS);
-    alice.send("bob", "before the restore");
-    List<byte[]> delayed = alice.takeEnvelopes();
-    bob.restore(bob.storage);
-    bob.fetch(delayed);
+    MemoryStorage backup = bob.storage.copy();
+    long id = alice.send("bob", "before the restore");
+    exchangeEnvelopes(RECEIPT_HOURS);
+    bob.restore(backup);
+
     for (int hour = 0; hour < 2 * RECEIPT_HOURS; hour++) {
       clock.advanceSeconds(HOUR_SECONDS);
       alice.fetch(selectZone(bob.takeEnvelopes(), currentZone));
       bob.fetch(alice.takeEnvelopes());
     }
-    assertThat(alice.getOutboxStates()).containsExactly(SentMessage.State.REFUSED);
+    assertThat(alice.getMessenger().findSentMessage(id).refusedCount()).isOne();
   }
 
   private static List<byte[]> selectZone(List<byte[]> envelopes, int zone) {

@@ -243,10 +243,7 @@ public record Handshaker(
     Initiation initiation = Initiation.decode(payload);
     HandshakeKeys.setRootKey(session, initiation.earlySecret(), false);
     SenderState peer = HandshakeKeys.readPeerState(session, payload, Initiation.ENCODED_BYTES);
-    acceptSender(session, peer, peer.isSettled(), packet.sealedSeconds());
-    ReceiveChain early =
-        session.addReceiveChain(ReceiveChain.Kind.EARLY, sessionId, initiation.createEarlyChain());
-    early.setSender(peer.incarnation(), peer.stream());
+    ReceiveChain early = addEarlyChain(session, packet, initiation, peer);
     if (session.recovery.isUnconfirmed()) {
       early.markFromBackup();
     }
@@ -266,6 +263,38 @@ public record Handshaker(
     queueHandshake(
         session,
         new PendingHandshake(ReceiveChain.Kind.REPLY, sessionId, replyChain, message, new byte[0]));
+  }
+
+  /** Reads what the device has sent under a pair handshake that gives way to this node's. */
+  public void listenToCrossedHandshake(Device device, Packet packet) {
+    Session session = device.getSession();
+    NoiseHandshake noise =
+        createResponder(session, createPairInvitation(device, 0, false).secret());
+    byte[] payload = noise.readMessage(packet.body());
+    if (payload == null
+        || payload.length < Initiation.ENCODED_BYTES + SenderState.ENCODED_BYTES
+        || !Arrays.equals(noise.getRemoteStaticKey(), device.getKey())) {
+      return;
+    }
+    SenderState peer = HandshakeKeys.readPeerState(session, payload, Initiation.ENCODED_BYTES);
+    ReceiveChain early = addEarlyChain(session, packet, Initiation.decode(payload), peer);
+    if (!isSettled()) {
+      early.markFromBackup();
+    }
+    // The first packet on this node's handshake must end it.
+    session.receiveChains.remove(early);
+    session.receiveChains.add(0, early);
+    channels.markRekeyed(device);
+  }
+
+  private ReceiveChain addEarlyChain(
+      Session session, Packet packet, Initiation initiation, SenderState peer) {
+    acceptSender(session, peer, peer.isSettled(), packet.sealedSeconds());
+    long sessionId = HandshakeKeys.getSessionId(packet.body());
+    ReceiveChain early =
+        session.addReceiveChain(ReceiveChain.Kind.EARLY, sessionId, initiation.createEarlyChain());
+    early.setSender(peer.incarnation(), peer.stream());
+    return early;
   }
 
   /** Returns false if {@code packet} holds no authentic message 2 of {@code handshake}. */

@@ -113,9 +113,7 @@ final class ListPublisher {
         pending.put(message.id(), message);
       }
     }
-    if (pending.isEmpty() && list.isEmpty()) {
-      return Epochs.NEVER;
-    }
+
     Set<Device> members = listMembers(groupId);
     dropKeyIfExposed(list, members);
     for (SharedEnvelopes shared : list.listEnvelopes()) {
@@ -124,7 +122,11 @@ final class ListPublisher {
         withdraw(list, shared);
       }
     }
-    if (list.getKey() == null && !pending.isEmpty()) {
+    // The first key precedes the first message. A later one waits, in case more members leave.
+    boolean needsKey =
+        !pending.isEmpty()
+            || (list.isEmpty() && directory.getRoute(groupId) == Directory.Route.OPEN);
+    if (list.getKey() == null && needsKey && !members.isEmpty()) {
       store.requireSpace(RECORD_BYTES);
       list.saveKey(createKey(list));
       list.listHolders().forEach(holder -> changes.markDevice(holder.deviceId()));

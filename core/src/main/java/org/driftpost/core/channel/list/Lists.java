@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.driftpost.core.channel.contact.Directory;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Devices;
@@ -47,6 +48,9 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
   private final ListPublisher publisher;
   private final Subscriptions subscriptions;
   private final Map<Long, OwnedList> owned = new LinkedHashMap<>(0);
+
+  /** The owners of the lists whose messages this node accepts, by group. */
+  private final Map<Long, Device> joined = new LinkedHashMap<>(0);
 
   /** The own lists that the next sealing must look at. Any number of marks costs one pass. */
   private final DueSet due = new DueSet();
@@ -93,7 +97,7 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
 
   /** Stages the key of a list that both sides have imported. Its members can forge its messages. */
   public void importKey(long groupId, byte[] secret, long agreedSeconds) {
-    long bindHash = directory.getBindHash(groupId, directory.getHead(groupId));
+    long bindHash = getBindHash(groupId);
     long stream = Fields.getStream(ByteBuffer.wrap(Kdf.derive(secret, "driftpost list stream")));
     ListKey key = ListKey.derive(secret, 1, bindHash, stream, Epochs.getEpoch(agreedSeconds) - 1);
     Device owner = devices.find(directory.getDeviceId(groupId));
@@ -116,7 +120,7 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
 
   /** Returns the owners of the lists that this node is a member of. */
   public List<Device> listOwners() {
-    return subscriptions.listOwners();
+    return joined.values().stream().distinct().collect(Collectors.toList());
   }
 
   @Override
@@ -231,12 +235,24 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
   @Override
   public void reconcileGroup(long groupId) {
     subscriptions.applyStarts();
-    if (owned.containsKey(groupId)
-        || (directory.contains(groupId)
-            && directory.getKind(groupId) == Directory.Kind.LIST
-            && directory.getDeviceId(groupId) == 0)) {
+    boolean isList =
+        directory.contains(groupId) && directory.getKind(groupId) == Directory.Kind.LIST;
+    long ownerId = isList ? directory.getDeviceId(groupId) : 0;
+    if (owned.containsKey(groupId) || (isList && ownerId == 0)) {
       due.mark(groupId);
     }
+    Device owner = devices.find(ownerId);
+    if (owner != null
+        && directory.admitGroup(ownerId, getBindHash(groupId)).verdict()
+            == Directory.Admission.Verdict.ACCEPT) {
+      joined.put(groupId, owner);
+    } else {
+      joined.remove(groupId);
+    }
+  }
+
+  private long getBindHash(long groupId) {
+    return directory.getBindHash(groupId, directory.getHead(groupId));
   }
 
   @Override
@@ -246,7 +262,7 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
     }
     for (OwnedList list : owned.values()) {
       KeyHolder holder = list.findHolder(device.getId());
-      if (holder == null ? list.getKey() != null : !holder.isCurrent(device)) {
+      if (holder == null || !holder.isCurrent(device)) {
         due.mark(list.getGroupId());
       }
     }
@@ -263,7 +279,7 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
       } catch (RefusedException noSpace) {
         due.markAt(groupId, nowSeconds + Scheduler.RETRY_SECONDS);
       }
-      if (list.isEmpty()) {
+      if (list.isEmpty() && directory.isRemoved(groupId)) {
         owned.remove(groupId);
       }
     }

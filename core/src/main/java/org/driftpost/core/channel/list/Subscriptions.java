@@ -2,9 +2,7 @@ package org.driftpost.core.channel.list;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.driftpost.core.channel.contact.Directory;
 import org.driftpost.core.channel.device.Channels;
 import org.driftpost.core.channel.device.Device;
@@ -50,15 +48,6 @@ final class Subscriptions {
 
   @Nullable Device findOwner(Subscription subscription) {
     return channels.find(subscription.ownerId) instanceof Device owner ? owner : null;
-  }
-
-  List<Device> listOwners() {
-    return all.stream()
-        .filter(subscription -> admit(subscription).verdict() == Directory.Admission.Verdict.ACCEPT)
-        .map(this::findOwner)
-        .filter(Objects::nonNull)
-        .distinct()
-        .collect(Collectors.toList());
   }
 
   private Directory.Admission admit(Subscription subscription) {

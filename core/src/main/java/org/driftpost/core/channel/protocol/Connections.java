@@ -241,7 +241,7 @@ public record Connections(
     if (reply != null && reply.sessionId == sessionId) {
       handshaker.queueHandshake(session, reply);
     } else if (packet.sealedSeconds() <= staleSeconds
-        || session.findReceiveChain(Kind.EARLY, sessionId) != null) {
+        || (own == null && session.findReceiveChain(Kind.EARLY, sessionId) != null)) {
       if (own != null && packet.sealedSeconds() == staleSeconds) {
         // If both have unblocked in that second, the device takes this node's for stale too.
         handshaker.queueHandshake(session, own);
@@ -258,6 +258,8 @@ public record Connections(
       handshaker.queueHandshake(session, own);
       if (isProbe) {
         delayHandshakes(session);
+      } else {
+        handshaker.listenToCrossedHandshake(device, packet);
       }
     } else if (!session.recoveryKeys.acceptsRoot()) {
       requestConsent(device, sessionId, Zones.getHome(senderZones));

@@ -164,6 +164,6 @@ public record ContactSearch(
       return dispatcher.hasItem(channel, transmission -> transmission.isPrivate);
     }
     return dispatcher.hasItem(channel, transmission -> transmission.item.kind().isMessage())
-        || (channel instanceof Device device && dispatcher.hasCoveredItem(device));
+        || (channel instanceof Device device && dispatcher.traffics().hasCoveredItem(device));
   }
 }

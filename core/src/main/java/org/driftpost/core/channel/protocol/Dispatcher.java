@@ -241,13 +241,6 @@ public record Dispatcher(
     return new Position(latest.space(), transmission.index, transmission.hasLeft);
   }
 
-  /** Returns whether a shared envelope holds a message that the device has not acknowledged. */
-  public boolean hasCoveredItem(Device device) {
-    List<Item> covered = new ArrayList<>(0);
-    traffics.forEachCovered(device, (traffic, item) -> covered.add(item));
-    return !covered.isEmpty();
-  }
-
   /** Returns whether {@code channel} carries an unexpired item. */
   boolean hasItem(Channel channel) {
     return hasItem(channel, transmission -> true);

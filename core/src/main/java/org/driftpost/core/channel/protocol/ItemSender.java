@@ -51,6 +51,7 @@ public final class ItemSender {
   private final Sealer sealer;
   private final PacketBuilder packets;
   private final Transmissions transmissions;
+  private final Traffics traffics;
   private final Timeouts timeouts;
   private final Changes changes;
   private final NodeListener listener;
@@ -68,6 +69,7 @@ public final class ItemSender {
       Sealer sealer,
       PacketBuilder packets,
       Transmissions transmissions,
+      Traffics traffics,
       Timeouts timeouts,
       Changes changes,
       NodeListener listener,
@@ -75,6 +77,7 @@ public final class ItemSender {
     this.sealer = sealer;
     this.packets = packets;
     this.transmissions = transmissions;
+    this.traffics = traffics;
     this.timeouts = timeouts;
     this.changes = changes;
     this.listener = listener;
@@ -162,7 +165,8 @@ public final class ItemSender {
 
   private boolean isThrottled(Channel channel, Transmissions.Queue queue) {
     return channel.isUnansweredSince(clock.getNowSeconds() - Device.SILENCE_SECONDS)
-        && queue.getAll().stream().noneMatch(transmission -> transmission.item.kind().isMessage());
+        && queue.getAll().stream().noneMatch(transmission -> transmission.item.kind().isMessage())
+        && !traffics.hasCoveredItem(Objects.requireNonNull(channel.findDevice()));
   }
 
   private boolean fitsShare(

@@ -25,6 +25,13 @@ public final class Traffics {
     forEachCollected((traffic, items) -> traffic.collectCovered(device, items), visitor);
   }
 
+  /** Returns whether a shared envelope holds a message that the device has not acknowledged. */
+  public boolean hasCoveredItem(Device device) {
+    List<Item> covered = new ArrayList<>(0);
+    all.forEach(traffic -> traffic.collectCovered(device, covered));
+    return !covered.isEmpty();
+  }
+
   private void forEachCollected(
       BiConsumer<Traffic, List<Item>> collector, BiConsumer<Traffic, Item> visitor) {
     for (Traffic traffic : all) {
