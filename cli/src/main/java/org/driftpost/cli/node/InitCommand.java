@@ -29,7 +29,9 @@ import picocli.CommandLine.Option;
 
 @Command(name = "init", description = "Create a node with a new identity in a data directory.")
 public final class InitCommand extends CommandSupport implements Callable<Integer> {
-  public static final long PHONE_STORAGE_BYTES = 32_000_000;
+  /** An office that leaves 42,000 reports a day unread for the retention fills 0.4 GB of it. */
+  public static final long PHONE_STORAGE_BYTES = 1_000_000_000;
+
   public static final long RELAY_STORAGE_BYTES = 8_000_000;
 
   private static final String CARRY_EXPLANATION =
@@ -60,7 +62,7 @@ public final class InitCommand extends CommandSupport implements Callable<Intege
   @Option(
       names = "--storage-bytes",
       paramLabel = "N",
-      description = "The store's hard cap. Default: 32000000 for a phone, 8000000 for a relay.")
+      description = "The store's hard cap. Default: 1000000000 for a phone, 8000000 for a relay.")
   private @Nullable Long storageBytes;
 
   @Option(

@@ -153,6 +153,12 @@ final class Device {
     return Optional.ofNullable(getMessenger().findContact(other.name));
   }
 
+
+  /** A message has no name once damage has taken its contact's record. */
+  boolean isLabelOf(String label, Device other) {
+    return label.equals(other.name) || (damaged && label.isEmpty());
+  }
+
   /** Calls the node. If it crashes or its disk fails, restarts it and returns false. */
   boolean callNode(Consumer<Node> action) {
     try {

@@ -178,6 +178,8 @@ record LivenessPhase(SimulationContext context, Population population) {
         Message probe = population.sendMessage(sender, recipient, Messenger.DEFAULT_TTL_SECONDS);
         if (probe.acknowledged) {
           probes.add(probe);
+        } else if (sender.damaged && String.valueOf(probe.refusal).contains("lost to damage")) {
+          context.count(Statistic.EXEMPT_CHANNEL_LOST_WITH_A_DISK);
         } else if (!String.valueOf(probe.refusal).contains("await a receipt")
             && carriesEvictableEnvelope(sender)) {
           // Only the owner's records and unsent envelopes may fill the space for sending.
