@@ -64,7 +64,10 @@ record LivenessPhase(SimulationContext context, Population population) {
     List<Message> pending = new ArrayList<>(messages);
     pending.removeIf(isDone);
     for (int roundTrip = 0; !pending.isEmpty(); roundTrip++) {
-      failIf(roundTrip == DEADLINE_ROUND_TRIPS, "liveness", "%s %s", pending.get(0), failure);
+      if (roundTrip == DEADLINE_ROUND_TRIPS) {
+        logState(pending.get(0));
+        throw new Violation("liveness", "%s %s", pending.get(0), failure);
+      }
       meetInPairs();
       confirmRestores();
       context.nowMillis += ROUND_INTERVAL_MILLIS;
@@ -87,6 +90,13 @@ record LivenessPhase(SimulationContext context, Population population) {
     for (Message message : later) {
       failIf(message.possibleDuplicate, "liveness", "%s is marked after the recovery", message);
     }
+  }
+
+
+  private void logState(Message message) {
+    context.log("the sender has %s", message.sender.findContact(message.recipient));
+    context.log("the recipient has %s", message.recipient.findContact(message.sender));
+    context.log("the outbox has %s", message.sender.getMessenger().findSentMessage(message.id));
   }
 
   private static boolean hasReceipt(Message message) {
