@@ -64,7 +64,10 @@ record LivenessPhase(SimulationContext context, Population population) {
     List<Message> pending = new ArrayList<>(messages);
     pending.removeIf(isDone);
     for (int roundTrip = 0; !pending.isEmpty(); roundTrip++) {
-      failIf(roundTrip == DEADLINE_ROUND_TRIPS, "liveness", "%s %s", pending.get(0), failure);
+      if (roundTrip == DEADLINE_ROUND_TRIPS) {
+        logState(pending.get(0));
+        throw new Violation("liveness", "%s %s", pending.get(0), failure);
+      }
       meetInPairs();
       confirmRestores();
       context.nowMillis += ROUND_INTERVAL_MILLIS;
@@ -87,6 +90,13 @@ record LivenessPhase(SimulationContext context, Population population) {
     for (Message message : later) {
       failIf(message.possibleDuplicate, "liveness", "%s is marked after the recovery", message);
     }
+  }
+
+
+  private void logState(Message message) {
+    context.log("the sender has %s", message.sender.findContact(message.recipient));
+    context.log("the recipient has %s", message.recipient.findContact(message.sender));
+    context.log("the outbox has %s", message.sender.getMessenger().findSentMessage(message.id));
   }
 
   private static boolean hasReceipt(Message message) {
@@ -178,6 +188,8 @@ record LivenessPhase(SimulationContext context, Population population) {
         Message probe = population.sendMessage(sender, recipient, Messenger.DEFAULT_TTL_SECONDS);
         if (probe.acknowledged) {
           probes.add(probe);
+        } else if (sender.damaged && String.valueOf(probe.refusal).contains("lost to damage")) {
+          context.count(Statistic.EXEMPT_CHANNEL_LOST_WITH_A_DISK);
         } else if (!String.valueOf(probe.refusal).contains("await a receipt")
             && carriesEvictableEnvelope(sender)) {
           // Only the owner's records and unsent envelopes may fill the space for sending.
