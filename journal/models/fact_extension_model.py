@@ -46,7 +46,12 @@ def get_status(disk):
     facts = select_facts(disk.facts)
     if find_active_device(facts, RULE):
         return "left" if all(head.index in disk.leaves for head in list_heads(facts, RULE)) else "active"
-    return "awaiting" if awaits_device(facts, RULE) else "out"
+    may_follow_lost_leave = any(
+        bind.index in head.parents & disk.leaves and bind.stream < head.stream
+        for head in list_heads(facts, RULE)
+        for bind in facts
+    )
+    return "awaiting" if awaits_device(facts, RULE) and not may_follow_lost_leave else "out"
 
 
 def sign_fact(world, kind, device):
@@ -70,7 +75,7 @@ def reconcile_member(world, options, is_caught_up):
     if status == "active" and active in disk.retired:
         return reconcile_member(sign_fact(world, RETIRE, active), options, is_caught_up)
     is_complete = all(fact.parents <= {other.index for other in facts} for fact in facts)
-    if status == "awaiting" and is_complete and not list_retirements(facts, disk.device, RULE):
+    if status == "awaiting" and is_complete and is_caught_up and not list_retirements(facts, disk.device, RULE):
         return sign_fact(world, BIND, disk.device)
     if facts and all(fact.stream == PROVISIONAL for fact in facts) and (is_caught_up or "wait" not in options):
         return sign_fact(world, BIND, active) if status == "active" else sign_fact(world, REMOVE, None)
@@ -89,6 +94,7 @@ def list_member_steps(world, options):
         yield "remove", sign_fact(world, REMOVE, None)._replace(last_exclusion=now)
     elif not disk.is_blocked:
         yield "add", sign_fact(world, BIND, disk.device)._replace(last_exclusion=None)
+    yield "time out", world
     if disk.is_blocked:
         yield "unblock", world._replace(disk=disk._replace(is_blocked=False))
     else:
@@ -146,7 +152,7 @@ def search_member(options, max_step_count):
         " + ".join(options) or "no option",
         start,
         lambda world: (
-            (step, reconcile_member(successor, options, successor.stream == 0))
+            (step, reconcile_member(successor, options, successor.stream == 0 or step == "time out"))
             for step, successor in list_member_steps(world, options)
         ),
         lambda world: set(check_member(world, options)),

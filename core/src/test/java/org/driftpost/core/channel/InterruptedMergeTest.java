@@ -74,6 +74,7 @@ class InterruptedMergeTest extends GroupFixture {
 
   private void queueMessages(String name, int count) {
     for (int index = 0; index < count; index++) {
+      clock.advanceSeconds(1);
       pendingTexts.add(name + " " + index + PADDING);
       dana.send(name, pendingTexts.get(pendingTexts.size() - 1));
     }

@@ -233,6 +233,7 @@ class ReplacedMemberTest extends GroupFixture {
     assertThat(cai.receiveTexts()).containsExactly("from the list");
     assertThat(describeInbox(ben)).containsExactly("cai: to the old phone");
 
+    inFlight.clear();
     restore(newPhone, backup);
     exchangeAll(4 * RECEIPT_HOURS);
     assertThat(cai.getMessenger().listOutbox("ben new", Integer.MAX_VALUE))

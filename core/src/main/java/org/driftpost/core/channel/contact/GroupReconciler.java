@@ -167,6 +167,7 @@ record GroupReconciler(
     } else if (change == RosterChange.SUSPEND) {
       signer.suspend(issuer, subject, contact);
     } else if (change == RosterChange.BIND
+        && !group.isCatchingUp()
         && (group.isList || roster.log().getFacts().size() < MAX_TEAM_FACTS_FOR_BIND)) {
       signer.bind(issuer, group, subject, contact);
     } else {

@@ -69,7 +69,9 @@ public final class Member {
       return Status.OUT;
     }
     if (heads.stream().allMatch(Fact::isRetire)) {
-      return Status.AWAITING_DEVICE;
+      return heads.stream().anyMatch(this::mayFollowLostLeave)
+          ? Status.OUT
+          : Status.AWAITING_DEVICE;
     }
     long deviceId = heads.get(0).getDeviceId();
     if (isRetired(deviceId)
@@ -78,6 +80,15 @@ public final class Member {
       return Status.OUT;
     }
     return heads.stream().allMatch(this::hasLeave) ? Status.LEFT : Status.ACTIVE;
+  }
+
+  /** Otherwise the issuer has not known of the Leave, which may then be a thief's. */
+  private boolean mayFollowLostLeave(Fact retire) {
+    long restorePosition = retire.getPosition() - Position.getNumber(retire.getPosition());
+    return facts.stream()
+        .anyMatch(
+            bind ->
+                retire.hasParent(bind) && bind.getPosition() < restorePosition && hasLeave(bind));
   }
 
   public long getSubject() {
