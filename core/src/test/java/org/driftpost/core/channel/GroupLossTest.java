@@ -138,9 +138,6 @@ class GroupLossTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "former members are excluded from the state only while the author is a member",
-      withExceptions = AssertionError.class)
   void messageThatExpiredOnlyForAFormerMemberStaysDeliveredAfterItsAuthorLeaves() {
     TestEndpoint cai = addContact("cai");
     createGroup(false, "ben", "cai");

@@ -12,9 +12,6 @@ class GroupResendStateTest extends GroupFixture {
   private final TestEndpoint cai = addContact("cai");
 
   @Test
-  @ExpectedToFail(
-      value = "a resend assumes that each uncancelled earlier send has left",
-      withExceptions = AssertionError.class)
   void cancelledResendOfAQueuedListMessageLeavesNoGap() {
     createGroup(true, "ben", "cai");
     long id = alice.send("group", "cancelled");
@@ -31,9 +28,6 @@ class GroupResendStateTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a blocked member gets a second index when its team is joined again",
-      withExceptions = AssertionError.class)
   void teamMessageCanBeResentToAMemberThatWasBlockedDuringARejoin() {
     createGroup(false, "ben", "cai");
     long id = ben.send("group", "missed");

@@ -21,9 +21,6 @@ class LeaverMessageTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a restored node connects to a member that has left",
-      withExceptions = AssertionError.class)
   void memberThatAcceptsAfterTheLeaveGetsThePendingMessage() {
     acceptGroup(dawa);
     long id = writeAndLeave();

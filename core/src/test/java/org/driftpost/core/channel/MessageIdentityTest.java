@@ -276,9 +276,6 @@ class MessageIdentityTest extends UnconfirmedMessageFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a deletion copies the first send's acknowledgment to the pending resend",
-      withExceptions = AssertionError.class)
   void resendKeepsTheAcknowledgmentOfASendThatTheRetentionErased() {
     assertResendAfterTwoRestoresIsNotReceived(2);
   }
@@ -481,9 +478,6 @@ class MessageIdentityTest extends UnconfirmedMessageFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the backup has no record of the first send",
-      withExceptions = AssertionError.class)
   void resendOfARefusedMessageIsNotHandedOutAgain() {
     MemoryStorage backup = bob.storage.copy();
     alice.send("bob", "once");

@@ -435,9 +435,6 @@ class RestoreRepeatTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "SE40: a restored node refuses a message that is dated ahead of its clock",
-      withExceptions = AssertionError.class)
   void messageWrittenAfterTheRestoreIsShownDespiteASlowClock() {
     bob.restore(bob.storage);
     long slowMillis = clock.getWallMillis() + HOUR_SECONDS * 1000L;
@@ -454,9 +451,6 @@ class RestoreRepeatTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K23: the backup predates the cancellation, which never left",
-      withExceptions = AssertionError.class)
   void messageThatWasCancelledAfterTheBackupIsNotSentByItself() {
     long id = alice.send("bob", "cancelled");
     MemoryStorage backup = alice.storage.copy();
@@ -472,9 +466,6 @@ class RestoreRepeatTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "PG43: a restore moves the positions of a team's later messages ahead",
-      withExceptions = AssertionError.class)
   void newMembersMessageFollowsThoseWrittenAfterARestore() {
     TestEndpoint cai = addContact("cai");
     createGroup(false, "bob");
@@ -497,9 +488,6 @@ class RestoreRepeatTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the retention counts only the time that uptime has confirmed",
-      withExceptions = AssertionError.class)
   void restoredBackupListsNothingPastItsRetentionOnceTheDateIsConfirmed() {
     bob.getMessenger().setRetentionDays(1);
     alice.send("bob", "received");

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.device;
 
+import org.driftpost.core.time.NodeClock;
 import java.nio.ByteBuffer;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.OrderKeys;
@@ -26,11 +27,14 @@ public final class SendStream {
     return new SendStream(drawId(random), 0, 0);
   }
 
-  /** Starts the stream of a new incarnation, after whatever a lost disk has written until now. */
+  /**
+   * Starts the stream of a new incarnation. It follows what a lost disk has written, also if the
+   * clock has since been set back by as much as a node accepts.
+   */
   public void restart(RandomSource random, long nowSeconds) {
     id = drawId(random);
     lastSequence = 0;
-    lastSeconds = Math.max(lastSeconds, nowSeconds) + 1;
+    lastSeconds = Math.max(lastSeconds, nowSeconds + NodeClock.BACKWARD_TOLERANCE_SECONDS) + 1;
   }
 
   public long getId() {

@@ -150,9 +150,9 @@ record Composer(
           Outbox.computeCopyBytes(kind, recipients.size(), text.length),
           entry);
     }
-    boolean isRestricted = entry.isToGroup() && entry.hasEverLeft();
+    
     requireStoreSpace(kind, recipients.size(), entry.getRecordBytes(store));
-    if (isRestricted) {
+    if (entry.isToGroup()) {
       addSlots(entry, recipients);
     }
 
@@ -172,7 +172,7 @@ record Composer(
             null);
     markDue(entry);
     entry.addAttempt(attempt, progress.getState());
-    if (isRestricted) {
+    if (entry.isToGroup()) {
       recipients.forEach(
           member -> entry.getDeliveries().add(createSlot(member), Deliveries.ADDRESSED));
     }
@@ -232,9 +232,7 @@ record Composer(
       throw createBlocked(id, "the group's record was lost to damage");
     }
     directory.checkWritable(id);
-    if (entry.isToGroup() && !entry.hasEverLeft()) {
-      return directory.listRecipients(id, directory.getHead(id));
-    }
+    
     List<Recipient> recipients = new ArrayList<>(progress.recipients());
     recipients.removeIf(member -> !progress.needsMessage(member));
     if (recipients.isEmpty()) {
@@ -268,15 +266,15 @@ record Composer(
       outbox.saveBody(entry, entry.readText(store));
       changes.markConversation(directory.resolveAlias(entry.getConversationId()));
     } else {
-      delete(entry);
+      stop(entry);
+      outbox.delete(entry);
     }
   }
 
-  void delete(OutboxEntry entry) {
+  void stop(OutboxEntry entry) {
     if (entry.isRunning(clock.getWallSeconds())) {
       withdraw(entry);
     }
-    outbox.delete(entry);
   }
 
   /**
@@ -288,17 +286,18 @@ record Composer(
     if (route != Directory.Route.REMOVED && route != Directory.Route.REFUSED) {
       return;
     }
-    for (OutboxEntry entry : outbox.listRunning(conversationId)) {
-      if (!entry.isRunning(clock.getWallSeconds())) {
-        continue;
-      }
-      if (route == Directory.Route.REFUSED) {
-        entry.addFlags(OutboxEntry.REJECTED);
-        outbox.saveProgress(entry);
-      } else if (!entry.hasAnyFlag(OutboxEntry.LEFT)) {
-        withdraw(entry);
-      }
-    }
+    List<OutboxEntry> running = outbox.listRunning(conversationId);
+    running.removeIf(entry -> !entry.isRunning(clock.getWallSeconds()));
+    store.removeInParts(
+        running,
+        entry -> {
+          if (route == Directory.Route.REFUSED) {
+            entry.addFlags(OutboxEntry.REJECTED);
+            outbox.saveProgress(entry);
+          } else if (!entry.hasAnyFlag(OutboxEntry.LEFT)) {
+            withdraw(entry);
+          }
+        });
   }
 
   /**

@@ -101,6 +101,8 @@ final class LossQueries implements Traffic {
         receipts.requestRefusal(author, shortId);
       }
     }
+    // No message has just arrived, whose time the delay of a receipt would hide.
+    receipts.sendSoon(author);
     return Outcome.UNANSWERED;
   }
 

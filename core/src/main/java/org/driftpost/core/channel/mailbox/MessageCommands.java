@@ -87,9 +87,14 @@ public final class MessageCommands {
     return !entries.isEmpty();
   }
 
-  /** A long conversation takes several commits. */
+  /** Ends the conversation's pending messages, whose envelopes the reconciler then removes. */
+  public void stopConversation(long id) {
+    store.removeInParts(outbox.listRunning(id), composer::stop);
+  }
+
+  /** Follows {@link #stopConversation}. A long conversation takes several commits. */
   public void deleteConversation(long id) {
-    store.removeInParts(outbox.listMessages(id), composer::delete);
+    store.removeInParts(outbox.listMessages(id), outbox::delete);
     store.removeInParts(inbox.listMessages(id), inbox::delete);
     drafts.deleteDraft(id);
     views.gaps().hideGapsBefore(id, inbox.listAuthorIds(id), Long.MAX_VALUE);

@@ -72,6 +72,19 @@ public final class OutboxEntry {
       long position,
       long unrecognizedFromNumber,
       boolean isQueryable) {
+    private Header withWrittenSeconds(long seconds) {
+      return new Header(
+          id,
+          conversationId,
+          stream,
+          sequence,
+          orderKey,
+          seconds,
+          position,
+          unrecognizedFromNumber,
+          isQueryable);
+    }
+
     private void encode(ByteBuffer output) {
       Fields.putStream(output.putLong(id).putLong(conversationId), stream);
       Fields.putVarints(
@@ -98,14 +111,14 @@ public final class OutboxEntry {
     }
   }
 
-  private final Header header;
+  private Header header;
   private final Deliveries deliveries;
 
   /** Oldest first, and never empty. */
   private final List<Attempt> attempts;
 
   /** The state of the group whose members the message is for; null in a private one. */
-  private @Nullable GroupHead audience;
+  private final @Nullable GroupHead audience;
 
   private long idempotencyHash;
   private int flags;
@@ -296,8 +309,9 @@ public final class OutboxEntry {
 
   /** Replaces the latest attempt, which is in {@code state}. */
   void addAttempt(Attempt attempt, State state) {
-    if (isToGroup() && !hasEverLeft()) {
-      audience = attempt.head();
+    if (header.writtenSeconds() > attempt.createdSeconds()) {
+      // A recipient remembers the ID by this time, so one from a clock that was ahead is corrected.
+      header = header.withWrittenSeconds(attempt.createdSeconds());
     }
     attempts.set(attempts.size() - 1, getLatest().finish(state));
     attempts.add(attempt);

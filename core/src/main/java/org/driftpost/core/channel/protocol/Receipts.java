@@ -127,6 +127,12 @@ public final class Receipts {
     return true;
   }
 
+  /** Makes the pending answers leave in the next round. The caller saves the device. */
+  public void sendSoon(Device device) {
+    device.getReplies().schedule(clock.getNowSeconds());
+    channels.markActive(device, 0);
+  }
+
   /** The caller saves the channel's device, or passes the channel's keys to it. */
   void requestReply(Channel channel) {
     Device device = channel.findDevice();

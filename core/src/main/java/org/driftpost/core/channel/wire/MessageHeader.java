@@ -63,7 +63,7 @@ public record MessageHeader(
     return sequence >= 0
         && sequence <= MAX_SEQUENCE
         && writtenSeconds > 0
-        && attemptSeconds > 0
+        && writtenSeconds <= attemptSeconds
         && expirySeconds - attemptSeconds <= Messenger.MAX_TTL_SECONDS
         && expirySeconds - writtenSeconds <= MAX_AGE_SECONDS;
   }
