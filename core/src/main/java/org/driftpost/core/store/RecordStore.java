@@ -406,7 +406,8 @@ public final class RecordStore {
       int segmentBytes = budget.getSegmentBytes(index.getChargedBytes());
       long stagedBytes = staged.getMaxEntryBytes();
       if (committedBytes + stagedBytes - partStartBytes >= segmentBytes / PARTS_PER_SEGMENT) {
-        if (!log.hasFreeBytes(stagedBytes + 2L * segmentBytes)) {
+        // The erasure may have to copy the commit, which is large if it replaces bodies.
+        if (!log.hasFreeBytes(2 * (stagedBytes + segmentBytes))) {
           commit();
           log.eraseDeadSecrets(false);
           log.hasDiskSpace(true);

@@ -118,7 +118,7 @@ class DeliveryTest extends EndpointPairFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"12, 45", "13, 82", "49, 82", "102, 135", "103, 167", "230, 265"})
+  @CsvSource({"12, 45", "13, 54", "49, 82", "102, 135", "103, 150", "230, 265"})
   void messageTakes33BytesMoreThanItsText(int textBytes, int envelopeBytes) {
     alice.send("bob", "x".repeat(textBytes));
     assertThat(alice.takeEnvelopes().get(0)).hasSize(envelopeBytes);

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel;
 
+import org.driftpost.core.channel.api.ReceivedMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -83,6 +84,14 @@ abstract class EndpointPairFixture {
     assertThatThrownBy(request::run)
         .isInstanceOfSatisfying(
             RefusedException.class, refusal -> assertThat(refusal.getCode()).isEqualTo(code));
+  }
+
+  /** Returns the texts of the listed messages that have the mark. */
+  static List<String> listPossibleDuplicates(TestEndpoint endpoint) {
+    return endpoint.getMessenger().listInbox(null, Integer.MAX_VALUE).stream()
+        .filter(ReceivedMessage::possibleDuplicate)
+        .map(message -> new String(message.text(), UTF_8))
+        .toList();
   }
 
   static List<String> describeConversation(TestEndpoint endpoint, String contactName) {

@@ -156,16 +156,19 @@ class GroupLossTest extends GroupFixture {
   void refusalOfAFormerMemberDoesNotCount() {
     addContact("cai");
     createGroup(false, "ben", "cai");
+    MemoryStorage backup = ben.storage.copy();
     long messageId = alice.send("group", "hello");
-    inFlight.addAll(alice.takeEnvelopes());
-    restore(ben, ben.storage.copy());
+    exchangeAll(RECEIPT_HOURS);
+    inFlight.clear();
+    restore(ben, backup);
     exchangeAll(2 * RECEIPT_HOURS);
-    assertThat(getState(alice, messageId)).isEqualTo(SentMessage.State.REFUSED);
+    assertThat(alice.getMessenger().findSentMessage(messageId).refusedCount()).isOne();
 
     setMembers("cai");
 
     SentMessage message = alice.getMessenger().findSentMessage(messageId);
     assertThat(message.state()).isEqualTo(SentMessage.State.DELIVERED);
-    assertThat(message.recipientCount()).isEqualTo(1);
+    assertThat(message.refusedCount()).isZero();
+    assertThat(message.canResend()).isFalse();
   }
 }

@@ -42,9 +42,12 @@ class GroupMessageTest extends GroupFixture {
   void messageReachesAMemberWhoseEntryArrivesAfterItWasWritten() {
     alice.getMessenger().createGroup("group", List.of("ben", "carol"), false);
     List<byte[]> notices = alice.takeEnvelopes();
-    ben.fetch(notices.subList(0, 1));
+    for (int count = 1; ben.getMessenger().findContact("group") == null; count++) {
+      ben.fetch(notices.subList(0, count));
+    }
     acceptGroup(ben);
     long id = ben.send("group", "early");
+    assertThat(listStates(ben, id)).as("the known members").hasSizeLessThan(2);
     exchangeAll(1);
     inFlight.addAll(notices);
     exchangeAll(1);
@@ -94,7 +97,7 @@ class GroupMessageTest extends GroupFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void restoredMemberRefusesAMessageInTransitAndGetsItsResend(boolean announceOnly) {
+  void onlyARestoredMemberGetsAMessageInTransitAsAPossibleDuplicate(boolean announceOnly) {
     TestEndpoint dawa = addContact("dawa");
     createGroup(announceOnly, "ben", "carol", "dawa");
     MemoryStorage backup = ben.storage.copy();
@@ -103,12 +106,13 @@ class GroupMessageTest extends GroupFixture {
     restore(ben, backup);
     exchangeAll(2 * RECEIPT_HOURS, dawa);
     assertThat(listStates(alice, id))
-        .containsExactly("ben REFUSED", "carol DELIVERED", "dawa SENT");
+        .containsExactly("ben DELIVERED", "carol DELIVERED", "dawa SENT");
 
-    assertThat(alice.resendRefusedMessages("group")).isOne();
+    assertThat(listPossibleDuplicates(ben)).containsExactly("in transit");
     exchangeAll(RECEIPT_HOURS);
     assertThat(List.of(ben, carol, dawa))
         .allMatch(member -> describeInbox(member).equals(List.of("group: in transit")));
+    assertThat(List.of(carol, dawa)).allMatch(member -> member.receiveTexts().size() == 1);
     assertThat(alice.getOutboxStates()).endsWith(SentMessage.State.DELIVERED);
   }
 
@@ -133,12 +137,15 @@ class GroupMessageTest extends GroupFixture {
     MemoryStorage writerBackup = alice.storage.copy();
     MemoryStorage readerBackup = ben.storage.copy();
     exchangeAll(1);
+    assertThat(ben.receiveTexts()).containsExactly("once");
     restore(alice, writerBackup);
     restore(ben, readerBackup);
     assertRefused("already_sent", () -> alice.getMessenger().cancelMessage(id));
+    alice.getMessenger().resendMessage(id);
     exchangeAll(2 * RECEIPT_HOURS);
-    assertThat(ben.deliveredIds).containsExactly(id);
-    assertThat(listStates(alice, id)).containsExactly("ben REFUSED");
+    assertThat(ben.receiveTexts()).isEmpty();
+    assertThat(listPossibleDuplicates(ben)).containsExactly("once");
+    assertThat(listStates(alice, id)).containsExactly("ben DELIVERED");
   }
 
   @Test

@@ -82,7 +82,7 @@ class MemberStateTest extends GroupFixture {
     alice.getMessenger().cancelMessage(resendId);
     exchangeAll(RECEIPT_HOURS);
 
-    assertThat(getState(alice, resendId)).isEqualTo(State.UNCONFIRMED);
+    assertThat(getState(alice, resendId)).isEqualTo(State.CANCELLED);
     assertThat(describeInbox(bob)).isEmpty();
     assertThat(describeInbox(carol)).isEmpty();
   }
@@ -250,23 +250,19 @@ class MemberStateTest extends GroupFixture {
   }
 
   @Test
-  void messageThatALeaveHasStoppedIsNotDeliveredByOneReceipt() {
+  void messageOfALeaverThatRestoresIsNotDeliveredByOneReceipt() {
     long id = bob.send("group", "hello");
     exchangeAll(RECEIPT_HOURS, carol);
     inFlight.clear();
     bob.getMessenger().leaveGroup(bob.getContact("group").id());
     restore(bob, bob.storage.copy());
-    exchangeAll(RECEIPT_HOURS);
 
-    assertThat(getState(bob, id)).isEqualTo(State.UNCONFIRMED);
-    assertThat(listStates(bob, id))
-        .containsExactlyInAnyOrder("alice DELIVERED", "carol UNCONFIRMED");
-
-    setMembers("bob", "carol");
-    exchangeAll(2);
-    acceptGroup(bob);
-    bob.getMessenger().resendMessage(id);
+    exchangeAll(RECEIPT_HOURS, carol);
+    assertThat(getState(bob, id)).isEqualTo(State.SENT);
+    assertThat(listStates(bob, id)).containsExactlyInAnyOrder("alice DELIVERED", "carol SENT");
     exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(getState(bob, id)).isEqualTo(State.DELIVERED);
     assertThat(carol.receiveTexts()).containsExactly("hello");
     assertThat(alice.receiveTexts()).containsExactly("hello");
   }
@@ -306,7 +302,7 @@ class MemberStateTest extends GroupFixture {
     }
     acceptGroup(dana);
     long id = dana.send("group", "hello");
-    assertThat(listStates(dana, id)).hasSize(1);
+    assertThat(listStates(dana, id)).as("the known members").hasSizeLessThan(2);
 
     dana.getMessenger().unblockContact(carolId);
     dana.restart();
@@ -330,7 +326,8 @@ class MemberStateTest extends GroupFixture {
     alice.diskFull = false;
     if (restarts) {
       alice.restart();
-      assertThat(getState(alice, id)).isEqualTo(State.SENT);
+      assertThat(alice.getMessenger().findSentMessage(id))
+          .matches(message -> message.state() == State.DELIVERED && message.deliveredCount() == 2);
     }
 
     exchangeAll(RECEIPT_HOURS);

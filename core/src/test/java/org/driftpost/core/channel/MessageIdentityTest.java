@@ -26,6 +26,9 @@ class MessageIdentityTest extends UnconfirmedMessageFixture {
     if (deleted) {
       bob.getMessenger().deleteConversation(bob.getContact("alice").id());
     }
+    // Otherwise the new channel would repeat the receipt.
+    clock.advanceSeconds(Messenger.MAX_TTL_SECONDS + DAY_SECONDS);
+    bob.runDueTasks();
     reconnect(bob, "alice");
 
     long resendId = alice.getMessenger().resendMessage(id);
@@ -67,7 +70,7 @@ class MessageIdentityTest extends UnconfirmedMessageFixture {
   }
 
   @Test
-  void resendIsRefusedIfAFullInboxHasForgottenItsFirstSend() {
+  void resendIsAPossibleDuplicateIfAFullInboxHasForgottenItsFirstSend() {
     bob = new TestEndpoint(clock, NETWORK, 5, 64_000);
     endpoints.add(bob);
     connect(alice, "alice", bob, "small");
@@ -87,7 +90,8 @@ class MessageIdentityTest extends UnconfirmedMessageFixture {
     meet();
 
     assertThat(bob.receiveTexts()).isEmpty();
-    assertThat(getState(alice, resendId)).isEqualTo(State.REFUSED);
+    assertThat(listPossibleDuplicates(bob)).containsExactly("once");
+    assertThat(getState(alice, resendId)).isEqualTo(State.DELIVERED);
   }
 
   @Test
@@ -99,7 +103,7 @@ class MessageIdentityTest extends UnconfirmedMessageFixture {
   }
 
   @Test
-  void cancelledMessageThatARestoreRevivesIsRefused() {
+  void restoreDoesNotReviveACancelledMessage() {
     long id = alice.send("bob", "cancelled");
     MemoryStorage backup = alice.storage.copy();
     alice.getMessenger().cancelMessage(id);
@@ -109,7 +113,7 @@ class MessageIdentityTest extends UnconfirmedMessageFixture {
     meet();
 
     assertThat(describeConversation(bob, "alice")).isEmpty();
-    assertThat(getState(alice, id)).isEqualTo(State.REFUSED);
+    assertThat(getState(alice, id)).isEqualTo(State.UNCONFIRMED);
   }
 
   @Test
@@ -123,10 +127,11 @@ class MessageIdentityTest extends UnconfirmedMessageFixture {
     bob.getMessenger().deleteConversation(bob.getContact("alice").id());
 
     restore(alice, backup);
+    long resendId = alice.getMessenger().resendMessage(id);
     meet();
 
-    assertThat(bob.receiveTexts()).isEmpty();
-    assertThat(getState(alice, id)).isEqualTo(State.DELIVERED);
+    assertThat(describeInbox(bob)).isEmpty();
+    assertThat(getState(alice, resendId)).isEqualTo(State.DELIVERED);
   }
 
   @Test
@@ -471,14 +476,14 @@ class MessageIdentityTest extends UnconfirmedMessageFixture {
     alice.restart();
 
     alice.send(name, "next");
-    exchangeAll(2);
+    exchangeAll(TTL_SECONDS / HOUR_SECONDS);
 
     assertThat(describeConversation(bob, name.equals("bob") ? "alice" : name))
         .containsExactly("next");
   }
 
   @Test
-  void resendOfARefusedMessageIsNotHandedOutAgain() {
+  void messageWhoseReceiptTheLostDiskNeverSentIsNotHandedOutAgain() {
     MemoryStorage backup = bob.storage.copy();
     alice.send("bob", "once");
     inFlight.addAll(alice.takeEnvelopes());
@@ -487,23 +492,24 @@ class MessageIdentityTest extends UnconfirmedMessageFixture {
     restore(bob, backup);
     exchangeAll(RECEIPT_HOURS + 3);
 
-    alice.resendRefusedMessages("bob");
-    exchangeAll(RECEIPT_HOURS);
+    
 
     assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(listPossibleDuplicates(bob)).containsExactly("once");
+    assertThat(alice.getOutboxStates()).containsExactly(State.DELIVERED);
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void lostResendOfACancelledMessageIsAGap() {
-    long id = alice.send("bob", "lost");
+    long id = sendShortLived("bob", "lost");
     alice.getMessenger().cancelMessage(id);
     meet();
     alice.getMessenger().resendMessage(id);
     alice.takeEnvelopes();
 
+    clock.advanceSeconds(2 * HOUR_SECONDS);
     alice.send("bob", "next");
-    bob.fetch(alice.takeEnvelopes());
+    meet();
 
     assertThat(describeConversation(bob, "alice")).containsExactly("gap of 1", "next");
   }
@@ -548,7 +554,7 @@ class MessageIdentityTest extends UnconfirmedMessageFixture {
   }
 
   @Test
-  void resendThatAFullOutboxRefusesKeepsItsMessage() {
+  void resendInAFullOutboxNeverEvictsItsMessage() {
     TestEndpoint small = new TestEndpoint(clock, NETWORK, 5, 64_000);
     small.getMessenger().createInvitation("bob");
     long id = small.getMessenger().send("bob", new byte[1], TTL_SECONDS, null);
@@ -561,9 +567,12 @@ class MessageIdentityTest extends UnconfirmedMessageFixture {
         });
     small.getMessenger().cancelMessage(id);
 
+    small.diskFull = true;
     assertRefused("store_full", () -> small.getMessenger().resendMessage(id));
-
     assertThat(getState(small, id)).isEqualTo(State.CANCELLED);
+
+    small.diskFull = false;
+    assertThat(getState(small, small.getMessenger().resendMessage(id))).isEqualTo(State.QUEUED);
   }
 
   @Test

@@ -50,22 +50,20 @@ class PagingTest extends EndpointPairFixture {
   }
 
   @Test
-  void messageFromAClockFarAheadIsListedAfterEveryEarlierCursor() {
+  void messageFromAClockFarAheadIsListedAtOnceInTheOrderOfArrival() {
     TestEndpoint carol = new TestEndpoint(new SettableClock(), NETWORK, 3);
     importChannel();
     TestEndpoint.importChannel(carol, "carol", bob, "bob");
-    carol.clock.advanceSeconds(ZoneState.MAX_LEAD_SECONDS + 60);
-    carol.send("bob", "held");
+    carol.clock.advanceSeconds(HOUR_SECONDS);
+    carol.send("bob", "ahead");
     bob.fetch(carol.takeEnvelopes());
     alice.send("bob", "newest");
     bob.fetch(alice.takeEnvelopes());
-    assertThat(bob.receiveTexts()).containsExactly("newest");
-    clock.advanceSeconds(60);
-    assertThat(bob.receiveTexts()).containsExactly("held");
 
+    assertThat(bob.receiveTexts()).containsExactly("ahead", "newest");
     assertThat(bob.getMessenger().listInbox(null, 1))
         .extracting(ReceivedMessage::from)
-        .containsExactly("carol");
+        .containsExactly("alice");
   }
 
   private List<Long> listInboxNumbers() {

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel;
 
+import org.driftpost.core.testing.MemoryStorage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,23 +29,21 @@ class QuotaTest extends EndpointPairFixture {
   }
 
   @Test
-  void fullOutboxKeepsRefusedMessagesAndCanResendThem() {
+  void fullOutboxKeepsLostMessagesAndCanResendThem() {
     alice = new TestEndpoint(clock, NETWORK, 1, SMALL_CAPACITY_BYTES);
     importChannel();
     assertRefused("store_full", () -> sendMany(alice, 10_000));
     int storedCount = alice.getOutboxStates().size();
-    alice.takeEnvelopes();
-    bob.restore(bob.storage);
+    MemoryStorage backup = bob.storage.copy();
+    exchangeEnvelopes(RECEIPT_HOURS);
+    bob.restore(backup);
     exchangeEnvelopes(2 * RECEIPT_HOURS);
 
     assertRefused("store_full", () -> sendMany(alice, 1));
-
-    assertThat(alice.getOutboxStates())
-        .hasSize(storedCount)
-        .containsOnly(SentMessage.State.REFUSED);
+    assertThat(alice.getOutboxStates()).hasSize(storedCount);
     assertThat(alice.resendRefusedMessages("bob")).isEqualTo(storedCount);
     exchangeEnvelopes(RECEIPT_HOURS);
-    assertThat(bob.receiveTexts()).hasSize(storedCount);
+    assertThat(bob.receiveAllTexts()).hasSize(storedCount);
   }
 
   @Test
@@ -89,7 +88,7 @@ class QuotaTest extends EndpointPairFixture {
   }
 
   @Test
-  void expiredMessagesBehindAnUnexpiredOneLeaveAFullInbox() {
+  void expiredMessagesLeaveAFullInboxOnlyOnceTheyAreRead() {
     bob = new TestEndpoint(clock, NETWORK, 2, SMALL_CAPACITY_BYTES);
     importChannel();
     alice.send("bob", "default TTL");
@@ -100,6 +99,11 @@ class QuotaTest extends EndpointPairFixture {
     clock.advanceSeconds(2 * HOUR_SECONDS);
     long id = alice.getMessenger().send("bob", new byte[230], TTL_SECONDS, null);
 
+    TestEndpoint.exchangeDirectly(alice, bob);
+    assertThat(bob.deliveredIds).doesNotContain(id);
+    long[] expiredIds = bob.deliveredIds.stream().skip(1).mapToLong(Long::longValue).toArray();
+
+    bob.getMessenger().markRead(bob.getContact("alice").id(), expiredIds);
     TestEndpoint.exchangeDirectly(alice, bob);
 
     assertThat(bob.deliveredIds).contains(id);
@@ -139,7 +143,7 @@ class QuotaTest extends EndpointPairFixture {
     bob.fetch(alice.takeEnvelopes());
     bob.send("alice", "question");
     alice.fetch(bob.takeEnvelopes());
-    alice.getMessenger().send("bob", new byte[200], TTL_SECONDS, null);
+    alice.send("bob", TEXT);
 
     assertThat(bob.fetch(alice.takeEnvelopes())).isZero();
 

@@ -11,9 +11,12 @@ class RefusalTest extends GroupFixture {
   @BeforeEach
   void loseRefusal() {
     bob = addContact("bob");
-    alice.send("bob", "before the restore");
-    restore(bob, bob.storage);
-    exchangeAll(MAX_ROUND_TRIPS - 1);
+    createGroup(false, "bob");
+    bob.getMessenger().leaveGroup(bob.getContact("group").id());
+    // The leave is lost, so alice still writes to bob.
+    bob.takeEnvelopes();
+    alice.send("group", "after the leave");
+    bob.fetch(alice.takeEnvelopes());
     // With this delay, no copy for an overdue receipt could arrive in time.
     alice.getInternals().setDelaySeconds("bob", 2 * DAY_SECONDS);
     clock.advanceSeconds(RECEIPT_HOURS * HOUR_SECONDS);

@@ -100,18 +100,20 @@ class RestoreRepeatTest extends GroupFixture {
   }
 
   @Test
-  void receiptThatFollowsAQueuedResendKeepsItFromBeingHandedOutAgain() {
+  void receiptOfTheLostDiskThatFollowsAQueuedResendRepeatsAndHidesNothing() {
     MemoryStorage backup = bob.storage.copy();
-    long id = alice.send("bob", "once");
+    long id = alice.getMessenger().send("bob", "once".getBytes(UTF_8), HOUR_SECONDS, null);
     bob.fetch(alice.takeEnvelopes());
     bob.send("alice", "carries the receipt");
     List<byte[]> receipt = bob.takeEnvelopes();
     restore(bob, backup);
-    exchangeAll(RECEIPT_HOURS + 3);
+    alice.fetch(bob.takeEnvelopes());
     alice.getMessenger().resendMessage(id);
 
     alice.fetch(receipt);
-    exchangeAll(2);
+    exchangeAll(4);
+    assertThat(alice.resendRefusedMessages("bob")).isOne();
+    TestEndpoint.exchangeDirectly(alice, bob);
 
     assertThat(describeInbox(bob)).containsExactly("alice: once");
     assertThat(bob.receiveTexts()).isEmpty();
@@ -133,7 +135,7 @@ class RestoreRepeatTest extends GroupFixture {
     }
 
     deliverAndPage("new", cursor);
-    assertThat(listAfter(0))
+    assertThat(listAllAfter(0))
         .map(ReceivedMessage::sequenceNumber)
         .hasSize(4)
         .doesNotHaveDuplicates();
@@ -143,7 +145,7 @@ class RestoreRepeatTest extends GroupFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void cursorThatPredatesALostMessageReturnsItsResend(boolean startsAtZero) {
+  void cursorThatPredatesALostMessageReturnsItsResendOnRequest(boolean startsAtZero) {
     long backupCursor = deliverAndPage("in the backup", 0);
     MemoryStorage backup = bob.storage.copy();
     long lostId = alice.send("bob", "lost");
@@ -159,7 +161,10 @@ class RestoreRepeatTest extends GroupFixture {
     alice.getMessenger().resendMessage(lostId);
     exchangeAll(2);
 
-    assertThat(listTextsAfter(cursor)).containsExactly("lost");
+    assertThat(listTextsAfter(cursor)).isEmpty();
+    assertThat(listAllAfter(cursor))
+        .singleElement()
+        .matches(message -> message.possibleDuplicate() && message.firstId() == lostId);
   }
 
   @ParameterizedTest
@@ -183,14 +188,11 @@ class RestoreRepeatTest extends GroupFixture {
     exchangeAll(2);
 
     assertThat(listTextsAfter(cursor)).isEqualTo(pagesBeforeResend ? List.of() : List.of("new"));
-    assertThat(listTextsAfter(0)).containsExactly("lost", "new");
+    assertThat(getTexts(listAllAfter(0))).containsExactly("new", "lost");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "after one new message, both cursors are the same number",
-      withExceptions = AssertionError.class)
-  void newCursorBesideOneOfTheLostDiskReturnsAResend() {
+  void newCursorBesideOneOfTheLostDiskReturnsAResendOnRequest() {
     MemoryStorage backup = bob.storage.copy();
     long lostCursor = deliverAndPage("lost", 0);
     long lostId = alice.getMessenger().listOutbox("bob", 1).get(0).id();
@@ -202,7 +204,8 @@ class RestoreRepeatTest extends GroupFixture {
     alice.getMessenger().resendMessage(lostId);
     exchangeAll(2);
 
-    assertThat(listTextsAfter(newCursor)).containsExactly("lost");
+    assertThat(getTexts(listAllAfter(newCursor))).containsExactly("lost");
+    assertThat(listTextsAfter(lostCursor)).containsExactly("new");
   }
 
   @Test
@@ -221,10 +224,7 @@ class RestoreRepeatTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the lost disk knew which message had which sequence number",
-      withExceptions = AssertionError.class)
-  void cursorBetweenTwoLostMessagesReturnsOnlyTheSecond() {
+  void cursorBetweenTwoLostMessagesRepeatsNeitherAndCanTellThemByTheirFirstIds() {
     MemoryStorage backup = bob.storage.copy();
     long cursor = deliverAndPage("first", 0);
     long firstId = alice.getMessenger().listOutbox("bob", 1).get(0).id();
@@ -239,7 +239,10 @@ class RestoreRepeatTest extends GroupFixture {
       exchangeAll(2);
     }
 
-    assertThat(listTextsAfter(cursor)).containsExactly("second");
+    assertThat(listTextsAfter(cursor)).isEmpty();
+    assertThat(listAllAfter(cursor))
+        .map(ReceivedMessage::firstId)
+        .containsExactly(secondId, firstId);
   }
 
   @ParameterizedTest
@@ -261,7 +264,7 @@ class RestoreRepeatTest extends GroupFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void messageFromBeforeAClockWasSetBackIsRefused(boolean restoredBeforeCorrection) {
+  void messageFromBeforeAClockWasSetBackIsNotHandedOutAgain(boolean restoredBeforeCorrection) {
     MemoryStorage backup = bob.storage.copy();
     long correctMillis = clock.getWallMillis();
     clock.setWallMillis(correctMillis + 2 * HOUR_SECONDS * 1000L);
@@ -282,12 +285,12 @@ class RestoreRepeatTest extends GroupFixture {
     exchangeAll(RECEIPT_HOURS + 3);
 
     assertThat(bob.receiveTexts()).isEmpty();
-    assertThat(getState(alice, id)).isEqualTo(State.REFUSED);
+    assertThat(listPossibleDuplicates(bob)).containsExactly("once");
+    assertThat(getState(alice, id)).isEqualTo(State.DELIVERED);
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void originalAndItsCopyShowAMessageOnlyOnceInAll() {
+  void originalAndItsCopyHandAMessageOutOnlyOnceInAll() {
     TestEndpoint copy = startCopy(bob);
     clock.advanceSeconds(HOUR_SECONDS);
     alice.send("bob", "once");
@@ -296,37 +299,37 @@ class RestoreRepeatTest extends GroupFixture {
     bob.fetch(envelopes);
     copy.fetch(envelopes);
 
-    assertThat(bob.deliveredIds.size() + copy.deliveredIds.size()).isEqualTo(1);
+    assertThat(bob.receiveTexts()).containsExactly("once");
+    assertThat(copy.receiveTexts()).isEmpty();
+    assertThat(listPossibleDuplicates(copy)).containsExactly("once");
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void messageThatArrivesAfterAClockHasCaughtUpIsNotShownAgain() {
+  void messageThatArrivesAfterAClockHasCaughtUpIsNotHandedOutAgain() {
     MemoryStorage backup = bob.storage.copy();
     long correctMillis = clock.getWallMillis();
     clock.setWallMillis(correctMillis + 2 * HOUR_SECONDS * 1000L);
     alice.send("bob", "once");
     List<byte[]> envelopes = alice.takeEnvelopes();
     bob.fetch(envelopes);
+    assertThat(bob.receiveTexts()).containsExactly("once");
     clock.setWallMillis(correctMillis);
     bob.restore(backup);
     clock.advanceSeconds(3 * HOUR_SECONDS);
 
     bob.fetch(envelopes);
 
-    assertThat(bob.deliveredIds).hasSize(1);
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(listPossibleDuplicates(bob)).containsExactly("once");
   }
 
   @Test
-  void messageOfTheLostDiskIsRefusedAfterDowntime() {
+  void messageOfTheLostDiskIsNotHandedOutAgainAfterDowntime() {
     assertThat(countDeliveriesAfterClockError(0)).isEqualTo(1);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a clock that is set back lowers restoreSeconds permanently",
-      withExceptions = AssertionError.class)
-  void messageOfTheLostDiskIsRefusedAfterTheClockWasTemporarilyBehind() {
+  void messageOfTheLostDiskIsNotHandedOutAgainAfterTheClockWasTemporarilyBehind() {
     assertThat(countDeliveriesAfterClockError(-8 * HOUR_SECONDS)).isEqualTo(1);
   }
 
@@ -337,7 +340,7 @@ class RestoreRepeatTest extends GroupFixture {
     bob.restore(bob.storage);
     clock.setWallMillis(correctMillis);
     bob.runDueTasks();
-    clock.advanceSeconds(HOUR_SECONDS);
+    exchangeAll(1);
 
     alice.send("bob", "new");
     bob.fetch(alice.takeEnvelopes());
@@ -354,6 +357,7 @@ class RestoreRepeatTest extends GroupFixture {
     alice.send("bob", "once");
     List<byte[]> envelopes = alice.takeEnvelopes();
     bob.fetch(envelopes);
+    int count = bob.receiveTexts().size();
     clock.advanceSeconds(2 * HOUR_SECONDS);
     bob.restore(backup);
     long correctMillis = clock.getWallMillis();
@@ -363,11 +367,11 @@ class RestoreRepeatTest extends GroupFixture {
 
     bob.fetch(envelopes);
 
-    return bob.deliveredIds.size();
+    return count + bob.receiveTexts().size();
   }
 
   @Test
-  void messageThatWasHeldInTheBackupIsNotListedAsNewAgain() {
+  void messageFromAClockThatIsAheadInTheBackupIsNotListedAsNewAgain() {
     long correctMillis = clock.getWallMillis();
     clock.setWallMillis(correctMillis + HOUR_SECONDS * 1000L);
     alice.send("bob", "held");
@@ -413,21 +417,23 @@ class RestoreRepeatTest extends GroupFixture {
     assertThat(bob.receiveTexts()).containsExactly("new");
   }
 
-  @Test
-  void teamMessageAfterARestoreFollowsThoseOfTheLostDisk() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30})
+  void teamMessageAfterARestoreFollowsThoseOfTheLostDisk(int leadSeconds) {
     createGroup(false, "bob");
     MemoryStorage backup = alice.storage.copy();
     long correctMillis = clock.getWallMillis();
-    clock.setWallMillis(correctMillis + 30_000);
+    clock.setWallMillis(correctMillis + leadSeconds * 1000L);
     bob.send("group", "ahead");
     List<byte[]> ahead = bob.takeEnvelopes();
     clock.setWallMillis(correctMillis);
     alice.fetch(ahead);
     alice.send("group", "lost");
     bob.fetch(alice.takeEnvelopes());
-    clock.advanceSeconds(5);
-    alice.restore(backup);
 
+    // No node knows the lead after the restore, and a margin for it would misplace later members.
+    clock.advanceSeconds(leadSeconds);
+    alice.restore(backup);
     alice.send("group", "new");
     exchangeAll(6);
 
@@ -519,7 +525,16 @@ class RestoreRepeatTest extends GroupFixture {
   }
 
   private List<String> listTextsAfter(long cursor) {
-    return listAfter(cursor).stream().map(message -> new String(message.text(), UTF_8)).toList();
+    return getTexts(listAfter(cursor));
+  }
+
+  private static List<String> getTexts(List<ReceivedMessage> messages) {
+    return messages.stream().map(message -> new String(message.text(), UTF_8)).toList();
+  }
+
+  private List<ReceivedMessage> listAllAfter(long cursor) {
+    return bob.getMessenger()
+        .listInbox(MessageQuery.selectAfter(null, cursor, 9).withPossibleDuplicates());
   }
 
   private List<ReceivedMessage> listAfter(long cursor) {

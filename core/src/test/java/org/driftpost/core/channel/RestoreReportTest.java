@@ -21,25 +21,46 @@ class RestoreReportTest extends EndpointPairFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void bothSidesAreToldAndOneActionRepeatsTheRefusedMessages(boolean direct) {
+  void bothSidesAreToldAndOneActionRepeatsTheLostMessages(boolean direct) {
     MemoryStorage backup = bob.storage.copy();
-    List<String> texts = IntStream.range(0, 200).mapToObj(Integer::toString).toList();
-    texts.forEach(text -> alice.send("bob", text));
-    alice.takeEnvelopes();
+    List<String> texts = sendNumbers();
+    exchange(false);
     bob.restore(backup);
+
     exchange(direct);
 
-    assertThat(bob.deliveredIds).isEmpty();
     assertThat(describeConversation(bob, "alice")).containsExactly("gap of 200");
     assertThat(alice.getContact("bob").restoredSeconds()).isPositive();
-    assertThat(alice.getOutboxStates()).containsOnly(SentMessage.State.REFUSED);
     assertThat(alice.resendRefusedMessages("bob")).isEqualTo(200);
     alice.restart();
     exchange(direct);
-    assertThat(bob.receiveTexts()).isEqualTo(texts);
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(bob.receiveAllTexts()).isEqualTo(texts);
     assertThat(bob.getContact("alice").missingCount()).isZero();
     assertThat(alice.getMessenger().listConversations(0).conversations().get(0).refusedCount())
         .isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void messagesInTransitArriveByThemselvesAsPossibleDuplicates(boolean direct) {
+    List<String> texts = sendNumbers();
+    alice.takeEnvelopes();
+    bob.restore(bob.storage);
+
+    exchange(direct);
+
+    assertThat(alice.getOutboxStates()).containsOnly(SentMessage.State.DELIVERED);
+    assertThat(bob.getMessenger().getInboxStatus().possibleDuplicateCount()).isEqualTo(200);
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(bob.receiveAllTexts()).isEqualTo(texts);
+    assertThat(bob.getMessenger().getInboxStatus().possibleDuplicateCount()).isZero();
+  }
+
+  private List<String> sendNumbers() {
+    List<String> texts = IntStream.range(0, 200).mapToObj(Integer::toString).toList();
+    texts.forEach(text -> alice.send("bob", text));
+    return texts;
   }
 
   @ParameterizedTest
@@ -58,7 +79,7 @@ class RestoreReportTest extends EndpointPairFixture {
     bob.restore(bob.storage);
     clock.advanceSeconds(2);
     alice.send("bob", "just after");
-    bob.fetch(alice.takeEnvelopes());
+    
     TestEndpoint.exchangeDirectly(alice, bob);
     assertThat(bob.receiveTexts()).containsExactly("just after");
   }

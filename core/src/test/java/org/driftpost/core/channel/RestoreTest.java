@@ -1,5 +1,8 @@
 package org.driftpost.core.channel;
 
+import org.driftpost.core.channel.api.ReceivedMessage;
+import java.util.Collections;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -39,12 +42,11 @@ class RestoreTest extends EndpointPairFixture {
     bob.restore(backup);
     bob.fetch(delivered);
     assertThat(bob.receiveTexts()).isEmpty();
-    assertThat(bob.getMessenger().listInbox(null, 1).get(0).text())
-        .asString()
-        .isEqualTo("in the backup");
+    assertThat(describeConversation(bob, "alice")).endsWith("in the backup", "after the backup");
+    assertThat(listPossibleDuplicates(bob)).containsExactly("after the backup");
     assertChannelWorks();
     assertThat(bob.usedAddresses).doesNotHaveDuplicates();
-    assertThat(bob.deliveredIds).doesNotHaveDuplicates();
+    assertThat(describeConversation(bob, "alice")).containsOnlyOnce("after the backup");
   }
 
   @Test
@@ -188,7 +190,7 @@ class RestoreTest extends EndpointPairFixture {
 
   @ParameterizedTest
   @CsvSource({"300, false", "300, true", "7200, false", "7200, true"})
-  void messageFromAClockThatIsAheadIsShownOnceAcrossARestore(int leadSeconds, boolean direct) {
+  void messageFromAClockThatIsAheadIsHandedOutOnceAcrossARestore(int leadSeconds, boolean direct) {
     SettableClock fastClock = new SettableClock();
     fastClock.advanceSeconds(leadSeconds);
     alice = new TestEndpoint(fastClock, NETWORK, 1);
@@ -197,8 +199,8 @@ class RestoreTest extends EndpointPairFixture {
     alice.send("bob", "once");
     List<byte[]> envelopes = alice.takeEnvelopes();
     bob.fetch(envelopes);
-    int shownCount = bob.getMessenger().listInbox(null, 9).size();
-    assertThat(shownCount).isEqualTo(leadSeconds <= ZoneState.MAX_LEAD_SECONDS ? 1 : 0);
+    assertThat(bob.receiveTexts()).containsExactly("once");
+
     bob.restore(backup);
     clock.advanceSeconds(3 * HOUR_SECONDS);
     fastClock.advanceSeconds(3 * HOUR_SECONDS);
@@ -207,12 +209,11 @@ class RestoreTest extends EndpointPairFixture {
     } else {
       bob.fetch(envelopes);
     }
-    // A direct exchange shows that the clocks disagree, and bob's may be the one that was set back.
-    int expectedCount = direct ? 0 : 1 - shownCount;
-    assertThat(bob.getMessenger().listInbox(null, 9)).hasSize(expectedCount);
-    assertThat(bob.receiveTexts()).hasSize(expectedCount);
+
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(listPossibleDuplicates(bob)).containsExactly("once");
     assertThat(alice.getOutboxStates())
-        .containsExactly(direct ? SentMessage.State.REFUSED : SentMessage.State.SENT);
+        .containsExactly(direct ? SentMessage.State.DELIVERED : SentMessage.State.SENT);
   }
 
   @Test
@@ -234,11 +235,13 @@ class RestoreTest extends EndpointPairFixture {
     alice.send("bob", "once");
     List<byte[]> envelopes = alice.takeEnvelopes();
     bob.fetch(envelopes);
+    assertThat(bob.receiveTexts()).containsExactly("once");
     clock.advanceSeconds(1);
     bob.restore(backup);
     clock.advanceSeconds(60);
     bob.fetch(envelopes);
-    assertThat(bob.deliveredIds).hasSize(1);
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(listPossibleDuplicates(bob)).containsExactly("once");
   }
 
   @ParameterizedTest
@@ -265,13 +268,15 @@ class RestoreTest extends EndpointPairFixture {
     alice.send("bob", "once");
     List<byte[]> envelopes = alice.takeEnvelopes();
     bob.fetch(envelopes);
+    assertThat(bob.receiveTexts()).containsExactly("once");
     long correctMillis = clock.getWallMillis();
     clock.setWallMillis(0);
     bob.restore(backup);
     bob.restart();
     clock.setWallMillis(correctMillis);
     bob.fetch(envelopes);
-    assertThat(bob.deliveredIds).hasSize(1);
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(listPossibleDuplicates(bob)).containsExactly("once");
     assertChannelWorks();
   }
 
@@ -314,6 +319,7 @@ class RestoreTest extends EndpointPairFixture {
       TestEndpoint[] endpoints = {alice, bob};
       MemoryStorage[] backups = {alice.storage.copy(), bob.storage.copy()};
       LossyNetwork network = new LossyNetwork(alice, bob, seed);
+      List<Long> receivedIds = new ArrayList<>();
       for (int step = 0; step < 12; step++) {
         int side = random.nextInt(2);
         switch (random.nextInt(4)) {
@@ -322,16 +328,30 @@ class RestoreTest extends EndpointPairFixture {
           default -> endpoints[side].send(side == 0 ? "bob" : "alice", "message");
         }
         network.run(random.nextInt(12));
+        receiveInto(receivedIds);
       }
       network.deliverAll();
+      receiveInto(receivedIds);
+      assertThat(receivedIds).as("seed %d", seed).doesNotHaveDuplicates();
       // A lost reset waits for its repeat.
       clock.advanceSeconds(2 * DAY_SECONDS);
       assertRecoversWithin(MAX_ROUND_TRIPS);
-      assertThat(alice.deliveredIds).as("seed %d", seed).doesNotHaveDuplicates();
-      assertThat(bob.deliveredIds).as("seed %d", seed).doesNotHaveDuplicates();
+      for (TestEndpoint endpoint : endpoints) {
+        assertThat(endpoint.getMessenger().listInbox(null, 99))
+            .as("seed %d", seed)
+            .filteredOn(message -> !message.possibleDuplicate())
+            .map(ReceivedMessage::id)
+            .allMatch(id -> Collections.frequency(endpoint.deliveredIds, id) == 1);
+      }
       exchangeEnvelopes(RECEIPT_HOURS);
       assertThat(alice.getOutboxStates()).as("seed %d", seed).endsWith(SentMessage.State.DELIVERED);
       assertThat(bob.getOutboxStates()).as("seed %d", seed).endsWith(SentMessage.State.DELIVERED);
+    }
+  }
+
+  private void receiveInto(List<Long> ids) {
+    for (TestEndpoint endpoint : List.of(alice, bob)) {
+      endpoint.getMessenger().receive(99).forEach(message -> ids.add(message.id()));
     }
   }
 }
