@@ -139,11 +139,13 @@ class QuotaTest extends EndpointPairFixture {
   void messageThatAFullInboxDefersStillDeliversItsAcknowledgments() {
     bob = new TestEndpoint(clock, NETWORK, 2, SMALL_CAPACITY_BYTES);
     importChannel();
-    sendMany(alice, 300);
+    for (int index = 0; index < 300; index++) {
+      alice.getMessenger().send("bob", new byte[200], TTL_SECONDS, null);
+    }
     bob.fetch(alice.takeEnvelopes());
     bob.send("alice", "question");
     alice.fetch(bob.takeEnvelopes());
-    alice.send("bob", TEXT);
+    alice.getMessenger().send("bob", new byte[200], TTL_SECONDS, null);
 
     assertThat(bob.fetch(alice.takeEnvelopes())).isZero();
 

@@ -1,28 +1,29 @@
 package org.driftpost.core.channel;
 
+import org.driftpost.core.testing.MemoryStorage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.driftpost.core.channel.api.SentMessage.State;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A refusal that went to a home which the sender has left. */
-class RefusalTest extends GroupFixture {
   @BeforeEach
   void loseRefusal() {
     bob = addContact("bob");
-    createGroup(false, "bob");
-    bob.getMessenger().leaveGroup(bob.getContact("group").id());
-    // The leave is lost, so alice still writes to bob.
-    bob.takeEnvelopes();
-    alice.send("group", "after the leave");
-    bob.fetch(alice.takeEnvelopes());
-    // With this delay, no copy for an overdue receipt could arrive in time.
+    MemoryStorage backup = bob.storage.copy();
+    alice.send("bob", "before the restore");
+    TestEndpoint.exchangeDirectly(alice, bob);
+    restore(bob, backup);
+    // With this delay, no repeat of the overdue query could arrive in time.
     alice.getInternals().setDelaySeconds("bob", 2 * DAY_SECONDS);
-    clock.advanceSeconds(RECEIPT_HOURS * HOUR_SECONDS);
+    exchangeAll(2);
     assertThat(bob.takeEnvelopes()).as("the refusal").isNotEmpty();
     inFlight.clear();
-    assertThat(alice.getOutboxStates()).containsExactly(State.SENT);
+    assertThat(countRefusals()).isZero();
+  }
+
+  private int countRefusals() {
+    return alice.getMessenger().listOutbox("bob", 1).get(0).refusedCount();
   }
 
   @Test
@@ -32,6 +33,6 @@ class RefusalTest extends GroupFixture {
 
     exchangeAll(RECEIPT_HOURS + 2);
 
-    assertThat(alice.getOutboxStates()).containsExactly(State.REFUSED);
+    assertThat(countRefusals()).isOne();
   }
 }

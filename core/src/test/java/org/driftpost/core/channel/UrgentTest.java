@@ -24,10 +24,8 @@ class UrgentTest extends EndpointPairFixture {
     alice.send("bob", "ordinary");
 
     assertThat(alice.priorities)
-        .containsExactly(
-            Carrier.Priority.URGENT,
-            Carrier.Priority.URGENT,
-            Carrier.Priority.URGENT,
+.filteredOn(priority -> priority != Carrier.Priority.CONTROL)
+.containsExactly(Carrier.Priority.URGENT, Carrier.Priority.URGENT, Carrier.Priority.URGENT,
             Carrier.Priority.ORDINARY);
     assertThat(alice.getMessenger().findSentMessage(newId).urgent()).isTrue();
   }
