@@ -1,6 +1,5 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.channel.api.ReceivedMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Conversation;
+import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;

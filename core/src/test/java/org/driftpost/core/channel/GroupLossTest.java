@@ -7,7 +7,6 @@ import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the author of a group message learns of a member's restore. */
 class GroupLossTest extends GroupFixture {

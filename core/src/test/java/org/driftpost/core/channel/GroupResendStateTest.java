@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.driftpost.core.channel.api.SentMessage.State;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The state of a group message that misses a member who was removed and added again. */
 class GroupResendStateTest extends GroupFixture {

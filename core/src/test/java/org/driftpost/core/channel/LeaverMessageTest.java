@@ -6,7 +6,6 @@ import java.util.List;
 import org.driftpost.core.channel.api.SentMessage.State;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ben leaves a team that cai has yet to accept. */
 class LeaverMessageTest extends GroupFixture {

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.MessageQuery;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.channel.device.ZoneState;
 import org.driftpost.core.testing.SettableClock;
 import org.junit.jupiter.api.Test;
 

@@ -1,6 +1,5 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.testing.MemoryStorage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import java.util.List;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.store.RecordType;
+import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 
 class QuotaTest extends EndpointPairFixture {

@@ -1,12 +1,13 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.testing.MemoryStorage;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
+/** A refusal that went to a home which the sender has left. */
+class RefusalTest extends GroupFixture {
   @BeforeEach
   void loseRefusal() {
     bob = addContact("bob");

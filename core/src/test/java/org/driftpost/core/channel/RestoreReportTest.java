@@ -79,7 +79,7 @@ class RestoreReportTest extends EndpointPairFixture {
     bob.restore(bob.storage);
     clock.advanceSeconds(2);
     alice.send("bob", "just after");
-    
+
     TestEndpoint.exchangeDirectly(alice, bob);
     assertThat(bob.receiveTexts()).containsExactly("just after");
   }

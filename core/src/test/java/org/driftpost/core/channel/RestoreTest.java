@@ -1,15 +1,14 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.channel.api.ReceivedMessage;
-import java.util.Collections;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.channel.device.ZoneState;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.SettableClock;

@@ -24,8 +24,11 @@ class UrgentTest extends EndpointPairFixture {
     alice.send("bob", "ordinary");
 
     assertThat(alice.priorities)
-.filteredOn(priority -> priority != Carrier.Priority.CONTROL)
-.containsExactly(Carrier.Priority.URGENT, Carrier.Priority.URGENT, Carrier.Priority.URGENT,
+        .filteredOn(priority -> priority != Carrier.Priority.CONTROL)
+        .containsExactly(
+            Carrier.Priority.URGENT,
+            Carrier.Priority.URGENT,
+            Carrier.Priority.URGENT,
             Carrier.Priority.ORDINARY);
     assertThat(alice.getMessenger().findSentMessage(newId).urgent()).isTrue();
   }

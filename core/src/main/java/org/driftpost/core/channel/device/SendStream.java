@@ -1,10 +1,10 @@
 package org.driftpost.core.channel.device;
 
-import org.driftpost.core.time.NodeClock;
 import java.nio.ByteBuffer;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.OrderKeys;
 import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.time.NodeClock;
 
 /**
  * Numbers the messages of one incarnation of this node to one device, open invitation or list. Its

@@ -150,7 +150,7 @@ record Composer(
           Outbox.computeCopyBytes(kind, recipients.size(), text.length),
           entry);
     }
-    
+
     requireStoreSpace(kind, recipients.size(), entry.getRecordBytes(store));
     if (entry.isToGroup()) {
       addSlots(entry, recipients);
@@ -232,7 +232,7 @@ record Composer(
       throw createBlocked(id, "the group's record was lost to damage");
     }
     directory.checkWritable(id);
-    
+
     List<Recipient> recipients = new ArrayList<>(progress.recipients());
     recipients.removeIf(member -> !progress.needsMessage(member));
     if (recipients.isEmpty()) {
@@ -266,15 +266,15 @@ record Composer(
       outbox.saveBody(entry, entry.readText(store));
       changes.markConversation(directory.resolveAlias(entry.getConversationId()));
     } else {
-      stop(entry);
-      outbox.delete(entry);
+      delete(entry);
     }
   }
 
-  void stop(OutboxEntry entry) {
+  void delete(OutboxEntry entry) {
     if (entry.isRunning(clock.getWallSeconds())) {
       withdraw(entry);
     }
+    outbox.delete(entry);
   }
 
   /**

@@ -87,13 +87,17 @@ public final class MessageCommands {
     return !entries.isEmpty();
   }
 
-  /** Ends the conversation's pending messages, whose envelopes the reconciler then removes. */
-  public void stopConversation(long id) {
-    store.removeInParts(outbox.listRunning(id), composer::stop);
-  }
-
-  /** Follows {@link #stopConversation}. A long conversation takes several commits. */
-  public void deleteConversation(long id) {
+  /**
+   * A long conversation takes several commits. {@code withdrawal} removes the envelopes of each
+   * pending message at once, so that every commit frees space on a full disk.
+   */
+  public void deleteConversation(long id, Runnable withdrawal) {
+    store.removeInParts(
+        outbox.listRunning(id),
+        entry -> {
+          composer.delete(entry);
+          withdrawal.run();
+        });
     store.removeInParts(outbox.listMessages(id), outbox::delete);
     store.removeInParts(inbox.listMessages(id), inbox::delete);
     drafts.deleteDraft(id);

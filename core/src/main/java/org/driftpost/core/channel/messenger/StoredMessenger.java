@@ -249,10 +249,7 @@ public record StoredMessenger(
     refresh();
     long id = views.getIdIncludingRemoved(contactId);
     identity.setDeletionPending(true);
-    getMessages().stopConversation(id);
-    // On a full disk, the envelopes give the space for the records that lose their texts.
-    reconciler.applyChanges();
-    getMessages().deleteConversation(id);
+    getMessages().deleteConversation(id, reconciler::applyChanges);
     contacts.eraseName(id);
     eraseDeleted();
   }
