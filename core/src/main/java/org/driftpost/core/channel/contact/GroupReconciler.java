@@ -167,6 +167,7 @@ record GroupReconciler(
     } else if (change == RosterChange.SUSPEND) {
       signer.suspend(issuer, subject, contact);
     } else if (change == RosterChange.BIND
+        && !group.isCatchingUp()
         && (group.isList || roster.log().getFacts().size() < MAX_TEAM_FACTS_FOR_BIND)) {
       signer.bind(issuer, group, subject, contact);
     } else {
@@ -221,9 +222,14 @@ record GroupReconciler(
       return;
     }
     List<Fact> leaves = new ArrayList<>();
-    roster.listOwnBinds().forEach(bind -> leaves.add(signer.createLeave(group, bind)));
-    facts.add(leaves);
     Fact latest = roster.findLatestOwnBind();
+    Set<Fact> binds = new LinkedHashSet<>(roster.listOwnBinds());
+    // A removal that has overtaken the leave must not spare a later addition the owner's consent.
+    if (latest != null && !facts.getIndex().getMember(latest).hasLeave(latest)) {
+      binds.add(latest);
+    }
+    binds.forEach(bind -> leaves.add(signer.createLeave(group, bind)));
+    facts.add(leaves);
     if (!group.isCatchingUp() && (group.isDenied || (latest != null && !latest.isProvisional()))) {
       group.isLeaving = false;
       groups.save(group);
