@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Conversation;
+import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
@@ -85,6 +86,14 @@ abstract class EndpointPairFixture {
     assertThatThrownBy(request::run)
         .isInstanceOfSatisfying(
             RefusedException.class, refusal -> assertThat(refusal.getCode()).isEqualTo(code));
+  }
+
+  /** Returns the texts of the listed messages that have the mark. */
+  static List<String> listPossibleDuplicates(TestEndpoint endpoint) {
+    return endpoint.getMessenger().listInbox(null, Integer.MAX_VALUE).stream()
+        .filter(ReceivedMessage::possibleDuplicate)
+        .map(message -> new String(message.text(), UTF_8))
+        .toList();
   }
 
   static List<String> describeConversation(TestEndpoint endpoint, String contactName) {
