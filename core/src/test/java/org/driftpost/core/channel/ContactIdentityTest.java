@@ -132,7 +132,7 @@ class ContactIdentityTest extends GroupFixture {
 
     cai.confirmContact("ben");
     cai.restart();
-    exchangeAll(48);
+    exchangeAll(54);
 
     assertThat(cai.receiveTexts()).containsExactly("lost inbound");
     assertThat(newPhone.receiveTexts()).containsExactly("lost outbound");

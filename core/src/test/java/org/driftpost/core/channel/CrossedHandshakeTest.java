@@ -27,7 +27,7 @@ class CrossedHandshakeTest extends GroupFixture {
     exchangeAll(3 * RECEIPT_HOURS);
     ben.confirmContact("cai");
 
-    assertThat(ben.receiveTexts()).containsExactly("after the restore");
+    assertThat(ben.receiveAllTexts()).containsExactly("after the restore");
     assertConnected(ben, "cai", cai, "ben");
   }
 

@@ -38,6 +38,39 @@ class ExclusionTest extends GroupFixture {
   }
 
   @Test
+  void twoCreatorsDoNotKeepEachOthersRetirementInForce() {
+    createGroup(false, "ben", "cai");
+    cai.getMessenger().createGroup("other", List.of("alice", "ben"), false);
+    exchangeAll(1);
+    List.of(alice, ben).forEach(member -> member.confirmContact("other"));
+    String invitation = alice.getMessenger().replaceContact("ben");
+    exchangeAll(RECEIPT_HOURS);
+
+    ben.getMessenger().acceptInvitation("alice", invitation);
+    exchangeAll(2 * RECEIPT_HOURS);
+    alice.send("other", "from alice");
+    cai.send("group", "from cai");
+    exchangeAll(2);
+
+    assertThat(ben.receiveTexts()).containsExactlyInAnyOrder("from alice", "from cai");
+    assertThat(List.of(alice, cai))
+        .allMatch(creator -> creator.getContact("ben").problem() == null);
+  }
+
+  @Test
+  void reportOfACreatorThatHasLeftCutsTheDeviceOffItsTeam() {
+    createGroup(false, "ben", "cai");
+    alice.getMessenger().leaveGroup(alice.getContact("group").id());
+    reportReplacement(alice, "ben", "cai");
+    exchangeAll(2);
+
+    cai.send("group", "confidential");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(ben.receiveTexts()).isEmpty();
+  }
+
+  @Test
   void restoredCreatorHoldsADeviceThatItHadRevoked() {
     createGroup(false, "ben", "cai");
     MemoryStorage backup = alice.storage.copy();

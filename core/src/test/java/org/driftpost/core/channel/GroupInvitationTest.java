@@ -91,6 +91,20 @@ class GroupInvitationTest extends GroupFixture {
     assertThat(getState(ben, messageId)).isEqualTo(SentMessage.State.DELIVERED);
   }
 
+  @Test
+  void teamIsTheOnlyQuestionAboutItsMembers() {
+    addContact("cai");
+    alice.getMessenger().createGroup("group", List.of("ben", "cai"), false);
+    exchangeAll(1);
+
+    assertThat(ben.getMessenger().listContacts())
+        .map(Contact::name)
+        .containsExactly("alice", "group");
+    assertThat(listMemberNames(ben)).containsExactly("alice", "cai");
+    acceptGroup(ben);
+    assertThat(ben.getContact("cai").state()).isEqualTo(Contact.State.CONNECTING);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void rosterCompletesIfALaterEntryHasReplacedACountedOne(int delayedIndex) {

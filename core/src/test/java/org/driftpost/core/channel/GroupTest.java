@@ -202,12 +202,12 @@ class GroupTest extends EndpointPairFixture {
     MemoryStorage backup = alice.storage.copy();
     alice.send("list", "second");
     exchangeAll(RECEIPT_HOURS);
-    assertThat(member.receiveTexts()).containsExactly("second");
+    assertThat(member.receiveTexts()).containsExactly("first", "second");
 
     alice.restore(backup);
     alice.send("list", "third");
     exchangeAll(RECEIPT_HOURS);
-    assertThat(member.receiveTexts()).containsExactly("first", "third");
+    assertThat(member.receiveTexts()).containsExactly("third");
     member.restore(memberBackup);
     exchangeAll(3);
     alice.send("list", "fourth");

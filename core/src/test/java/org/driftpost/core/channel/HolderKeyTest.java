@@ -57,7 +57,7 @@ class HolderKeyTest extends GroupFixture {
     alice.confirmContact("ben");
     exchangeAll(1);
 
-    assertThat(alice.receiveTexts()).containsExactly("after the restore");
+    assertThat(alice.receiveAllTexts()).containsExactly("after the restore");
   }
 
   @Test
@@ -293,7 +293,7 @@ class HolderKeyTest extends GroupFixture {
     alice.confirmContact("ben");
     exchangeAll(RECEIPT_HOURS);
 
-    assertThat(alice.receiveTexts()).containsExactly("after the restore");
+    assertThat(alice.receiveAllTexts()).containsExactly("after the restore");
   }
 
   /** Makes a new endpoint create a team of alice and {@code member}, which both accept. */
@@ -340,6 +340,6 @@ class HolderKeyTest extends GroupFixture {
     restoreAndReconnect();
     alice.confirmContact("ben");
     exchangeAll(1);
-    assertThat(alice.receiveTexts()).containsExactly("after the restore");
+    assertThat(alice.receiveAllTexts()).containsExactly("after the restore");
   }
 }

@@ -100,7 +100,7 @@ class ListTest extends GroupFixture {
     for (int removedCount = 1; removedCount <= 8; removedCount++) {
       setMembers(names.subList(0, names.size() - removedCount).toArray(new String[0]));
     }
-    assertThat(alice.takeEnvelopes()).hasSize(8);
+    assertThat(alice.takeEnvelopes()).as("a header and a Remove each").hasSize(2 * 8);
 
     alice.send("group", "later");
     assertThat(alice.getMessenger().getOutboxUsedShare()).isBetween(0.1, 0.5);

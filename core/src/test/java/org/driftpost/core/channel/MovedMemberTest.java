@@ -55,8 +55,9 @@ class MovedMemberTest extends GroupFixture {
     cai.homeZone = 3;
     exchangeAll(2);
 
-    ben.confirmContact("cai");
-    cai.confirmContact("ben");
+    for (TestEndpoint member : List.of(ben, cai)) {
+      member.getMessenger().confirmContact(member.getContact("group").group().memberIds().get(1));
+    }
     exchangeAll(MAX_ROUND_TRIPS);
 
     assertThat(ben.getContact("cai").state()).isEqualTo(Contact.State.ESTABLISHED);

@@ -180,7 +180,7 @@ class ReconnectionTest extends GroupFixture {
     alice.restart();
 
     restore(newPhone, backup);
-    exchangeAll(4);
+    exchangeAll(RECEIPT_HOURS);
 
     assertThat(alice.getMessenger().listOutbox(name, 9))
         .map(SentMessage::refusedCount)

@@ -60,12 +60,19 @@ record ContactBinder(
   }
 
   /** Follows the contact's invitations that have ended, and saves. */
-  void reconcileInvitations(ContactRecord contact) {
-    for (PendingInvitation invitation : listInvitations(contact)) {
+  void reconcileInvitations(ContactRecord contact, long incarnation) {
+    for (PendingInvitation invitation :
+        contact.isListed() ? listInvitations(contact) : List.<PendingInvitation>of()) {
       if (invitation.getState() == State.SUCCEEDED) {
         if (!invitation.equals(findUnconfirmedInvitation(contact))) {
           finishInvitation(contact, invitation);
           return;
+        }
+        Device user = invitation.findDevice();
+        ContactRecord holder = user == null ? null : rules.findContact(user.getId());
+        if (holder != null && holder.isBlocked() && holder.blockIncarnation == incarnation) {
+          // Unlike a block in the backup, the invitation cannot have overridden this one.
+          inviteAgain(contact);
         }
       } else if (invitation.getState() == State.TIMED_OUT
           || (invitation.getState() == State.REJECTED && findRejectedInvitation(contact) == null)) {
@@ -165,6 +172,14 @@ record ContactBinder(
     contact.namesByInvitationId.put(invitation.getId(), "");
     rules.contacts().save(contact);
     return Objects.requireNonNull(invitations.findUri(invitation));
+  }
+
+  /** Replaces the contact's invitations by an open one, and saves. */
+  void inviteAgain(ContactRecord contact) {
+    invitations.requireHandshake();
+    removeInvitations(contact);
+    contact.deviceId = 0;
+    invite(contact);
   }
 
   void removeInvitations(ContactRecord contact) {

@@ -61,7 +61,7 @@ public final class ContactBook {
     GroupReconciler groupReconciler =
         new GroupReconciler(store, changes, groups, facts, peers, signer, memberContacts);
     directory = new StoredDirectory(groups, binder, signer, receiver);
-    keyRules = new KeyRules(devices, groups, binder, rules);
+    keyRules = new KeyRules(identity, devices, groups, binder, rules);
     traffic = new FactTraffic(sender, receiver);
     reconciler =
         new ContactReconciler(changes, contacts, groups, binder, receiver, groupReconciler);

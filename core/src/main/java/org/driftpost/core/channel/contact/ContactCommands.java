@@ -164,9 +164,11 @@ public final class ContactCommands {
     PendingInvitation unconfirmed = binder.findUnconfirmedInvitation(contact);
     Device user = unconfirmed == null ? null : unconfirmed.findDevice();
     if (user != null && rules.findContact(user.getId()) == null) {
+      // The invitation stays, so that the device is still unconfirmed after an unblock.
       contact.deviceId = user.getId();
+    } else {
+      binder.removeInvitations(contact);
     }
-    binder.removeInvitations(contact);
     contact.status = Status.REMOVED;
     contact.formerNames.clear();
     if (!contact.listDeviceIds().isEmpty()) {
@@ -187,9 +189,13 @@ public final class ContactCommands {
     contact.unblockSerial = contacts.getBlockSerial() + 1;
     Device device = devices.find(contact.deviceId);
     if (device == null || device.isImported() || device.getHomeZone() == Zones.NONE) {
-      contact.deviceId = 0;
-      binder.invite(contact);
+      binder.inviteAgain(contact);
     } else {
+      if (!binder.listInvitations(contact).isEmpty()) {
+        // The device that has used its invitation stays cut off until the owner confirms it.
+        contact.formerDeviceIds.add(0, contact.deviceId);
+        contact.deviceId = 0;
+      }
       // Its zone updates belong to the channel that this node has erased.
       devices.requestSearch(device);
       contacts.save(contact);
@@ -351,9 +357,7 @@ public final class ContactCommands {
     if (user != null && rules.findContact(user.getId()) == null) {
       remove(contact);
     } else {
-      invitations.requireHandshake();
-      binder.removeInvitations(contact);
-      binder.invite(contact);
+      binder.inviteAgain(contact);
     }
   }
 
@@ -371,9 +375,7 @@ public final class ContactCommands {
       contacts.save(contact);
     } else {
       // Its device is another contact's by now, so it awaits its next one.
-      binder.removeInvitations(contact);
-      contact.deviceId = 0;
-      binder.invite(contact);
+      binder.inviteAgain(contact);
     }
   }
 

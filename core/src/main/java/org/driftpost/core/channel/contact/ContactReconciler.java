@@ -31,7 +31,7 @@ record ContactReconciler(
   public void reconcileContact(long contactId) {
     ContactRecord marked = contacts.find(contactId);
     if (marked != null) {
-      binder.reconcileInvitations(marked);
+      binder.reconcileInvitations(marked, groupReconciler.signer().identity().getIncarnation());
     }
     ContactRecord contact = contacts.find(contactId);
     if (contact == null) {

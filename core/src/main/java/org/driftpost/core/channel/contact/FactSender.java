@@ -30,6 +30,9 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
   /** The issuer in the {@link PeerLog} that stands for a request for an unknown group's header. */
   static final long UNKNOWN_ISSUER_ID = 0;
 
+  /** Of the facts before its own addition, a witness gets the removals among so many. */
+  private static final int WITNESS_HISTORY_COUNT = 64;
+
   private static final int MAX_INVENTORY_BYTES = Messenger.MAX_MESSAGE_BYTES - 1 - 8 - 10;
 
   /**
@@ -176,7 +179,7 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
       }
     }
     if (active != null && isWitness(log, active)) {
-      long position = active.getHeads().get(0).getPosition();
+      long position = active.getHeads().get(0).getPosition() - WITNESS_HISTORY_COUNT;
       log.getFacts().stream()
           .filter(fact -> fact.getKind() == Fact.Kind.REMOVE && fact.getPosition() > position)
           .forEach(facts::add);

@@ -8,9 +8,15 @@ import org.driftpost.core.channel.device.KeyPolicy;
 import org.driftpost.core.channel.device.PendingInvitation;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.Member;
+import org.driftpost.core.channel.state.Identity;
 
 /** Computes which devices need keys. */
-record KeyRules(Devices devices, GroupStore groups, ContactBinder binder, DeviceRules rules) {
+record KeyRules(
+    Identity identity,
+    Devices devices,
+    GroupStore groups,
+    ContactBinder binder,
+    DeviceRules rules) {
   /** How long after a leave the leaver and the members stay connected for its last messages. */
   static final int LEAVER_SECONDS = Messenger.DEFAULT_TTL_SECONDS;
 
@@ -34,12 +40,9 @@ record KeyRules(Devices devices, GroupStore groups, ContactBinder binder, Device
         return KeyPolicy.CONNECT;
       }
     }
-    Device device = devices.find(deviceId);
-    if (device != null && device.hasAcceptedInvitation()) {
-      return policy == KeyPolicy.PAUSE ? policy : KeyPolicy.CONNECT;
-    }
-    return policy == KeyPolicy.ERASE && device != null && device.hasKeys() && isUnconfirmed(device)
-        ? KeyPolicy.PAUSE
+    Device device = policy == KeyPolicy.ERASE ? devices.find(deviceId) : null;
+    return device != null && (device.hasAcceptedInvitation() || isUnconfirmed(device))
+        ? KeyPolicy.CONNECT
         : policy;
   }
 
@@ -59,11 +62,14 @@ record KeyRules(Devices devices, GroupStore groups, ContactBinder binder, Device
         && MemberContacts.isConnectable(bind);
   }
 
+  /** Only the private messages of a device that has used an invitation from a backup wait. */
   private boolean isUnconfirmed(Device device) {
-    return binder.invitations().list().stream()
-        .anyMatch(
-            invitation ->
-                invitation.getState() == PendingInvitation.State.SUCCEEDED
-                    && device.equals(invitation.findDevice()));
+    return identity.getIncarnation() != 0
+        && !rules.isBlockedItself(device.getId())
+        && binder.invitations().list().stream()
+            .anyMatch(
+                invitation ->
+                    invitation.getState() == PendingInvitation.State.SUCCEEDED
+                        && device.equals(invitation.findDevice()));
   }
 }
