@@ -140,7 +140,10 @@ public final class Conversations {
             ? null
             : Row.create(lastReceived, isTeam, lastReceived.getListNumber());
     Contact.Group group = contact.group();
-    boolean canResend = group == null || group.membership() == Contact.Membership.ACTIVE;
+    boolean canResend =
+        group == null
+            ? directory.getRoute(contact.id()) != Directory.Route.REFUSED
+            : group.membership() == Contact.Membership.ACTIVE;
     int refusedCount = 0;
     for (OutboxEntry entry : listSent(contact.id())) {
       refusedCount += canResend && views.isRefused(entry) ? 1 : 0;

@@ -106,7 +106,7 @@ final class Inbox {
   /** Stages an unread message, and returns false if there is no space for it. */
   boolean tryAdd(InboxEntry.Header header, int flags, byte[] text) {
     int bodyLength = new InboxEntry(header, 0, 0).encode(text).length;
-    boolean isInQuota = freeSpace(header.deviceId(), RecordStore.getRecordBytes(bodyLength));
+    boolean isInQuota = freeSpace(header, RecordStore.getRecordBytes(bodyLength));
     boolean isInReserve =
         !isInQuota && (flags & InboxEntry.URGENT) != 0 && quota.hasReserve(header.deviceId());
     if (!(isInQuota || isInReserve) || !store.reserveSpace(bodyLength)) {
@@ -183,7 +183,8 @@ final class Inbox {
   }
 
   boolean hasMessages(long conversationId) {
-    return listHistories(conversationId).stream().anyMatch(history -> !history.messages.isEmpty());
+    return listHistories(conversationId).stream()
+        .anyMatch(history -> history.messages.findFirst() != null);
   }
 
   long getLatestKey(long groupId) {
@@ -267,7 +268,7 @@ final class Inbox {
         entry -> !entry.isStored() || entry.getObsoleteSeconds() > clock.getConfirmedSeconds());
     store.removeInParts(obsolete, this::removeTombstone);
 
-    long limitSeconds = state.getErasureLimitSeconds(clock);
+    long limitSeconds = state.getLimitSeconds(clock.getConfirmedSeconds());
     store.removeInParts(
         messages.select(entry -> entry.getHeader().deliveredSeconds() < limitSeconds), this::evict);
 
@@ -279,14 +280,19 @@ final class Inbox {
   }
 
   /** Only the quota drops history: a full disk or a full commit is no reason to lose it. */
-  private boolean freeSpace(long deviceId, int recordBytes) {
-    if (!quota.isWithinShare(deviceId, recordBytes)) {
-      return false;
+  private boolean freeSpace(InboxEntry.Header added, int recordBytes) {
+    while (!quota.isWithinShare(added.deviceId(), recordBytes)) {
+      History history = histories.get(added.conversationId());
+      if (history == null || !tryEvictOutdated(history.messages)) {
+        return false;
+      }
     }
     while (!quota.hasSpace(recordBytes) && store.records.canStage(recordBytes)) {
       InboxEntry victim = quota.pollVictim();
       if (victim == null) {
-        break;
+        if (!tryEvictOutdated(messages)) {
+          break;
+        }
       } else if (victim.isListed()) {
         evict(victim);
       } else {
@@ -294,6 +300,23 @@ final class Inbox {
       }
     }
     return quota.hasSpace(recordBytes);
+  }
+
+  /**
+   * Evicts the oldest message if its retention ended while the device was off. The date may yet be
+   * corrected, so no more go than a new message needs.
+   */
+  private boolean tryEvictOutdated(NumberedList<InboxEntry> list) {
+    InboxEntry oldest = list.findFirst();
+    boolean isOutdated =
+        oldest != null
+            && oldest.getHeader().deliveredSeconds()
+                < state.getLimitSeconds(clock.getEvictionSeconds())
+            && store.records.canStage(oldest.getRecordBytes(store));
+    if (oldest != null && isOutdated) {
+      evict(oldest);
+    }
+    return isOutdated;
   }
 
   /** Deletes one of the oldest messages, and hides the gaps before it. */

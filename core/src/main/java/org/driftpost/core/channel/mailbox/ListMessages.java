@@ -118,11 +118,15 @@ public final class ListMessages {
   public int getStartSequence(long groupId, Device member) {
     SendStream stream = orders.getStream(groupId);
     int sequence = stream.getLastSequence();
+    long subject = directory.getSubject(groupId, member.getId());
     for (OutboxEntry entry : outbox.listMessages(groupId)) {
       OutboxEntry.Header header = entry.getHeader();
       if (header.stream() == stream.getId()
           && header.sequence() <= sequence
-          && directory.isRecipient(groupId, entry.getAudience(), member.getId())) {
+          && directory.isRecipient(groupId, entry.getAudience(), member.getId())
+          && !entry
+              .getDeliveries()
+              .has(subject, Deliveries.ACKNOWLEDGED, slot -> slot.deviceId() != member.getId())) {
         sequence = header.sequence() - 1;
       }
     }

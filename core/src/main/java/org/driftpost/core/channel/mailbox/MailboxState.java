@@ -138,9 +138,9 @@ public final class MailboxState {
     save();
   }
 
-  /** Returns the time before which messages are erased. */
-  long getErasureLimitSeconds(NodeClock clock) {
-    return clock.getConfirmedSeconds() - (long) retentionDays * Epochs.EPOCH_SECONDS;
+  /** Returns the time before which messages are past their retention at {@code seconds}. */
+  long getLimitSeconds(long seconds) {
+    return seconds - (long) retentionDays * Epochs.EPOCH_SECONDS;
   }
 
   /**
@@ -148,8 +148,7 @@ public final class MailboxState {
    * may be mistyped, so it erases nothing.
    */
   long getListingLimitSeconds(NodeClock clock) {
-    return Math.min(confirmedDateSeconds, clock.getWallSeconds())
-        - (long) retentionDays * Epochs.EPOCH_SECONDS;
+    return getLimitSeconds(Math.min(confirmedDateSeconds, clock.getWallSeconds()));
   }
 
   /**

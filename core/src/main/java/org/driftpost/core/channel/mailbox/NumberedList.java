@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Received messages or attempts by list number. A removal takes amortized constant time. */
 final class NumberedList<E extends NumberedList.Element> {
@@ -22,6 +23,9 @@ final class NumberedList<E extends NumberedList.Element> {
   private final List<E> elements = new ArrayList<>(0);
   private int removedCount;
 
+  /** No element before this index is listed. */
+  private int firstIndex;
+
   /** Only a loader may add elements out of order, and then calls {@link #sort}. */
   void add(E element) {
     elements.add(element);
@@ -36,11 +40,16 @@ final class NumberedList<E extends NumberedList.Element> {
     if (++removedCount > elements.size() / ELEMENTS_PER_REMOVED_ELEMENT) {
       elements.removeIf(element -> !element.isListed());
       removedCount = 0;
+      firstIndex = 0;
     }
   }
 
-  boolean isEmpty() {
-    return elements.size() == removedCount;
+  /** Returns the oldest element, or null. */
+  @Nullable E findFirst() {
+    while (firstIndex < elements.size() && !elements.get(firstIndex).isListed()) {
+      firstIndex++;
+    }
+    return firstIndex < elements.size() ? elements.get(firstIndex) : null;
   }
 
   /** Returns a copy of the elements that match, oldest first. */

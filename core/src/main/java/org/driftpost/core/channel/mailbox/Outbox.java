@@ -364,7 +364,7 @@ final class Outbox {
 
   /** Removes the messages past the retention, unless they are retained. */
   void removeOld() {
-    long limitSeconds = state.getErasureLimitSeconds(clock);
+    long limitSeconds = state.getLimitSeconds(clock.getConfirmedSeconds());
     long confirmedSeconds = clock.getConfirmedWallSeconds();
     List<OutboxEntry> old = listAll();
     byVoidId.clear();
