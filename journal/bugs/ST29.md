@@ -7,3 +7,5 @@
 - **Cost:** One small file, written once for each restore. An interrupted copy, or an older copy over a newer one that was never opened, is often refused although an earlier state is whole. Segments do not refer to each other's content, so an interrupted copy that does not proceed in name order can still pass for whole: if it joins two histories, or if the missing segment precedes the first retire entry with a range and an old segment fills the count. A directory with one watermark file is checked by end markers and by the count of unretired segments.
 - **Later (open):** A backup directory with an abandoned history, copied over a newer copy that was never opened, can replace segments of that copy unnoticed. A refusal where the end in `.history` is below the highest watermark prevented that, but also refused whole backups, and was undone ([ST38](ST38.md)). A checksum of the preceding segment in each segment was rejected: compaction removes that neighbor. [ST35](ST35.md) is open too.
 - **Test:** `OverwrittenStoreTest`: random histories with complete, repeated and interrupted copies in both directions and commands on the backup, plain and encrypted. `backupWithTwoHistoriesOverANewerUnopenedCopyIsRefused` is expected to fail.
+
+**Outcome in 0.5.0.** Fixed: a directory with watermarks of two histories is refused, and [nothing is guessed](../mixed-copies.md). Test: `OverwrittenStoreTest.backupWithTwoHistoriesOverANewerUnopenedCopyIsRefused`.

@@ -1,5 +1,6 @@
 package org.driftpost.core;
 
+import java.io.IOException;
 import java.util.List;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Label;
@@ -21,6 +22,7 @@ import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.RemovalReason;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.model.StorageException;
+import org.driftpost.core.model.StoreState;
 import org.driftpost.core.model.UsageLimits;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelayCredential;
@@ -28,6 +30,8 @@ import org.driftpost.core.node.LoadedNode;
 import org.driftpost.core.node.NodeRecords;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.Platform;
+import org.driftpost.core.platform.Storage;
+import org.driftpost.core.store.LogStates;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +94,16 @@ public final class Node implements AutoCloseable {
    */
   public static String getResizedFileName(String fileName, long minStorageBytes) {
     return RecordStore.getResizedFileName(fileName, minStorageBytes);
+  }
+
+  /** Returns the states in storage in which a copy was written over another, oldest first. */
+  public static List<StoreState> listStoreStates(Storage storage) throws IOException {
+    return LogStates.read(storage).listStates();
+  }
+
+  /** Deletes all states but {@code stateId}. Call {@link #handleRestore} after the next opening. */
+  public static void keepStoreState(Storage storage, long stateId) throws IOException {
+    LogStates.read(storage).keepState(stateId);
   }
 
   private void load(SharedStorage storage, RecordStore records, boolean create) {

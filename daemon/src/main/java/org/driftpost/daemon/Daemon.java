@@ -76,6 +76,9 @@ public final class Daemon implements Closeable {
         extension.attachTo(loop);
       }
       host.attachLinks(loop, udp);
+      if (directory.repairApiToken()) {
+        log.logWarning("api-token was damaged, and is replaced; give clients the new tokens");
+      }
       String token = directory.loadApiToken();
       Path tokenFile = directory.getPath().resolve(METRICS_TOKEN_NAME);
       StateFiles.tryWrite(tokenFile, ApiCredentials.deriveMetricsToken(token) + "\n", log);

@@ -12,8 +12,12 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.driftpost.cli.Main;
 import org.driftpost.cli.demo.DaemonProcess;
+import org.driftpost.daemon.Daemon;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The commands on a data directory that is damaged, copied or wiped. */
 class DataDirectoryCommandsTest {
@@ -51,9 +55,7 @@ class DataDirectoryCommandsTest {
   @Test
   void copyOpensWhileWritesFailAndIsRestoredAfterwards() throws Exception {
     TestNode.create(root, "a").run("invite", "create", "known-name");
-    assertThat(
-            new ProcessBuilder("cp", "-a", "a", "copy").directory(root.toFile()).start().waitFor())
-        .isZero();
+    runShell("cp -a a copy");
     TestNode copy = new TestNode(root.resolve("copy"));
 
     // A file size limit of 0 fails every write, as a full disk does.
@@ -78,7 +80,74 @@ class DataDirectoryCommandsTest {
     assertThat(output).contains("known-name");
 
     assertThat(copy.run("status")).contains("is a copy");
+    assertThat(copy.tryRun("receive").err()).contains("is a copy");
     assertThat(copy.tryRun("status").err()).as("a second restore").isEmpty();
+  }
+
+  @Test
+  void checkedBackupTakesAnIncrementalCopyOfCommitsBeforeTheCheck() throws Exception {
+    TestNode node = TestNode.create(root, "a");
+    node.run("invite", "create", "b");
+    runShell("cp -a a copy");
+    node.run("send", "b", "before the check");
+    TestNode copy = new TestNode(root.resolve("copy"));
+    assertThat(copy.listField("text", "outbox")).isEmpty();
+
+    runShell("cp -au a/. copy");
+
+    assertThat(copy.listField("text", "outbox")).containsExactly("before the check");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, first", "1, second"})
+  void mixedDirectoryIsRefusedUntilItsOwnerSelectsAState(int stateIndex, String expectedText)
+      throws Exception {
+    TestNode node = TestNode.create(root, "a");
+    node.run("invite", "create", "b");
+    node.run("send", "b", "first");
+    node.checkFailure(1, "only one state", "store", "select", "0");
+    runShell("cp -a a copy");
+    // The erasure retires the segment that the copy has.
+    node.run("message", "delete", node.listField("id", "outbox").get(0));
+    node.run("send", "b", "second");
+    runShell("cp -a copy/. a");
+
+    node.checkFailure(1, "driftpost store states", "outbox");
+    node.checkFailure(1, "driftpost store states", "send", "b", "third");
+    assertThat(node.run("store", "states")).contains("whole; contacts 1, received 0, sent 1, last");
+    List<String> stateIds = node.listField("state", "store", "states");
+    assertThat(stateIds).hasSize(2);
+    node.checkFailure(1, "no state 999", "store", "select", "999");
+    node.run("store", "select", stateIds.get(stateIndex));
+
+    assertThat(node.run("status")).contains("is a copy");
+    assertThat(node.listField("text", "outbox")).containsExactly(expectedText);
+  }
+
+  @Test
+  void relayStartsFromAMixedDirectory() throws Exception {
+    TestNode relay = TestNode.create(root, "a", "--role=relay");
+    runShell("cp -a a other");
+    new TestNode(root.resolve("other")).run("receive");
+    runShell("cp -a other/. a");
+    assertThat(listFiles(relay.directory().resolve("store"), "\\.watermark-.*")).hasSize(2);
+
+    assertThat(relay.run("status")).contains("is a copy");
+    try (Daemon unused = relay.startDaemon()) {
+      assertThat(relay.run("status")).contains("is a copy");
+      assertThat(listFiles(relay.directory().resolve("store"), "\\.watermark-.*")).hasSize(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 65})
+  void daemonReplacesADamagedApiToken(int zeroCount) throws Exception {
+    TestNode node = TestNode.create(root, "a");
+    Files.write(node.directory().resolve("api-token"), new byte[zeroCount]);
+
+    try (Daemon unused = node.startDaemon()) {
+      assertThat(node.listField("daemon_running", "status")).containsExactly("true");
+    }
   }
 
   @Test
@@ -99,6 +168,11 @@ class DataDirectoryCommandsTest {
       assertThat(listFiles(node.directory(), ".*")).containsExactly(ownFile);
     }
     node.checkFailure(1, "holds no node", "wipe", "--yes");
+  }
+
+  private void runShell(String script) throws Exception {
+    assertThat(new ProcessBuilder("sh", "-ec", script).directory(root.toFile()).start().waitFor())
+        .isZero();
   }
 
   private static List<Path> listFiles(Path directory, String pattern) throws IOException {

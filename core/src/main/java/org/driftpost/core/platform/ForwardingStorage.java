@@ -63,16 +63,6 @@ public abstract class ForwardingStorage implements Storage {
   }
 
   @Override
-  public CopyWatermarks readCopyWatermarks() {
-    return delegate.readCopyWatermarks();
-  }
-
-  @Override
-  public void discardCopyWatermarks() throws IOException {
-    delegate.discardCopyWatermarks();
-  }
-
-  @Override
   public void writeWatermark(Watermark watermark) {
     delegate.writeWatermark(watermark);
   }

@@ -39,14 +39,6 @@ public interface Storage {
     return Watermark.NONE;
   }
 
-  /** Returns {@link CopyWatermarks#NONE} unless one copy of the files was written over another. */
-  default CopyWatermarks readCopyWatermarks() {
-    return CopyWatermarks.NONE;
-  }
-
-  /** Call this once only the segments of one state remain. */
-  default void discardCopyWatermarks() throws IOException {}
-
   /** Follows each commit. Best effort: an earlier watermark is still a valid lower bound. */
   default void writeWatermark(Watermark watermark) {}
 

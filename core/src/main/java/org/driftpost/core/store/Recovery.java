@@ -7,7 +7,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.driftpost.core.model.StorageException;
-import org.driftpost.core.platform.CopyWatermarks;
 import org.driftpost.core.platform.Storage;
 import org.driftpost.core.platform.Watermark;
 
@@ -63,10 +62,6 @@ final class Recovery {
 
   /** Recovers the log. Returns false, and changes no file, if the log has no commit. */
   boolean recoverLog() throws IOException {
-    if (!segments.storage.readCopyWatermarks().equals(CopyWatermarks.NONE)) {
-      new MergedCopies(segments).keepOneState();
-      segments.storage.discardCopyWatermarks();
-    }
     if (!discardUncommittedTail()) {
       return false;
     }
@@ -75,7 +70,7 @@ final class Recovery {
       replaySegment(segment);
     }
     indexStale =
-        headDurable && hasRevivedSegments() && new MergedCopies(segments).tryKeepNewestState();
+        headDurable && hasRevivedSegments() && new LogStates(segments).tryDeleteRevivedSegments();
     if (indexStale) {
       return true;
     }
@@ -102,7 +97,7 @@ final class Recovery {
     return true;
   }
 
-  /** Returns whether segments of a second copy were deleted, so that recovery must be repeated. */
+  /** Returns whether revived segments were deleted, so that recovery must be repeated. */
   boolean isIndexStale() {
     return indexStale;
   }

@@ -1,7 +1,6 @@
 package org.driftpost.core.store;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.Objects;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
@@ -49,12 +48,10 @@ final class SegmentLog {
   /** Returns the log in {@code storage}, or null if it holds no commit. */
   static @Nullable SegmentLog recover(Storage storage) throws IOException {
     SegmentRewriter.finishRewrites(storage);
-    List<Segment> found = Recovery.listSegments(storage);
-    if (found.isEmpty()) {
+    SegmentTable segments = SegmentTable.read(storage);
+    if (segments.getAll().isEmpty()) {
       return null;
     }
-    SegmentTable segments = new SegmentTable(storage, found.get(0).capacityBytes);
-    found.forEach(segments::add);
     Recovery recovery = new Recovery(segments);
     if (!recovery.recoverLog()) {
       return null;

@@ -22,6 +22,16 @@ final class SegmentTable {
     index = new RecordIndex(budget, this);
   }
 
+  /** Returns the segments in {@code storage}, with an empty index. */
+  static SegmentTable read(Storage storage) throws IOException {
+    List<Segment> found = Recovery.listSegments(storage);
+    long capacityBytes =
+        found.isEmpty() ? SpaceBudget.MIN_CAPACITY_BYTES : found.get(0).capacityBytes;
+    SegmentTable segments = new SegmentTable(storage, capacityBytes);
+    found.forEach(segments::add);
+    return segments;
+  }
+
   /** Returns the segments, oldest first. The caller must not modify the list. */
   List<Segment> getAll() {
     return ordered;

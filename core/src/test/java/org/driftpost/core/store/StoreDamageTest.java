@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.driftpost.core.model.MixedStoreException;
 import org.driftpost.core.model.StorageException;
+import org.driftpost.core.model.StoreState;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.SeededRandom;
@@ -45,7 +47,7 @@ class StoreDamageTest {
   }
 
   @Test
-  void segmentsOfAnOldCopyThatExceedTheCapacityAreCompacted() throws IOException {
+  void segmentsOfAnOldCopyAreRefusedUntilAStateIsSelected() throws IOException {
     int capacityBytes = 100_000;
     RecordStore store = RecordStore.create(storage, capacityBytes, 0, NodeListener.NONE);
     int recordCount = 70;
@@ -62,6 +64,14 @@ class StoreDamageTest {
       storage.append(name, content, 0, content.length);
     }
     assertThat(storage.getTotalBytes()).isGreaterThan(capacityBytes);
+
+    List<String> names = storage.listFiles();
+    assertThatThrownBy(() -> RecordStore.open(storage, NodeListener.NONE))
+        .isInstanceOf(MixedStoreException.class);
+    assertThat(storage.listFiles()).isEqualTo(names);
+    LogStates states = LogStates.read(storage);
+    assertThat(states.listStates()).hasSize(2).allMatch(StoreState::whole);
+    states.keepState(states.listStates().get(1).id());
 
     RecordStore merged = RecordStore.open(storage, NodeListener.NONE);
     merged.setState(0, 1);

@@ -48,13 +48,18 @@ public final class NodeClient implements Closeable {
 
   /** A failure is an {@link ApiError}, or the exception of the node itself. */
   public JsonNode execute(Route route, ObjectNode parameters) throws IOException {
-    if (!route.getMethod().equals("GET")) {
+    boolean onlyReads = route.getMethod().equals("GET");
+    if (!onlyReads) {
       openedDirectory.checkWritable();
+      if (localNode != null && localNode.getStore().isInMemory()) {
+        releaseNode();
+      }
     }
+    DataDirectory view = onlyReads ? openedDirectory.toReadOnlyIfCopy() : openedDirectory;
     RetryTimer timer = new RetryTimer(CONNECT_TIMEOUT_MILLIS);
     do {
       if (localNode == null) {
-        localNode = HostedNode.tryOpen(openedDirectory, secretSource, NodeListener.NONE);
+        localNode = HostedNode.tryOpen(view, secretSource, NodeListener.NONE);
       }
       if (localNode != null) {
         restored |=

@@ -28,6 +28,7 @@ import org.driftpost.host.storage.Backup;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.DirectoryWiper;
 import org.driftpost.host.storage.KeyWrapper;
+import org.driftpost.host.storage.MixedStore;
 import org.driftpost.host.storage.SecretSource;
 import org.driftpost.host.storage.StoreFiles;
 import org.driftpost.host.storage.StoreSnapshot;
@@ -107,6 +108,12 @@ public final class HostedNode implements ApiHost, Closeable {
     StoredNode storedNode =
         StoredNode.tryOpen(directory, KeyWrapper.fromSecret(secretSource), clock, listener);
     return storedNode == null ? null : new HostedNode(directory.getPath(), storedNode, clock);
+  }
+
+  public static MixedStore openMixedStore(DataDirectory directory, SecretSource secretSource)
+      throws IOException {
+    return MixedStore.open(
+        directory, KeyWrapper.fromSecret(secretSource), new HostClock(directory.getPath()));
   }
 
   /** Makes the API report a running daemon, and control its links. */

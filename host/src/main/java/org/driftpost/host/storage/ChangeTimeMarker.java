@@ -29,21 +29,7 @@ record ChangeTimeMarker(Path directory) {
 
   /** Returns false if the directory is a copy, or was never marked. */
   boolean isIntact() throws IOException {
-    return matchesAnchor(directory.resolve(MARKER_NAME));
-  }
-
-  /** Returns whether the directory was marked, even if a copy has since been written over it. */
-  boolean wasMarkedHere() throws IOException {
-    for (Path duplicate : PrivateFiles.listFiles(directory, ANCHOR_PREFIX + "*" + MARKER_NAME)) {
-      if (matchesAnchor(duplicate)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private boolean matchesAnchor(Path markerFile) throws IOException {
-    String marker = new String(PrivateFiles.readIfIntact(markerFile), UTF_8);
+    String marker = new String(PrivateFiles.readIfIntact(directory.resolve(MARKER_NAME)), UTF_8);
     for (Path anchor : listAnchors()) {
       // A snapshot shares the link, whose change time in whole seconds may not show that.
       if (Files.isSymbolicLink(anchor)
@@ -74,12 +60,6 @@ record ChangeTimeMarker(Path directory) {
     }
     byte[] marker = String.join("\n", lines).getBytes(UTF_8);
     PrivateFiles.replaceFile(directory.resolve(MARKER_NAME), marker);
-    try {
-      // No copy of another state overwrites this name.
-      PrivateFiles.createFile(directory.resolve(name + MARKER_NAME), marker);
-    } catch (IOException ignored) {
-      // On a full disk, only the order of copies becomes unknown.
-    }
     for (Path oldAnchor : oldAnchors) {
       Files.delete(oldAnchor);
     }

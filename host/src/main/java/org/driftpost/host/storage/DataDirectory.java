@@ -30,12 +30,18 @@ public final class DataDirectory {
     void initializeStorage(Storage storage) throws IOException;
   }
 
-  private final Path path;
-  private final boolean readOnly;
+  private enum Access {
+    READ_WRITE,
+    READ_ONLY_IF_COPY,
+    READ_ONLY
+  }
 
-  private DataDirectory(Path path, boolean readOnly) {
+  private final Path path;
+  private final Access access;
+
+  private DataDirectory(Path path, Access access) {
     this.path = path;
-    this.readOnly = readOnly;
+    this.access = access;
   }
 
   /** Returns an initialized directory. A missing one is an error, never a new identity. */
@@ -54,12 +60,14 @@ public final class DataDirectory {
     if ("root".equals(user) && !owner.equals(user)) {
       throw createRefusal(path, "belongs to user " + owner + "; run this as that user");
     }
-    return new DataDirectory(path, false);
+    return new DataDirectory(path, Access.READ_WRITE);
   }
 
   /** Like {@link #find}, without the check of the owner, for an app's private directory. */
   public static @Nullable DataDirectory findPrivate(Path path) {
-    return Files.exists(path.resolve(STORE_NAME)) ? new DataDirectory(path, false) : null;
+    return Files.exists(path.resolve(STORE_NAME))
+        ? new DataDirectory(path, Access.READ_WRITE)
+        : null;
   }
 
   /**
@@ -69,7 +77,7 @@ public final class DataDirectory {
   static DataDirectory create(Path path, @Nullable KeyWrapper wrapper, Initializer initializer)
       throws IOException {
     PrivateFiles.createDirectory(path);
-    DataDirectory directory = new DataDirectory(path, false);
+    DataDirectory directory = new DataDirectory(path, Access.READ_WRITE);
     Path staging = path.resolve(STAGING_NAME);
     try (DirectoryLock lock = DirectoryLock.tryAcquire(path)) {
       if (lock == null || Files.exists(directory.getStorePath())) {
@@ -97,7 +105,7 @@ public final class DataDirectory {
   }
 
   public boolean isWritable() {
-    if (readOnly || !Files.isWritable(getStorePath())) {
+    if (access == Access.READ_ONLY || !Files.isWritable(getStorePath())) {
       return false;
     }
     // After an ext4 error, the mount stays writable by access(2) while each open for writing fails.
@@ -121,12 +129,20 @@ public final class DataDirectory {
 
   /** Returns a view that writes nothing: its node's changes are discarded. */
   public DataDirectory toReadOnly() {
-    return new DataDirectory(path, true);
+    return new DataDirectory(path, Access.READ_ONLY);
+  }
+
+  /**
+   * Returns a view for a command that only reads. It opens a copy in memory, so that checking a
+   * backup directory changes no file of its store.
+   */
+  public DataDirectory toReadOnlyIfCopy() {
+    return access == Access.READ_WRITE ? new DataDirectory(path, Access.READ_ONLY_IF_COPY) : this;
   }
 
   /** Returns null if a daemon or another command uses the directory. */
   public @Nullable DirectoryLock tryLock() throws IOException {
-    if (readOnly) {
+    if (access == Access.READ_ONLY) {
       return DirectoryLock.tryAcquire(path, true);
     }
     checkWritable();
@@ -152,7 +168,10 @@ public final class DataDirectory {
 
   /** Opens the store. The caller holds the lock. */
   public StoreFiles openStore(KeyWrapper wrapper) throws IOException {
-    return StoreFiles.open(getStorePath(), wrapper, readOnly);
+    boolean inMemory =
+        access == Access.READ_ONLY
+            || (access == Access.READ_ONLY_IF_COPY && StoreFiles.isCopy(getStorePath()));
+    return StoreFiles.open(getStorePath(), wrapper, inMemory);
   }
 
   /** Returns the API token, after creating one if the owner deleted the file to revoke it. */
@@ -160,13 +179,27 @@ public final class DataDirectory {
     if (!Files.exists(path.resolve(TOKEN_NAME))) {
       createApiToken();
     }
-    String token =
-        new String(PrivateFiles.readIfIntact(path.resolve(TOKEN_NAME)), ISO_8859_1).trim();
-    if (!token.matches("[0-9a-f]{" + 2 * TOKEN_BYTES + "}")) {
+    String token = readApiToken();
+    if (token == null) {
       throw new RefusedException(
-          path.resolve(TOKEN_NAME) + " is damaged; delete it and restart the daemon");
+          path.resolve(TOKEN_NAME) + " is damaged; restart the daemon, which replaces it");
     }
     return token;
+  }
+
+  /** Replaces a damaged API token, and returns whether it did. The caller holds the lock. */
+  public boolean repairApiToken() throws IOException {
+    boolean damaged = Files.exists(path.resolve(TOKEN_NAME)) && readApiToken() == null;
+    if (damaged) {
+      createApiToken();
+    }
+    return damaged;
+  }
+
+  private @Nullable String readApiToken() throws IOException {
+    String token =
+        new String(PrivateFiles.readIfIntact(path.resolve(TOKEN_NAME)), ISO_8859_1).trim();
+    return token.matches("[0-9a-f]{" + 2 * TOKEN_BYTES + "}") ? token : null;
   }
 
   /** Returns the running daemon's base URL, or null. */

@@ -46,6 +46,10 @@ final class EncryptedStorage extends ForwardingStorage {
     previousLogCipher = previousKey == null ? null : new FileCipher(previousKey);
   }
 
+  void deleteNonceCopies() {
+    nonceCopies.deleteAll();
+  }
+
   /** Returns an independent view of {@code otherFiles} under the current keys. */
   EncryptedStorage createView(FileStorage otherFiles) throws IOException {
     return new EncryptedStorage(otherFiles, keyFile, keys);

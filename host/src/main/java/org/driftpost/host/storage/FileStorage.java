@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.driftpost.core.platform.CopyWatermarks;
 import org.driftpost.core.platform.Storage;
 import org.driftpost.core.platform.Watermark;
 import org.jspecify.annotations.Nullable;
@@ -236,18 +235,6 @@ public class FileStorage implements Storage, Closeable {
   @Override
   public Watermark readWatermark() {
     return watermarkFile == null ? Watermark.NONE : watermarkFile.getWatermark();
-  }
-
-  @Override
-  public CopyWatermarks readCopyWatermarks() {
-    return watermarkFile == null ? CopyWatermarks.NONE : watermarkFile.getCopyWatermarks();
-  }
-
-  @Override
-  public void discardCopyWatermarks() throws IOException {
-    if (watermarkFile != null) {
-      watermarkFile.discardCopyWatermarks();
-    }
   }
 
   @Override

@@ -3,67 +3,61 @@ package org.driftpost.host.storage;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import org.driftpost.core.platform.CopyWatermarks;
+import java.util.Set;
+import java.util.TreeSet;
 import org.driftpost.core.platform.Storage;
 import org.driftpost.core.platform.Watermark;
 
-/** A copy of a store on a read-only disk. Opening a node writes, if only to drop a torn commit. */
+/**
+ * A log whose changes stay in memory: opening a node writes, if only to drop a torn commit. The
+ * original must not change while this is in use.
+ */
 final class MemoryCopy implements Storage {
-  private final Map<String, byte[]> contentsByName = new TreeMap<>();
-  private final Watermark watermark;
-  private CopyWatermarks copyWatermarks;
+  private final Storage original;
+  private final Set<String> names = new TreeSet<>();
+  private final Map<String, byte[]> changedContents = new HashMap<>();
 
   MemoryCopy(Storage original) throws IOException {
-    watermark = original.readWatermark();
-    copyWatermarks = original.readCopyWatermarks();
-    for (String name : original.listFiles()) {
-      if (StoreSnapshot.isLogFile(name)) {
-        byte[] content = new byte[Math.toIntExact(original.getSize(name))];
-        original.read(name, 0, content, 0, content.length);
-        contentsByName.put(name, content);
-      }
-    }
-  }
-
-  /** Shares the arrays of {@code original}, which each change replaces. */
-  MemoryCopy(MemoryCopy original) {
-    watermark = original.watermark;
-    copyWatermarks = original.copyWatermarks;
-    contentsByName.putAll(original.contentsByName);
+    this.original = original;
+    original.listFiles().stream().filter(StoreSnapshot::isLogFile).forEach(names::add);
   }
 
   @Override
   public List<String> listFiles() {
-    return new ArrayList<>(contentsByName.keySet());
+    return new ArrayList<>(names);
   }
 
   @Override
-  public long getSize(String name) {
-    return getContent(name).length;
+  public long getSize(String name) throws IOException {
+    byte[] content = changedContents.get(name);
+    return content != null ? content.length : names.contains(name) ? original.getSize(name) : 0;
   }
 
   @Override
-  public void append(String name, byte[] source, int offset, int length) {
-    truncate(name, getSize(name) + length);
-    System.arraycopy(source, offset, getContent(name), getContent(name).length - length, length);
+  public void append(String name, byte[] source, int offset, int length) throws IOException {
+    int size = Math.toIntExact(getSize(name));
+    System.arraycopy(source, offset, resizeFile(name, size + length), size, length);
   }
 
   @Override
   public void read(String name, long position, byte[] target, int offset, int length)
       throws IOException {
+    byte[] content = changedContents.get(name);
     if (position + length > getSize(name)) {
       throw new EOFException(name + " ends before byte " + (position + length));
+    } else if (content != null) {
+      System.arraycopy(content, (int) position, target, offset, length);
+    } else if (length > 0) {
+      original.read(name, position, target, offset, length);
     }
-    System.arraycopy(getContent(name), (int) position, target, offset, length);
   }
 
   @Override
-  public void truncate(String name, long size) {
-    contentsByName.put(name, Arrays.copyOf(getContent(name), Math.toIntExact(size)));
+  public void truncate(String name, long size) throws IOException {
+    resizeFile(name, Math.toIntExact(size));
   }
 
   @Override
@@ -71,7 +65,8 @@ final class MemoryCopy implements Storage {
 
   @Override
   public void delete(String name) {
-    contentsByName.remove(name);
+    names.remove(name);
+    changedContents.remove(name);
   }
 
   @Override
@@ -79,20 +74,14 @@ final class MemoryCopy implements Storage {
 
   @Override
   public Watermark readWatermark() {
-    return watermark;
+    return original.readWatermark();
   }
 
-  @Override
-  public CopyWatermarks readCopyWatermarks() {
-    return copyWatermarks;
-  }
-
-  @Override
-  public void discardCopyWatermarks() {
-    copyWatermarks = CopyWatermarks.NONE;
-  }
-
-  private byte[] getContent(String name) {
-    return contentsByName.getOrDefault(name, new byte[0]);
+  private byte[] resizeFile(String name, int size) throws IOException {
+    byte[] content = new byte[size];
+    read(name, 0, content, 0, (int) Math.min(size, getSize(name)));
+    names.add(name);
+    changedContents.put(name, content);
+    return content;
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -41,10 +42,8 @@ final class NonceCopies {
     }
   }
 
-  static void deleteAll(Path directory) throws IOException {
-    for (Path copy : PrivateFiles.listFiles(directory, PREFIX + "*")) {
-      Files.delete(copy);
-    }
+  void deleteAll() {
+    List.copyOf(hexNoncesByName.keySet()).forEach(this::deleteNonce);
   }
 
   byte @Nullable [] findNonce(String name) {

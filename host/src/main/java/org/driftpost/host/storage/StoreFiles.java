@@ -3,6 +3,10 @@ package org.driftpost.host.storage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import org.driftpost.core.Node;
+import org.driftpost.core.model.MixedStoreException;
+import org.driftpost.core.model.StoreState;
 import org.driftpost.core.platform.Storage;
 import org.jspecify.annotations.Nullable;
 
@@ -21,16 +25,17 @@ public final class StoreFiles implements Closeable {
     StoreKeys keys = keyFile == null ? null : keyFile.read();
     this.inMemory = inMemory;
     watermarkFile = new WatermarkFile(directory, !inMemory);
-    if (!inMemory && watermarkFile.hasCopiedMarker()) {
-      // That copy's nonces have no check value, so the replaced files' would override them.
-      NonceCopies.deleteAll(directory);
-    }
     files = new FileStorage(directory, watermarkFile, !inMemory);
     encrypted = keyFile == null || keys == null ? null : new EncryptedStorage(files, keyFile, keys);
+    if (encrypted != null && watermarkFile.hasCopiedMarker()) {
+      // That copy's nonces have no check value, so the replaced files' would override them.
+      encrypted.deleteNonceCopies();
+    }
     Storage onDisk = encrypted == null ? files : encrypted;
     storage = inMemory ? new MemoryCopy(onDisk) : onDisk;
     try {
-      if (encrypted != null && !inMemory) {
+      // A rotation would garble the segments of another copy that are under another key.
+      if (encrypted != null && !inMemory && !watermarkFile.isOverwritten()) {
         encrypted.finishRotation();
       }
     } catch (IOException ignored) {
@@ -54,6 +59,12 @@ public final class StoreFiles implements Closeable {
         directory, KeyFile.exists(directory) ? new KeyFile(directory, wrapper) : null, inMemory);
   }
 
+  static boolean isCopy(Path directory) throws IOException {
+    try (WatermarkFile watermarkFile = new WatermarkFile(directory, false)) {
+      return watermarkFile.isRestored();
+    }
+  }
+
   public Storage getStorage() {
     return storage;
   }
@@ -61,9 +72,9 @@ public final class StoreFiles implements Closeable {
   /** Captures the files. Call it between two calls on the node, and close the result. */
   public StoreSnapshot openSnapshot() throws IOException {
     FileStorage view = new FileStorage(files);
-    if (storage instanceof MemoryCopy memoryCopy) {
-      // The disk can hold other states, which recovery has deleted only in memory.
-      return new StoreSnapshot(view, new MemoryCopy(memoryCopy), isEncrypted());
+    if (inMemory) {
+      // Recovery has changed the files only in memory.
+      return new StoreSnapshot(view, new MemoryCopy(storage), isEncrypted());
     }
     return new StoreSnapshot(
         view, encrypted == null ? view : encrypted.createView(view), isEncrypted());
@@ -79,7 +90,34 @@ public final class StoreFiles implements Closeable {
 
   /** Returns whether the directory is a copy of the one that the node last used. */
   public boolean isRestored() {
-    return !inMemory && watermarkFile.isRestored();
+    return watermarkFile.isRestored();
+  }
+
+  /** Returns whether the node's changes are discarded. */
+  public boolean isInMemory() {
+    return inMemory;
+  }
+
+  /** Returns whether the watermark files show several copies that do not form one whole state. */
+  boolean holdsSeveralCopies() throws IOException {
+    if (!watermarkFile.isOverwritten()) {
+      return false;
+    }
+    List<StoreState> states = Node.listStoreStates(storage);
+    // Segments of two histories can join to a state that only seems whole.
+    return watermarkFile.isDiverged() || states.size() != 1 || !states.get(0).whole();
+  }
+
+  void checkNotMixed() throws IOException {
+    if (holdsSeveralCopies()) {
+      throw new MixedStoreException();
+    }
+  }
+
+  /** Deletes the other states. The store then counts as restored. */
+  void keepState(long stateId) throws IOException {
+    Node.keepStoreState(storage, stateId);
+    watermarkFile.deleteMarks();
   }
 
   /** Marks the directory as the original, and so every earlier copy of it as old. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.driftpost.core.Node;
+import org.driftpost.core.model.MixedStoreException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.network.NetworkFile;
@@ -37,7 +38,7 @@ public final class StoredNode implements Closeable {
     this.lock = lock;
     this.store = store;
     restored = store.isRestored();
-    restorePending = restored;
+    restorePending = restored && !store.isInMemory();
     node = openNode(createPlatform(store.getStorage(), clock, listener));
     // A failed first attempt deletes the reserve file, which frees space for the second.
     if (!tryFinishRestore()) {
@@ -113,7 +114,15 @@ public final class StoredNode implements Closeable {
     StoreFiles store = null;
     try {
       store = directory.openStore(wrapper);
-      return new StoredNode(directory, lock, store, clock, listener);
+      try {
+        store.checkNotMixed();
+        return new StoredNode(directory, lock, store, clock, listener);
+      } catch (MixedStoreException e) {
+        if (!MixedStore.trySelectRelayState(store, clock)) {
+          throw e;
+        }
+        return new StoredNode(directory, lock, store, clock, listener);
+      }
     } catch (IOException | RuntimeException e) {
       try (lock) {
         if (store != null) {
@@ -204,7 +213,7 @@ public final class StoredNode implements Closeable {
     }
   }
 
-  private static Platform createPlatform(Storage storage, Clock clock, NodeListener listener) {
+  static Platform createPlatform(Storage storage, Clock clock, NodeListener listener) {
     return new Platform(storage, clock, new SecureRandomSource(), listener);
   }
 }

@@ -20,7 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import org.driftpost.core.model.StorageException;
+import org.driftpost.core.Node;
+import org.driftpost.core.model.MixedStoreException;
+import org.driftpost.core.model.StoreState;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
@@ -29,12 +31,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 import org.junitpioneer.jupiter.params.IntRangeSource;
 
-/** Copies one state of a store directory over another with real tools, which delete no file. */
+/**
+ * Copies one state of a store directory over another with real tools, which delete no file. A
+ * directory must open with the last copy, or be refused unchanged and offer that copy as whole.
+ */
 class OverwrittenStoreTest {
   private static final int SEED_COUNT = 2;
   private static final String REPLACE_SCRIPT = "rm -r $2; cp -a $1 $2";
@@ -61,7 +65,6 @@ class OverwrittenStoreTest {
 
   private final KeyWrapper wrapper = new MockKeyWrapper();
   private final Set<List<String>> committedStates = new HashSet<>();
-  private String refusalMessage = "";
   @TempDir Path root;
   private Path directory;
   private Random random;
@@ -114,32 +117,20 @@ class OverwrittenStoreTest {
       throws Exception {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       createStore(tool.ordinal() * SEED_COUNT + seed, false);
-      changeStore();
+      List<String> firstRecords = changeStore();
       copyFiles(tool.script, "node", "first");
       changeStore();
       copyFiles(tool.script, "node", "backup");
       if (abandoned) {
         copyFiles(tool.script, "first", "node");
+        assertRecords("node", firstRecords);
       }
       List<String> records = changeStore();
       copyFiles(tool.script, "node", "backup");
 
       copyFiles(tool.script, "backup", "node");
-      assertThat(readDamagedRegionCount("node")).isZero();
       assertRecords("node", records);
     }
-  }
-
-  @Test
-  void copyWithoutAHistoryFileReplacesTheStateThatItOverwrites() throws Exception {
-    createStore(0, false);
-    List<String> records = insertRecords(5);
-    copyFiles(CopyTool.CP_ARCHIVE.script + "; rm $2/.history", "node", "copy");
-    insertRecords(40);
-
-    copyFiles(CopyTool.CP_ARCHIVE.script, "copy", "node");
-
-    assertRecords("node", records);
   }
 
   @Test
@@ -159,52 +150,41 @@ class OverwrittenStoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cp -u skips the files that the check has changed, and leaves no trace of the copy",
-      withExceptions = AssertionError.class)
-  void checkedBackupOpensWithAnIncrementalCopyOfCommitsBeforeTheCheck() throws Exception {
+  void incrementalCopyThatSkipsTheFilesOfAUsedBackupIsRefused() throws Exception {
     createStore(0, false);
     insertRecords(5);
     copyFiles(CopyTool.CP_ARCHIVE.script, "node", "backup");
-    List<String> records = insertRecords(1);
+    insertRecords(1);
     runCommand("backup");
-    // The check is later than the node's last commit.
+    // The command is later than the node's last commit.
     copyFiles("find $1 -exec touch -d @1 {} +; find $2 -exec touch -d @2 {} +", "node", "backup");
 
     copyFiles("cp -au $1/. $2", "node", "backup");
 
-    copyFiles(REPLACE_SCRIPT, "backup", "restored");
-    assertRecords("restored", records);
+    assertThat(tryReadRecords("backup")).isNull();
   }
 
-  @CartesianTest
-  void readOnlyBackupOpensAndExportsItsLastCopy(
-      @IntRangeSource(from = 0, to = SEED_COUNT) int seed,
-      @Values(booleans = {false, true}) boolean encrypted)
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyThatIsOpenedInMemoryStaysUnchangedAndExportsItsState(boolean encrypted)
       throws Exception {
-    createStore(seed, encrypted);
-    String script = CopyTool.CP_ARCHIVE.script;
-    changeStore();
-    copyFiles(script, "node", "first");
-    changeStore();
-    changeStore();
-    copyFiles(script, "node", "backup");
-    copyFiles(script, "first", "node");
+    createStore(0, encrypted);
     List<String> records = changeStore();
-    copyFiles(script, "node", "backup");
+    copyFiles(CopyTool.CP_ARCHIVE.script, "node", "backup");
     Map<Path, Integer> hashes = hashFiles("backup");
 
     try (StoreFiles files = StoreFiles.open(directory.resolve("backup"), wrapper, true);
         StoreFiles restored = StoreFiles.create(directory.resolve("restored"), null)) {
-      assertThat(listRecords(RecordStore.open(files.getStorage(), NodeListener.NONE)))
-          .isEqualTo(records);
+      RecordStore store = RecordStore.open(files.getStorage(), NodeListener.NONE);
+      store.commitEvenIfEmpty();
+      assertThat(listRecords(store)).isEqualTo(records);
       Backup backup = new Backup(Backup.createArchive(files));
       assertThat(backup.isFromEncryptedStore()).isEqualTo(encrypted);
       backup.extractFiles(restored.getStorage());
     }
 
     assertThat(hashFiles("backup")).isEqualTo(hashes);
-    assertRecords("restored", records);
+    assertThat(readRecords("restored")).isEqualTo(records);
   }
 
   @ParameterizedTest
@@ -213,12 +193,13 @@ class OverwrittenStoreTest {
     String script = CopyTool.CP_ARCHIVE.script;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       createStore(seed, encrypted);
-      changeStore();
+      List<String> firstRecords = changeStore();
       copyFiles(script, "node", "first");
       changeStore();
       changeStore();
       copyFiles(script, "node", "backup");
       copyFiles(script, "first", "node");
+      assertRecords("node", firstRecords);
       List<String> records = changeStore();
 
       copyFiles(script, "node", "backup");
@@ -228,7 +209,7 @@ class OverwrittenStoreTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void olderCopyOverANewerCopyOpensAsOneWholeStateOrIsRefused(boolean encrypted) throws Exception {
+  void olderCopyOverANewerCopyKeepsEachIntactState(boolean encrypted) throws Exception {
     String script = CopyTool.CP_ARCHIVE.script;
     for (int seed = 0; seed < 5 * SEED_COUNT; seed++) {
       createStore(seed, encrypted);
@@ -238,14 +219,11 @@ class OverwrittenStoreTest {
       copyFiles(script, "node", "newer");
 
       copyFiles(script, "older", "newer");
-      boolean isNewerStateIntact = containsSameFiles("newer", "node");
-      List<String> records = tryReadRecords("newer");
-      if (records == null) {
-        assertThat(isNewerStateIntact).as("refused an intact state in %s", directory).isFalse();
-        deleteFilesAfter("newer", refusalMessage.substring(refusalMessage.lastIndexOf(' ') + 1));
-        records = readRecords("newer");
+      if (containsSameFiles("newer", "node")) {
+        copyFiles(REPLACE_SCRIPT, "newer", "duplicate");
+        assertRecords("duplicate", newerRecords);
       }
-      assertThat(records).as("%s", directory).isIn(olderRecords, newerRecords);
+      assertRecords("newer", olderRecords);
     }
   }
 
@@ -314,14 +292,14 @@ class OverwrittenStoreTest {
       assertInterruptedCopy("node", "backup");
       assertInterruptedCopy("backup", "node");
       switch (random.nextInt(6)) {
-        case 0 -> assertThat(runCommand("backup")).isEqualTo(backupRecords);
+        case 0 -> assertRecords("backup", backupRecords);
         case 1 -> {
           copyFiles(script, "early", "node");
-          assertThat(runCommand("node")).isEqualTo(earlyRecords);
+          assertRecords("node", earlyRecords);
         }
         case 2 -> {
           copyFiles(script, "backup", "node");
-          assertThat(runCommand("node")).isEqualTo(backupRecords);
+          assertRecords("node", backupRecords);
         }
         default -> {
           copyFiles(script, "node", "backup");
@@ -347,33 +325,6 @@ class OverwrittenStoreTest {
       copyFiles(LIVE_COPY_SCRIPT, "node", "backup");
       assertRecords("backup", records);
     }
-  }
-
-  @Test
-  void historiesOfUnknownOrderAreRefusedUntilOneIsSelected() throws Exception {
-    createStore(0, false);
-    String script = CopyTool.CP_ARCHIVE.script;
-    insertRecords(1);
-    copyFiles(script, "node", "early");
-    try (StoreFiles files = openFiles("node")) {
-      RecordStore store = RecordStore.open(files.getStorage(), NodeListener.NONE);
-      store.remove(store.listIds(RecordType.INBOX)[0]);
-      store.commit();
-      store.eraseDeadRecords();
-    }
-    copyFiles(script, "node", "backup");
-    copyFiles(REPLACE_SCRIPT, "early", "node");
-    runCommand("node");
-    List<String> records = insertRecords(2);
-    // Release 0.3.0 has no history file.
-    copyFiles(script + "; rm $2/.history", "node", "backup");
-
-    assertThat(tryReadRecords("backup")).isNull();
-
-    Path head = Collections.max(PrivateFiles.listFiles(directory.resolve("node"), "v1-*"));
-    assertThat(refusalMessage).contains(String.valueOf(head.getFileName()));
-    deleteFilesAfter("backup", String.valueOf(head.getFileName()));
-    assertRecords("backup", records);
   }
 
   @CartesianTest
@@ -413,24 +364,55 @@ class OverwrittenStoreTest {
     Arrays.fill(content, content.length - 100, content.length, (byte) 0);
     Files.write(segment, content);
 
+    assertThat(tryReadRecords("backup")).isNull();
+    List<StoreState> states = listStates("backup");
+    StoreState newest = states.get(states.size() - 1);
+    assertThat(newest.whole()).isFalse();
+    keepState("backup", newest);
     assertThat(readDamagedRegionCount("backup")).isPositive();
     assertThat(readRecords("backup")).isSubsetOf(records).hasSize(records.size() - 1);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ST35: the files equal those of a backup with a stale history file",
-      withExceptions = AssertionError.class)
-  void copyOfAnUnopenedRestoreOpensWithTheRestoredState() throws Exception {
+  void copyOfAnUnopenedRestoreIsRefusedAndOffersBothStates() throws Exception {
     createStore(0, false);
     List<String> records = insertRecords(5);
     copyFiles(CopyTool.CP_ARCHIVE.script, "node", "early");
-    eraseFirstRecord();
+    List<String> laterRecords = eraseFirstRecord();
     copyFiles(CopyTool.CP_ARCHIVE.script, "early", "node");
 
     copyFiles(REPLACE_SCRIPT, "node", "backup");
 
+    assertThat(tryReadRecords("backup")).isNull();
     assertRecords("backup", records);
+    assertRecords("node", laterRecords);
+  }
+
+  @Test
+  void segmentsThatArePutBackWithoutTheirWatermarkAreRefusedAndOfferBothStates() throws Exception {
+    createStore(0, false);
+    List<String> records = insertRecords(5);
+    copyFiles("cp $1/* $2", "node", "early");
+    List<String> laterRecords = eraseFirstRecord();
+
+    copyFiles("cp $1/* $2", "early", "node");
+
+    assertThat(tryReadRecords("node")).isNull();
+    copyFiles(REPLACE_SCRIPT, "node", "duplicate");
+    assertRecords("duplicate", records);
+    assertRecords("node", laterRecords);
+  }
+
+  @Test
+  void repeatedBackupWithOneStateOpensWithoutASelection() throws Exception {
+    createStore(0, false);
+    List<String> records = List.of();
+    for (int copyIndex = 0; copyIndex < 3; copyIndex++) {
+      records = insertRecords(10);
+      copyFiles(CopyTool.CP_ARCHIVE.script, "node", "backup");
+    }
+
+    assertThat(readRecords("backup")).isEqualTo(records);
   }
 
   @Test
@@ -453,59 +435,8 @@ class OverwrittenStoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ST29: the files can equal those of a whole backup with a stale history file",
-      withExceptions = AssertionError.class)
   void backupWithTwoHistoriesOverANewerUnopenedCopyIsRefused() throws Exception {
     randomCopiesOpenWithTheExpectedStateOrAreRefused(57, false);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void laterLegacyCopyReplacesACheckedCopy(boolean opensDuplicate) throws Exception {
-    createStore(0, false);
-    insertRecords(5);
-    copyAsLegacyRelease("node", "backup");
-    runCommand("backup");
-    insertRecords(5);
-    List<String> records = eraseFirstRecord();
-
-    copyAsLegacyRelease("node", "backup");
-
-    copyFiles(REPLACE_SCRIPT, "backup", "restored");
-    assertRecords(opensDuplicate ? "restored" : "backup", records);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "ST42: a copy of release 0.3.0 has no history file that could order it",
-      withExceptions = AssertionError.class)
-  void legacyCopyThatIsPutBackReplacesAnUpgradedState() throws Exception {
-    createStore(0, false);
-    List<String> records = insertRecords(5);
-    copyAsLegacyRelease("node", "backup");
-    eraseFirstRecord();
-
-    copyFiles(CopyTool.CP_ARCHIVE.script, "backup", "node");
-
-    assertRecords("node", records);
-  }
-
-  @Test
-  void checkedBackupWithAStaleHistoryFileOpensWithItsLastCopy() throws Exception {
-    createStore(0, false);
-    String script = CopyTool.CP_ARCHIVE.script;
-    insertRecords(5);
-    copyFiles(script, "node", "backup");
-    runCommand("backup");
-    insertRecords(5);
-    copyFiles(script, "node", "backup");
-    List<String> records = insertRecords(1);
-
-    copyFiles("tar -cC $1 --exclude=.history . | tar -xC $2", "node", "backup");
-
-    copyFiles(REPLACE_SCRIPT, "backup", "restored");
-    assertRecords("restored", records);
   }
 
   @Test
@@ -522,81 +453,30 @@ class OverwrittenStoreTest {
     assertRecords("node", records);
   }
 
-  @Test
-  void backupWithAStaleHistoryFileOverAnUnchangedNodeKeepsItsState() throws Exception {
-    createStore(0, false);
-    String script = CopyTool.CP_ARCHIVE.script;
-    insertRecords(5);
-    copyFiles(script, "node", "backup");
-    insertRecords(1);
-    copyFiles("cp $1/.history $2", "node", "stale");
-    List<String> records = eraseFirstRecord();
-    copyFiles(script, "stale", "node");
-    copyFiles(script, "node", "backup");
-
-    copyFiles(script, "backup", "node");
-
-    assertRecords("node", records);
-  }
-
   /**
    * The model: a backup directory, its duplicate, and a node that it overwrites have the last copy.
    */
   @CartesianTest
-  void randomBackupsWithMissingMetadataOpenWithTheLastCopy(
+  void randomBackupsOfARunningNodeKeepTheLastCopy(
       @IntRangeSource(from = 0, to = 10) int seed,
       @Values(booleans = {false, true}) boolean encrypted)
       throws Exception {
     createStore(seed, encrypted);
     String script = CopyTool.CP_ARCHIVE.script;
-    int legacyStepCount = random.nextInt(4);
     for (int step = 0; step < 6; step++) {
-      changeStore();
-      copyFiles("cp $1/.history $2", "node", "stale");
       List<String> records = changeStore();
-      int copyKind = step == 0 ? 0 : random.nextInt(3);
-      if (step < legacyStepCount) {
-        copyAsLegacyRelease("node", "backup");
-      } else {
-        copyFiles(copyKind == 1 ? LIVE_COPY_SCRIPT : script, "node", "backup");
-        if (copyKind == 2) {
-          copyFiles(script, "stale", "backup");
-        }
-      }
+      copyFiles(step > 0 && random.nextBoolean() ? LIVE_COPY_SCRIPT : script, "node", "backup");
       copyFiles(REPLACE_SCRIPT, "backup", "restored");
       assertRecords("restored", records);
       switch (random.nextInt(4)) {
-        case 0 -> assertThat(runCommand("backup")).isEqualTo(records);
+        case 0 -> assertRecords("backup", records);
         case 1 -> {
-          // Only a current history file identifies a copy that is older than the node.
-          if (step >= legacyStepCount && copyKind != 2 && random.nextBoolean()) {
-            changeStore();
-          }
           copyFiles(script, "backup", "node");
-          assertThat(runCommand("node")).isEqualTo(records);
+          assertRecords("node", records);
         }
         default -> {}
       }
     }
-  }
-
-  @Test
-  void checkedLegacyBackupOverAnUnchangedNodeKeepsItsState() throws Exception {
-    randomBackupsWithMissingMetadataOpenWithTheLastCopy(20, false);
-  }
-
-  @Test
-  void liveCopyOfAHistoryWithoutAWatermarkIsIdentified() throws Exception {
-    randomBackupsWithMissingMetadataOpenWithTheLastCopy(33, false);
-  }
-
-  /** Copies {@code source} without the history file and the flag, which 0.3.0 does not write. */
-  private void copyAsLegacyRelease(String source, String destination) throws Exception {
-    copyFiles(REPLACE_SCRIPT, source, "legacy");
-    copyFiles(
-        "rm $1/.history; sed -i 's/ history$//' $1/.watermark-*; " + CopyTool.CP_ARCHIVE.script,
-        "legacy",
-        destination);
   }
 
   /** Erases one record of the store {@code node}, which retires its segment. Returns the others. */
@@ -630,21 +510,21 @@ class OverwrittenStoreTest {
     Map<Path, Integer> hashes = hashFiles(name);
     try {
       return readRecords(name);
-    } catch (StorageException e) {
-      assertThat(e).hasMessageContaining("into an empty directory");
+    } catch (MixedStoreException e) {
       assertThat(hashFiles(name)).isEqualTo(hashes);
-      refusalMessage = String.valueOf(e.getMessage());
       return null;
     }
   }
 
-  /** Deletes the watermark files and the segments after {@code headName}, as a refusal advises. */
-  private void deleteFilesAfter(String name, String headName) throws IOException {
-    for (Path file : hashFiles(name).keySet()) {
-      String fileName = String.valueOf(file.getFileName());
-      if (fileName.startsWith(".") || fileName.compareTo(headName) > 0) {
-        Files.delete(file);
-      }
+  private List<StoreState> listStates(String name) throws IOException {
+    try (StoreFiles files = openFiles(name)) {
+      return Node.listStoreStates(files.getStorage());
+    }
+  }
+
+  private void keepState(String name, StoreState state) throws IOException {
+    try (StoreFiles files = openFiles(name)) {
+      files.keepState(state.id());
     }
   }
 
@@ -669,7 +549,7 @@ class OverwrittenStoreTest {
   /** Commits and marks the directory as an original, as each command does. Returns its records. */
   private List<String> runCommand(String name) throws IOException {
     try (StoreFiles files = openFiles(name)) {
-      RecordStore store = RecordStore.open(files.getStorage(), NodeListener.NONE);
+      RecordStore store = openStore(files);
       store.commitEvenIfEmpty();
       files.renewMarker();
       return listRecords(store);
@@ -735,8 +615,7 @@ class OverwrittenStoreTest {
     }
     // rsync skips a file of the same size that was modified in the same second.
     changeCount++;
-    for (Path file :
-        PrivateFiles.listFiles(directory.resolve("node"), "{v1-*,.encryption-*,.history}")) {
+    for (Path file : PrivateFiles.listFiles(directory.resolve("node"), "{v1-*,.encryption-*}")) {
       Files.setLastModifiedTime(file, FileTime.fromMillis(changeCount * 10_000L));
     }
     return records;
@@ -757,24 +636,44 @@ class OverwrittenStoreTest {
     }
   }
 
-  private void assertRecords(String name, List<String> expected) throws IOException {
-    assertThat(readRecords(name)).as("%s in %s", name, directory).isEqualTo(expected);
-    // The first opening has deleted files, and has committed.
-    assertThat(readRecords(name)).as("%s in %s, reopened", name, directory).isEqualTo(expected);
+  /** Opens the directory, after selecting the whole state with those records if it is refused. */
+  private void assertRecords(String name, List<String> expected) throws Exception {
+    List<String> records = tryReadRecords(name);
+    if (records == null) {
+      keepState(name, findWholeState(name, expected));
+      assertThat(readDamagedRegionCount(name)).as("%s in %s", name, directory).isZero();
+      records = readRecords(name);
+    }
+    assertThat(records).as("%s in %s", name, directory).isEqualTo(expected);
+    assertThat(runCommand(name)).as("%s in %s, reopened", name, directory).isEqualTo(expected);
+  }
+
+  private StoreState findWholeState(String name, List<String> records) throws Exception {
+    for (StoreState state : listStates(name)) {
+      copyFiles(REPLACE_SCRIPT, name, "candidate");
+      keepState("candidate", state);
+      if (state.whole() && readRecords("candidate").equals(records)) {
+        return state;
+      }
+    }
+    throw new AssertionError(name + " in " + directory + " lacks the state: " + listStates(name));
   }
 
   private List<String> readRecords(String name) throws IOException {
     try (StoreFiles files = openFiles(name)) {
-      RecordStore store = RecordStore.open(files.getStorage(), NodeListener.NONE);
-      store.commitEvenIfEmpty();
-      return listRecords(store);
+      return listRecords(openStore(files));
     }
   }
 
   private int readDamagedRegionCount(String name) throws IOException {
     try (StoreFiles files = openFiles(name)) {
-      return RecordStore.open(files.getStorage(), NodeListener.NONE).getDamagedRegionCount();
+      return openStore(files).getDamagedRegionCount();
     }
+  }
+
+  private static RecordStore openStore(StoreFiles files) throws IOException {
+    files.checkNotMixed();
+    return RecordStore.open(files.getStorage(), NodeListener.NONE);
   }
 
   private StoreFiles openFiles(String name) throws IOException {
