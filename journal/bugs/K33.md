@@ -11,3 +11,15 @@
 **Cost.** 2 bytes of memory for each copy, and one more read of each cache file after a start.
 
 **Test.** `StoreWatermarkTest.anyFlippedBitIsCorrectedAndReported`, and `damageWithTheChecksumOfOneFlippedBitYieldsNoWrongRecord`, which is expected to fail; `CopyLoaderTest.payloadThatIsDamagedWhileTheNodeRunsIsNotPassedOn`, `payloadThatIsDamagedBehindItsHeaderFileIsNotPassedOn`
+
+**Outcome in 0.5.0.** Fixed by a second checksum, an Adler-32, for each commit that changes more than envelopes. A correction stands only if it then matches.
+
+| Option | Cost |
+|---|---|
+| 4 more bytes in each record | A full store of 0.4.0 would outgrow its cap during compaction, unless the index knew each record's format |
+| 11 spare bits of the tag, type and length | No space, but 0.4.0 would take the new tags for damage, and compact them away after a downgrade |
+| One for each commit, in a padding entry | 12 bytes a commit, and 0.4.0 skips it. Chosen |
+
+A flipped bit in a commit that also has other damage is no longer corrected. Records of 0.4.0 get a digest when they are next written or compacted.
+The longer log moved a test's bad block over every marker of a new store, which then did not open at all; recovery now takes the watermark as proof of that commit.
+A miscorrected envelope fails its authentication. Test: `StoreWatermarkTest.damageWithTheChecksumOfOneFlippedBitYieldsNoWrongRecord`.

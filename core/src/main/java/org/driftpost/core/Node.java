@@ -26,6 +26,7 @@ import org.driftpost.core.model.StoreState;
 import org.driftpost.core.model.UsageLimits;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelayCredential;
+import org.driftpost.core.node.DamageRecord;
 import org.driftpost.core.node.LoadedNode;
 import org.driftpost.core.node.NodeRecords;
 import org.driftpost.core.platform.Clock;
@@ -210,6 +211,17 @@ public final class Node implements AutoCloseable {
   public void setUsageLimits(UsageLimits limits) {
     LoadedNode node = refreshNode();
     node.setPreferences(node.getPreferences().withLimits(limits));
+  }
+
+  /** Raises the store's cap, which ends the open encounters. Refuses a lower one. */
+  public void raiseStorageBytes(long storageBytes) {
+    LoadedNode node = refreshNode();
+    node.records.checkRaisedCapacity(storageBytes);
+    if (storageBytes > node.records.getCapacityBytes()) {
+      node.close();
+      node.records.raiseCapacity(storageBytes);
+      refreshNode();
+    }
   }
 
   /** Gives a relay its credential, and with it its position. */
@@ -449,6 +461,12 @@ public final class Node implements AutoCloseable {
         node.getPreferences().limits(),
         node.movement.getStatedTrip(),
         node.getLastEncounterSeconds());
+  }
+
+  /** Returns when a relay last found its store damaged, or 0. It outlasts restarts. */
+  public long getLastDamageSeconds() {
+    LoadedNode node = refreshNode();
+    return DamageRecord.readSeconds(node.records, node.clock);
   }
 
   public Counters getCounters() {

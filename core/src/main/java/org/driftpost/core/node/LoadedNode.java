@@ -96,6 +96,9 @@ public final class LoadedNode implements EncounterHost {
     committer = new Committer(records);
     clock = new NodeClock(platform.clock(), records);
     clock.update();
+    if (role == Role.RELAY) {
+      DamageRecord.stageIfDamaged(records, clock);
+    }
     keyring = new Keyring(records, network, role, platform.random());
     movement = new MovementTracker(network, role, records, clock, platform.clock());
     restorePosition();

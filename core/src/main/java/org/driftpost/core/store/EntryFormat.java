@@ -1,5 +1,6 @@
 package org.driftpost.core.store;
 
+import java.util.zip.Adler32;
 import java.util.zip.CRC32;
 
 /** The layout of log entries, as specified in docs/protocol/store.md. Integers are big-endian. */
@@ -33,6 +34,10 @@ final class EntryFormat {
   static final int REMOVE_BYTES = TAG_BYTES + ID_BYTES + CHECKSUM_BYTES;
   static final int STATE_BYTES = REMOVE_BYTES + Long.BYTES;
   static final int PADDING_OVERHEAD_BYTES = TAG_BYTES + LENGTH_BYTES + CHECKSUM_BYTES;
+
+  /** A padding entry of this length holds the second checksum of the entries since a marker. */
+  static final int DIGEST_BYTES = PADDING_OVERHEAD_BYTES + CHECKSUM_BYTES;
+
   static final int RETIRE_BYTES = TAG_BYTES + Long.BYTES + CHECKSUM_BYTES;
   static final int MARKER_BYTES = TAG_BYTES + LENGTH_BYTES + 2 * COUNT_BYTES + CHECKSUM_BYTES;
 
@@ -92,6 +97,13 @@ final class EntryFormat {
       }
     }
     return -1;
+  }
+
+  /** Returns a checksum that is independent of the CRC, and so can confirm a correction. */
+  static int computeDigest(byte[] buffer, int offset, int length) {
+    Adler32 digest = new Adler32();
+    digest.update(buffer, offset, length);
+    return (int) digest.getValue();
   }
 
   static void flipBit(byte[] buffer, int offset, int bit) {

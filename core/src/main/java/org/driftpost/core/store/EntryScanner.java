@@ -6,10 +6,11 @@ import static org.driftpost.core.store.EntryFormat.TAG_BYTES;
 import static org.driftpost.core.store.EntryFormat.readInteger;
 
 import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cursor over the valid entries of one segment. It corrects a single flipped bit of an entry in
- * the buffer, and skips other bytes that form no valid entry.
+ * the buffer, unless the next digest disagrees, and skips other bytes that form no valid entry.
  */
 final class EntryScanner {
   private final CRC32 crc = new CRC32();
@@ -22,6 +23,12 @@ final class EntryScanner {
   private int damageEnd;
   private int damagedRegionCount;
   private int correctedEntryCount;
+
+  /** The end of the last marker, at which the bytes of the next digest start. */
+  private int digestStart;
+
+  /** Whether that digest allows corrections, or null until one needs it. */
+  private @Nullable Boolean digestMatches;
 
   /**
    * Corrects only the first {@code durableBytes}: beyond them, an entry that lacks one bit is more
@@ -52,7 +59,32 @@ final class EntryScanner {
       damagedRegionCount++;
     }
     end = start + length;
+    if (length > 0 && isMarker()) {
+      digestStart = end;
+      digestMatches = null;
+    }
     return length > 0;
+  }
+
+  private boolean isMarker() {
+    return getKind() == EntryFormat.COMMIT || getKind() == EntryFormat.END;
+  }
+
+  /**
+   * Makes all corrections up to the next marker in a copy. True if those entries have no digest.
+   */
+  private boolean checkDigest() {
+    EntryScanner trial = new EntryScanner(segment, bytes.clone(), durableBytes);
+    trial.end = digestStart;
+    trial.digestMatches = true;
+    while (trial.moveToNext() && !trial.isMarker()) {
+      if (trial.getKind() == EntryFormat.PADDING
+          && trial.end - trial.start == EntryFormat.DIGEST_BYTES) {
+        return (int) trial.readField(TAG_BYTES + LENGTH_BYTES, EntryFormat.CHECKSUM_BYTES)
+            == EntryFormat.computeDigest(trial.bytes, digestStart, trial.start - digestStart);
+      }
+    }
+    return true;
   }
 
   private boolean tryCorrectEntry(int entryStart, int entryEnd) {
@@ -63,6 +95,13 @@ final class EntryScanner {
     int mask = segment.getChecksumMask(entryStart);
     int bit = EntryFormat.findFlippedBit(crc, bytes, entryStart, length, mask);
     if (bit < 0) {
+      return false;
+    }
+    // Other damage can have the checksum of one flipped bit.
+    if (digestMatches == null) {
+      digestMatches = checkDigest();
+    }
+    if (!digestMatches) {
       return false;
     }
     EntryFormat.flipBit(bytes, entryStart, bit);

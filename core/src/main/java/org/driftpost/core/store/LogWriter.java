@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class LogWriter {
   private static final byte[] NO_BYTES = new byte[0];
 
-  /** Space for a commit marker, its seal and an end marker, in bytes. */
-  static final int TRAILER_BYTES = 3 * MARKER_BYTES;
+  /** Space for a digest, a commit marker, its seal and an end marker, in bytes. */
+  static final int TRAILER_BYTES = EntryFormat.DIGEST_BYTES + 3 * MARKER_BYTES;
 
   private final CRC32 crc = new CRC32();
   private final Storage storage;
@@ -40,6 +40,10 @@ final class LogWriter {
 
   private int rollbackBytes;
   private boolean needsSeal;
+
+  /** Whether the buffer, which starts after a marker, has a protected entry. */
+  private boolean needsDigest;
+
   private byte[] buffer = NO_BYTES;
   private int bufferedBytes;
   private int entryStart;
@@ -108,9 +112,13 @@ final class LogWriter {
 
   /** Closes the head segment, and continues the commit in a new one. */
   void startSegment() throws IOException {
+    startSegment(head.capacityBytes);
+  }
+
+  void startSegment(long capacityBytes) throws IOException {
     writeMarker(EntryFormat.END, 0);
     syncHead();
-    head = Segment.create(head.capacityBytes, head.salt, head.sequence + 1);
+    head = Segment.create(capacityBytes, head.salt, head.sequence + 1);
     segments.add(head);
     syncedBytes = 0;
     headNameSynced = false;
@@ -169,6 +177,14 @@ final class LogWriter {
   }
 
   private void writeMarker(int tag, int segmentCount) {
+    if (needsDigest) {
+      needsDigest = false;
+      int digest = EntryFormat.computeDigest(buffer, 0, bufferedBytes);
+      beginEntry(EntryFormat.PADDING, EntryFormat.DIGEST_BYTES);
+      writeField(LENGTH_BYTES, EntryFormat.DIGEST_BYTES);
+      writeField(EntryFormat.CHECKSUM_BYTES, digest);
+      endEntry();
+    }
     beginEntry(tag, MARKER_BYTES);
     writeField(LENGTH_BYTES, syncedBytes);
     writeField(COUNT_BYTES, head.protectedEntryCount);
@@ -195,6 +211,7 @@ final class LogWriter {
     if (isProtected) {
       head.protectedEntryCount++;
       needsSeal = true;
+      needsDigest = true;
     }
     beginEntry(isProtected ? kind | EntryFormat.FLAG : kind, length);
     writeField(ID_BYTES, id);

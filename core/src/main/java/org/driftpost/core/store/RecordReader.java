@@ -60,14 +60,26 @@ final class RecordReader {
     int entryBytes = EntryFormat.PUT_OVERHEAD_BYTES + index.getLength(id);
     int mask = segment.getChecksumMask(index.getOffset(id));
     if (!EntryFormat.hasValidChecksum(crc, buffer, entryOffset, entryBytes, mask)) {
-      int bit = EntryFormat.findFlippedBit(crc, buffer, entryOffset, entryBytes, mask);
-      if (bit < 0) {
-        throw new IOException(
-            "Store file " + segment.name + " is damaged at offset " + index.getOffset(id));
-      }
-      EntryFormat.flipBit(buffer, entryOffset, bit);
+      System.arraycopy(
+          correctEntry(segment, index.getOffset(id)),
+          index.getOffset(id),
+          buffer,
+          entryOffset,
+          entryBytes);
       segment.damaged = true;
     }
     return entryOffset + EntryFormat.BODY_OFFSET;
+  }
+
+  /** Returns the segment, with the entry at {@code offset} corrected as recovery would do it. */
+  private byte[] correctEntry(Segment segment, int offset) throws IOException {
+    byte[] bytes = segments.readSegment(segment, new byte[segment.sizeBytes]);
+    EntryScanner scanner = new EntryScanner(segment, bytes, segment.sizeBytes);
+    while (scanner.moveToNext()) {
+      if (scanner.getStart() == offset) {
+        return bytes;
+      }
+    }
+    throw new IOException("Store file " + segment.name + " is damaged at offset " + offset);
   }
 }

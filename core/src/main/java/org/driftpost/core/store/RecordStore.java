@@ -92,7 +92,7 @@ public final class RecordStore {
   /** Returns the capacity of the store without opening it, or Long.MAX_VALUE if there is none. */
   public static long readCapacityBytes(Storage storage) throws IOException {
     List<Segment> segments = Recovery.listSegments(storage);
-    return segments.isEmpty() ? Long.MAX_VALUE : segments.get(0).capacityBytes;
+    return segments.isEmpty() ? Long.MAX_VALUE : segments.get(segments.size() - 1).capacityBytes;
   }
 
   /** Only the files' names hold the capacity, and each entry is valid in a larger store. */
@@ -395,6 +395,24 @@ public final class RecordStore {
       }
       removal.accept(item);
     }
+  }
+
+  /** Refuses a {@code capacityBytes} that {@link #raiseCapacity} cannot set. */
+  public void checkRaisedCapacity(long capacityBytes) {
+    if (capacityBytes < budget.capacityBytes || capacityBytes > SpaceBudget.MAX_CAPACITY_BYTES) {
+      throw new RefusedException(
+          String.format(
+              "The storage capacity can only grow: it must be between %s and %s bytes, but is %s",
+              budget.capacityBytes, SpaceBudget.MAX_CAPACITY_BYTES, capacityBytes));
+    }
+  }
+
+  /** Commits, and raises the capacity atomically. The store must then be reopened. */
+  public void raiseCapacity(long capacityBytes) {
+    checkRaisedCapacity(capacityBytes);
+    commit();
+    log.checkNotFailed();
+    log.raiseCapacity(capacityBytes);
   }
 
   /** Compacts a full store now, so that the next small commit need not. Changes no record. */

@@ -13,6 +13,7 @@ public enum RecordType {
   ISSUED_TICKETS(9),
   NETWORK_PART(10),
   REPLACED_KEYS(11),
+  DAMAGE(12),
   PREFERENCES(14),
   PEER_HISTORY(15),
 

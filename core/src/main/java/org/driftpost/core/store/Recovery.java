@@ -3,6 +3,7 @@ package org.driftpost.core.store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,13 +40,14 @@ final class Recovery {
   /** Returns the segments in {@code storage}, oldest first. Other files are ignored. */
   static List<Segment> listSegments(Storage storage) throws IOException {
     List<Segment> found = new ArrayList<>();
+    Set<Long> sequences = new HashSet<>();
     for (String name : storage.listFiles()) {
       Segment segment = Segment.parseName(name);
       if (segment == null) {
         continue;
       }
       Segment first = found.isEmpty() ? segment : found.get(0);
-      if (segment.salt != first.salt || segment.capacityBytes != first.capacityBytes) {
+      if (segment.salt != first.salt || !sequences.add(segment.sequence)) {
         throw new StorageException(
             "Files " + first.name + " and " + name + " belong to different stores", null);
       }
@@ -148,7 +150,12 @@ final class Recovery {
         return true;
       }
     }
-    return false;
+    // One bad block can hold every marker of a new log. Its watermark proves the commit.
+    return watermark.commitEnd() > 0 && hasValidEntry(segments.getHead());
+  }
+
+  private boolean hasValidEntry(Segment segment) throws IOException {
+    return scanSegment(segment, segment.sizeBytes).moveToNext();
   }
 
   /**

@@ -61,6 +61,10 @@ final class SegmentLog {
       remaining.compactor.rollbackPending = true;
       return remaining;
     }
+    if (segments.getHead().capacityBytes != segments.budget.capacityBytes) {
+      // The discarded tail held the start of a higher capacity.
+      return recover(storage);
+    }
     segments.index.trimToSize();
     SegmentLog log = new SegmentLog(segments, recovery.getDamagedRegionCount());
     log.compactor.rollbackPending = recovery.isRollbackPossible();
@@ -89,6 +93,19 @@ final class SegmentLog {
     }
     compactor.rollbackPending = false;
     committedSincePreparation = true;
+  }
+
+  /** Commits a head segment with that capacity. The log must then be reopened. */
+  void raiseCapacity(long capacityBytes) {
+    try {
+      compactor.makeSpace(LogWriter.TRAILER_BYTES, 0);
+      writer.beginCommit(0);
+      writer.startSegment(capacityBytes);
+      writer.endCommit(0, compactor.rollbackPending);
+    } catch (IOException e) {
+      throw recordFailure(e);
+    }
+    failure = new StorageException("The store has a new capacity, and must be reopened", null);
   }
 
   /** Does nothing twice between two commits, so an idle store writes nothing. */

@@ -26,7 +26,9 @@ final class SegmentTable {
   static SegmentTable read(Storage storage) throws IOException {
     List<Segment> found = Recovery.listSegments(storage);
     long capacityBytes =
-        found.isEmpty() ? SpaceBudget.MIN_CAPACITY_BYTES : found.get(0).capacityBytes;
+        found.isEmpty()
+            ? SpaceBudget.MIN_CAPACITY_BYTES
+            : found.get(found.size() - 1).capacityBytes;
     SegmentTable segments = new SegmentTable(storage, capacityBytes);
     found.forEach(segments::add);
     return segments;

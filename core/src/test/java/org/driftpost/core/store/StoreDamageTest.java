@@ -10,6 +10,8 @@ import org.driftpost.core.model.MixedStoreException;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.model.StoreState;
 import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.platform.Storage;
+import org.driftpost.core.platform.Watermark;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.SeededRandom;
 import org.junit.jupiter.api.Test;
@@ -85,12 +87,18 @@ class StoreDamageTest {
   void identitySurvivesTheLossOfAnyBlock() throws IOException {
     createStore(1_000_000);
     String name = storage.listFiles().get(0);
-    for (int start = 0; start + 4096 < storage.getSize(name); start += 512) {
+    long sizeBytes = storage.getSize(name);
+    for (int start = 0; start < sizeBytes; start += 512) {
       MemoryStorage damaged = storage.copy();
-      for (int position = start; position < start + 4096; position++) {
+      for (int position = start; position < Math.min(sizeBytes, start + 4096); position++) {
         damaged.corruptByte(name, position);
       }
-      RecordStore store = RecordStore.open(damaged, NodeListener.NONE);
+      // Without any marker, only the watermark tells the log from an interrupted creation.
+      boolean hasMarker = start + 4096 <= sizeBytes - EntryFormat.MARKER_BYTES;
+      Storage files =
+          new WatermarkStorage(damaged, hasMarker ? Watermark.NONE : new Watermark(sizeBytes, 0));
+      RecordStore.open(files, NodeListener.NONE).commitEvenIfEmpty();
+      RecordStore store = RecordStore.open(files, NodeListener.NONE);
       assertThat(listStates(store, RecordType.IDENTITY)).hasSize(1);
     }
   }

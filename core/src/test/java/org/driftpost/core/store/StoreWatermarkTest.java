@@ -1,19 +1,20 @@
 package org.driftpost.core.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
+import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Storage;
 import org.driftpost.core.platform.Watermark;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.SeededRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage to a log whose host keeps its watermark. */
 class StoreWatermarkTest {
@@ -45,12 +46,8 @@ class StoreWatermarkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K33: the checksum cannot tell this damage from one flipped bit",
-      withExceptions = AssertionError.class)
   void damageWithTheChecksumOfOneFlippedBitYieldsNoWrongRecord() throws IOException {
-    commitRecord(RecordType.INBOX);
-    List<String> expected = listRecords(store);
+    int id = commitRecord(RecordType.INBOX);
     String name = files.listFiles().get(0);
     int bodyBit = EntryFormat.BODY_OFFSET * Byte.SIZE;
     // Adding the CRC-32 polynomial, in its reflected form, leaves the checksum unchanged.
@@ -59,7 +56,23 @@ class StoreWatermarkTest {
       flipBit(files, name, bodyBit + bit);
     }
 
-    assertThat(expected).containsAll(listRecords(openStore(storage)));
+    assertThatThrownBy(() -> store.read(id, new byte[100], 0)).isInstanceOf(StorageException.class);
+    RecordStore reopened = openStore(storage);
+    assertThat(listRecords(reopened)).isEmpty();
+    assertThat(reopened.isRollbackPossible()).isTrue();
+  }
+
+  @Test
+  void flippedBitsInSeveralEntriesOfOneCommitAreCorrected() throws IOException {
+    for (int i = 0; i < 3; i++) {
+      store.insert(RecordType.INBOX, random.nextBytes(100), 0, 100, 0);
+    }
+    store.commit();
+    List<String> expected = listRecords(store);
+    flipBit(files, files.listFiles().get(0), 50 * Byte.SIZE);
+    flipBit(files, files.listFiles().get(0), 300 * Byte.SIZE);
+
+    assertThat(listRecords(openStore(storage))).isEqualTo(expected);
   }
 
   @Test

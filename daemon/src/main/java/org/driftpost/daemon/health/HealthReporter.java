@@ -134,7 +134,8 @@ public final class HealthReporter {
             : status.peersDisagreeOnTime();
     figures.put(HealthReport.CLOCK, clockDiffers ? DIFFERS : HealthReport.OK);
     long damageDay =
-        status.damagedRegionCount() > 0 ? getDay() : last.getNumber(HealthReport.DAMAGE_DAY);
+        Math.max(
+            node.getLastDamageSeconds() / DAY_SECONDS, last.getNumber(HealthReport.DAMAGE_DAY));
     boolean damaged = Math.abs(getDay() - damageDay) < DAMAGE_WARNING_DAYS;
     figures.put(HealthReport.DISK, damaged ? DAMAGED : HealthReport.OK);
     if (damaged) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -11,6 +12,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.driftpost.core.Node;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.link.LinkKind;
@@ -115,6 +117,33 @@ class HealthReporterTest {
   }
 
   @Test
+  void damageThatAnEarlierCommandHasRepairedIsReported(@TempDir Path path) throws IOException {
+    try (HostedNode host = openNode(path, Role.RELAY)) {
+      sendEarlierReport(host, "clock=ok disk=ok");
+    }
+    Path segment;
+    try (Stream<Path> files = Files.list(path.resolve("store"))) {
+      segment = files.filter(file -> file.toString().endsWith(".log")).max(Path::compareTo).get();
+    }
+    byte[] content = Files.readAllBytes(segment);
+    content[content.length / 2] ^= 1;
+    Files.write(segment, content);
+    try (HostedNode command = reopenNode(DataDirectory.find(path))) {
+      command.getNode().confirmWallClock();
+      command.getNode().getMessenger().setRetentionDays(20);
+    }
+
+    try (HostedNode host = reopenNode(DataDirectory.find(path))) {
+      assertThat(host.getNode().getStatus().damagedRegionCount()).isZero();
+      createReporter(host).sendDueReport(host.getNode(), Map.of());
+
+      assertThat(listReports(host.getNode()))
+          .extracting(report -> report.getFigure("disk"))
+          .containsExactly("ok", "damaged");
+    }
+  }
+
+  @Test
   void phoneSendsNoReport(@TempDir Path directory) throws IOException {
     try (HostedNode host = openNode(directory, Role.PHONE)) {
       new HealthReporter(host.getClock(), "1").sendDueReport(host.getNode(), Map.of());
@@ -173,6 +202,10 @@ class HealthReporterTest {
             node ->
                 node.getMessenger()
                     .importChannel(HealthReporter.OPERATOR_CONTACT, new byte[32], true, 0));
+    return reopenNode(directory);
+  }
+
+  private static HostedNode reopenNode(DataDirectory directory) throws IOException {
     return Objects.requireNonNull(
         HostedNode.tryOpen(directory, SecretSource.NONE, NodeListener.NONE));
   }
