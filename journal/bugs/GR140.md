@@ -11,3 +11,5 @@
 **Cost.** The gap stays. No message is lost or repeated.
 
 **Test.** `GroupResendStateTest.cancelledResendOfAQueuedListMessageLeavesNoGap` is expected to fail; `run_queued_resend_matrix.py list cancel`.
+
+**Outcome.** Fixed by [message identities](../message-identity.md). A number has one void counter for all attempts. Test: `GroupResendStateTest.cancelledResendOfAQueuedListMessageLeavesNoGap`.

@@ -16,3 +16,5 @@
 **Cost.** Both messages arrive once, and show their times of writing.
 
 **Test.** `OpenContactBugTest.mergeKeepsTheOrderOfWriting` (expected to fail), `merge_reorders_messages.py`.
+
+**Outcome.** Fixed by [message identities](../message-identity.md). The order key is fixed at the writing. Only messages of one second to the two contacts stay unordered. Test: `OpenContactBugTest.mergeKeepsTheOrderOfWriting`.

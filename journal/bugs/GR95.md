@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `ResumedStreamTest.messageOfAnOvertakenSessionPrecedesThatOfItsSuccessor` (expected to fail).
+
+**Outcome.** Fixed by [message identities](../message-identity.md). A new handshake starts no stream, and the recipient ranks none. Test: `SendStreamTest.keysGrowAcrossStreamsAndAClockThatIsSetBack`.

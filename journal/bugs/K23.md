@@ -11,3 +11,5 @@
 **Cost.** None. The recipient remembers the last 16 cancellations.
 
 **Test.** `MessageIdentityTest.cancelledMessageThatARestoreRevivesIsRefused`.
+
+**Outcome.** Fixed by [message identities](../message-identity.md). A message that is queued in a restored backup waits for a resend. Test: `RestoreRepeatTest.messageThatWasCancelledAfterTheBackupIsNotSentByItself`.

@@ -14,3 +14,5 @@ that contact seals only for the copy. So the sign always follows the last envelo
 **Cost.** None.
 
 **Test.** `RestoreRepeatTest.originalAndItsCopyShowAMessageOnlyOnceInAll`, expected to fail.
+
+**Outcome.** Fixed by [message identities](../message-identity.md). Only the incarnation that a copy was sealed for hands it out; the restored copy lists it as a possible duplicate. Test: `RestoreRepeatTest.originalAndItsCopyHandAMessageOutOnlyOnceInAll`.

@@ -15,3 +15,5 @@ The rest is open: no later packet says that the number is in use again. A new nu
 **Cost.** About 80 bytes for each deleted, cancelled message.
 
 **Test.** `MessageIdentityTest.lostCancellationOfADeletedMessageIsRepeated`, `resendWithdrawsTheCancellationUntilItIsCancelledToo`; `lostResendOfACancelledMessageIsAGap` is expected to fail.
+
+**Outcome.** Fixed by [message identities](../message-identity.md). A resend raises the void counter, and the recipient applies the highest. Test: `MessageIdentityTest.lostResendOfACancelledMessageIsAGap`.

@@ -16,3 +16,5 @@ A cursor could carry its kind, but 0.3.0 documents it as the message's own `sequ
 if it is first used after both another client's listing and the resend.
 
 **Test.** `RestoreRepeatTest.cursorThatPredatesALostMessageReturnsItsResend` and `cursorOfTheLostDiskSkipsAResendThatFollowsANewMessage`. `newCursorBesideOneOfTheLostDiskReturnsAResend` is expected to fail.
+
+**Outcome.** Fixed by [message identities](../message-identity.md). The node no longer guesses which kind of cursor is in use. Each omits possible duplicates, or returns them on request. Test: `RestoreRepeatTest.newCursorBesideOneOfTheLostDiskReturnsAResendOnRequest`.

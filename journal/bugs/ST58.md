@@ -11,3 +11,5 @@
 **Cost.** One repeat, after two restores and a retention shorter than the resend's wait.
 
 **Test.** `MessageIdentityTest.resendKeepsTheAcknowledgmentOfASendThatTheRetentionErased` is expected to fail; `retention_forgets_receipt_of_first_send.py`.
+
+**Outcome.** Fixed by [message identities](../message-identity.md). All attempts share one record, which keeps every incarnation that a copy has left for. Test: `MessageIdentityTest.resendKeepsTheAcknowledgmentOfASendThatTheRetentionErased`.

@@ -19,3 +19,5 @@ and a rule that tells that jump from downtime. I did not build it.
 
 **Test.** `RestoreRepeatTest.messageOfTheLostDiskIsRefusedAfterTheClockWasTemporarilyBehind`, expected to fail. `messageOfTheLostDiskIsRefusedAfterDowntime` is its control,
 and `messageThatFollowsARestoreUnderAClockThatWasAheadIsDelivered` is the case that a fix must keep.
+
+**Outcome.** Fixed by [message identities](../message-identity.md). The time of a restore no longer decides anything about a message. Test: `RestoreRepeatTest.messageOfTheLostDiskIsNotHandedOutAgainAfterTheClockWasTemporarilyBehind`.

@@ -68,6 +68,7 @@ public enum RecordType {
         || code == NETWORK_PART.code
         || code == IDENTITY.code
         || code == DEVICE_IDENTITY.code
+        || code == MAILBOX.code
         || code == ENROLLMENT.code
         || code == RELAY_CREDENTIAL.code;
   }

@@ -90,7 +90,10 @@ class InterruptedMergeTest extends GroupFixture {
     }
     MemoryStorage danaImage = dana.storage.copy();
     MemoryStorage phoneImage = newPhone.storage.copy();
-    restartFrom(dana, danaImage); restartFrom(newPhone, phoneImage); dana.confirmContact("ben"); List<String> expected = finishConversation(newPhone);
+    restartFrom(dana, danaImage);
+    restartFrom(newPhone, phoneImage);
+    dana.confirmContact("ben");
+    List<String> expected = finishConversation(newPhone);
 
     boolean isConfirmed = false;
     for (int operationCount = 0; !isConfirmed; operationCount++) {

@@ -224,6 +224,19 @@ class RestoreTest extends EndpointPairFixture {
   }
 
   @Test
+  void messageThatASmallClockCorrectionRevivesIsSealedAgain() {
+    importChannel();
+    long correctMillis = clock.getWallMillis();
+    alice.getMessenger().send("bob", new byte[1], 300, null);
+    clock.advanceSeconds(600);
+    assertThat(alice.takeEnvelopes()).isEmpty();
+
+    clock.setWallMillis(correctMillis);
+
+    assertThat(alice.takeEnvelopes()).hasSize(1);
+  }
+
+  @Test
   void messageSentAfterASmallClockCorrectionIsNotRepeatedByARestore() {
     importChannel();
     MemoryStorage backup = bob.storage.copy();

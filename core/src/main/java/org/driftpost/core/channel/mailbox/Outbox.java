@@ -35,6 +35,9 @@ final class Outbox {
   /** What the quota charges for the dispatcher's record of one pending copy. */
   private static final int TRANSMISSION_BYTES = RecordStore.getRecordBytes(48);
 
+  private static final Comparator<OutboxEntry> ORDER =
+      Comparator.comparingLong(entry -> entry.getLatest().listNumber());
+
   /** One attempt, as the owner's listing has it. */
   record Row(OutboxEntry entry, long id, long listNumber) implements NumberedList.Element {
     static Row create(OutboxEntry entry, Attempt attempt) {
@@ -117,7 +120,7 @@ final class Outbox {
     store.forEach(
         RecordType.SENT_MESSAGE,
         (input, id) -> loaded.add(OutboxEntry.decode(input, id, store, this::getTable)));
-    loaded.sort(Comparator.comparingLong(entry -> entry.getLatest().listNumber()));
+    loaded.sort(ORDER);
     for (OutboxEntry entry : loaded) {
       recordBytes += entry.getRecordBytes(store);
       entry.getAttempts().forEach(attempt -> index(entry, attempt));
@@ -207,11 +210,10 @@ final class Outbox {
     return select(conversationId, history -> history.voided);
   }
 
-  /** Returns every message, also the deleted ones, oldest first. */
+  /** Returns every message, also the deleted ones. */
   List<OutboxEntry> listAll() {
     List<OutboxEntry> entries = new ArrayList<>();
     histories.values().forEach(history -> entries.addAll(history.entries));
-    entries.sort(Comparator.comparingLong(entry -> entry.getLatest().listNumber()));
     return entries;
   }
 
@@ -239,6 +241,7 @@ final class Outbox {
                 + " bytes");
       }
       history.remove(resent);
+      history.sort(ORDER);
       long targetBytes = quotaBytes - neededBytes - quotaBytes / FREED_QUOTA_DIVISOR;
       for (int index = 0;
           index < history.size() && recordBytes + copyBytes > targetBytes;
@@ -261,7 +264,7 @@ final class Outbox {
     return (double) countRetainedBytes(new ArrayList<>()) / getQuotaBytes();
   }
 
-  /** Adds the other messages to {@code history}, oldest first. */
+  /** Adds the other messages to {@code history}. */
   private long countRetainedBytes(List<OutboxEntry> history) {
     long retainedBytes = 0;
     copyBytes = 0;
@@ -384,7 +387,7 @@ final class Outbox {
   /** Makes the messages that a clock ahead has ended due again. */
   void handleClockCorrection() {
     histories.values().forEach(history -> history.running.clear());
-    listAll().forEach(this::updateSets);
+    listAll().stream().sorted(ORDER).forEach(this::updateSets);
   }
 
   void saveBody(OutboxEntry entry, byte[] text) {
@@ -468,7 +471,7 @@ final class Outbox {
     List<History> merged = Aliases.selectValues(directory, histories, conversationId);
     merged.forEach(history -> entries.addAll(set.apply(history)));
     if (merged.size() > 1) {
-      entries.sort(Comparator.comparingLong(entry -> entry.getLatest().listNumber()));
+      entries.sort(ORDER);
     }
     return entries;
   }

@@ -28,7 +28,7 @@ public final class RecipientTable {
   private static final int SLOTS_PER_RECORD = 32;
 
   /** Stands for a slot whose record was lost to damage. */
-  private static final Slot LOST = new Slot(0, 0, 0);
+  private static final Slot LOST = new Slot(-1, 0, 0);
 
   public record Slot(long subject, long deviceId, long incarnation) {}
 

@@ -43,6 +43,7 @@ public final class Reconciler implements Readiness {
   private boolean wasReady;
   private int checkedEpoch = -1;
   private int handledCorrectionCount;
+  private long previousWallSeconds;
 
   /** Until this time a contact or a group may lag, and so may yet need any device's keys. */
   private long postponedUntilSeconds;
@@ -98,7 +99,11 @@ public final class Reconciler implements Readiness {
         finishRestore();
       }
     }
-    if (!isStarted || wasReady != isReady()) {
+    // A step back that is too small to be a correction still revives the items that have just
+    // ended.
+    boolean hasSteppedBack = clock.getWallSeconds() < previousWallSeconds;
+    previousWallSeconds = clock.getWallSeconds();
+    if (!isStarted || wasReady != isReady() || hasSteppedBack) {
       isStarted = true;
       wasReady = isReady();
       markAll();
