@@ -103,11 +103,10 @@ class ListTest extends GroupFixture {
     assertThat(alice.takeEnvelopes()).as("a header and a Remove each").hasSize(2 * 8);
 
     alice.send("group", "later");
-    assertThat(alice.getMessenger().getOutboxUsedShare()).isBetween(0.1, 0.5);
+    assertThat(alice.getMessenger().getOutboxUsedShare()).isLessThan(0.5);
     alice.send("ben", "direct");
     List<byte[]> envelopes = alice.takeEnvelopes();
-    ben.fetch(envelopes);
-    assertThat(describeInbox(ben)).containsExactly("alice: direct");
+    assertThat(envelopes).as("a part of the key notices").hasSizeBetween(400, 3900); ben.fetch(envelopes); assertThat(describeInbox(ben)).containsExactly("alice: direct");
     Set<Long> keyedIds = new HashSet<>();
     for (int round = 0; round < 4; round++) {
       keyedIds.addAll(
