@@ -119,7 +119,7 @@ class ListTest extends GroupFixture {
       envelopes = alice.takeEnvelopes();
     }
     keyedIds.remove(alice.getInternals().findConfirmedDevice(alice.getContact("ben").id()));
-    assertThat(keyedIds).hasSize(4000);
+    assertThat(keyedIds).as("the remaining members but ben").hasSize(4000 - 8 - 1);
   }
 
   @Test
