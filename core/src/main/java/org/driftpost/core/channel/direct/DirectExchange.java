@@ -3,10 +3,10 @@ package org.driftpost.core.channel.direct;
 import java.nio.ByteBuffer;
 import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Device;
-import org.driftpost.core.channel.protocol.Scheduler;
 import org.driftpost.core.channel.wire.DirectRecords;
 import org.driftpost.core.channel.wire.DirectSlots;
 import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.model.Durations;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,7 +148,8 @@ public final class DirectExchange {
         || (device != null && delivery.dispatcher.traffics().hasCoveredItem(device))) {
       sender.requestOffer(channel);
       // A slow link has no slots for a second offer's packets, so the next round starts with it.
-      delivery.channels.markActive(channel, Scheduler.NEXT_ROUND_SECONDS);
+      delivery.channels.markActive(
+          channel, delivery.clock.getNowSeconds() + Durations.HOUR_SECONDS);
     }
   }
 

@@ -20,7 +20,7 @@ public final class Scheduler {
   public static final int RETRY_SECONDS = 600;
 
   /** A deadline that has passed, but for which a command need not wait, unlike 0. */
-  public static final int NEXT_ROUND_SECONDS = 1;
+  static final int NEXT_ROUND_SECONDS = 1;
 
   /** After this many unconfirmed replies, the peer cannot use them, and this node rekeys. */
   private static final int MAX_REPLY_COUNT = 8;
