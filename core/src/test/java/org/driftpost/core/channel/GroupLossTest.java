@@ -7,7 +7,6 @@ import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the author of a group message learns of a member's restore. */
 class GroupLossTest extends GroupFixture {
@@ -138,9 +137,6 @@ class GroupLossTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "former members are excluded from the state only while the author is a member",
-      withExceptions = AssertionError.class)
   void messageThatExpiredOnlyForAFormerMemberStaysDeliveredAfterItsAuthorLeaves() {
     TestEndpoint cai = addContact("cai");
     createGroup(false, "ben", "cai");
@@ -159,16 +155,19 @@ class GroupLossTest extends GroupFixture {
   void refusalOfAFormerMemberDoesNotCount() {
     addContact("cai");
     createGroup(false, "ben", "cai");
+    MemoryStorage backup = ben.storage.copy();
     long messageId = alice.send("group", "hello");
-    inFlight.addAll(alice.takeEnvelopes());
-    restore(ben, ben.storage.copy());
+    exchangeAll(RECEIPT_HOURS);
+    inFlight.clear();
+    restore(ben, backup);
     exchangeAll(2 * RECEIPT_HOURS);
-    assertThat(getState(alice, messageId)).isEqualTo(SentMessage.State.REFUSED);
+    assertThat(alice.getMessenger().findSentMessage(messageId).refusedCount()).isOne();
 
     setMembers("cai");
 
     SentMessage message = alice.getMessenger().findSentMessage(messageId);
     assertThat(message.state()).isEqualTo(SentMessage.State.DELIVERED);
-    assertThat(message.recipientCount()).isEqualTo(1);
+    assertThat(message.refusedCount()).isZero();
+    assertThat(message.canResend()).isFalse();
   }
 }
