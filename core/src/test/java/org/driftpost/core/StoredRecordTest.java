@@ -25,17 +25,21 @@ import org.junit.jupiter.api.Test;
 /** How a node opens records that are damaged, or intact but undecodable. */
 class StoredRecordTest {
   private static final List<RecordType> REQUIRED_TYPES =
-      List.of(RecordType.NODE, RecordType.NETWORK, RecordType.IDENTITY);
+      List.of(RecordType.NODE, RecordType.NETWORK, RecordType.DEVICE_IDENTITY);
   private static final List<RecordType> OPTIONAL_TYPES =
       List.of(
           RecordType.PREFERENCES,
           RecordType.ENVELOPE,
           RecordType.MOVEMENT,
           RecordType.PEER_HISTORY,
-          RecordType.CHANNEL,
-          RecordType.GROUP,
-          RecordType.INBOX,
-          RecordType.OUTBOX);
+          RecordType.DEVICE,
+          RecordType.INVITATION,
+          RecordType.TRANSMISSION,
+          RecordType.CONTACT,
+          RecordType.GROUP_STATE,
+          RecordType.FACT,
+          RecordType.RECEIVED_MESSAGE,
+          RecordType.SENT_MESSAGE);
 
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
   private final TestDevice alice = network.addPhone(0);
@@ -65,7 +69,7 @@ class StoredRecordTest {
   void noChangedByteOfARecordStopsAnotherContact() {
     createRecords();
     for (RecordType type :
-        List.of(RecordType.CHANNEL, RecordType.GROUP, RecordType.INBOX, RecordType.OUTBOX)) {
+        OPTIONAL_TYPES.subList(OPTIONAL_TYPES.indexOf(RecordType.DEVICE), OPTIONAL_TYPES.size())) {
       int length =
           RecordStore.open(alice.storage.copy(), NodeListener.NONE)
               .readAll(type, body -> body.length)
@@ -146,12 +150,14 @@ class StoredRecordTest {
     bob.send("alice", "received");
     network.meet(alice, bob);
     alice.send("team", "pending");
+    alice.send("bob", "pending");
+    alice.node.getMessenger().createInvitation("dawa");
     network.meet(alice, network.addRelay(0));
     alice.node.close();
   }
 
   private static byte[] setLaterVersion(byte[] body) {
-    body[0] = (byte) 0xf0;
+    body[0] = (byte) 0x70;
     return body;
   }
 

@@ -107,7 +107,7 @@ public final class Endpoint {
     Invitations invitations =
         new Invitations(store, devices, handshaker, Invitation.computeNetworkId(network));
 
-    Traffics traffics = new Traffics();
+    Traffics traffics = new Traffics(suspensions);
     Receipts receipts = new Receipts(store, channels, timeouts, traffics);
     KeyUpdater keyUpdater = new KeyUpdater(handshaker, channels, identity, clock, random);
     packets = new PacketBuilder(clock, zones, keyUpdater, receipts);

@@ -17,11 +17,15 @@ public final class RelayReports {
   public static Selection selectReports(CopyStore copies, int maxCount) {
     CopyIndex index = copies.getCopies(Label.PRIVATE);
     Selection.Builder builder = new Selection.Builder(copies);
-    int handshakeSlot = findLatestHandshake(copies, index);
+
     for (int slot = 0; slot < index.getSize(); slot++) {
-      if (slot == handshakeSlot) {
+      if (!isEligible(copies, index, slot)) {
+        continue;
+      }
+      if (index.hasFlag(slot, CopyIndex.CONTROL)) {
+        // No report is readable without the handshakes, which are a relay's only control envelopes.
         builder.addAtRank(index, slot, 0);
-      } else if (isEligible(copies, index, slot)) {
+      } else {
         int remainingHours = index.getExpiryHour(slot) - copies.getNowHour();
         builder.add(index, slot, index.getWeight(slot) * Valuation.getAgeFactor(remainingHours));
       }
@@ -41,20 +45,6 @@ public final class RelayReports {
         index.setWeight(slot, index.getWeight(slot) * DECAY);
       }
     }
-  }
-
-  /** No report is readable without the handshake, which is a relay's only control envelope. */
-  private static int findLatestHandshake(CopyStore copies, CopyIndex index) {
-    int latestSlot = CopyIndex.ABSENT;
-    for (int slot = 0; slot < index.getSize(); slot++) {
-      if (index.hasFlag(slot, CopyIndex.CONTROL)
-          && isEligible(copies, index, slot)
-          && (latestSlot == CopyIndex.ABSENT
-              || index.getExpiryHour(slot) > index.getExpiryHour(latestSlot))) {
-        latestSlot = slot;
-      }
-    }
-    return latestSlot;
   }
 
   private static boolean isEligible(CopyStore copies, CopyIndex index, int slot) {

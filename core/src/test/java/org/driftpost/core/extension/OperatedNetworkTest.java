@@ -279,7 +279,12 @@ class OperatedNetworkTest {
         network.meet(courier, operator);
         network.clock.advanceSeconds(DAY_SECONDS / 4);
       }
-      received.addAll(operator.receiveTexts());
+      // A relay never learns of a restore, so its later reports open with the keys of the backup.
+      operator
+          .node
+          .getMessenger()
+          .receive(Integer.MAX_VALUE, operatorRestores)
+          .forEach(message -> received.add(new String(message.text(), UTF_8)));
     }
 
     assertThat(received).containsAll(expected.subList(0, expected.size() - 2));

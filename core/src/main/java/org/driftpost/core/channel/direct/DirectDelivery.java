@@ -137,7 +137,10 @@ public final class DirectDelivery {
     for (; !unsentIds.isEmpty(); unsentIds.remove()) {
       Device device = Objects.requireNonNull(channel.findDevice());
       DueItem due = dispatcher.findDirectItem(device, unsentIds.getFirst());
-      if (due != null && !putDueItem(offer, device, due, output)) {
+      if (due != null
+          && !dispatcher
+              .traffics()
+              .callIsolated(due, () -> putDueItem(offer, device, due, output))) {
         return;
       }
     }

@@ -81,6 +81,12 @@ record MessageTraffic(
   }
 
   @Override
+  public long getGroupId(long itemId) {
+    OutboxEntry entry = outbox.findById(itemId);
+    return entry != null && entry.isToGroup() ? entry.getConversationId() : 0;
+  }
+
+  @Override
   public Packet createPacket(Device device, Item item, long sealedSeconds) {
     OutboxEntry entry = Objects.requireNonNull(outbox.findById(item.id()));
     OutboxEntry.Header header = entry.getHeader();

@@ -149,7 +149,9 @@ public final class ItemSender {
         postponed.add(device);
         continue;
       }
-      if (reason != null && !seal(channel, transmission, reason)) {
+      if (reason != null
+          && !traffics.callIsolated(
+              transmission.getDueItem(), () -> seal(channel, transmission, reason))) {
         scanSeconds = nowSeconds;
         break;
       }
@@ -281,8 +283,8 @@ public final class ItemSender {
   private Sealer.Payload createPayload(
       Channel channel, Transmission transmission, boolean goesToAllZones) {
     Receipts receipts = packets.receipts();
-    DueItem due = new DueItem(Objects.requireNonNull(transmission.traffic), transmission.item);
-    Packet packet = packets.createItemPacket(channel, due);
+
+    Packet packet = packets.createItemPacket(channel, transmission.getDueItem());
     transmission.carriedIds = Packet.NO_IDS;
     boolean withReceipts = goesToAllZones && timeouts.policy().sendsReceipts();
     boolean grows = withReceipts && !receipts.isLatestCarried(transmission.device);

@@ -20,6 +20,11 @@ public interface Traffic {
   /** Appends what needs no envelope, because a shared one covers it, but may pass directly. */
   default void collectCovered(Device device, List<Item> covered) {}
 
+  /** Returns the group whose message the item is, or 0. A bug in its sealing suspends only that. */
+  default long getGroupId(long itemId) {
+    return 0;
+  }
+
   /** Returns the packet of a due or covered item. The caller adds the status and the answers. */
   Packet createPacket(Device device, Item item, long sealedSeconds);
 

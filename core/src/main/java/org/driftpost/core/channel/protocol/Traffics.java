@@ -3,14 +3,22 @@ package org.driftpost.core.channel.protocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.ObjIntConsumer;
 import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.state.Suspensions;
 import org.driftpost.core.channel.wire.Packet;
 import org.jspecify.annotations.Nullable;
 
 /** All registered {@link Traffic} as one. The packages above the protocol add theirs. */
 public final class Traffics {
   private final List<Traffic> all = new ArrayList<>(3);
+
+  private final Suspensions suspensions;
+
+  public Traffics(Suspensions suspensions) {
+    this.suspensions = suspensions;
+  }
 
   /** Items are sent in the order in which their traffic was added. */
   public void add(Traffic traffic) {
@@ -37,6 +45,7 @@ public final class Traffics {
     for (Traffic traffic : all) {
       List<Item> items = new ArrayList<>(0);
       collector.accept(traffic, items);
+      items.removeIf(item -> isSuspended(traffic, item));
       items.forEach(item -> visitor.accept(traffic, item));
     }
   }
@@ -44,11 +53,23 @@ public final class Traffics {
   @Nullable DueItem findDue(Device device, long itemId) {
     for (Traffic traffic : all) {
       Item item = traffic.findDue(device, itemId);
-      if (item != null) {
+      if (item != null && !isSuspended(traffic, item)) {
         return new DueItem(traffic, item);
       }
     }
     return null;
+  }
+
+  private boolean isSuspended(Traffic traffic, Item item) {
+    return !suspensions.isEmpty() && suspensions.isSuspended(traffic.getGroupId(item.id()));
+  }
+
+  /** Runs {@code task} so that a bug in it suspends the item's group, if it has one. */
+  public boolean callIsolated(DueItem due, BooleanSupplier task) {
+    long groupId = due.traffic().getGroupId(due.item().id());
+    return groupId == 0
+        ? task.getAsBoolean()
+        : suspensions.callIsolated(groupId, false, task::getAsBoolean);
   }
 
   void handleAnswer(Device device, int shortId, Answer answer, long incarnation) {

@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.driftpost.core.channel.device.Channels;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.state.Carrier.Priority;
@@ -67,6 +68,10 @@ final class Transmission {
     this.device = device;
     this.item = item;
     this.incarnation = incarnation;
+  }
+
+  DueItem getDueItem() {
+    return new DueItem(Objects.requireNonNull(traffic), item);
   }
 
   long getEndSeconds() {

@@ -189,7 +189,8 @@ public record Transmitter(
       return;
     }
     unsentResets.addEnvelope(address, session, repeated);
-    if (repeated.isRepeated() || session.hasCrowdedWindow()) {
+    // A blind relay has no slot to spare for it.
+    if (carrier.receivesEnvelopes() && (repeated.isRepeated() || session.hasCrowdedWindow())) {
       unsentResets.addOverflowEnvelope(
           sendAt(target, todaysSpace, chain.drawOverflowIndex(random)), session, repeated);
     }

@@ -19,8 +19,12 @@ public final class Suspensions {
     this.records = records;
   }
 
+  public boolean isEmpty() {
+    return ids.isEmpty();
+  }
+
   public boolean isSuspended(long id) {
-    return !ids.isEmpty() && ids.contains(id);
+    return !isEmpty() && ids.contains(id);
   }
 
   /**
