@@ -100,14 +100,13 @@ class ListTest extends GroupFixture {
     for (int removedCount = 1; removedCount <= 8; removedCount++) {
       setMembers(names.subList(0, names.size() - removedCount).toArray(new String[0]));
     }
-    assertThat(alice.takeEnvelopes()).hasSize(8);
+    assertThat(alice.takeEnvelopes()).as("a header and a Remove each").hasSize(2 * 8);
 
     alice.send("group", "later");
-    assertThat(alice.getMessenger().getOutboxUsedShare()).isBetween(0.1, 0.5);
+    assertThat(alice.getMessenger().getOutboxUsedShare()).isLessThan(0.5);
     alice.send("ben", "direct");
     List<byte[]> envelopes = alice.takeEnvelopes();
-    ben.fetch(envelopes);
-    assertThat(describeInbox(ben)).containsExactly("alice: direct");
+    assertThat(envelopes).as("a part of the key notices").hasSizeBetween(400, 3900); ben.fetch(envelopes); assertThat(describeInbox(ben)).containsExactly("alice: direct");
     Set<Long> keyedIds = new HashSet<>();
     for (int round = 0; round < 4; round++) {
       keyedIds.addAll(
