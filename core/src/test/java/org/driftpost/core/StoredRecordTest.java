@@ -61,7 +61,12 @@ class StoredRecordTest {
     }
     for (RecordType type : OPTIONAL_TYPES) {
       truncations.forEach(truncation -> checkQuarantine(type, truncation));
-      checkRejection(type, StoredRecordTest::setLaterVersion);
+      if (type == RecordType.ENVELOPE) {
+        // Its header has no version.
+        checkQuarantine(type, StoredRecordTest::setLaterVersion);
+      } else {
+        checkRejection(type, StoredRecordTest::setLaterVersion);
+      }
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.TestDevice;
@@ -45,6 +46,8 @@ class DamagedRelayTest {
       carryReports(network, relay, relaySite, operator);
     }
 
+    // Envelopes within one expiry slack of each other are equally new to a relay.
+    network.clock.advanceSeconds(Envelope.MAX_EXPIRY_SLACK_SECONDS);
     relay.node.close();
     damageLog(relay.storage);
     relay.restartAfterProcessKill();
