@@ -16,7 +16,7 @@ PROVISIONAL = -1
 # `leaves` holds the indexes of the Bind facts that have a Leave.
 Disk = namedtuple("Disk", "facts leaves device retired is_blocked block_stream")
 # `last_exclusion` is None unless the last command that a disk or a fact records excludes the member.
-World = namedtuple("World", "disk backup stream facts leaves last_exclusion")
+World = namedtuple("World", "disk backup stream facts leaves last_addition last_exclusion")
 
 
 def search(name, start, list_successors, check, max_step_count):
@@ -42,10 +42,11 @@ def select_facts(facts):
     return frozenset(fact for fact in facts if fact.stream != PROVISIONAL) or facts
 
 
-def get_status(disk):
+def get_status(disk, options):
     facts = select_facts(disk.facts)
+    quantifier = all if "all_leaves" in options else any
     if find_active_device(facts, RULE):
-        return "left" if all(head.index in disk.leaves for head in list_heads(facts, RULE)) else "active"
+        return "left" if quantifier(head.index in disk.leaves for head in list_heads(facts, RULE)) else "active"
     may_follow_lost_leave = any(
         bind.index in head.parents & disk.leaves and bind.stream < head.stream
         for head in list_heads(facts, RULE)
@@ -65,7 +66,7 @@ def sign_fact(world, kind, device):
 
 def reconcile_member(world, options, is_caught_up):
     disk = world.disk
-    facts, status = select_facts(disk.facts), get_status(disk)
+    facts, status = select_facts(disk.facts), get_status(disk, options)
     predates_block = "block_stream" in options and all(
         head.stream < disk.block_stream for head in list_heads(facts, RULE)
     )
@@ -77,23 +78,23 @@ def reconcile_member(world, options, is_caught_up):
     is_complete = all(fact.parents <= {other.index for other in facts} for fact in facts)
     if status == "awaiting" and is_complete and is_caught_up and not list_retirements(facts, disk.device, RULE):
         return sign_fact(world, BIND, disk.device)
-    if facts and all(fact.stream == PROVISIONAL for fact in facts) and (is_caught_up or "wait" not in options):
+    if facts and all(fact.stream == PROVISIONAL for fact in facts) and is_caught_up:
         return sign_fact(world, BIND, active) if status == "active" else sign_fact(world, REMOVE, None)
     return world
 
 
 def receive_fact(world, fact, options):
-    was_present = get_status(world.disk) in ("active", "awaiting")
+    was_present = get_status(world.disk, options) in ("active", "awaiting")
     world = world._replace(disk=world.disk._replace(facts=world.disk.facts | {fact}))
     return sign_fact(world, REMOVE, None) if "list" in options and fact.kind == BIND and not was_present else world
 
 
 def list_member_steps(world, options):
     disk, now = world.disk, len(world.facts)
-    if get_status(disk) in ("active", "awaiting"):
+    if get_status(disk, options) in ("active", "awaiting"):
         yield "remove", sign_fact(world, REMOVE, None)._replace(last_exclusion=now)
     elif not disk.is_blocked:
-        yield "add", sign_fact(world, BIND, disk.device)._replace(last_exclusion=None)
+        yield "add", sign_fact(world, BIND, disk.device)._replace(last_exclusion=None, last_addition=now)
     yield "time out", world
     if disk.is_blocked:
         yield "unblock", world._replace(disk=disk._replace(is_blocked=False))
@@ -129,25 +130,28 @@ def check_member(world, options):
         return reconcile_member(state, options, True)
 
     final = catch_up(world.facts)
-    is_active = get_status(final.disk) == "active"
+    is_active = get_status(final.disk, options) == "active"
     if is_active and world.last_exclusion is not None:
         yield "removed or blocked member is active"
     binds = [fact for fact in select_facts(final.facts) if fact.kind == BIND]
-    if is_active and all(bind.index in world.leaves for bind in binds):
-        yield "member that left each addition is active"
+    # A Leave may be a thief's if its device is retired. A provisional member leaves again by itself.
+    retired = {fact.device for fact in final.facts if fact.kind == RETIRE}
+    left = [bind.index for bind in binds if bind.index in world.leaves and bind.device not in retired]
+    if is_active and any(index >= world.last_addition for index in left):
+        yield "member that left is active without another addition"
     if is_active and find_active_device(select_facts(final.disk.facts), RULE) in final.disk.retired:
         yield "replaced device is active"
     if reconcile_member(final, options, True) != final:
         yield "reconciler is not idempotent"
-    if "few_witnesses" in options and world.last_exclusion is not None and get_status(world.disk) == "out":
-        if get_status(catch_up(frozenset(fact for fact in world.facts if fact.kind == BIND)).disk) == "active":
+    if "few_witnesses" in options and world.last_exclusion is not None and get_status(world.disk, options) == "out":
+        if get_status(catch_up(frozenset(fact for fact in world.facts if fact.kind == BIND)).disk, options) == "active":
             yield "member that withholds its removal is active"
 
 
 def search_member(options, max_step_count):
     facts = frozenset([Fact(0, BIND, "A", PROVISIONAL, frozenset(), 0)] if "migrated" in options else [])
     disk = Disk(facts, frozenset(), "A", frozenset(), False, PROVISIONAL)
-    start = reconcile_member(World(disk, disk, 0, facts, frozenset(), None), options, True)
+    start = reconcile_member(World(disk, disk, 0, facts, frozenset(), 0, None), options, True)
     search(
         " + ".join(options) or "no option",
         start,
@@ -217,9 +221,9 @@ if __name__ == "__main__":
         search_creators(is_built, step_count)
     for selected in (
         "precaution block_stream",
+        "precaution block_stream all_leaves",
         "precaution",
         "block_stream",
-        "migrated wait precaution block_stream",
         "migrated precaution block_stream",
         "list few_witnesses block_stream",
         "few_witnesses precaution block_stream",

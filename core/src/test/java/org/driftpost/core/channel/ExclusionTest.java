@@ -294,6 +294,25 @@ class ExclusionTest extends GroupFixture {
   }
 
   @Test
+  void leaveAlsoEndsTheBindThatARestoredCreatorSignsWithoutKnowingOfIt() {
+    String invitation = alice.getMessenger().replaceContact("ben");
+    alice.getMessenger().createGroup("group", List.of("ben", "cai"), true);
+    MemoryStorage backup = alice.storage.copy();
+    TestEndpoint newPhone = createEndpoint();
+    newPhone.getMessenger().acceptInvitation("alice", invitation);
+    exchangeAll(4);
+    newPhone.getMessenger().leaveGroup(newPhone.getContact("group").id());
+    restore(alice, backup);
+    exchangeAll(3 * 24);
+
+    alice.confirmContact("ben");
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(getMembership(newPhone)).isEqualTo(Membership.LEFT);
+    assertThat(listMemberNames(alice)).containsExactly("cai");
+  }
+
+  @Test
   void ownerThatHasLostAListEndsItsMemberships() {
     MemoryStorage backup = alice.storage.copy();
     createGroup(true, "ben");

@@ -67,7 +67,6 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
           && (group.isList || member.isActiveOn(rules.ownId()))
           && !(member.isProvisional() && group.isDenied)) {
         binds.addAll(member.getHeads());
-        binds.removeIf(member::hasLeave);
       }
     }
     return binds;
@@ -112,7 +111,10 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
     if (!listOwnBinds().isEmpty()) {
       return Membership.ACTIVE;
     }
-    return rules.facts().getMember(latest).hasLeave(latest) ? Membership.LEFT : Membership.REMOVED;
+    Member member = rules.facts().getMember(latest);
+    return member.hasLeave(latest) || (member.getStatus() == Status.LEFT && !isExcluded())
+        ? Membership.LEFT
+        : Membership.REMOVED;
   }
 
   /** Returns whether the creator has ended this node's membership, also after it has left. */

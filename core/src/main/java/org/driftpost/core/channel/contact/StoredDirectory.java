@@ -89,7 +89,11 @@ record StoredDirectory(
     }
     if (group.acceptedLeaveCount == GroupRecord.NOT_ACCEPTED
         || roster.listOwnLeaves().stream()
-            .anyMatch(leave -> own != null && leave.hasParent(own) && !leave.isLocal())) {
+            .anyMatch(
+                leave ->
+                    !leave.isLocal()
+                        && getRules().facts().getMember(leave).getHeads().stream()
+                            .anyMatch(leave::hasParent))) {
       return Route.REMOVED;
     }
     // After a new addition, only its header tells which of the known members have gone.

@@ -79,7 +79,7 @@ public final class Member {
             .anyMatch(head -> head.getKind() != Kind.BIND || head.getDeviceId() != deviceId)) {
       return Status.OUT;
     }
-    return heads.stream().allMatch(this::hasLeave) ? Status.LEFT : Status.ACTIVE;
+    return heads.stream().anyMatch(this::hasLeave) ? Status.LEFT : Status.ACTIVE;
   }
 
   /** Otherwise the issuer has not known of the Leave, which may then be a thief's. */
