@@ -6,7 +6,6 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +15,7 @@ import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.direct.DirectExchange;
 import org.driftpost.core.channel.state.Carrier;
+import org.driftpost.core.channel.upgrade.Upgrade;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
@@ -27,7 +27,6 @@ import org.driftpost.core.network.NetworkFixtures;
 import org.driftpost.core.network.RelaySite;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.store.RecordStore;
-import org.driftpost.core.store.RecordType;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.SeededRandom;
 import org.driftpost.core.testing.SettableClock;
@@ -292,6 +291,7 @@ final class TestEndpoint implements Carrier, NodeListener {
   void restart() {
     storage.losePower();
     store = RecordStore.open(storage, NodeListener.NONE);
+    Upgrade.run(store, random, () -> {});
     nodeClock = new NodeClock(clock, store);
     endpoint = new Endpoint(false, network, store, nodeClock, random, this, counters, this);
   }
@@ -302,25 +302,6 @@ final class TestEndpoint implements Carrier, NodeListener {
     restart();
     endpoint.handleRestore();
     store.commit();
-  }
-
-  /** Replaces the records by those of a release, and returns the envelopes listed with them. */
-  List<byte[]> loadRecords(String lines) {
-    List<byte[]> inTransit = new ArrayList<>();
-    store.forEach(RecordType.IDENTITY, (id, buffer, offset, length) -> store.remove(id));
-    for (String line : lines.lines().toList()) {
-      String[] fields = line.split(" ", -1);
-      byte[] body = HexFormat.of().parseHex(fields[2]);
-      if (fields[0].equals("IN_TRANSIT")) {
-        inTransit.add(body);
-      } else {
-        store.insert(
-            RecordType.valueOf(fields[0]), body, 0, body.length, Long.parseLong(fields[1]));
-      }
-    }
-    store.commit();
-    restart();
-    return inTransit;
   }
 
   @Override
