@@ -17,6 +17,7 @@ import org.driftpost.core.channel.fact.LogHead;
 import org.driftpost.core.channel.fact.LogId;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.crypto.X25519;
 import org.driftpost.core.store.RecordType;
 
 /**
@@ -65,8 +66,8 @@ public final class ContactImporter {
    *
    * @param creatorId the creator's device, which may be this node
    * @param tag from which an owned group's key derives; for an owned list any number of its own
-   * @param signatureKey the public key of {@code tag} at the owner; at a member empty if unknown
-   * @param importedPrivateKey empty unless this node has imported the list as its owner
+   * @param signatureKey at a member, the public key; empty if it is unknown
+   * @param staysProvisional whether its creator must not sign the members anew
    * @param creatorKey empty for a list
    * @param hasLeft whether the owner has left or removed it
    * @param catchUpSeconds when an unfinished catch-up began, or 0
@@ -79,7 +80,7 @@ public final class ContactImporter {
       long creatorId,
       int tag,
       byte[] signatureKey,
-      byte[] importedPrivateKey,
+      boolean staysProvisional,
       byte[] creatorKey,
       String creatorName,
       boolean isAccepted,
@@ -97,6 +98,7 @@ public final class ContactImporter {
   /** The ID of each issuer's log for its imported introductions and reports. */
   private static final long CONTACT_LOG_ID = 0;
 
+  private final byte[] ownPrivateKey;
   private final long ownId;
   private final Map<Long, ContactRecord> contacts = new LinkedHashMap<>();
   private final Map<Long, GroupRecord> groups = new LinkedHashMap<>();
@@ -104,13 +106,9 @@ public final class ContactImporter {
   private final Map<LogId, PeerLog> peers = new LinkedHashMap<>();
   private final List<Fact> leaves = new ArrayList<>();
 
-  public ContactImporter(byte[] ownPublicKey) {
-    ownId = Device.computeId(ownPublicKey);
-  }
-
-  /** Returns the public key of an owned group with {@code tag}. */
-  public static byte[] deriveSignatureKey(byte[] ownPrivateKey, int tag) {
-    return Ed25519.generatePublicKey(GroupSigner.derivePrivateKey(ownPrivateKey, tag));
+  public ContactImporter(byte[] ownPrivateKey) {
+    this.ownPrivateKey = ownPrivateKey;
+    ownId = Device.computeId(X25519.generatePublicKey(ownPrivateKey));
   }
 
   /** Returns the head of a message to the members with these indexes, in the order of addition. */
@@ -146,7 +144,11 @@ public final class ContactImporter {
         new GroupRecord(data.id(), new LogId(data.creatorId(), data.wireId()), data.isList());
     group.tag = data.tag();
     group.signatureKey = data.signatureKey();
-    group.importedPrivateKey = data.importedPrivateKey();
+    if (data.creatorId() == ownId) {
+      byte[] privateKey = GroupSigner.derivePrivateKey(ownPrivateKey, data.tag());
+      group.signatureKey = Ed25519.generatePublicKey(privateKey);
+      group.importedPrivateKey = data.staysProvisional() ? privateKey : new byte[0];
+    }
     group.creatorKey = data.creatorKey();
     group.creatorName = data.creatorName();
     group.acceptedLeaveCount = data.isAccepted() ? 0 : GroupRecord.NOT_ACCEPTED;
@@ -161,9 +163,15 @@ public final class ContactImporter {
    *
    * @param subject nonzero; in a team, the same at the creator and at the members
    * @param contactId at the creator, the member's contact or 0
+   * @param retiredDeviceId the device for which {@code device} is on offer, or 0
    */
   public void addMember(
-      long groupId, long subject, MemberState state, DeviceData device, long contactId) {
+      long groupId,
+      long subject,
+      MemberState state,
+      DeviceData device,
+      long contactId,
+      long retiredDeviceId) {
     GroupRecord group = Objects.requireNonNull(groups.get(groupId));
     group.addImportedSubject(subject);
     LogId logId = group.logId;
@@ -171,6 +179,9 @@ public final class ContactImporter {
     ContactRecord contact = logId.issuerId() == ownId ? contacts.get(contactId) : null;
     if (contact != null && !contact.subjects.contains(subject)) {
       contact.subjects.add(0, subject);
+    }
+    if (retiredDeviceId != 0) {
+      issuer.retire(subject, retiredDeviceId);
     }
     Fact bind = device.key().length == 0 ? null : bind(issuer, subject, device);
     if (state == MemberState.REMOVED || (bind == null && state == MemberState.LEFT)) {

@@ -37,7 +37,7 @@ final class GroupRecord {
   /** Empty until the creator states it. */
   byte[] signatureKey = new byte[0];
 
-  /** Empty unless this node owns an imported list, whose facts stay provisional. */
+  /** Empty unless this node owns an imported group whose facts stay provisional. */
   byte[] importedPrivateKey = new byte[0];
 
   /** Empty for a list. */

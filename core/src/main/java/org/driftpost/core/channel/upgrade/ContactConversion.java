@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.driftpost.core.channel.contact.ContactImporter;
 import org.driftpost.core.channel.contact.ContactImporter.ContactData;
@@ -14,7 +15,6 @@ import org.driftpost.core.channel.contact.ContactImporter.DeviceData;
 import org.driftpost.core.channel.contact.ContactImporter.Status;
 import org.driftpost.core.channel.upgrade.OldChannel.Restriction;
 import org.driftpost.core.channel.wire.Fields;
-import org.driftpost.core.crypto.X25519;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the channels into contacts, and their reports, offers and introductions into facts. */
@@ -32,7 +32,7 @@ final class ContactConversion {
   ContactConversion(OldStore store, GroupConversion groups, byte[] privateKey) {
     this.store = store;
     this.groups = groups;
-    importer = new ContactImporter(X25519.generatePublicKey(privateKey));
+    importer = new ContactImporter(privateKey);
     for (OldChannel channel : store.getChannels()) {
       OldChannel contact = store.findContact(channel.id());
       if (contact != null && !isOverwrittenIntroduction(contact)) {
@@ -142,26 +142,22 @@ final class ContactConversion {
 
   private void importPendingDecision(OldChannel channel) {
     OldChannel.Referral referral = channel.referral();
+    OldChannel.Referral offer = channel.findOffer();
     OldIntroduction introduction = channel.findIntroduction();
-    Restriction restriction = channel.restriction();
-    OldChannel contact = store.findContact(channel.id());
-    long contactId = contact == null ? channel.id() : contact.id();
     byte[] key = channel.findDeviceKey();
-    if (referral != null && introduction != null && introduction.staticKey() != null) {
-      DeviceData device = describe(introduction);
-      if (!channel.isIntroduced()) {
-        importer.addOffer(contactId, getIssuerId(referral.sourceId()), device);
-      } else if (store.findGroup(referral.sourceId()) == null) {
-        importer.addIntroduction(getIssuerId(referral.sourceId()), device);
+    if (offer != null) {
+      DeviceData device = describe(Objects.requireNonNull(offer.introduction()));
+      if (!groups.offersDevice(offer.sourceId(), device.key())) {
+        long contactId = Objects.requireNonNull(store.findContact(channel.id())).id();
+        importer.addOffer(contactId, getIssuerId(offer.sourceId()), device);
+      }
+    } else if (referral != null && introduction != null) {
+      if (store.findGroup(referral.sourceId()) == null) {
+        importer.addIntroduction(getIssuerId(referral.sourceId()), describe(introduction));
       }
     } else if (referral != null && key != null) {
       // Releases 0.2.0 and 0.3.0 stored a report with the contact.
       importer.addReport(getIssuerId(referral.sourceId()), Fields.hash64(key));
-    } else if (restriction != null
-        && restriction.kind() == Restriction.Kind.UNCONFIRMED
-        && key != null) {
-      DeviceData device = new DeviceData(key, channel.getHomeZone(), channel.name());
-      importer.addOffer(contactId, getIssuerId(restriction.sourceId()), device);
     }
   }
 

@@ -30,7 +30,6 @@ final class GroupConversion {
   private record Member(long subject, MemberState state, DeviceData device, long contactId) {}
 
   private final OldStore store;
-  private final byte[] privateKey;
   private final byte[] ownKey;
 
   /** For each group, its members by their stored indexes. Several can have one subject. */
@@ -41,7 +40,6 @@ final class GroupConversion {
 
   GroupConversion(OldStore store, byte[] privateKey) {
     this.store = store;
-    this.privateKey = privateKey;
     ownKey = X25519.generatePublicKey(privateKey);
     for (OldGroup group : store.getGroups()) {
       List<Member> converted = new ArrayList<>();
@@ -71,17 +69,30 @@ final class GroupConversion {
       DeviceData device = new DeviceData(entry.staticKey(), entry.zone(), entry.name());
       return new Member(entry.memberId(), state, device, contactId);
     }
+    // Removing a team erased its roster, so any of its contacts may still be a member.
+    boolean isErased = !group.isList() && getLabel(group).isRemoved();
     if (contact == null) {
-      return new Member(index + 1L, MemberState.REMOVED, createKeyless(), 0);
+      MemberState state = isErased ? MemberState.AWAITING_DEVICE : MemberState.REMOVED;
+      return new Member(index + 1L, state, createKeyless(), 0);
     }
     byte[] key = group.isList() ? contact.findConfirmedKey() : contact.findDeviceKey();
     return new Member(
         group.isList() || key == null ? contactId : Fields.hash64(key),
-        member.isEnded() || (contact.isRemoved() && (key == null || group.ownerId() == 0))
+        (member.isEnded() && !isErased) || (contact.isRemoved() && (key == null || group.ownerId() == 0))
             ? MemberState.REMOVED
             : key == null ? MemberState.AWAITING_DEVICE : MemberState.ACTIVE,
         key == null ? createKeyless() : new DeviceData(key, contact.getHomeZone(), contact.name()),
         contactId);
+  }
+
+  private OldChannel getLabel(OldGroup group) {
+    return Objects.requireNonNull(store.findChannel(group.channelId()));
+  }
+
+  /** Returns whether the group has a present member with {@code key}, which it thereby offers. */
+  boolean offersDevice(long groupId, byte[] key) {
+    return members.getOrDefault(groupId, List.of()).stream()
+        .anyMatch(member -> member.state() == MemberState.ACTIVE && Arrays.equals(member.device().key(), key));
   }
 
   private static DeviceData createKeyless() {
@@ -108,7 +119,8 @@ final class GroupConversion {
   /** Returns the device that has created the group, or the contact's ID if its key is lost. */
   long getCreatorId(OldGroup group) {
     byte[] key = getCreatorKey(group);
-    return key.length > 0 ? Fields.hash64(key) : group.ownerId();
+    OldChannel owner = store.findContact(group.ownerId());
+    return key.length > 0 ? Fields.hash64(key) : owner != null ? owner.getDeviceId() : group.ownerId();
   }
 
   private byte[] getCreatorKey(OldGroup group) {
@@ -122,13 +134,16 @@ final class GroupConversion {
 
   /** The importer has the contacts. */
   void importGroups(ContactImporter importer) {
+    Map<Long, Long> retiredByOfferedId = collectOffers();
     for (OldGroup group : store.getGroups()) {
-      OldChannel label = Objects.requireNonNull(store.findChannel(group.channelId()));
+      OldChannel label = getLabel(group);
       importer.addGroup(describeGroup(group, label));
       List<Member> imported = listImportedMembers(group, label);
       for (Member member : imported) {
+        boolean mayOffer = !group.isList() && group.ownerId() != 0 && member.state() == MemberState.ACTIVE;
         importer.addMember(
-            label.id(), member.subject(), member.state(), member.device(), member.contactId());
+            label.id(), member.subject(), member.state(), member.device(), member.contactId(),
+            mayOffer ? retiredByOfferedId.getOrDefault(Fields.hash64(member.device().key()), 0L) : 0);
       }
       if (group.members().stream().anyMatch(OldMember::isUntrusted)) {
         importer.setTrustedDevices(
@@ -139,6 +154,22 @@ final class GroupConversion {
                 .collect(Collectors.toList()));
       }
     }
+  }
+
+  /** Returns, for each device on offer, the one that it would replace. */
+  private Map<Long, Long> collectOffers() {
+    Map<Long, Long> retiredByOfferedId = new HashMap<>();
+    for (OldChannel contact : store.getChannels()) {
+      OldChannel.Referral offer = contact.findOffer();
+      OldIntroduction device = offer == null ? null : offer.introduction();
+      byte[] key = contact.findConfirmedKey();
+      if (device != null && device.staticKey() != null) {
+        retiredByOfferedId.put(
+            Fields.hash64(device.staticKey()),
+            key != null ? Fields.hash64(key) : Arrays.stream(contact.replacedKeyHashes()).findFirst().orElse(0));
+      }
+    }
+    return retiredByOfferedId;
   }
 
   private GroupData describeGroup(OldGroup group, OldChannel label) {
@@ -156,10 +187,9 @@ final class GroupConversion {
         group.isList(),
         getCreatorId(group),
         tag,
-        isOwned
-            ? ContactImporter.deriveSignatureKey(privateKey, tag)
-            : group.isList() ? NO_KEY : group.signatureKey(),
-        NO_KEY,
+        group.isList() ? NO_KEY : group.signatureKey(),
+        // A log that is signed from an erased roster would remove the team's members.
+        !group.isList() && label.isRemoved(),
         group.isList() ? NO_KEY : getCreatorKey(group),
         group.creatorName(),
         !label.isRemoved() && !label.isIntroduced(),

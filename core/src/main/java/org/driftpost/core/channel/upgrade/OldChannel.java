@@ -2,7 +2,6 @@ package org.driftpost.core.channel.upgrade;
 
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Objects;
 import org.driftpost.core.channel.device.HandshakeKeys;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Zones;
@@ -221,16 +220,26 @@ record OldChannel(
     return restriction.staticKey().length > 0 ? restriction.staticKey() : null;
   }
 
+  /** Returns the contact's next device that awaits the owner's decision, or null. */
+  @Nullable Referral findOffer() {
+    if (findIntroduction() != null) {
+      return isIntroduced() ? null : referral;
+    }
+    if (restriction == null || restriction.kind() != Restriction.Kind.UNCONFIRMED) {
+      return null;
+    }
+    return new Referral(
+        restriction.sourceId(),
+        new OldIntroduction(findDeviceKey(), getHomeZone(), name, Fields.NO_LONGS));
+  }
+
   /** Returns the device that says it has used an invitation which a restore has reopened. */
   @Nullable OldChannel findClaimedHolder() {
-    if (hasRestriction(Restriction.Kind.UNCONFIRMED)) {
-      return Objects.requireNonNull(restriction).sourceId() == 0 ? this : null;
-    }
-    OldIntroduction offer =
-        referral == null || referral.sourceId() != 0 ? null : findIntroduction();
-    return offer == null || offer.staticKey() == null || isRemoved
+    Referral offer = findOffer();
+    OldIntroduction device = offer == null || offer.sourceId() != 0 ? null : offer.introduction();
+    return device == null || device.staticKey() == null || isRemoved
         ? null
-        : createKeyless(~id, offer.staticKey(), offer.zone());
+        : createKeyless(~id, device.staticKey(), device.zone());
   }
 
   /** Returns the home zone of the device of {@link #findDeviceKey}. */
