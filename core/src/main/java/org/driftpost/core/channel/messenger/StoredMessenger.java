@@ -249,7 +249,7 @@ public record StoredMessenger(
     refresh();
     long id = views.getIdIncludingRemoved(contactId);
     identity.setDeletionPending(true);
-    getMessages().deleteConversation(id);
+    getMessages().deleteConversation(id, reconciler::applyChanges);
     contacts.eraseName(id);
     eraseDeleted();
   }
