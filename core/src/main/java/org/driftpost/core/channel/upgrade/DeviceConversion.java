@@ -97,6 +97,7 @@ final class DeviceConversion {
     for (List<OldChannel> channels : byDeviceId.values()) {
       byte[] body = Fields.encode(output -> encodeDevice(channels, output));
       records.add(new NewRecord(RecordType.DEVICE, body, 0));
+      records.addAll(inbox.createAcknowledgments(channels.get(0).getDeviceId()));
     }
     return records;
   }
@@ -161,8 +162,8 @@ final class DeviceConversion {
         new SessionConversion(hasKeys ? session : session.withoutKeys(), hasDuplicate),
         hasKeys ? channel.zones() : OldZones.createUnconnected(channel.getHomeZone()),
         output);
-    // No reply and no refusal is pending.
-    Fields.putVarints(output, Epochs.NEVER, 0, 0, 0, 0);
+    // When its receipts are due. No reply and no refusal is pending.
+    Fields.putVarints(output, inbox.hasPendingReceipts(channel.getDeviceId()) ? 0 : Epochs.NEVER, 0, 0, 0, 0);
     inbox.encodeRanges(
         channels,
         hasKeys ? deriveStream(session, !session.secrets().isFirstInitiator()) : null,

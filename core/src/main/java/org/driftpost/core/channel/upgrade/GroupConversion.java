@@ -180,7 +180,7 @@ final class GroupConversion {
         group.isLeavePending()
             || (label.isRemoved() && group.membership() == Membership.ACTIVE)
             || (group.membership() == Membership.LEFT
-                && (isOwned || group.members().stream().anyMatch(OldMember::hasDueNotice)));
+                && (isOwned || owesCreatorANotice(group)));
     return new GroupData(
         label.id(),
         group.id(),
@@ -196,6 +196,16 @@ final class GroupConversion {
         isLeaveUnconfirmed,
         group.catchUpSeconds(),
         !isOwned && !group.isList() && group.id() == group.tag() && hasErasedMember(group));
+  }
+
+  private boolean owesCreatorANotice(OldGroup group) {
+    for (OldMember member : group.members()) {
+      OldChannel contact = store.findContact(member.contactId());
+      if (member.hasDueNotice() && (contact == null || contact.getDeviceId() == getCreatorId(group))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Release 0.2.0 erased the key of a removed contact, and kept no block. */

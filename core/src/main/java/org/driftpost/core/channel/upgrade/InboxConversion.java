@@ -17,6 +17,8 @@ import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Generations;
 import org.driftpost.core.channel.wire.MessageHeader;
 import org.driftpost.core.channel.wire.OrderKeys;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +32,10 @@ final class InboxConversion {
   /** More than a record grows by. */
   static final int MAX_GROWTH_BYTES = 24;
 
+  private static final int RECEIPTS_PER_RECORD = 32;
+
   private final OldStore store;
+  private final Map<Long, List<OldInboxEntry>> receiptsByDeviceId = new HashMap<>();
   private final List<OldInboxEntry> entries;
   private final Map<Integer, Long> orderKeysByRecordId = new HashMap<>();
 
@@ -40,6 +45,14 @@ final class InboxConversion {
   InboxConversion(OldStore store) {
     this.store = store;
     entries = new ArrayList<>(store.getInbox());
+    // No node opens the receipts that are in transit, so the latest ones are sent again.
+    long latestSeconds = entries.stream().mapToLong(OldInboxEntry::deliveredSeconds).max().orElse(0);
+    for (OldInboxEntry entry : entries) {
+      if (entry.hasAnyFlag(OldInboxEntry.RECEIPT_PENDING)
+          || entry.deliveredSeconds() > latestSeconds - Envelope.MAX_TTL_SECONDS) {
+        receiptsByDeviceId.computeIfAbsent(getAuthorDeviceId(entry), id -> new ArrayList<>()).add(entry);
+      }
+    }
     entries.sort(Comparator.comparingLong(OldInboxEntry::orderKey));
     for (int index = entries.size() - 1; index >= 0; index--) {
       OldInboxEntry entry = entries.get(index);
@@ -90,17 +103,13 @@ final class InboxConversion {
     if (isHidden && deviceId == 0) {
       return;
     }
-    OldGroup team = findTeam(entry);
     InboxEntry.Header header =
         new InboxEntry.Header(
             getConversationId(entry),
             deviceId,
-            team != null && LamportKeys.isLamportKey(entry.orderKey())
-                ? LamportKeys.computeMessageId(team, entry.createdSeconds(), entry.orderKey())
-                : entry.firstId(),
+            getFirstId(entry),
             entry.messageId(),
-            team != null
-                ? entry.orderKey()
+            findTeam(entry) != null ? entry.orderKey()
                 : orderKeysByRecordId.getOrDefault(entry.recordId(), 0L),
             entry.writtenSeconds(),
             entry.createdSeconds(),
@@ -112,6 +121,35 @@ final class InboxConversion {
             | (entry.hasAnyFlag(OldInboxEntry.UNREAD) ? InboxEntry.UNREAD : 0)
             | (entry.hasAnyFlag(OldInboxEntry.LATE) ? InboxEntry.LATE : 0);
     new InboxEntry(header, entry.getListNumber(), flags).save(target, text);
+  }
+
+  private long getFirstId(OldInboxEntry entry) {
+    OldGroup team = findTeam(entry);
+    return team != null && LamportKeys.isLamportKey(entry.orderKey())
+        ? LamportKeys.computeMessageId(team, entry.createdSeconds(), entry.orderKey())
+        : entry.firstId();
+  }
+
+  boolean hasPendingReceipts(long deviceId) {
+    return receiptsByDeviceId.containsKey(deviceId);
+  }
+
+  /** Returns the device's {@code ACKNOWLEDGMENTS} records of version 1. */
+  List<NewRecord> createAcknowledgments(long deviceId) {
+    List<OldInboxEntry> pending = receiptsByDeviceId.getOrDefault(deviceId, List.of());
+    List<NewRecord> records = new ArrayList<>(0);
+    for (int start = 0; start < pending.size(); start += RECEIPTS_PER_RECORD) {
+      List<OldInboxEntry> batch =
+          pending.subList(start, Math.min(pending.size(), start + RECEIPTS_PER_RECORD));
+      int[] shortIds = batch.stream().mapToInt(entry -> (int) getFirstId(entry)).toArray();
+      int seconds = (int) batch.get(batch.size() - 1).deliveredSeconds();
+      byte[] body =
+          Fields.encode(
+              output ->
+                  Fields.putIntList(output.put((byte) 1).putLong(deviceId).putInt(seconds), shortIds));
+      records.add(new NewRecord(RecordType.ACKNOWLEDGMENTS, body, 0));
+    }
+    return records;
   }
 
   private long getAuthorDeviceId(OldInboxEntry entry) {

@@ -53,6 +53,7 @@ public final class Upgrade {
       List.of(
           RecordType.DEVICE,
           RecordType.INVITATION,
+          RecordType.ACKNOWLEDGMENTS,
           RecordType.CONTACT,
           RecordType.GROUP_STATE,
           RecordType.FACT,
