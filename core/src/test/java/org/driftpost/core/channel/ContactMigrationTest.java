@@ -1,38 +1,44 @@
 package org.driftpost.core.channel;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
-import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.store.RecordType;
 import org.junit.jupiter.api.Test;
 
 /** Duplicate contacts and resent messages from the records of earlier releases. */
 class ContactMigrationTest extends GroupFixture {
-
   @Test
-  void bothDuplicatesDeliverTheirPendingMessages() throws IOException {
+  void duplicatesBecomeOneContactThatDeliversAllPendingMessages() {
     loadPair("duplicates", 1);
+    meetAll();
 
-    TestEndpoint.exchangeDirectly(alice, bob);
-
+    assertThat(bob.getMessenger().listContacts()).map(Contact::name).containsExactly("alice");
+    assertThat(bob.getMessenger().findContact("alice2")).isEqualTo(bob.getContact("alice"));
     assertThat(describeConversation(bob, "alice"))
-        .containsExactlyInAnyOrder("first channel", "first reply", "pending 1");
-    assertThat(describeConversation(bob, "alice2"))
-        .containsExactlyInAnyOrder("second channel", "second reply", "pending 2");
-    assertRefused(
-        "contact_blocked",
-        () -> alice.getMessenger().createGroup("group", List.of("bob", "bob2"), false));
+        .containsExactly(
+            "first channel", "first reply", "second channel", "second reply", "pending 1", "pending 2");
+    assertChannelWorks();
   }
 
   @Test
-  void removingOneDuplicateBlocksTheDevice() throws IOException {
+  void earlierSendOfAMessageThatWasDeletedBeforeTheUpgradeIsErased() {
+    loadPair("resent", 1 + RECEIPT_HOURS + 2 + 1);
+    long resendId = alice.getMessenger().listOutbox("bob", 2).get(1).id();
+    List<String> lines = new ArrayList<>(StoredRelease.read("contacts-0.3.0/resent-alice").lines());
+    // The ID follows the version and the contact's ID.
+    lines.removeIf(line -> line.matches("OUTBOX \\S+ .{18}%016x.*".formatted(resendId)));
+    new StoredRelease(lines).loadInto(alice);
+
+    assertThat(alice.getMessenger().listOutbox("bob", 2)).isEmpty();
+    assertThat(alice.containsText("secret to bob")).isFalse();
+  }
+
+
+  @Test
+  void removingOneDuplicateBlocksTheDevice() {
     loadPair("duplicates", 1);
 
     alice.getMessenger().removeContact("bob");
@@ -45,9 +51,9 @@ class ContactMigrationTest extends GroupFixture {
   }
 
   @Test
-  void replacingOneDuplicateMovesAllPendingMessagesToTheNewDevice() throws IOException {
+  void replacingOneDuplicateMovesAllPendingMessagesToTheNewDevice() {
     loadPair("duplicates", 1);
-    long duplicateId = alice.getContact("bob2").id();
+    long duplicateId = alice.getMessenger().findContact("bob2").id();
 
     TestEndpoint device = replaceDevice("bob");
     alice.restart();
@@ -68,7 +74,7 @@ class ContactMigrationTest extends GroupFixture {
 
   /** Here alice has the contacts "carol", whose session bob has lost, and "carol-2". */
   @Test
-  void duplicateWithoutASessionAtTheOtherEndIsMerged() throws IOException {
+  void duplicateWithoutASessionAtTheOtherEndIsMerged() {
     loadPair("dead-duplicate", 1);
 
     exchangeAll(8);
@@ -81,7 +87,7 @@ class ContactMigrationTest extends GroupFixture {
 
   /** Bob has shown the second send of a direct and of a team message, and has not the first. */
   @Test
-  void furtherResendIsShownOnceAndIsDeletedWithTheEarlierSends() throws IOException {
+  void furtherResendIsShownOnceAndIsDeletedWithTheEarlierSends() {
     loadPair("resent", 1 + RECEIPT_HOURS + 2 + 1);
     for (String name : List.of("alice", "group")) {
       bob.getMessenger().deleteConversation(bob.getContact(name).id());
@@ -104,10 +110,10 @@ class ContactMigrationTest extends GroupFixture {
   }
 
   @Test
-  void resendOfATeamMessageOfRelease020IsShownOnce() throws IOException {
+  void resendOfATeamMessageOfRelease020IsShownOnce() {
     clock.advanceSeconds(HOUR_SECONDS);
-    loadRecords(alice, "/groups-0.2.0/unconfirmed-alice");
-    loadRecords(bob, "/groups-0.2.0/unconfirmed-bob");
+    StoredRelease.read("groups-0.2.0/unconfirmed-alice").loadInto(alice);
+    StoredRelease.read("groups-0.2.0/unconfirmed-bob").loadInto(bob);
 
     long id =
         alice.getMessenger().resendMessage(alice.getMessenger().listOutbox(null, 1).get(0).id());
@@ -119,37 +125,10 @@ class ContactMigrationTest extends GroupFixture {
     assertThat(getState(alice, id)).isEqualTo(SentMessage.State.DELIVERED);
   }
 
-  @Test
-  void earlierSendOfAMessageThatWasDeletedBeforeTheUpgradeIsErased() throws IOException {
-    loadPair("resent", 1 + RECEIPT_HOURS + 2 + 1);
-    List<SentMessage> sends = alice.getMessenger().listOutbox("bob", 2);
-    byte[] resendId = Pack.longToBigEndian(sends.get(1).id());
-    alice.store.forEach(
-        RecordType.OUTBOX,
-        (recordId, body, offset, length) -> {
-          // The ID follows the version and the contact's ID.
-          if (Arrays.equals(body, offset + 9, offset + 17, resendId, 0, resendId.length)) {
-            alice.store.remove(recordId);
-          }
-        });
-    alice.store.commit();
-    alice.restart();
-
-    alice.runDueTasks();
-
-    assertThat(alice.getMessenger().listOutbox("bob", 2)).isEmpty();
-  }
-
-  private void loadPair(String stage, int elapsedHours) throws IOException {
+  private void loadPair(String stage, int elapsedHours) {
     clock.advanceSeconds((long) elapsedHours * HOUR_SECONDS);
     endpoints.add(bob);
-    loadRecords(alice, "/contacts-0.3.0/" + stage + "-alice");
-    loadRecords(bob, "/contacts-0.3.0/" + stage + "-bob");
-  }
-
-  private void loadRecords(TestEndpoint endpoint, String name) throws IOException {
-    try (InputStream input = getClass().getResourceAsStream(name + ".txt")) {
-      endpoint.loadRecords(new String(input.readAllBytes(), UTF_8));
-    }
+    StoredRelease.read("contacts-0.3.0/" + stage + "-alice").loadInto(alice);
+    StoredRelease.read("contacts-0.3.0/" + stage + "-bob").loadInto(bob);
   }
 }

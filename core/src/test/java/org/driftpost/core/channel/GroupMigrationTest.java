@@ -1,10 +1,7 @@
 package org.driftpost.core.channel;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
@@ -23,14 +20,11 @@ class GroupMigrationTest extends GroupFixture {
   private final TestEndpoint dawa = createEndpoint();
 
   @BeforeEach
-  void loadRecords() throws IOException {
+  void loadRecords() {
     clock.advanceSeconds((STORED_HOURS + 1) * HOUR_SECONDS);
     List<String> names = List.of("alice", "ben", "carol", "dawa");
     for (int index = 0; index < names.size(); index++) {
-      try (InputStream input =
-          getClass().getResourceAsStream("/groups-0.2.0/" + names.get(index) + ".txt")) {
-        endpoints.get(index).loadRecords(new String(input.readAllBytes(), UTF_8));
-      }
+      StoredRelease.read("groups-0.2.0/" + names.get(index)).loadInto(endpoints.get(index));
     }
   }
 

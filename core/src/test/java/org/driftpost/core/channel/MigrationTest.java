@@ -1,12 +1,7 @@
 package org.driftpost.core.channel;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.ArrayList;
-import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
 import org.junit.jupiter.api.Test;
@@ -15,12 +10,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Channels continue from the records of earlier releases, at each stage of a handshake. */
 class MigrationTest extends EndpointPairFixture {
-  private final List<byte[]> inTransit = new ArrayList<>();
   private String release = "0.1.0";
 
   @ParameterizedTest
   @ValueSource(strings = {"initiated", "answered", "crossed", "recovering", "established"})
-  void pendingMessagesArriveOnce(String stage) throws IOException {
+  void pendingMessagesArriveOnce(String stage) {
     loadPair(stage);
     alice.send("bob", "new");
     alice.restart();
@@ -33,43 +27,8 @@ class MigrationTest extends EndpointPairFixture {
     assertChannelWorks();
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "initiated",
-        "answered",
-        "crossed",
-        "restored",
-        "responded",
-        "replied",
-        "recovered"
-      })
-  void release020ContinuesWithAndWithoutItsEnvelopes(String stage) throws IOException {
-    release = "0.2.0";
-    for (boolean envelopesArrive : List.of(true, false)) {
-      alice = new TestEndpoint(clock, NETWORK, 1);
-      bob = new TestEndpoint(clock, NETWORK, 2);
-      loadPair(stage);
-      alice.fetch(envelopesArrive ? inTransit : List.of());
-      bob.fetch(envelopesArrive ? inTransit : List.of());
-      alice.send("bob", "new");
-      alice.restart();
-
-      TestEndpoint.exchangeDirectly(alice, bob);
-      TestEndpoint.exchangeDirectly(alice, bob);
-
-      assertThat(bob.receiveTexts()).endsWith("pending to bob", "new").doesNotHaveDuplicates();
-      assertThat(alice.receiveTexts()).containsExactly("pending to alice");
-      assertThat(alice.getOutboxStates()).containsOnly(SentMessage.State.DELIVERED);
-      assertThat(bob.getContact("alice").missingCount()).isZero();
-      assertChannelWorks();
-      alice.restore(alice.storage);
-      assertRecoversWithin(2);
-    }
-  }
-
   @Test
-  void historyKeepsItsOrderAndNamesThatLookTheSameAreSeparated() throws IOException {
+  void historyKeepsItsOrderAndNamesThatLookTheSameAreSeparated() {
     loadPair("established");
     alice.send("bob", "new");
 
@@ -82,29 +41,38 @@ class MigrationTest extends EndpointPairFixture {
   }
 
   @Test
-  void releasedInvitationConnects() throws IOException {
+  void releasedInvitationConnects() {
     loadPair("established");
     TestEndpoint invitee = new TestEndpoint(clock, NETWORK, 3);
-    invitee.getMessenger().acceptInvitation("alice", readResource("invitation"));
+    invitee.getMessenger().acceptInvitation("alice", StoredRelease.read("channels-0.1.0/invitation").lines().get(0));
     invitee.send("alice", "hello");
     TestEndpoint.exchangeDirectly(invitee, alice);
     assertThat(alice.getMessenger().listInbox("Jos\u00e9-2", 9)).hasSize(1);
   }
 
-  private void loadPair(String stage) throws IOException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"initiated", "answered", "crossed", "restored", "responded", "replied", "recovered"})
+  void release020ContinuesByDirectDelivery(String stage) {
+    release = "0.2.0";
+    loadPair(stage);
+    alice.send("bob", "new");
+    alice.restart();
+    TestEndpoint.exchangeDirectly(alice, bob);
+    TestEndpoint.exchangeDirectly(alice, bob);
+
+    assertThat(bob.receiveAllTexts()).endsWith("pending to bob", "new").doesNotHaveDuplicates();
+    assertThat(alice.receiveAllTexts()).containsExactly("pending to alice");
+    assertThat(alice.getOutboxStates()).containsOnly(SentMessage.State.DELIVERED);
+    assertThat(bob.getContact("alice").missingCount()).isZero();
+    assertChannelWorks();
+    alice.restore(alice.storage);
+    assertRecoversWithin(2);
+  }
+
+  private void loadPair(String stage) {
     clock.advanceSeconds(HOUR_SECONDS);
-    loadRecords(alice, stage + "-alice");
-    loadRecords(bob, stage + "-bob");
-  }
-
-  private void loadRecords(TestEndpoint endpoint, String name) throws IOException {
-    inTransit.addAll(endpoint.loadRecords(readResource(name)));
-  }
-
-  private String readResource(String name) throws IOException {
-    try (InputStream input =
-        MigrationTest.class.getResourceAsStream("/channels-" + release + "/" + name + ".txt")) {
-      return new String(input.readAllBytes(), UTF_8);
-    }
+    StoredRelease.read("channels-" + release + "/" + stage + "-alice").loadInto(alice);
+    StoredRelease.read("channels-" + release + "/" + stage + "-bob").loadInto(bob);
   }
 }

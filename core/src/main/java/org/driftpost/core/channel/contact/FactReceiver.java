@@ -19,6 +19,7 @@ import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.fact.Position;
 import org.driftpost.core.channel.protocol.Arrival;
 import org.driftpost.core.channel.protocol.Outcome;
+import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.model.Durations;
@@ -140,13 +141,16 @@ record FactReceiver(
         }
       } else if (code == NoticeCodes.CONTACT_FACT) {
         applyContactFact(device, notice);
-      } else if (group == null || group.signatureKey.length == 0) {
+      } else if (group == null || (code == NoticeCodes.GROUP_FACT && group.signatureKey.length == 0)) {
         return false;
       } else if (code == NoticeCodes.GROUP_FACT) {
         return applyGroupFact(device, group, notice);
       } else {
         input.getLong();
-        applyInventory(device, group, Inventory.decode(input), notice);
+        Inventory inventory = Inventory.decode(input);
+        Fields.getLongVarint(input);
+        facts.add(ImportedExclusions.createRemovals(Roster.of(group, signer.rules()), device.getId(), input));
+        applyInventory(device, group, inventory, notice);
       }
     } catch (BufferUnderflowException malformed) {
       // Nothing has changed.

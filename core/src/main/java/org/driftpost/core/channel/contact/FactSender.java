@@ -47,7 +47,7 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
     List<DueNotice> due = new ArrayList<>(0);
     for (LogId id : listLogs(device.getId())) {
       GroupRecord group = groups.find(id);
-      if (group != null && group.signatureKey.length > 0) {
+      if (group != null) {
         collectGroupNotices(device, Roster.of(group, rules), peers.get(device, id), due);
       } else if (id.issuerId() == UNKNOWN_ISSUER_ID
           && groups.listByShortId((int) id.id()).isEmpty()) {
@@ -202,7 +202,7 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
       // Only a device that has restored a backup, or has asked, may lack it.
       isDue =
           (active != null || device.getId() == roster.getCreatorId())
-              && (roster.group().summary != null || roster.group().isList)
+              && (roster.group().summary != null || (roster.group().isList && roster.group().signatureKey.length > 0))
               && (peer.headerPosition == PeerLog.REQUESTED
                   || (peer.headerPosition == PeerLog.NONE && device.getPeerIncarnation() != 0));
     } else if (active != null) {
@@ -263,6 +263,7 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
               (byte) (requests ? NoticeCodes.INVENTORY_REQUEST : NoticeCodes.INVENTORY_REPLY));
           Inventory.of(facts, MAX_INVENTORY_BYTES).encode(output.putLong(peer.logId.id()));
           Fields.putVarints(output, identity.getIncarnation() + 3 * peer.peerIncarnation);
+          ImportedExclusions.encode(roster, peer.deviceId, Messenger.MAX_MESSAGE_BYTES, output);
         });
   }
 

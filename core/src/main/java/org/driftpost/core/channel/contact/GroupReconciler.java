@@ -98,7 +98,7 @@ record GroupReconciler(
     }
   }
 
-  private static long getActiveDeviceId(Member member) {
+  static long getActiveDeviceId(Member member) {
     Fact bind = member.findBind();
     return bind == null || member.getStatus() != Member.Status.ACTIVE ? 0 : bind.getDeviceId();
   }

@@ -16,13 +16,13 @@ final class ImportedExclusions {
 
   private ImportedExclusions() {}
 
-  /** Appends the entries that fit in {@code maxBytes} in all, the latest members first. */
+  /** Appends the entries that fit in {@code maxBytes} in all. */
   static void encode(Roster roster, long recipientId, int maxBytes, ByteBuffer output) {
     if (roster.group().isList || roster.group().summary != null || recipientId != roster.getCreatorId()) {
       return;
     }
     for (Member member : roster.log().getMembers()) {
-      long deviceId = member.getActiveDeviceId();
+      long deviceId = GroupReconciler.getActiveDeviceId(member);
       if (deviceId != member.getSubject() && output.position() + ENTRY_BYTES <= maxBytes) {
         output.putInt((int) member.getSubject()).putInt((int) deviceId);
       }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.driftpost.core.channel.device.HandshakeKeys;
@@ -68,6 +69,7 @@ public final class Upgrade {
 
   private static final int TABLE_MEMBER_BYTES = 60;
 
+  private static final int MAX_ITEMS_PER_COMMIT = 1024;
   private static final byte NODE_RECORD_VERSION = 2;
 
   private final RecordStore records;
@@ -146,13 +148,13 @@ public final class Upgrade {
       throw createRefusal(neededBytes, "on the disk, and space to compact: free some");
     }
     removeAll(droppedTypes);
-    target.removeInParts(
+    runInParts(
         added,
         record -> {
           reserveStaging(record.body().length);
           target.put(-1, record.type(), record.body(), 0);
         });
-    target.removeInParts(new ArrayList<>(old.getGroups()), this::addGroupOrder);
+    runInParts(new ArrayList<>(old.getGroups()), this::addGroupOrder);
   }
 
   private static StorageException createRefusal(long bytes, String remedy) {
@@ -191,7 +193,6 @@ public final class Upgrade {
   }
 
   private void replaceIdentity() {
-    records.commit();
     boolean isRestorePending =
         identity.isRestorePending()
             || Arrays.stream(records.listIds(RecordType.IDENTITY))
@@ -228,15 +229,31 @@ public final class Upgrade {
 
   private void replaceMessages() {
     // First, because a later run could not tell which message a remaining notice belongs to.
-    target.removeInParts(outbox.listUnusedRecordIds(), records::remove);
+    runInParts(outbox.listUnusedRecordIds(), records::remove);
     Map<Long, RecipientTable> tables = RecipientTable.loadAll(target);
-    target.removeInParts(
+    runInParts(
         outbox.listMessages(),
         message -> {
           reserveStaging((int) outbox.computeMaxGrowthBytes(message));
           outbox.convertMessage(message, tables, target);
         });
-    target.removeInParts(inbox.listEntries(), entry -> inbox.convertEntry(entry, target));
+    runInParts(inbox.listEntries(), entry -> inbox.convertEntry(entry, target));
+  }
+
+  /**
+   * Runs {@code step} for each item, and commits in between. The first commits are small, so a
+   * process that is killed soon after each start still advances.
+   */
+  private <T> void runInParts(List<T> items, Consumer<T> step) {
+    for (int start = 0, end; start < items.size(); start = end) {
+      end = Math.min(items.size(), start + Math.min(start + 1, MAX_ITEMS_PER_COMMIT));
+      if (!records.hasDiskSpaceFor(0)) {
+        // It compacts the log, which the replaced records have filled.
+        records.eraseDeadRecords();
+      }
+      target.removeInParts(items.subList(start, end), step);
+      records.commit();
+    }
   }
 
   /** Commits if a record of about {@code bodyLength} might not fit in the staged changes. */
@@ -248,10 +265,9 @@ public final class Upgrade {
 
   private void removeAll(List<RecordType> types) {
     for (RecordType type : types) {
-      target.removeInParts(
+      runInParts(
           Arrays.stream(records.listIds(type)).boxed().collect(Collectors.toList()),
           records::remove);
     }
-    records.commit();
   }
 }
