@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Random;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.store.RecordType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -89,6 +90,54 @@ class GroupInvitationTest extends GroupFixture {
 
     assertThat(cai.receiveTexts()).containsExactly("hello");
     assertThat(getState(ben, messageId)).isEqualTo(SentMessage.State.DELIVERED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void contactThatClaimsTheIdOfATeamDoesNotDisplaceIt(boolean claimsAsList) {
+    TestEndpoint mallory = addContact("mallory");
+    connect(mallory, "mallory", ben, "ben");
+    alice.getMessenger().createGroup("group", List.of("ben", "mallory"), false);
+    inFlight.addAll(alice.takeEnvelopes());
+    byte[] header =
+        ben.getInternals().openEnvelope(listEnvelopesFor(ben, inFlight).get(0)).get(0).body();
+    mallory.getMessenger().createGroup("other", List.of("ben"), claimsAsList);
+    byte[] forged =
+        rewritePacket(
+            ben,
+            mallory.takeEnvelopes().get(0),
+            packet -> {
+              System.arraycopy(header, 1, packet.body(), 1, Long.BYTES);
+              return packet;
+            });
+
+    ben.fetch(List.of(forged));
+    assertThat(ben.getMessenger().findContact("other") != null).isEqualTo(claimsAsList);
+    exchangeAll(1, mallory);
+
+    assertThat(listMemberNames(ben)).containsExactly("alice", "mallory");
+  }
+
+  @Test
+  void factsOfUnacceptedTeamsAreBoundedAndFollowAnAcceptance() {
+    addContact("cai");
+    for (int teamIndex = 0; teamIndex < 3; teamIndex++) {
+      String name = teamIndex == 2 ? "group" : "team " + teamIndex;
+      long id = alice.getMessenger().createGroup(name, List.of("ben"), false);
+      for (int change = 1; change < 760; change++) {
+        alice
+            .getMessenger()
+            .setGroupMembers(id, change % 2 == 1 ? List.of("ben", "cai") : List.of("ben"));
+        ben.fetch(alice.takeEnvelopes());
+        alice.fetch(ben.takeEnvelopes());
+      }
+    }
+    assertThat(ben.store.listIds(RecordType.FACT)).hasSize(2048);
+
+    acceptGroup(ben);
+
+    assertThat(ben.store.listIds(RecordType.FACT)).hasSize(3 * 761);
+    assertThat(listMemberNames(ben)).containsExactly("alice", "cai");
   }
 
   @Test

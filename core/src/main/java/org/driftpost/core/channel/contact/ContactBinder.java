@@ -10,6 +10,7 @@ import org.driftpost.core.channel.device.PendingInvitation.State;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Identity;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,12 @@ import org.jspecify.annotations.Nullable;
  * does. The caller has reserved space, and saves unless a method says otherwise.
  */
 record ContactBinder(
-    ChannelStore store, Changes changes, Invitations invitations, DeviceRules rules) {
+    ChannelStore store,
+    Changes changes,
+    Identity identity,
+    Invitations invitations,
+    ContactStore contacts,
+    DeviceRules rules) {
   /** Bounds the record. A device beyond it is no longer known as replaced. */
   private static final int MAX_FORMER_DEVICES = 32;
 
@@ -32,7 +38,7 @@ record ContactBinder(
     return pending;
   }
 
-  @Nullable PendingInvitation findInvitation(ContactRecord contact, State state) {
+  private @Nullable PendingInvitation findInvitation(ContactRecord contact, State state) {
     for (PendingInvitation invitation : listInvitations(contact)) {
       if (invitation.getState() == state) {
         return invitation;
@@ -48,54 +54,59 @@ record ContactBinder(
     return device == null || device.hasKeys() || device.hasAcceptedInvitation() ? null : invitation;
   }
 
-  /**
-   * Returns a used invitation from a backup, or null. The lost disk may have replaced or blocked
-   * its device, so the owner decides.
-   */
-  @Nullable PendingInvitation findUnconfirmedInvitation(ContactRecord contact) {
-    PendingInvitation invitation = findInvitation(contact, State.SUCCEEDED);
-    return invitation != null && invitation.isFromBackup() && contact.deviceId == 0
-        ? invitation
-        : null;
-  }
-
   /** Follows the contact's invitations that have ended, and saves. */
-  void reconcileInvitations(ContactRecord contact, long incarnation) {
-    for (PendingInvitation invitation :
-        contact.isListed() ? listInvitations(contact) : List.<PendingInvitation>of()) {
-      if (invitation.getState() == State.SUCCEEDED) {
-        if (!invitation.equals(findUnconfirmedInvitation(contact))) {
-          finishInvitation(contact, invitation);
-          return;
+  void reconcileInvitations(ContactRecord contact) {
+    if (!contact.isListed() || contact.claimantId != 0) {
+      return;
+    }
+    for (PendingInvitation invitation : listInvitations(contact)) {
+      Device device = invitation.findDevice();
+      if (invitation.getState() == State.SUCCEEDED && device != null) {
+        if (invitation.isFromBackup() && contact.deviceId == 0) {
+          askAboutClaimant(contact, device.getId());
+        } else {
+          finishInvitation(contact, invitation.getId(), device.getId());
         }
-        Device user = invitation.findDevice();
-        ContactRecord holder = user == null ? null : rules.findContact(user.getId());
-        if (holder != null && holder.isBlocked() && holder.blockIncarnation == incarnation) {
-          // Unlike a block in the backup, the invitation cannot have overridden this one.
-          inviteAgain(contact);
-        }
-      } else if (invitation.getState() == State.TIMED_OUT
+        return;
+      }
+      if (invitation.getState() == State.TIMED_OUT
           || (invitation.getState() == State.REJECTED && findRejectedInvitation(contact) == null)) {
         contact.namesByInvitationId.remove(invitation.getId());
         invitations.remove(invitation);
-        rules.contacts().save(contact);
+        contacts.save(contact);
       }
     }
   }
 
-  /** Binds the device that has used or answered the invitation, and saves. */
-  void finishInvitation(ContactRecord contact, PendingInvitation invitation) {
-    Device device = invitation.findDevice();
-    String name = contact.namesByInvitationId.remove(invitation.getId());
-    invitations.remove(invitation);
-    contact.idempotencyKeyHash = 0;
-    if (device == null) {
-      rules.contacts().save(contact);
-      return;
+  private void askAboutClaimant(ContactRecord contact, long deviceId) {
+    ContactRecord holder = rules.findContact(deviceId);
+    if (holder != null
+        && holder.isBlocked()
+        && holder.blockIncarnation == identity.getIncarnation()) {
+      // Unlike a block in the backup, the invitation cannot have overridden this one.
+      inviteAgain(contact);
+    } else {
+      store.reserveSpace(0);
+      contact.claimantId = deviceId;
+      contacts.save(contact);
     }
+  }
+
+  /** Binds the device that has used the contact's invitation from a backup, and saves. */
+  void confirmClaimant(ContactRecord contact) {
+    finishInvitation(
+        contact, contact.namesByInvitationId.keySet().iterator().next(), contact.claimantId);
+  }
+
+  /** Binds the device that has used or answered the invitation, and saves. */
+  private void finishInvitation(ContactRecord contact, long invitationId, long deviceId) {
+    String name = contact.namesByInvitationId.remove(invitationId);
+    removeInvitation(invitationId);
+    contact.idempotencyKeyHash = 0;
+    contact.claimantId = 0;
     store.reserveSpace(0);
     // The older contact stays, unless this one has had an earlier device.
-    ContactRecord holder = rules.findUsableContact(device.getId());
+    ContactRecord holder = rules.findUsableContact(deviceId);
     ContactRecord primary =
         holder != null && contact.deviceId == 0 && contact.formerDeviceIds.isEmpty()
             ? holder
@@ -104,12 +115,12 @@ record ContactBinder(
     if (!primary.equals(contact)) {
       merge(contact, primary);
     }
-    bind(primary, device.getId(), null);
-    ContactRecord namesake = rules.contacts().findByName(nextName);
+    bind(primary, deviceId, null);
+    ContactRecord namesake = contacts.findByName(nextName);
     if (namesake == null || namesake.equals(primary) || primary.aliasIds.contains(namesake.id)) {
       renameKeepingName(primary, nextName);
     }
-    rules.contacts().save(primary);
+    contacts.save(primary);
   }
 
   /**
@@ -130,13 +141,13 @@ record ContactBinder(
       retirements.removeIf(retire -> retire.getLog().issuerId() != rules.ownId());
       contact.dismiss(retirements);
     }
-    for (ContactRecord other : new ArrayList<>(rules.contacts().listByDevice(deviceId))) {
+    for (ContactRecord other : new ArrayList<>(contacts.listByDevice(deviceId))) {
       if (other.equals(contact)) {
         continue;
       }
       if (other.isBlocked() && origin == null) {
-        other.unblockSerial = rules.contacts().getBlockSerial() + 1;
-        rules.contacts().save(other);
+        other.unblockSerial = contacts.getBlockSerial() + 1;
+        contacts.save(other);
       } else if (other.isPending() || (other.isAccepted() && !rules.isHeld(other))) {
         merge(other, contact);
       }
@@ -159,18 +170,18 @@ record ContactBinder(
     contact.introducerId = 0;
   }
 
-  void block(ContactRecord contact, long incarnation) {
+  void block(ContactRecord contact) {
     contact.status = ContactRecord.Status.REMOVED;
-    contact.blockSerial = rules.contacts().getBlockSerial() + 1;
+    contact.blockSerial = contacts.getBlockSerial() + 1;
     contact.unblockSerial = ContactRecord.STILL_BLOCKED;
-    contact.blockIncarnation = incarnation;
+    contact.blockIncarnation = identity.getIncarnation();
   }
 
   /** Opens an invitation for a contact that has no device, saves, and returns its URI. */
   String invite(ContactRecord contact) {
     PendingInvitation invitation = invitations.create(contact.id);
     contact.namesByInvitationId.put(invitation.getId(), "");
-    rules.contacts().save(contact);
+    contacts.save(contact);
     return Objects.requireNonNull(invitations.findUri(invitation));
   }
 
@@ -183,13 +194,25 @@ record ContactBinder(
   }
 
   void removeInvitations(ContactRecord contact) {
-    for (PendingInvitation invitation : listInvitations(contact)) {
+    contact.namesByInvitationId.keySet().forEach(this::removeInvitation);
+    contact.namesByInvitationId.clear();
+    contact.idempotencyKeyHash = 0;
+    contact.claimantId = 0;
+  }
+
+  private void removeInvitation(long invitationId) {
+    PendingInvitation invitation = invitations.find(invitationId);
+    if (invitation != null) {
       Device device = invitation.findDevice();
       changes.markDevice(device == null ? 0 : device.getId());
       invitations.remove(invitation);
     }
-    contact.namesByInvitationId.clear();
-    contact.idempotencyKeyHash = 0;
+  }
+
+  /** Returns the URI of the contact's open invitation, or null. */
+  @Nullable String findUri(ContactRecord contact) {
+    PendingInvitation open = findInvitation(contact, State.OPEN);
+    return open == null ? null : invitations.findUri(open);
   }
 
   /** The names that programs may still use go on finding the contact. */
@@ -225,6 +248,6 @@ record ContactBinder(
         addFormerDevice(primary, formerId);
       }
     }
-    rules.contacts().delete(duplicate);
+    contacts.delete(duplicate);
   }
 }

@@ -2,6 +2,7 @@ package org.driftpost.core.channel.contact;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Devices;
@@ -26,7 +27,7 @@ public final class ContactBook {
   private final ContactStore contacts;
   private final GroupStore groups;
   private final FactStore facts;
-  private final MemberContacts memberContacts;
+  private final Function<LongUnaryOperator, ContactViews> viewFactory;
   private final StoredDirectory directory;
   private final KeyRules keyRules;
   private final Traffic traffic;
@@ -51,25 +52,86 @@ public final class ContactBook {
     PeerLogStore peers = new PeerLogStore(store);
     DeviceRules rules = new DeviceRules(facts.getIndex(), contacts, ownId);
     GroupSigner signer = new GroupSigner(identity, clock, zones, devices, rules);
-    ContactBinder binder = new ContactBinder(store, changes, invitations, rules);
+    EarlyNotices early = new EarlyNotices(store);
     FactSender sender = new FactSender(identity, groups, peers, rules);
-    HeaderReceiver headers = new HeaderReceiver(random, groups, signer);
+    ContactBinder binder =
+        new ContactBinder(store, changes, identity, invitations, contacts, rules);
+    HeaderReceiver headers =
+        new HeaderReceiver(identity, clock, random, contacts, groups, rules, signer);
+    InventoryReceiver inventories =
+        new InventoryReceiver(store, changes, identity, clock, groups, facts, peers, rules, sender);
     FactReceiver receiver =
         new FactReceiver(
-            store, changes, facts, peers, new EarlyNotices(store), headers, sender, signer);
-    memberContacts = new MemberContacts(store, random, groups, binder, signer);
+            store, clock, devices, groups, facts, early, rules, signer, headers, inventories);
+    MemberContacts memberContacts =
+        new MemberContacts(
+            store, changes, identity, random, zones, devices, contacts, groups, rules, binder);
     GroupReconciler groupReconciler =
-        new GroupReconciler(store, changes, groups, facts, peers, signer, memberContacts);
-    directory = new StoredDirectory(groups, binder, signer, receiver);
-    keyRules = new KeyRules(identity, devices, groups, binder, rules);
-    traffic = new FactTraffic(sender, receiver);
+        new GroupReconciler(
+            store,
+            changes,
+            identity,
+            clock,
+            devices,
+            contacts,
+            groups,
+            facts,
+            peers,
+            rules,
+            signer,
+            memberContacts);
+    directory =
+        new StoredDirectory(
+            identity, clock, devices, invitations, contacts, groups, rules, binder, inventories);
+    GroupCommands groupCommands =
+        new GroupCommands(
+            store,
+            identity,
+            clock,
+            random,
+            invitations,
+            contacts,
+            groups,
+            facts,
+            rules,
+            signer,
+            groupReconciler,
+            directory);
+    keyRules = new KeyRules(devices, groups, rules, binder);
+    traffic = new FactTraffic(sender, inventories, receiver);
     reconciler =
-        new ContactReconciler(changes, contacts, groups, binder, receiver, groupReconciler);
+        new ContactReconciler(
+            store,
+            changes,
+            clock,
+            invitations,
+            contacts,
+            groups,
+            rules,
+            binder,
+            sender,
+            receiver,
+            memberContacts,
+            groupReconciler);
     commands =
         new ContactCommands(
+            store,
+            changes,
+            devices,
+            invitations,
             connections,
-            new GroupCommands(store, random, groups, signer, groupReconciler, directory),
-            directory);
+            contacts,
+            facts,
+            rules,
+            signer,
+            binder,
+            memberContacts,
+            directory,
+            groupCommands);
+    viewFactory =
+        missingCounter ->
+            new ContactViews(
+                clock, devices, contacts, groups, rules, binder, memberContacts, missingCounter);
   }
 
   public Directory getDirectory() {
@@ -90,7 +152,7 @@ public final class ContactBook {
 
   /** {@code missingCounter} returns how many messages of a conversation have not arrived. */
   public ContactViews createViews(LongUnaryOperator missingCounter) {
-    return new ContactViews(memberContacts, missingCounter);
+    return viewFactory.apply(missingCounter);
   }
 
   public KeyPolicy getKeyPolicy(long deviceId) {

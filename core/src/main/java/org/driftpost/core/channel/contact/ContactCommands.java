@@ -9,17 +9,16 @@ import org.driftpost.core.channel.contact.ContactRecord.Status;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.device.Invitations;
-import org.driftpost.core.channel.device.PendingInvitation;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.FactIssuer;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.protocol.Connections;
+import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.model.RefusedException;
-import org.driftpost.core.platform.RandomSource;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,49 +27,61 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ContactCommands {
   private final ChannelStore store;
-  private final RandomSource random;
-  private final Connections connections;
-  private final FactStore facts;
-  private final GroupCommands groups;
-  private final MemberContacts memberContacts;
-  private final StoredDirectory directory;
-  private final GroupSigner signer;
-  private final DeviceRules rules;
-  private final ContactStore contacts;
-  private final ContactBinder binder;
+  private final Changes changes;
   private final Devices devices;
   private final Invitations invitations;
+  private final Connections connections;
+  private final ContactStore contacts;
+  private final FactStore facts;
+  private final DeviceRules rules;
+  private final GroupSigner signer;
+  private final ContactBinder binder;
+  private final MemberContacts memberContacts;
+  private final StoredDirectory directory;
+  private final GroupCommands groupCommands;
 
-  ContactCommands(Connections connections, GroupCommands groups, StoredDirectory directory) {
+  ContactCommands(
+      ChannelStore store,
+      Changes changes,
+      Devices devices,
+      Invitations invitations,
+      Connections connections,
+      ContactStore contacts,
+      FactStore facts,
+      DeviceRules rules,
+      GroupSigner signer,
+      ContactBinder binder,
+      MemberContacts memberContacts,
+      StoredDirectory directory,
+      GroupCommands groupCommands) {
+    this.store = store;
+    this.changes = changes;
+    this.devices = devices;
+    this.invitations = invitations;
     this.connections = connections;
-    this.groups = groups;
+    this.contacts = contacts;
+    this.facts = facts;
+    this.rules = rules;
+    this.signer = signer;
+    this.binder = binder;
+    this.memberContacts = memberContacts;
     this.directory = directory;
-    memberContacts = groups.reconciler().memberContacts();
-    facts = groups.reconciler().facts();
-    store = memberContacts.store();
-    random = memberContacts.random();
-    signer = memberContacts.signer();
-    binder = memberContacts.binder();
-    rules = signer.rules();
-    contacts = rules.contacts();
-    devices = signer.devices();
-    invitations = binder.invitations();
+    this.groupCommands = groupCommands;
   }
 
   /** A repeated {@code idempotencyKey} returns the same URI while that invitation is open. */
   public String createInvitation(String name, @Nullable String idempotencyKey) {
     long keyHash = idempotencyKey == null ? 0 : Fields.hash64(idempotencyKey.getBytes(UTF_8)) | 1;
     ContactRecord earlier = contacts.findByName(name);
-    PendingInvitation open =
+    String uri =
         earlier == null || keyHash == 0 || earlier.idempotencyKeyHash != keyHash
             ? null
-            : binder.findInvitation(earlier, PendingInvitation.State.OPEN);
-    String uri = open == null ? null : invitations.findUri(open);
+            : binder.findUri(earlier);
     if (uri != null) {
       return uri;
     }
     invitations.requireHandshake();
-    ContactRecord contact = groups.createContact(name);
+    ContactRecord contact = groupCommands.createContact(name);
     contact.idempotencyKeyHash = keyHash;
     return binder.invite(contact);
   }
@@ -94,7 +105,7 @@ public final class ContactCommands {
               + "', which is still connecting; remove that contact to use this one instead");
     }
     String name = contacts.checkName(typedName, known);
-    ContactRecord contact = known != null ? known : groups.createContact(name);
+    ContactRecord contact = known != null ? known : groupCommands.createContact(name);
     // Anyone can forge an invitation, so the name must lead to no other channel before the answer.
     boolean takesEffectAtOnce = known == null || device == null || !device.hasKeys();
     if (takesEffectAtOnce && (known == null || known.deviceId == deviceId)) {
@@ -133,7 +144,7 @@ public final class ContactCommands {
   public void importChannel(
       String name, byte[] secret, boolean isInitiator, int peerZone, long agreedSeconds) {
     store.requireSpace(0);
-    ContactRecord contact = groups.createContact(name);
+    ContactRecord contact = groupCommands.createContact(name);
     binder.bind(
         contact, devices.importDevice(secret, isInitiator, peerZone, agreedSeconds).getId(), null);
     contacts.save(contact);
@@ -141,7 +152,7 @@ public final class ContactCommands {
 
   public void renameContact(long contactId, String newName) {
     ContactRecord contact = contacts.get(contactId);
-    groups.checkRename(contact, newName);
+    groupCommands.checkRename(contact, newName);
     store.requireSpace(0);
     contact.name = contacts.checkName(newName, contact);
     contact.formerNames.clear();
@@ -150,7 +161,7 @@ public final class ContactCommands {
 
   public void removeContact(String name) {
     ContactRecord contact = contacts.get(name);
-    if (!groups.tryRemove(contact)) {
+    if (!groupCommands.tryRemove(contact)) {
       remove(contact);
     }
   }
@@ -161,21 +172,19 @@ public final class ContactCommands {
     if (binder.findRejectedInvitation(contact) != null) {
       contact.deviceId = 0;
     }
-    PendingInvitation unconfirmed = binder.findUnconfirmedInvitation(contact);
-    Device user = unconfirmed == null ? null : unconfirmed.findDevice();
-    if (user != null && rules.findContact(user.getId()) == null) {
+    if (isUnknownClaimant(contact)) {
       // The invitation stays, so that the device is still unconfirmed after an unblock.
-      contact.deviceId = user.getId();
+      contact.deviceId = contact.claimantId;
     } else {
       binder.removeInvitations(contact);
     }
     contact.status = Status.REMOVED;
     contact.formerNames.clear();
     if (!contact.listDeviceIds().isEmpty()) {
-      binder.block(contact, signer.identity().getIncarnation());
+      binder.block(contact);
     }
     contacts.save(contact);
-    groups.removeFromOwnGroups(contact);
+    groupCommands.removeFromOwnGroups(contact);
   }
 
   public void unblockContact(long contactId) {
@@ -191,7 +200,7 @@ public final class ContactCommands {
     if (device == null || device.isImported() || device.getHomeZone() == Zones.NONE) {
       binder.inviteAgain(contact);
     } else {
-      if (!binder.listInvitations(contact).isEmpty()) {
+      if (contact.claimantId != 0) {
         // The device that has used its invitation stays cut off until the owner confirms it.
         contact.formerDeviceIds.add(0, contact.deviceId);
         contact.deviceId = 0;
@@ -204,7 +213,7 @@ public final class ContactCommands {
 
   public String replaceContact(String name) {
     ContactRecord contact = contacts.get(name);
-    if (groups.isGroup(contact)) {
+    if (groupCommands.isGroup(contact)) {
       throw new RefusedException(
           "contact_blocked", "'" + contact.name + "' is a group, and has no device");
     }
@@ -267,7 +276,7 @@ public final class ContactCommands {
     store.requireSpace(2 * (1 + GroupSigner.MAX_NAMED_FORMER_DEVICES) * FactStore.RECORD_BYTES);
     FactIssuer issuer =
         signer.createIssuer(recipient.deviceId != 0 ? recipient.deviceId : recipient.id);
-    if (issuer.getFactCount() >= FactReceiver.MAX_CONTACT_FACTS) {
+    if (issuer.getFactCount() >= FactReceiver.MAX_UNREQUESTED_FACTS) {
       throw Refusals.createNotWritable(recipient, "it takes no further introduction or report");
     }
     return issuer;
@@ -275,15 +284,15 @@ public final class ContactCommands {
 
   public void confirmContact(long contactId) {
     ContactRecord contact = contacts.get(contactId);
-    if (groups.tryAccept(contact)) {
+    if (groupCommands.tryAccept(contact)) {
       return;
     }
     invitations.requireHandshake();
-    PendingInvitation unconfirmed = binder.findUnconfirmedInvitation(contact);
+
     Fact bind = findAcceptableBind(contact);
     Device device = devices.find(contact.deviceId);
-    if (unconfirmed != null) {
-      binder.finishInvitation(contact, unconfirmed);
+    if (contact.claimantId != 0) {
+      binder.confirmClaimant(contact);
     } else if (bind != null) {
       acceptBind(contact, bind);
     } else if (rules.isHeld(contact)) {
@@ -322,19 +331,22 @@ public final class ContactCommands {
       binder.renameKeepingName(contact, holder.name);
     }
     contacts.save(contact);
-    groups.trustDevice(device.getId());
+    groupCommands.trustDevice(device.getId());
   }
 
   public void declineContact(long contactId) {
     ContactRecord contact = contacts.get(contactId);
-    if (groups.tryDecline(contact)) {
+    if (groupCommands.tryDecline(contact)) {
       return;
     }
     store.requireSpace(0);
-    PendingInvitation unconfirmed = binder.findUnconfirmedInvitation(contact);
+
     Device device = devices.find(contact.deviceId);
-    if (unconfirmed != null) {
-      declineInvitationUse(contact, unconfirmed);
+    if (isUnknownClaimant(contact)) {
+      remove(contact);
+    } else if (contact.claimantId != 0) {
+      // That device is another contact's, or is blocked, so this one awaits its next device.
+      binder.inviteAgain(contact);
     } else if (contact.isPending()
         || (binder.findRejectedInvitation(contact) != null
             && findAcceptableBind(contact) != null)) {
@@ -351,14 +363,8 @@ public final class ContactCommands {
     }
   }
 
-  /** A device that is another contact's, or is blocked, leaves this one to its next device. */
-  private void declineInvitationUse(ContactRecord contact, PendingInvitation invitation) {
-    Device user = invitation.findDevice();
-    if (user != null && rules.findContact(user.getId()) == null) {
-      remove(contact);
-    } else {
-      binder.inviteAgain(contact);
-    }
+  private boolean isUnknownClaimant(ContactRecord contact) {
+    return contact.claimantId != 0 && rules.findContact(contact.claimantId) == null;
   }
 
   private void declineReplacement(ContactRecord contact) {
@@ -380,25 +386,25 @@ public final class ContactCommands {
   }
 
   public long createGroup(String name, List<String> memberNames, boolean isList) {
-    return groups.create(name, memberNames, isList);
+    return groupCommands.create(name, memberNames, isList);
   }
 
   public void setGroupMembers(long groupId, List<String> memberNames) {
-    groups.setMembers(contacts.get(groupId), memberNames);
+    groupCommands.setMembers(contacts.get(groupId), memberNames);
   }
 
   public void leaveGroup(long groupId) {
-    groups.leave(contacts.get(groupId));
+    groupCommands.leave(contacts.get(groupId));
   }
 
   /** Returns the ID of the list. */
   public long importOwnedList(String name, byte[] secret, List<String> memberNames) {
-    return groups.importList(name, null, memberNames, secret);
+    return groupCommands.importList(name, null, memberNames, secret);
   }
 
   /** Returns the ID of the list. */
   public long importJoinedList(String name, String ownerName, byte[] secret) {
-    return groups.importList(name, contacts.get(ownerName), List.of(), secret);
+    return groupCommands.importList(name, contacts.get(ownerName), List.of(), secret);
   }
 
   /** Erases the name of a removed contact, whose block or group outlives its history. */
@@ -416,10 +422,10 @@ public final class ContactCommands {
       if (hasMessages.test(contact.id)) {
         continue;
       }
-      if (contact.blockSerial == 0 && !groups.isGroup(contact)) {
+      if (contact.blockSerial == 0 && !groupCommands.isGroup(contact)) {
         contacts.delete(contact);
-      } else if (binder.changes().getRevision(contact.id) != 0) {
-        binder.changes().markConversationRemoved(contact.id);
+      } else if (changes.getRevision(contact.id) != 0) {
+        changes.markConversationRemoved(contact.id);
       }
     }
   }

@@ -2,27 +2,38 @@ package org.driftpost.core.channel.contact;
 
 import java.util.ArrayList;
 import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Invitations;
 import org.driftpost.core.channel.device.PendingInvitation;
+import org.driftpost.core.channel.fact.LogId;
+import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.protocol.Reconcilable;
 import org.driftpost.core.channel.state.Changes;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.time.NodeClock;
 
 /** The part of the reconciliation that concerns contacts and groups. */
 record ContactReconciler(
+    ChannelStore store,
     Changes changes,
+    NodeClock clock,
+    Invitations invitations,
     ContactStore contacts,
     GroupStore groups,
+    DeviceRules rules,
     ContactBinder binder,
+    FactSender sender,
     FactReceiver receiver,
+    MemberContacts memberContacts,
     GroupReconciler groupReconciler)
     implements Reconcilable {
   @Override
   public void markAll() {
     contacts.getAll().forEach(contact -> changes.markContact(contact.id));
     groups.getAll().forEach(group -> changes.markGroup(group.id));
-    for (PendingInvitation invitation : binder.invitations().list()) {
+    for (PendingInvitation invitation : invitations.list()) {
       if (contacts.find(invitation.getContactId()) == null) {
         // Damage has lost its contact.
-        binder.invitations().remove(invitation);
+        invitations.remove(invitation);
       }
     }
   }
@@ -31,7 +42,7 @@ record ContactReconciler(
   public void reconcileContact(long contactId) {
     ContactRecord marked = contacts.find(contactId);
     if (marked != null) {
-      binder.reconcileInvitations(marked, groupReconciler.signer().identity().getIncarnation());
+      binder.reconcileInvitations(marked);
     }
     ContactRecord contact = contacts.find(contactId);
     if (contact == null) {
@@ -44,18 +55,19 @@ record ContactReconciler(
       Device device = invitation.findDevice();
       changes.markDevice(device == null ? 0 : device.getId());
     }
-    for (GroupRecord group : groups.listBySourceOrCreator(binder.rules().ownId())) {
-      if (Roster.of(group, binder.rules()).awaitsDeviceOf(contact)) {
+    for (Member member : rules.facts().listSubjects(rules.ownId(), contact.subjects)) {
+      GroupRecord group = groups.find(member.getLog());
+      if (group != null && member.getStatus() == Member.Status.AWAITING_DEVICE) {
         changes.markGroup(group.id);
       }
     }
     if (contact.deviceId == 0) {
       return;
     }
-    MemberContacts memberContacts = groupReconciler.memberContacts();
+
     memberContacts.reconcileDevice(contact.deviceId);
     memberContacts.reconcileIntroductions(contact.deviceId);
-    if (binder.rules().isBlockedItself(contact.deviceId)) {
+    if (rules.isBlockedItself(contact.deviceId)) {
       receiver.discardEarlyNotices(contact.deviceId);
     } else {
       receiver.releaseEarlyHeaders(contact.deviceId);
@@ -77,9 +89,9 @@ record ContactReconciler(
       changes.markContact(contact.id);
       changes.markConversation(contact.id);
     }
-    for (GroupRecord group : groups.getAll()) {
-      if (group.isCatchingUp()
-          && FactSender.isAwaited(Roster.of(group, binder.rules()), device.getId())) {
+    for (LogId id : sender.listLogs(device.getId())) {
+      GroupRecord group = groups.find(id);
+      if (group != null && group.isCatchingUp()) {
         changes.markGroup(group.id);
       }
     }
@@ -87,9 +99,9 @@ record ContactReconciler(
 
   @Override
   public void handleRestore() {
-    long nowSeconds = groupReconciler.signer().clock().getNowSeconds();
+    long nowSeconds = clock.getNowSeconds();
     for (GroupRecord group : new ArrayList<>(groups.getAll())) {
-      groupReconciler.store().prepareRewrite();
+      store.prepareRewrite();
       group.catchUpSeconds = nowSeconds;
       groups.save(group);
     }

@@ -55,6 +55,12 @@ final class ContactRecord {
   /** The devices that the owner has replaced, the latest first. */
   final List<Long> formerDeviceIds = new ArrayList<>(0);
 
+  /**
+   * The device that has used its invitation from a backup, or 0. The lost disk may have replaced or
+   * blocked that device, so the owner decides.
+   */
+  long claimantId;
+
   /** The Bind from which it has its device; null after an invitation. */
   @Nullable Fact origin;
 
@@ -127,6 +133,7 @@ final class ContactRecord {
     output.put((byte) VERSION).putLong(id).put((byte) status.ordinal());
     Fields.putString(output, name);
     output.putLong(deviceId).putLong(introducerId);
+    Fields.putVarints(output, claimantId);
     Fields.putVarints(output, blockSerial, unblockSerial, blockIncarnation, formerNames.size());
     formerNames.forEach(formerName -> Fields.putString(output, formerName));
     List.of(aliasIds, subjects, formerDeviceIds, dismissedFactIds, namesByInvitationId.keySet())
@@ -144,6 +151,7 @@ final class ContactRecord {
         new ContactRecord(input.getLong(), Status.values()[input.get()], Fields.getString(input));
     contact.deviceId = input.getLong();
     contact.introducerId = input.getLong();
+    contact.claimantId = Fields.getLongVarint(input);
     contact.blockSerial = Fields.getVarint(input);
     contact.unblockSerial = Fields.getVarint(input);
     contact.blockIncarnation = Fields.getLongVarint(input);

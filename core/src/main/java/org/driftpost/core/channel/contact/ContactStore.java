@@ -20,7 +20,7 @@ import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
 /** The contact records, and their indexes. Every change only stages, and marks what it affects. */
-final class ContactStore {
+final class ContactStore implements ContactIndex {
   /** Leaves space for a numeric suffix within both limits of a name. */
   private static final int MAX_SUFFIXED_NAME_BYTES = ContactNames.MAX_CHARACTERS - 8;
 
@@ -30,6 +30,7 @@ final class ContactStore {
     SUBJECT,
     DEVICE,
     FORMER_DEVICE,
+    CLAIMANT,
     NAME,
     FORMER_NAME,
     INVITED_NAME
@@ -73,12 +74,13 @@ final class ContactStore {
     return new ArrayList<>(removed);
   }
 
-  /** Also finds a removed contact, and the one that {@code id} was merged into. */
-  @Nullable ContactRecord find(long id) {
+  @Override
+  public @Nullable ContactRecord find(long id) {
     return findFirst(Field.ID, id);
   }
 
-  @Nullable ContactRecord findBySubject(long subject) {
+  @Override
+  public @Nullable ContactRecord findBySubject(long subject) {
     return findFirst(Field.SUBJECT, subject);
   }
 
@@ -93,20 +95,19 @@ final class ContactStore {
     return contact != null ? contact : findFirst(Field.FORMER_NAME, ContactNames.getKey(name));
   }
 
-  /** Returns the contacts of any status that are bound to the device, by ID. */
-  List<ContactRecord> listByDevice(long deviceId) {
+  @Override
+  public List<ContactRecord> listByDevice(long deviceId) {
     return list(Field.DEVICE, deviceId);
   }
 
-  List<ContactRecord> listByFormerDevice(long deviceId) {
+  @Override
+  public List<ContactRecord> listByFormerDevice(long deviceId) {
     return list(Field.FORMER_DEVICE, deviceId);
   }
 
-  /** Returns the contacts that have or had the device. */
-  List<ContactRecord> listUsers(long deviceId) {
-    List<ContactRecord> users = new ArrayList<>(listByDevice(deviceId));
-    users.addAll(listByFormerDevice(deviceId));
-    return users;
+  @Override
+  public List<ContactRecord> listByClaimant(long deviceId) {
+    return list(Field.CLAIMANT, deviceId);
   }
 
   ContactRecord get(String name) {
@@ -200,6 +201,7 @@ final class ContactStore {
     Set<Long> deviceIds = unindex(contact);
     index(contact, recordId);
     deviceIds.addAll(contact.listDeviceIds());
+    changes.markDevice(contact.claimantId);
     changes.markContact(contact.id);
     changes.markConversation(contact.id);
     marker.accept(contact, deviceIds);
@@ -238,7 +240,9 @@ final class ContactStore {
     for (Key key : entry == null ? List.<Key>of() : entry.keys()) {
       byKey.computeIfPresent(
           key, (present, matches) -> matches.remove(contact) && matches.isEmpty() ? null : matches);
-      if (key.field() == Field.DEVICE || key.field() == Field.FORMER_DEVICE) {
+      if (key.field() == Field.DEVICE
+          || key.field() == Field.FORMER_DEVICE
+          || key.field() == Field.CLAIMANT) {
         deviceIds.add((Long) key.value());
       }
     }
@@ -253,6 +257,9 @@ final class ContactStore {
     contact.formerDeviceIds.forEach(id -> keys.add(new Key(Field.FORMER_DEVICE, id)));
     if (contact.deviceId != 0) {
       keys.add(new Key(Field.DEVICE, contact.deviceId));
+    }
+    if (contact.claimantId != 0) {
+      keys.add(new Key(Field.CLAIMANT, contact.claimantId));
     }
     if (contact.isListed()) {
       keys.add(new Key(Field.NAME, ContactNames.getKey(contact.name)));

@@ -16,9 +16,10 @@ import org.driftpost.core.channel.api.Contact.Problem;
 import org.driftpost.core.channel.api.Contact.State;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.device.Device;
-import org.driftpost.core.channel.device.PendingInvitation;
+import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.Member;
+import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** Describes contacts and groups as the owner sees them. It changes nothing. */
@@ -26,22 +27,32 @@ public final class ContactViews {
   /** Stands for the name of an introducer whose conversation is deleted. */
   private static final String ERASED_NAME = "?";
 
+  private final NodeClock clock;
+  private final Devices devices;
+  private final ContactStore contacts;
+  private final GroupStore groups;
+  private final DeviceRules rules;
+  private final ContactBinder binder;
   private final MemberContacts memberContacts;
   private final LongUnaryOperator missingCounter;
-  private final GroupStore groups;
-  private final ContactBinder binder;
-  private final GroupSigner signer;
-  private final DeviceRules rules;
-  private final ContactStore contacts;
 
-  ContactViews(MemberContacts memberContacts, LongUnaryOperator missingCounter) {
+  ContactViews(
+      NodeClock clock,
+      Devices devices,
+      ContactStore contacts,
+      GroupStore groups,
+      DeviceRules rules,
+      ContactBinder binder,
+      MemberContacts memberContacts,
+      LongUnaryOperator missingCounter) {
+    this.clock = clock;
+    this.devices = devices;
+    this.contacts = contacts;
+    this.groups = groups;
+    this.rules = rules;
+    this.binder = binder;
     this.memberContacts = memberContacts;
     this.missingCounter = missingCounter;
-    groups = memberContacts.groups();
-    binder = memberContacts.binder();
-    signer = memberContacts.signer();
-    rules = signer.rules();
-    contacts = rules.contacts();
   }
 
   public List<Contact> listContacts() {
@@ -83,9 +94,7 @@ public final class ContactViews {
   }
 
   public @Nullable String findInvitation(long contactId) {
-    PendingInvitation invitation =
-        binder.findInvitation(contacts.get(contactId), PendingInvitation.State.OPEN);
-    return invitation == null ? null : binder.invitations().findUri(invitation);
+    return binder.findUri(contacts.get(contactId));
   }
 
   /** Refuses an unknown name. */
@@ -155,32 +164,30 @@ public final class ContactViews {
     GroupRecord group = groups.find(contact.id);
     Roster roster = group == null ? null : Roster.of(group, rules);
     boolean isRemoved = contact.status == ContactRecord.Status.REMOVED;
-    Device device = isRemoved ? null : findDevice(contact);
+    Device device =
+        isRemoved
+            ? null
+            : devices.find(contact.claimantId != 0 ? contact.claimantId : contact.deviceId);
     ContactRecord introducer = contacts.find(contact.introducerId);
     ContactRecord reporter = findReporter(contact);
     return new Contact(
         contact.id,
         contact.name,
         isRemoved ? State.REMOVED : getState(contact, roster, device),
-        device == null ? null : signer.devices().formatSafetyNumber(device),
+        device == null ? null : devices.formatSafetyNumber(device),
         contact.introducerId == 0 ? null : getName(introducer),
         introducer == null ? contact.introducerId : introducer.id,
         isRemoved ? null : roster != null ? findProblem(roster) : findProblem(contact, device),
         reporter == null ? null : getName(reporter),
         device == null ? 0 : device.getRestoreNoticeSeconds(),
         isRemoved ? 0 : missingCounter.applyAsLong(contact.id),
-        binder.findInvitation(contact, PendingInvitation.State.OPEN) != null,
+        contact.deviceId == 0 && contact.claimantId == 0 && !contact.namesByInvitationId.isEmpty(),
         !isRemoved && !contact.formerDeviceIds.isEmpty(),
         roster == null ? null : describeGroup(roster));
   }
 
   private static String getName(@Nullable ContactRecord contact) {
     return contact == null || contact.name.isEmpty() ? ERASED_NAME : contact.name;
-  }
-
-  private @Nullable Device findDevice(ContactRecord contact) {
-    PendingInvitation unconfirmed = binder.findUnconfirmedInvitation(contact);
-    return unconfirmed != null ? unconfirmed.findDevice() : signer.devices().find(contact.deviceId);
   }
 
   private State getState(ContactRecord contact, @Nullable Roster roster, @Nullable Device device) {
@@ -201,7 +208,7 @@ public final class ContactViews {
   }
 
   private @Nullable Problem findProblem(ContactRecord contact, @Nullable Device device) {
-    if (binder.findUnconfirmedInvitation(contact) != null) {
+    if (contact.claimantId != 0) {
       return Problem.RECONNECT_REQUESTED;
     }
     if (rules.isHeld(contact)) {
@@ -219,14 +226,14 @@ public final class ContactViews {
     if (problem != null) {
       return Problem.valueOf(problem.name());
     }
-    return device.isSilent(signer.clock().getEstimatedSeconds()) ? Problem.UNANSWERED : null;
+    return device.isSilent(clock.getEstimatedSeconds()) ? Problem.UNANSWERED : null;
   }
 
   private @Nullable Problem findProblem(Roster roster) {
     long sinceSeconds = roster.group().provisionalSeconds;
     return sinceSeconds != 0
             && roster.getMembership() == Membership.ACTIVE
-            && signer.clock().getEstimatedSeconds() >= sinceSeconds + Device.SILENCE_SECONDS
+            && clock.getEstimatedSeconds() >= sinceSeconds + Device.SILENCE_SECONDS
         ? Problem.UNANSWERED
         : null;
   }

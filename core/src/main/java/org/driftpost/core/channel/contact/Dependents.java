@@ -44,11 +44,16 @@ record Dependents(
       facts.getMember(fact).getFacts().forEach(other -> deviceIds.add(other.getDeviceId()));
       ContactRecord named =
           id.issuerId() == ownId ? contacts.findBySubject(fact.getSubject()) : null;
-      if (named != null) {
+      if (named != null && !fact.isLocal()) {
         markContact(named);
       }
     }
     markLog(id);
+    if (id.issuerId() == ownId && added.stream().allMatch(Fact::isLocal)) {
+      // They tell the owner nothing new.
+      deviceIds.forEach(changes::markDevice);
+      deviceIds.clear();
+    }
     markDevices(deviceIds);
     if (added.stream().anyMatch(fact -> fact.isRetire() || fact.getKind() == Fact.Kind.BIND)) {
       // The trust in an issuer may have changed.

@@ -5,7 +5,6 @@ import java.util.List;
 import org.driftpost.core.channel.fact.Binding;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.FactIndex;
-import org.driftpost.core.channel.fact.LogId;
 import org.driftpost.core.channel.fact.Member;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ownId this node's device ID
  */
-record DeviceRules(FactIndex facts, ContactStore contacts, long ownId) {
+record DeviceRules(FactIndex facts, ContactIndex contacts, long ownId) {
   /** Returns the retirements that hold the contact. */
   List<Fact> listHolds(ContactRecord contact) {
     return facts.listHolds(contact.getBinding());
@@ -25,16 +24,13 @@ record DeviceRules(FactIndex facts, ContactStore contacts, long ownId) {
   List<Fact> listSuccessors(ContactRecord contact) {
     List<Fact> successors = facts.listOffers(contact.getBinding());
     // A restore has lost these facts, which name the contact itself.
-    for (LogId id : facts.listReturnedLogs(ownId)) {
-      for (long subject : contact.subjects) {
-        Member member = facts.getLog(id).findMember(subject);
-        Fact bind = member == null ? null : member.findBind();
-        if (bind != null
-            && !bind.isLocal()
-            && !contact.getBinding().isDismissed(bind)
-            && !contact.listDeviceIds().contains(bind.getDeviceId())) {
-          successors.add(bind);
-        }
+    for (Member member : facts.listSubjects(ownId, contact.subjects)) {
+      Fact bind = member.findBind();
+      if (bind != null
+          && !bind.isLocal()
+          && !contact.getBinding().isDismissed(bind)
+          && !contact.listDeviceIds().contains(bind.getDeviceId())) {
+        successors.add(bind);
       }
     }
     successors.removeIf(bind -> bind.getDeviceId() == ownId);

@@ -61,7 +61,8 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
     return due;
   }
 
-  private Set<LogId> listLogs(long deviceId) {
+  /** Returns the logs about which notices can be due to the device. */
+  Set<LogId> listLogs(long deviceId) {
     Set<LogId> ids = new TreeSet<>(rules.facts().listLogs(deviceId));
     ids.addAll(peers.listLogs(deviceId));
     groups.listBySourceOrCreator(deviceId).forEach(group -> ids.add(group.logId));
@@ -121,7 +122,7 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
   }
 
   /** Returns whether the group's catch-up asks the device. */
-  static boolean isAwaited(Roster roster, long deviceId) {
+  private static boolean isAwaited(Roster roster, long deviceId) {
     return roster.group().isCatchingUp()
         && (deviceId == roster.getCreatorId()
             || deviceId == roster.group().sourceDeviceId
@@ -205,7 +206,8 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
       // Only a device that has restored a backup, or has asked, may lack it.
       isDue =
           (active != null || device.getId() == roster.getCreatorId())
-              && (roster.group().summary != null || (roster.group().isList && roster.group().signatureKey.length > 0))
+              && (roster.group().summary != null
+                  || (roster.group().isList && roster.group().signatureKey.length > 0))
               && (peer.headerPosition == PeerLog.REQUESTED
                   || (peer.headerPosition == PeerLog.NONE && device.getPeerIncarnation() != 0));
     } else if (active != null) {

@@ -14,7 +14,8 @@ import org.driftpost.core.channel.wire.Packet;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the replication of facts to the protocol. */
-record FactTraffic(FactSender sender, FactReceiver receiver) implements Traffic {
+record FactTraffic(FactSender sender, InventoryReceiver inventories, FactReceiver receiver)
+    implements Traffic {
   @Override
   public void collectDue(Device device, List<Item> due) {
     sender.listDue(device).forEach(notice -> due.add(notice.item()));
@@ -36,15 +37,7 @@ record FactTraffic(FactSender sender, FactReceiver receiver) implements Traffic 
   public boolean handleAnswer(Device device, int shortId, Answer answer, long incarnation) {
     DueNotice notice = findNotice(device, id -> (int) id == shortId);
     if (notice != null && incarnation == device.getPeerIncarnation()) {
-      PeerLog peer = notice.peer();
-      notice.receiptHandler().accept(peer);
-      GroupRecord group = sender.groups().find(peer.logId);
-      peer.isServed =
-          peer.isServed
-              && group != null
-              && sender.lacksFacts(Roster.of(group, sender.rules()), peer);
-      sender.peers().save(peer);
-      receiver.changes().markDevice(device.getId());
+      inventories.handleReceipt(notice);
     }
     return notice != null;
   }

@@ -2,7 +2,6 @@ package org.driftpost.core.channel.contact;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.Set;
 import org.driftpost.core.channel.api.Contact.Membership;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.contact.ContactRecord.Status;
+import org.driftpost.core.channel.device.Invitations;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.Fact.Profile;
 import org.driftpost.core.channel.fact.FactIssuer;
@@ -18,12 +18,14 @@ import org.driftpost.core.channel.fact.LogId;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.fact.Position;
 import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +34,16 @@ import org.jspecify.annotations.Nullable;
  */
 record GroupCommands(
     ChannelStore store,
+    Identity identity,
+    NodeClock clock,
     RandomSource random,
+    Invitations invitations,
+    ContactStore contacts,
     GroupStore groups,
+    FactStore facts,
+    DeviceRules rules,
     GroupSigner signer,
-    GroupReconciler reconciler,
+    GroupReconciler groupReconciler,
     StoredDirectory directory) {
   /** Each pair of a team has a channel, and each message goes to every member by itself. */
   private static final int MAX_TEAM_MEMBERS = 64;
@@ -56,7 +64,7 @@ record GroupCommands(
   /** Returns a contact that exists once it is saved. Refuses an invalid or used name. */
   ContactRecord createContact(String name) {
     return new ContactRecord(
-        random.nextLong() | 1, Status.ACCEPTED, getContacts().checkName(name, null));
+        random.nextLong() | 1, Status.ACCEPTED, contacts.checkName(name, null));
   }
 
   boolean isGroup(ContactRecord contact) {
@@ -68,16 +76,16 @@ record GroupCommands(
     checkName(name);
     int tag = random.nextInt(Integer.MAX_VALUE);
     byte[] signatureKey = signer.derivePublicKey(tag);
-    byte[] ownKey = signer.identity().getPublicKey();
-    LogId logId = new LogId(getRules().ownId(), GroupSigner.computeGroupId(signatureKey, ownKey));
+    byte[] ownKey = identity.getPublicKey();
+    LogId logId = new LogId(rules.ownId(), GroupSigner.computeGroupId(signatureKey, ownKey));
     GroupRecord group = new GroupRecord(label.id, logId, isList);
     group.tag = tag;
     group.signatureKey = signatureKey;
     FactIssuer issuer = signer.createIssuer(group);
     if (!isList) {
-      reconciler.memberContacts().binder().invitations().requireHandshake();
+      invitations.requireHandshake();
       group.creatorKey = ownKey;
-      signer.bindSelf(issuer, group, getRules().ownId());
+      signer.bindSelf(issuer, group, rules.ownId());
     }
     signDifference(group, issuer, memberNames);
     add(label, group, issuer);
@@ -91,20 +99,20 @@ record GroupCommands(
       String name, @Nullable ContactRecord owner, List<String> memberNames, byte[] secret) {
     ContactRecord label = createContact(name);
     long id = Fields.hash64(Kdf.derive(secret, "driftpost import list tag")) | 1;
-    LogId logId = new LogId(owner == null ? getRules().ownId() : owner.deviceId, id);
+    LogId logId = new LogId(owner == null ? rules.ownId() : owner.deviceId, id);
     if (groups.find(logId) != null) {
       throw new RefusedException("a list with this secret was imported before");
     }
     GroupRecord list = new GroupRecord(label.id, logId, true);
     byte[] privateKey = Kdf.derive(secret, "driftpost import list signature");
     list.signatureKey = Ed25519.generatePublicKey(privateKey);
-    FactIssuer issuer = FactIssuer.createProvisional(getRules().facts().getLog(logId));
+    FactIssuer issuer = FactIssuer.createProvisional(rules.facts().getLog(logId));
     if (owner == null) {
       list.importedPrivateKey = privateKey;
       signDifference(list, issuer, memberNames);
     } else {
-      Profile own = new Profile(signer.identity().getPublicKey(), Zones.NONE, 0, 0, "");
-      issuer.bind(getRules().ownId(), getRules().ownId(), position -> own);
+      Profile own = new Profile(identity.getPublicKey(), Zones.NONE, 0, 0, "");
+      issuer.bind(rules.ownId(), rules.ownId(), position -> own);
     }
     add(label, list, issuer);
     return list.id;
@@ -113,14 +121,14 @@ record GroupCommands(
   private void add(ContactRecord label, GroupRecord group, FactIssuer issuer) {
     store.requireSpace(issuer.getIssued().size() * FactStore.RECORD_BYTES);
     group.acceptedLeaveCount = 0;
-    getContacts().save(label);
+    contacts.save(label);
     groups.save(group);
-    reconciler.facts().add(issuer.getIssued());
+    facts.add(issuer.getIssued());
   }
 
   void setMembers(ContactRecord label, List<String> memberNames) {
     GroupRecord group = groups.find(label.id);
-    Roster roster = group == null ? null : Roster.of(group, getRules());
+    Roster roster = group == null ? null : Roster.of(group, rules);
     if (roster == null || !roster.isOwned() || roster.getMembership() != Membership.ACTIVE) {
       throw new RefusedException(
           "contact_blocked",
@@ -132,29 +140,29 @@ record GroupCommands(
     if (issuer.getIssued().stream().anyMatch(fact -> fact.getKind() != Fact.Kind.REMOVE)) {
       store.requireSpace(issuer.getIssued().size() * FactStore.RECORD_BYTES);
     }
-    reconciler.facts().add(issuer.getIssued());
+    facts.add(issuer.getIssued());
   }
 
   /** Signs the removals first, or refuses. */
   private void signDifference(GroupRecord group, FactIssuer issuer, List<String> memberNames) {
     Set<ContactRecord> named = new LinkedHashSet<>();
-    memberNames.forEach(name -> named.add(getContacts().get(name)));
+    memberNames.forEach(name -> named.add(contacts.get(name)));
     Set<ContactRecord> added = new LinkedHashSet<>(named);
     Map<ContactRecord, Long> formerSubjects = new HashMap<>();
-    for (Member member : getRules().facts().getLog(group.logId).getMembers()) {
-      ContactRecord contact = getRules().findContact(member);
+    for (Member member : rules.facts().getLog(group.logId).getMembers()) {
+      ContactRecord contact = rules.findContact(member);
       if (!member.isPresent()) {
         formerSubjects.put(contact, member.getSubject());
       } else if (named.contains(contact)) {
         added.remove(contact);
-      } else if (!member.isActiveOn(getRules().ownId())) {
+      } else if (!member.isActiveOn(rules.ownId())) {
         issuer.remove(member.getSubject());
       }
     }
     checkMembers(group, named, added);
     for (ContactRecord contact : added) {
       long subject = formerSubjects.getOrDefault(contact, contact.getSubject());
-      if (contact.deviceId == 0 || getRules().isDisputed(contact)) {
+      if (contact.deviceId == 0 || rules.isDisputed(contact)) {
         issuer.retire(subject, 0);
       } else {
         signer.bind(issuer, group, subject, contact);
@@ -176,7 +184,7 @@ record GroupCommands(
       if (group.isList) {
         continue;
       }
-      if (added.contains(contact) && (!signer.canName(contact) || getRules().isHeld(contact))) {
+      if (added.contains(contact) && (!signer.canName(contact) || rules.isHeld(contact))) {
         throw Refusals.create(
             "contact_blocked", contact, "cannot join a team before it has connected");
       }
@@ -205,24 +213,32 @@ record GroupCommands(
    * this node has lost, with which a Remove then conflicts.
    */
   void removeFromOwnGroups(ContactRecord contact) {
-    long incarnation = signer.identity().getIncarnation();
+    Set<GroupRecord> affected = new LinkedHashSet<>();
+    for (Member member : rules.facts().listSubjects(rules.ownId(), contact.subjects)) {
+      affected.add(groups.find(member.getLog()));
+    }
+    long restorePosition = Position.pack(identity.getIncarnation(), 0);
+    boolean takesPrecaution = restorePosition != 0 && contact.isBlocked();
+    if (takesPrecaution) {
+      groups.listBySourceOrCreator(rules.ownId()).stream()
+          .filter(GroupRecord::isCatchingUp)
+          .forEach(affected::add);
+    }
+    affected.remove(null);
     try {
-      for (GroupRecord group : new ArrayList<>(groups.listBySourceOrCreator(getRules().ownId()))) {
-        reconciler.reconcile(group);
-        Roster roster = Roster.of(group, getRules());
+      for (GroupRecord group : affected) {
+        store.commitIfStagingIsFull();
+        groupReconciler.reconcile(group);
+        Roster roster = Roster.of(group, rules);
         Member member = roster.log().findMember(contact.getSubject());
-        long restorePosition = Position.pack(incarnation, 0);
-        if (!group.isList
-            && contact.isBlocked()
+        if (takesPrecaution
+            && !group.isList
             && roster.getMembership() == Membership.ACTIVE
             && roster.log().getFacts().size() < MAX_PRECAUTIONARY_FACTS
-            && incarnation != 0
-            && (group.sourceDeviceId != 0
-                || roster.log().getInventory().numbered().countUpTo(restorePosition) > 0)
             && (member == null || !member.isRemovedAfter(restorePosition))) {
           FactIssuer issuer = signer.createIssuer(group);
           issuer.remove(contact.getSubject());
-          reconciler.facts().add(issuer.getIssued());
+          facts.add(issuer.getIssued());
         }
       }
     } catch (RefusedException storeIsFull) {
@@ -232,7 +248,7 @@ record GroupCommands(
 
   void leave(ContactRecord label) {
     GroupRecord group = groups.find(label.id);
-    if (group == null || (group.isList && Roster.of(group, getRules()).isOwned())) {
+    if (group == null || (group.isList && Roster.of(group, rules).isOwned())) {
       throw new RefusedException(
           "contact_blocked", "'" + label.name + "' is not a team, or a list of another node");
     }
@@ -241,9 +257,9 @@ record GroupCommands(
   }
 
   private void endMembership(GroupRecord group) {
-    if (Roster.of(group, getRules()).getMembership() == Membership.ACTIVE) {
+    if (Roster.of(group, rules).getMembership() == Membership.ACTIVE) {
       group.isLeaving = true;
-      group.leaveSeconds = signer.clock().getNowSeconds();
+      group.leaveSeconds = clock.getNowSeconds();
     }
     groups.save(group);
   }
@@ -257,7 +273,7 @@ record GroupCommands(
       endMembership(group);
       label.status = Status.REMOVED;
       label.formerNames.clear();
-      getContacts().save(label);
+      contacts.save(label);
     }
     return group != null;
   }
@@ -266,8 +282,8 @@ record GroupCommands(
     GroupRecord group = findOfferedGroup(label);
     if (group != null) {
       store.requireSpace(0);
-      group.acceptedLeaveCount = Roster.of(group, getRules()).listOwnLeaves().size();
-      group.leaveSeconds = group.leaveSeconds == 0 ? 0 : signer.clock().getNowSeconds();
+      group.acceptedLeaveCount = Roster.of(group, rules).listOwnLeaves().size();
+      group.leaveSeconds = group.leaveSeconds == 0 ? 0 : clock.getNowSeconds();
       groups.save(group);
     }
     return group != null;
@@ -285,7 +301,7 @@ record GroupCommands(
 
   private @Nullable GroupRecord findOfferedGroup(ContactRecord label) {
     GroupRecord group = groups.find(label.id);
-    if (group != null && !Roster.of(group, getRules()).isOffered()) {
+    if (group != null && !Roster.of(group, rules).isOffered()) {
       throw Refusals.createNothingPending(label);
     }
     return group;
@@ -293,7 +309,7 @@ record GroupCommands(
 
   /** Lets the teams of untrusted creators reach a device that the owner has accepted. */
   void trustDevice(long deviceId) {
-    for (LogId id : getRules().facts().listLogs(deviceId)) {
+    for (LogId id : rules.facts().listLogs(deviceId)) {
       GroupRecord group = groups.find(id);
       if (group != null && group.trustedDeviceIds != null && group.trustedDeviceIds.add(deviceId)) {
         groups.save(group);
@@ -303,7 +319,7 @@ record GroupCommands(
 
   void checkRename(ContactRecord label, String newName) {
     GroupRecord group = groups.find(label.id);
-    if (group != null && Roster.of(group, getRules()).isOwned() && !newName.equals(label.name)) {
+    if (group != null && Roster.of(group, rules).isOwned() && !newName.equals(label.name)) {
       checkName(newName);
     }
   }
@@ -322,13 +338,5 @@ record GroupCommands(
               + GroupHeader.MAX_NAME_BYTES / 3
               + " letters of an Indic script");
     }
-  }
-
-  private DeviceRules getRules() {
-    return signer.rules();
-  }
-
-  private ContactStore getContacts() {
-    return signer.rules().contacts();
   }
 }

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.FactIssuer;
 import org.driftpost.core.channel.fact.Member;
@@ -13,16 +14,23 @@ import org.driftpost.core.channel.fact.RosterChange;
 import org.driftpost.core.channel.fact.RosterChange.ContactState;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** Stages what follows for one group from its facts, the owner's decisions and the time. */
 record GroupReconciler(
     ChannelStore store,
     Changes changes,
+    Identity identity,
+    NodeClock clock,
+    Devices devices,
+    ContactStore contacts,
     GroupStore groups,
     FactStore facts,
     PeerLogStore peers,
+    DeviceRules rules,
     GroupSigner signer,
     MemberContacts memberContacts) {
   /** Leaves 64 members a Retire and a Remove each, within a team's 1,024 facts. */
@@ -40,7 +48,7 @@ record GroupReconciler(
     Roster roster = getRoster(group);
     updateTrust(roster);
     updateTimers(roster);
-    ContactRecord label = signer.rules().contacts().find(group.id);
+    ContactRecord label = contacts.find(group.id);
     if ((label == null || !label.isListed())
         && !roster.listOwnBinds().isEmpty()
         && !group.isLeaving) {
@@ -61,7 +69,7 @@ record GroupReconciler(
   }
 
   private Roster getRoster(GroupRecord group) {
-    return Roster.of(group, signer.rules());
+    return Roster.of(group, rules);
   }
 
   /** A device without keys cannot answer. */
@@ -75,11 +83,11 @@ record GroupReconciler(
     boolean hasAnswer = false;
     boolean awaitsAnswer = false;
     for (long deviceId : deviceIds) {
-      Device device = signer.devices().find(deviceId);
+      Device device = devices.find(deviceId);
       if (device != null && device.hasKeys()) {
         PeerLog peer = peers.get(device, group.logId);
         boolean isAnswered =
-            peer.answeredIncarnation == signer.identity().getIncarnation()
+            peer.answeredIncarnation == identity.getIncarnation()
                 && roster.log().getInventory().containsAll(peer.acknowledged);
         hasAnswer |= isAnswered;
         awaitsAnswer |= !isAnswered;
@@ -89,8 +97,7 @@ record GroupReconciler(
       }
     }
     long timeoutSeconds = hasAnswer ? CATCH_UP_SECONDS : UNANSWERED_CATCH_UP_SECONDS;
-    if (awaitsAnswer
-        && Math.abs(signer.clock().getNowSeconds() - group.catchUpSeconds) < timeoutSeconds) {
+    if (awaitsAnswer && Math.abs(clock.getNowSeconds() - group.catchUpSeconds) < timeoutSeconds) {
       changes.markGroupAt(group.id, group.catchUpSeconds + timeoutSeconds);
     } else {
       group.catchUpSeconds = 0;
@@ -125,16 +132,16 @@ record GroupReconciler(
 
   /** A contact takes over a subject that a restore has lost, so that it can follow its device. */
   private @Nullable ContactRecord findContact(Member member) {
-    if (member.findFirstBind(signer.rules().ownId()) != null) {
+    if (member.findFirstBind(rules.ownId()) != null) {
       return null;
     }
-    ContactRecord contact = signer.rules().findContact(member);
+    ContactRecord contact = rules.findContact(member);
     if (contact != null
         && !contact.isPending()
         && !contact.subjects.contains(member.getSubject())) {
       store.requireSpace(0);
       contact.subjects.add(member.getSubject());
-      signer.rules().contacts().save(contact);
+      contacts.save(contact);
     }
     return contact;
   }
@@ -189,7 +196,7 @@ record GroupReconciler(
     if (contact.deviceId == 0 || !contact.isAccepted()) {
       return ContactState.OTHER;
     }
-    if (signer.rules().isDisputed(contact)) {
+    if (rules.isDisputed(contact)) {
       return ContactState.DISPUTED;
     }
     return group.isList || signer.canName(contact) ? ContactState.CONNECTED : ContactState.OTHER;
@@ -199,7 +206,7 @@ record GroupReconciler(
       GroupRecord group, FactIssuer issuer, Member member, @Nullable ContactRecord contact) {
     Fact bind = member.findBind();
     long subject = member.getSubject();
-    if (bind != null && bind.getDeviceId() == signer.rules().ownId()) {
+    if (bind != null && bind.getDeviceId() == rules.ownId()) {
       signer.bindSelf(issuer, group, subject);
     } else if (!member.isPresent()) {
       issuer.remove(subject);
@@ -241,8 +248,8 @@ record GroupReconciler(
     GroupRecord group = roster.group();
     boolean isTrusted =
         group.isList
-            || !(signer.rules().isRetired(roster.getCreatorId())
-                || signer.rules().isBlockedItself(roster.getCreatorId()));
+            || !(rules.isRetired(roster.getCreatorId())
+                || rules.isBlockedItself(roster.getCreatorId()));
     if (isTrusted && group.trustedDeviceIds != null) {
       group.trustedDeviceIds = null;
       groups.save(group);
@@ -259,7 +266,7 @@ record GroupReconciler(
 
   private void updateTimers(Roster roster) {
     GroupRecord group = roster.group();
-    long nowSeconds = signer.clock().getNowSeconds();
+    long nowSeconds = clock.getNowSeconds();
     boolean isProvisional = !group.isList && !roster.isOwned() && group.summary == null;
     if (isProvisional == (group.provisionalSeconds == 0) || group.provisionalSeconds > nowSeconds) {
       group.provisionalSeconds = isProvisional ? nowSeconds : 0;
@@ -281,7 +288,6 @@ record GroupReconciler(
   /** {@code label} is null if damage has lost it. */
   private void offerAgain(GroupRecord group, @Nullable ContactRecord label) {
     store.requireSpace(0);
-    ContactStore contacts = signer.rules().contacts();
     ContactRecord offered =
         label != null ? label : new ContactRecord(group.id, ContactRecord.Status.REMOVED, "");
     offered.name =

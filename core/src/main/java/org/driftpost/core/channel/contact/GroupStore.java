@@ -48,13 +48,18 @@ final class GroupStore {
     return null;
   }
 
-  /** Finds the group that a notice of {@code senderId} names: its own, or else any other. */
-  @Nullable GroupRecord findNamed(long senderId, long logId) {
+  /**
+   * Finds the group that a notice of {@code senderId} names: its own, or else one of which it can
+   * be a mere member. A list's ID proves nothing.
+   */
+  @Nullable GroupRecord findNamed(long senderId, long logId, long ownId) {
     GroupRecord own = find(new LogId(senderId, logId));
     return own != null
         ? own
         : listByShortId((int) logId).stream()
-            .filter(group -> group.logId.id() == logId)
+            .filter(
+                group ->
+                    group.logId.id() == logId && (!group.isList || group.logId.issuerId() == ownId))
             .findFirst()
             .orElse(null);
   }

@@ -5,11 +5,20 @@ import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.fact.LogId;
 import org.driftpost.core.channel.protocol.Arrival;
+import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.time.NodeClock;
 
 /** Adds and updates groups by their headers. The caller has reserved space. */
-record HeaderReceiver(RandomSource random, GroupStore groups, GroupSigner signer) {
+record HeaderReceiver(
+    Identity identity,
+    NodeClock clock,
+    RandomSource random,
+    ContactStore contacts,
+    GroupStore groups,
+    DeviceRules rules,
+    GroupSigner signer) {
   private static final int MAX_GROUPS_PER_SOURCE = 1000;
 
   /** Returns a name from another node, or {@code defaultName} if that is not a valid one. */
@@ -20,14 +29,17 @@ record HeaderReceiver(RandomSource random, GroupStore groups, GroupSigner signer
 
   /** Returns false, with nothing changed, if the group is new and its sender no usable contact. */
   boolean apply(Device sender, GroupHeader header, Arrival arrival) {
-    GroupRecord known = groups.findNamed(sender.getId(), header.logId());
+    GroupRecord known =
+        header.isFromCreator()
+            ? groups.find(new LogId(sender.getId(), header.logId()))
+            : groups.findNamed(sender.getId(), header.logId(), rules.ownId());
     if (known != null) {
-      if (header.isFromCreator() && known.logId.issuerId() == sender.getId()) {
+      if (header.isFromCreator()) {
         update(known, header);
       }
       return true;
     }
-    ContactRecord introducer = signer.rules().findUsableContact(sender.getId());
+    ContactRecord introducer = rules.findUsableContact(sender.getId());
     if (introducer == null) {
       return false;
     }
@@ -44,15 +56,21 @@ record HeaderReceiver(RandomSource random, GroupStore groups, GroupSigner signer
    */
   private byte[] findCreatorKey(Device sender, GroupHeader header) {
     if (header.isFromCreator()) {
-      return header.isList() || !sender.isImported() ? sender.getKey() : new byte[0];
+      // The ID of an imported team may be its tag.
+      return header.isList()
+              || header.logId() == header.tag()
+              || header.logId()
+                  == GroupSigner.computeGroupId(header.signatureKey(), sender.getKey())
+          ? sender.getKey()
+          : new byte[0];
     }
     if (Arrays.equals(header.signatureKey(), signer.derivePublicKey(header.tag()))) {
-      return signer.identity().getPublicKey();
+      return identity.getPublicKey();
     }
     byte[] key = header.creatorKey();
     return !header.isList()
             && Invitation.isValidKey(key)
-            && !Arrays.equals(key, signer.identity().getPublicKey())
+            && !Arrays.equals(key, identity.getPublicKey())
             && header.logId() == GroupSigner.computeGroupId(header.signatureKey(), key)
         ? key
         : new byte[0];
@@ -60,9 +78,8 @@ record HeaderReceiver(RandomSource random, GroupStore groups, GroupSigner signer
 
   private void add(
       ContactRecord introducer, byte[] creatorKey, GroupHeader header, Arrival arrival) {
-    ContactStore contacts = signer.rules().contacts();
     LogId logId = new LogId(Device.computeId(creatorKey), header.logId());
-    boolean isOwned = logId.issuerId() == signer.rules().ownId();
+    boolean isOwned = logId.issuerId() == rules.ownId();
     GroupRecord group = new GroupRecord(random.nextLong() | 1, logId, header.isList());
     group.tag = header.tag();
     group.signatureKey = header.signatureKey();
@@ -75,7 +92,7 @@ record HeaderReceiver(RandomSource random, GroupStore groups, GroupSigner signer
     group.isLeaving = isOwned && header.isList();
     if (!header.isFromCreator() || arrival.opensWithKeyFromBackup()) {
       // Carriers repeat old notices, whose roster may be as outdated as a backup's.
-      group.catchUpSeconds = signer.clock().getNowSeconds();
+      group.catchUpSeconds = clock.getNowSeconds();
     }
     ContactRecord label =
         new ContactRecord(
@@ -90,10 +107,10 @@ record HeaderReceiver(RandomSource random, GroupStore groups, GroupSigner signer
   }
 
   private void update(GroupRecord group, GroupHeader header) {
-    ContactRecord label = signer.rules().contacts().find(group.id);
+    ContactRecord label = contacts.find(group.id);
     if (label != null && label.name.isEmpty() && !header.isDenied()) {
       label.name = toValidName(header.name(), getDefaultName(group));
-      signer.rules().contacts().save(label);
+      contacts.save(label);
     }
     if (group.summary == null || header.summary().position() >= group.summary.position()) {
       if (group.summary == null) {

@@ -5,18 +5,11 @@ import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.device.KeyPolicy;
-import org.driftpost.core.channel.device.PendingInvitation;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.Member;
-import org.driftpost.core.channel.state.Identity;
 
 /** Computes which devices need keys. */
-record KeyRules(
-    Identity identity,
-    Devices devices,
-    GroupStore groups,
-    ContactBinder binder,
-    DeviceRules rules) {
+record KeyRules(Devices devices, GroupStore groups, DeviceRules rules, ContactBinder binder) {
   /** How long after a leave the leaver and the members stay connected for its last messages. */
   static final int LEAVER_SECONDS = Messenger.DEFAULT_TTL_SECONDS;
 
@@ -41,7 +34,7 @@ record KeyRules(
       }
     }
     Device device = policy == KeyPolicy.ERASE ? devices.find(deviceId) : null;
-    return device != null && (device.hasAcceptedInvitation() || isUnconfirmed(device))
+    return device != null && (device.hasAcceptedInvitation() || isClaimant(deviceId))
         ? KeyPolicy.CONNECT
         : policy;
   }
@@ -63,13 +56,7 @@ record KeyRules(
   }
 
   /** Only the private messages of a device that has used an invitation from a backup wait. */
-  private boolean isUnconfirmed(Device device) {
-    return identity.getIncarnation() != 0
-        && !rules.isBlockedItself(device.getId())
-        && binder.invitations().list().stream()
-            .anyMatch(
-                invitation ->
-                    invitation.getState() == PendingInvitation.State.SUCCEEDED
-                        && device.equals(invitation.findDevice()));
+  private boolean isClaimant(long deviceId) {
+    return !rules.isBlockedItself(deviceId) && !rules.contacts().listByClaimant(deviceId).isEmpty();
   }
 }

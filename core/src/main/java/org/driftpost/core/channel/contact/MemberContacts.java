@@ -7,10 +7,13 @@ import org.driftpost.core.channel.contact.ContactRecord.Status;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.device.PendingInvitation;
+import org.driftpost.core.channel.device.ZoneResolver;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.LogId;
 import org.driftpost.core.channel.fact.Member;
+import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Zones;
@@ -23,19 +26,24 @@ import org.jspecify.annotations.Nullable;
  */
 record MemberContacts(
     ChannelStore store,
+    Changes changes,
+    Identity identity,
     RandomSource random,
+    ZoneResolver zones,
+    Devices devices,
+    ContactStore contacts,
     GroupStore groups,
-    ContactBinder binder,
-    GroupSigner signer) {
+    DeviceRules rules,
+    ContactBinder binder) {
   /** A Bind, and the status that it gives its device's contact. */
   private record Claim(Fact bind, Status status, @Nullable Roster team) {}
 
   void reconcileTeam(Roster team) {
     for (Member member : team.log().getMembers()) {
       Fact bind = member.findBind();
-      if (bind != null && bind.getDeviceId() != getRules().ownId()) {
+      if (bind != null && bind.getDeviceId() != rules.ownId()) {
         store.commitIfStagingIsFull();
-        if (KeyRules.needsKeys(team, member) && getDevices().find(bind.getDeviceId()) == null) {
+        if (KeyRules.needsKeys(team, member) && devices.find(bind.getDeviceId()) == null) {
           addDevice(bind, team);
         }
       }
@@ -45,7 +53,7 @@ record MemberContacts(
 
   /** Follows the introductions that the device has made. */
   void reconcileIntroductions(long issuerId) {
-    for (LogId id : new ArrayList<>(getRules().facts().listIssuedLogs(issuerId))) {
+    for (LogId id : new ArrayList<>(rules.facts().listIssuedLogs(issuerId))) {
       if (groups.find(id) == null) {
         reconcileLog(id);
       }
@@ -54,7 +62,7 @@ record MemberContacts(
 
   /** A member's earlier device comes first, and frees its name for the next one. */
   private void reconcileLog(LogId id) {
-    for (Member member : getRules().facts().getLog(id).getMembers()) {
+    for (Member member : rules.facts().getLog(id).getMembers()) {
       for (Fact fact : member.getFacts()) {
         if (fact.getKind() == Fact.Kind.BIND) {
           store.commitIfStagingIsFull();
@@ -65,7 +73,6 @@ record MemberContacts(
   }
 
   void reconcileDevice(long deviceId) {
-    ContactStore contacts = getRules().contacts();
     ContactRecord pending = null;
     for (ContactRecord contact : new ArrayList<>(contacts.listByDevice(deviceId))) {
       pending = contact.isPending() ? contact : pending;
@@ -81,7 +88,7 @@ record MemberContacts(
           !connects(claim) && pending != null && pending.getBinding().isDismissed(claim.bind());
       Claim effective = isDeclined ? new Claim(claim.bind(), Status.UNLISTED, claim.team()) : claim;
       if ((best == null || effective.status().compareTo(best.status()) > 0)
-          && getRules().needsContact(claim.bind())) {
+          && rules.needsContact(claim.bind())) {
         best = effective;
       }
     }
@@ -115,23 +122,23 @@ record MemberContacts(
   /** Returns the device of a Bind that the owner accepts, which is stored if it is new. */
   Device addAcceptedDevice(Fact bind) {
     GroupRecord group = groups.find(bind.getLog());
-    Device device = addDevice(bind, group == null ? null : Roster.of(group, getRules()));
-    Device introducer = group == null ? getDevices().find(bind.getLog().issuerId()) : null;
+    Device device = addDevice(bind, group == null ? null : Roster.of(group, rules));
+    Device introducer = group == null ? devices.find(bind.getLog().issuerId()) : null;
     if (introducer != null
         && (Zones.getHome(introducer.getZones().getAnnounced())
-                != Zones.getHome(signer.zones().getOwnZones())
+                != Zones.getHome(zones.getOwnZones())
             || introducer
                 .getZones()
                 .hasFormerHomeAfter(Epochs.getEpoch(bind.getProfile().seconds()) - 1))) {
       // The other half of the introduction may name a zone that this node has left.
-      getDevices().requestSearch(device);
+      devices.requestSearch(device);
     }
     return device;
   }
 
   private Device addDevice(Fact bind, @Nullable Roster team) {
     store.requireSpace(0);
-    Device device = getDevices().getOrCreate(bind.getProfile().key(), bind.getProfile().zone());
+    Device device = devices.getOrCreate(bind.getProfile().key(), bind.getProfile().zone());
     if (team != null) {
       searchIfMoved(device, team);
     }
@@ -142,23 +149,23 @@ record MemberContacts(
   private void searchIfMoved(Device device, Roster team) {
     Fact own = team.findLatestOwnBind();
     if (own != null
-        && (own.getProfile().zone() != Zones.getHome(signer.zones().getOwnZones())
+        && (own.getProfile().zone() != Zones.getHome(zones.getOwnZones())
             // A member that has a channel to the lost disk starts no handshake.
-            || signer.identity().getRestoreSeconds() > own.getProfile().seconds())) {
-      getDevices().requestSearch(device);
+            || identity.getRestoreSeconds() > own.getProfile().seconds())) {
+      devices.requestSearch(device);
     }
   }
 
   private List<Claim> listClaims(long deviceId) {
     List<Claim> claims = new ArrayList<>(0);
-    for (Member member : getRules().facts().listMembers(deviceId)) {
+    for (Member member : rules.facts().listMembers(deviceId)) {
       Fact bind = member.findBind();
       if (bind == null || !member.isActiveOn(deviceId)) {
         continue;
       }
       GroupRecord group = groups.find(member.getLog());
-      Roster team = group == null || group.isList ? null : Roster.of(group, getRules());
-      if (group == null && getRules().findUsableContact(member.getLog().issuerId()) != null) {
+      Roster team = group == null || group.isList ? null : Roster.of(group, rules);
+      if (group == null && rules.findUsableContact(member.getLog().issuerId()) != null) {
         claims.add(new Claim(bind, Status.INTRODUCED, null));
       } else if (team != null && team.getMembership() == Membership.ACTIVE && team.isPeer(member)) {
         // A missing parent may show that the device is only another contact's next one.
@@ -187,7 +194,6 @@ record MemberContacts(
       return;
     }
     addDevice(bind, connects(claim) ? team : null);
-    ContactStore contacts = getRules().contacts();
     ContactRecord contact =
         pending != null ? pending : new ContactRecord(random.nextLong() | 1, Status.UNLISTED, "");
     if (!contact.isListed()) {
@@ -200,9 +206,7 @@ record MemberContacts(
       contact.name = claim.status() == Status.UNLISTED ? name : contacts.selectUnusedName(name);
     }
     ContactRecord source =
-        team == null
-            ? getRules().findContact(bind.getLog().issuerId())
-            : contacts.find(team.group().id);
+        team == null ? rules.findContact(bind.getLog().issuerId()) : contacts.find(team.group().id);
     contact.introducerId = source == null ? 0 : team == null ? source.id : source.introducerId;
     contact.status = claim.status();
     contact.deviceId = bind.getDeviceId();
@@ -210,19 +214,11 @@ record MemberContacts(
     if (team != null
         && bind.getPosition() <= team.group().unknownBlockPosition
         && !bind.isProvisional()) {
-      binder.block(contact, 0);
+      binder.block(contact);
     }
     contacts.save(contact);
     if (!contact.isListed() && pending != null) {
-      binder.changes().markConversationRemoved(contact.id);
+      changes.markConversationRemoved(contact.id);
     }
-  }
-
-  private DeviceRules getRules() {
-    return signer.rules();
-  }
-
-  private Devices getDevices() {
-    return signer.devices();
   }
 }

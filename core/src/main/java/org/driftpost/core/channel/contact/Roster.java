@@ -194,13 +194,6 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
     return member.isPresent() && !member.isActiveOn(rules.ownId()) && isConfirmed(member);
   }
 
-  /** Returns whether the contact is a member of this node's group that has no device. */
-  boolean awaitsDeviceOf(ContactRecord contact) {
-    return contact.subjects.stream()
-        .map(log::findMember)
-        .anyMatch(member -> member != null && member.getStatus() == Status.AWAITING_DEVICE);
-  }
-
   /** Returns false for a device that only a creator has added who may be a thief. */
   boolean isTrusted(long deviceId) {
     return group.trustedDeviceIds == null || group.trustedDeviceIds.contains(deviceId);

@@ -7,6 +7,8 @@ import org.driftpost.core.channel.api.Contact.Membership;
 import org.driftpost.core.channel.contact.Directory.Admission.Verdict;
 import org.driftpost.core.channel.contact.Directory.Recipient.Standing;
 import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Devices;
+import org.driftpost.core.channel.device.Invitations;
 import org.driftpost.core.channel.device.PendingInvitation;
 import org.driftpost.core.channel.device.SendStream;
 import org.driftpost.core.channel.device.ZoneState;
@@ -14,11 +16,21 @@ import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.LogHead;
 import org.driftpost.core.channel.fact.LogId;
 import org.driftpost.core.channel.fact.Member;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the mailbox from the records and the facts. */
 record StoredDirectory(
-    GroupStore groups, ContactBinder binder, GroupSigner signer, FactReceiver receiver)
+    Identity identity,
+    NodeClock clock,
+    Devices devices,
+    Invitations invitations,
+    ContactStore contacts,
+    GroupStore groups,
+    DeviceRules rules,
+    ContactBinder binder,
+    InventoryReceiver inventories)
     implements Directory {
   @Override
   public boolean contains(long conversationId) {
@@ -70,10 +82,10 @@ record StoredDirectory(
     if (binder.findRejectedInvitation(contact) != null) {
       return Route.REFUSED;
     }
-    if (getRules().isHeld(contact) || binder.findUnconfirmedInvitation(contact) != null) {
+    if (rules.isHeld(contact) || contact.claimantId != 0) {
       return Route.HELD;
     }
-    Device device = signer.devices().find(contact.deviceId);
+    Device device = devices.find(contact.deviceId);
     if (device == null) {
       return Route.NOT_CONNECTED;
     }
@@ -92,7 +104,7 @@ record StoredDirectory(
             .anyMatch(
                 leave ->
                     !leave.isLocal()
-                        && getRules().facts().getMember(leave).getHeads().stream()
+                        && rules.facts().getMember(leave).getHeads().stream()
                             .anyMatch(leave::hasParent))) {
       return Route.REMOVED;
     }
@@ -109,7 +121,7 @@ record StoredDirectory(
 
   @Override
   public void checkWritable(long conversationId) {
-    ContactRecord contact = getRules().contacts().get(conversationId);
+    ContactRecord contact = contacts.get(conversationId);
     Roster roster = findRoster(conversationId);
     if (roster == null) {
       checkPrivate(contact);
@@ -162,8 +174,7 @@ record StoredDirectory(
       throw Refusals.createNotWritable(
           contact, "someone else used its invitation; remove the contact, and ask for a new one");
     }
-    if (signer.devices().find(contact.deviceId) == null
-        && binder.listInvitations(contact).isEmpty()) {
+    if (devices.find(contact.deviceId) == null && binder.listInvitations(contact).isEmpty()) {
       throw Refusals.createNotWritable(contact, "its keys were lost to damage; replace its phone");
     }
   }
@@ -180,29 +191,29 @@ record StoredDirectory(
 
   @Override
   public SendStream getStream(long contactId) {
-    Device device = signer.devices().find(getDeviceId(contactId));
+    Device device = devices.find(getDeviceId(contactId));
     return device != null ? device.getSendStream() : getInvitation(contactId).getSendStream();
   }
 
   @Override
   public void saveStream(long contactId) {
-    Device device = signer.devices().find(getDeviceId(contactId));
+    Device device = devices.find(getDeviceId(contactId));
     if (device != null) {
-      signer.devices().saveStream(device);
+      devices.saveStream(device);
     } else {
-      binder.invitations().saveStream(getInvitation(contactId));
+      invitations.saveStream(getInvitation(contactId));
     }
   }
 
   private PendingInvitation getInvitation(long contactId) {
-    return binder.listInvitations(getRules().contacts().get(contactId)).get(0);
+    return binder.listInvitations(contacts.get(contactId)).get(0);
   }
 
   @Override
   public List<Long> listConversations(long deviceId) {
     List<Long> ids = new ArrayList<>(1);
-    getRules().contacts().listByDevice(deviceId).forEach(contact -> ids.add(contact.id));
-    for (LogId id : getRules().facts().listLogs(deviceId)) {
+    contacts.listByDevice(deviceId).forEach(contact -> ids.add(contact.id));
+    for (LogId id : rules.facts().listLogs(deviceId)) {
       GroupRecord group = groups.find(id);
       if (group != null) {
         ids.add(group.id);
@@ -213,7 +224,7 @@ record StoredDirectory(
 
   @Override
   public Admission admitPrivate(long authorDeviceId) {
-    ContactRecord contact = getRules().findUsableContact(authorDeviceId);
+    ContactRecord contact = rules.findUsableContact(authorDeviceId);
     return contact == null
         ? new Admission(Verdict.HOLD, 0)
         : new Admission(Verdict.ACCEPT, contact.id);
@@ -224,10 +235,10 @@ record StoredDirectory(
     Roster roster = Objects.requireNonNull(findRoster(groupId), "not a group");
     return new GroupHead(
         new LogHead(
-            roster.getHeadPosition(signer.identity().getIncarnation()),
+            roster.getHeadPosition(identity.getIncarnation()),
             roster.log().getInventory().leaves()),
-        getRules().contacts().getBlockSerial(),
-        signer.clock().getWallSeconds(),
+        contacts.getBlockSerial(),
+        clock.getWallSeconds(),
         roster.listUntrustedSubjects(),
         null);
   }
@@ -240,7 +251,7 @@ record StoredDirectory(
       Standing standing = getStanding(Objects.requireNonNull(roster), head, member);
       Fact bind = member.findLatestBind();
       if (standing != null) {
-        ContactRecord contact = getRules().findContact(member);
+        ContactRecord contact = rules.findContact(member);
         recipients.add(
             new Recipient(
                 member.getSubject(),
@@ -274,15 +285,15 @@ record StoredDirectory(
   private @Nullable Standing getStanding(Roster roster, GroupHead head, Member member) {
     Fact bind = member.findLatestBind();
     long deviceId = bind == null ? 0 : bind.getDeviceId();
-    if (deviceId == getRules().ownId()
+    if (deviceId == rules.ownId()
         || (!member.isProvisional() && !roster.isConfirmed(member))
         || isDuplicate(roster, head, member, deviceId)) {
       return null;
     }
     boolean wasUntrusted = head.untrustedSubjects().contains(member.getSubject());
     Standing standing = wasUntrusted ? Standing.MISSED : Standing.PRESENT;
-    ContactRecord contact = getRules().findContact(member);
-    List<ContactRecord> users = bind == null ? new ArrayList<>() : getRules().listUsers(bind);
+    ContactRecord contact = rules.findContact(member);
+    List<ContactRecord> users = bind == null ? new ArrayList<>() : rules.listUsers(bind);
     if (contact != null) {
       users.add(contact);
     }
@@ -297,7 +308,7 @@ record StoredDirectory(
     boolean isPresent =
         roster.isPeer(member)
             && !(wasUntrusted && !roster.isTrusted(deviceId))
-            && (bind == null || !getRules().isBlocked(bind));
+            && (bind == null || !rules.isBlocked(bind));
     if (!wasPresent(roster, head, member)) {
       return isPresent && wasAddedBefore(head, member) ? Standing.MISSED : null;
     }
@@ -375,7 +386,7 @@ record StoredDirectory(
     Admission admission = new Admission(Verdict.HOLD, 0);
     for (GroupRecord group : groups.listByShortId(getShortId(bindHash))) {
       if (admission.verdict() == Verdict.HOLD) {
-        Roster roster = Roster.of(group, getRules());
+        Roster roster = Roster.of(group, rules);
         admission = new Admission(admit(roster, authorDeviceId, (int) bindHash), group.id);
       }
     }
@@ -388,7 +399,7 @@ record StoredDirectory(
     }
     if (roster.group().isList) {
       return authorDeviceId == roster.getCreatorId()
-              && getRules().findUsableContact(authorDeviceId) != null
+              && rules.findUsableContact(authorDeviceId) != null
           ? Verdict.ACCEPT
           : Verdict.HOLD;
     }
@@ -408,7 +419,7 @@ record StoredDirectory(
         } else if (present != null
             && present.getDeviceId() == authorDeviceId
             && (!member.isProvisional() || roster.isConfirmed(member))
-            && getRules().allowsTraffic(present)) {
+            && rules.allowsTraffic(present)) {
           return Verdict.ACCEPT;
         }
       }
@@ -418,10 +429,9 @@ record StoredDirectory(
 
   @Override
   public void compareFacts(long authorDeviceId, long bindHash, int digest) {
-    Device author = signer.devices().find(authorDeviceId);
-    int shortId = getShortId(bindHash);
+    Device author = devices.find(authorDeviceId);
     if (author != null) {
-      receiver.compare(author, groups.listByShortId(shortId), shortId, digest);
+      inventories.compare(author, getShortId(bindHash), digest);
     }
   }
 
@@ -437,26 +447,22 @@ record StoredDirectory(
     }
     Member member = roster.group().isList ? null : roster.findMember(authorDeviceId);
     ContactRecord contact =
-        member == null ? getRules().findContact(authorDeviceId) : getRules().findContact(member);
+        member == null ? rules.findContact(authorDeviceId) : rules.findContact(member);
     Fact bind = member == null ? null : member.findFirstBind(authorDeviceId);
     String rosterName =
         bind == null ? "" : HeaderReceiver.toValidName(bind.getProfile().name(), "");
     if (contact == null) {
       return rosterName;
     }
-    return rosterName.isEmpty() || !getRules().isHeld(contact) ? contact.name : rosterName;
+    return rosterName.isEmpty() || !rules.isHeld(contact) ? contact.name : rosterName;
   }
 
   private @Nullable ContactRecord findContact(long conversationId) {
-    return getRules().contacts().find(conversationId);
+    return contacts.find(conversationId);
   }
 
   private @Nullable Roster findRoster(long conversationId) {
     GroupRecord group = groups.find(conversationId);
-    return group == null ? null : Roster.of(group, getRules());
-  }
-
-  private DeviceRules getRules() {
-    return signer.rules();
+    return group == null ? null : Roster.of(group, rules);
   }
 }

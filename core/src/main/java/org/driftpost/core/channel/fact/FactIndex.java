@@ -21,16 +21,14 @@ public final class FactIndex {
   private final Map<LogId, FactLog> logs = new HashMap<>();
   private final Map<Long, Set<LogId>> logIdsByDevice = new HashMap<>();
   private final Map<Long, Set<LogId>> logIdsByIssuer = new HashMap<>();
-  private final Map<Long, Set<LogId>> returnedLogIdsByIssuer = new HashMap<>();
+  private final Map<Long, Set<LogId>> logIdsBySubject = new HashMap<>();
 
   /** Adds authentic facts of the log {@code id}. */
   public void merge(LogId id, List<Fact> facts) {
     logs.put(id, getLog(id).merge(facts));
     logIdsByIssuer.computeIfAbsent(id.issuerId(), key -> new TreeSet<>()).add(id);
     for (Fact fact : facts) {
-      if (fact.getKind() == Fact.Kind.BIND && !fact.isLocal()) {
-        returnedLogIdsByIssuer.computeIfAbsent(id.issuerId(), key -> new TreeSet<>()).add(id);
-      }
+      logIdsBySubject.computeIfAbsent(fact.getSubject(), key -> new TreeSet<>()).add(id);
       if (fact.getDeviceId() != 0) {
         logIdsByDevice.computeIfAbsent(fact.getDeviceId(), key -> new TreeSet<>()).add(id);
       }
@@ -56,9 +54,17 @@ public final class FactIndex {
     return Collections.unmodifiableSet(logIdsByIssuer.getOrDefault(issuerId, Set.of()));
   }
 
-  /** Returns the issuer's logs that have a Bind which this disk has not issued. */
-  public Set<LogId> listReturnedLogs(long issuerId) {
-    return Collections.unmodifiableSet(returnedLogIdsByIssuer.getOrDefault(issuerId, Set.of()));
+  /** Returns each of the subjects in each log of the issuer that has it. */
+  public List<Member> listSubjects(long issuerId, List<Long> subjects) {
+    List<Member> members = new ArrayList<>(0);
+    for (long subject : subjects) {
+      for (LogId id : logIdsBySubject.getOrDefault(subject, Set.of())) {
+        if (id.issuerId() == issuerId) {
+          members.add(getLog(id).findMember(subject));
+        }
+      }
+    }
+    return members;
   }
 
   /** Returns the subjects, of all logs, of which any fact names the device. */
