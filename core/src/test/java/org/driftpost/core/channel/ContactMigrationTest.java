@@ -19,7 +19,7 @@ class ContactMigrationTest extends GroupFixture {
     assertThat(bob.getMessenger().findContact("alice2")).isEqualTo(bob.getContact("alice"));
     assertThat(describeConversation(bob, "alice"))
         .containsExactly(
-            "first channel", "first reply", "second channel", "second reply", "pending 1", "pending 2");
+            "first reply", "first channel", "second reply", "second channel", "pending 1", "pending 2");
     assertChannelWorks();
   }
 

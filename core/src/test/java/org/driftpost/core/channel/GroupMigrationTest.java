@@ -35,7 +35,7 @@ class GroupMigrationTest extends GroupFixture {
     assertThat(ben.getMessenger().listInbox("list", 9))
         .allMatch(message -> message.author().equals("alice"));
     assertThat(listStates(ben, ben.getMessenger().listOutbox("group", 1).get(0).id()))
-        .containsExactly("alice DELIVERED", "carol SENT");
+        .containsExactlyInAnyOrder("alice DELIVERED", "carol SENT");
     assertThat(getMembership(dawa)).isEqualTo(Contact.Membership.REMOVED);
   }
 

@@ -92,7 +92,8 @@ record GroupReconciler(
     if (awaitsAnswer
         && Math.abs(signer.clock().getNowSeconds() - group.catchUpSeconds) < timeoutSeconds) {
       changes.markGroupAt(group.id, group.catchUpSeconds + timeoutSeconds);
-    } else {
+    } else if (hasAnswer || !awaitsAnswer || !roster.isOwned() || !hasUnsignedMember(roster)) {
+      // Without any answer, signing the members anew would conflict with a lost disk's facts.
       group.catchUpSeconds = 0;
       groups.save(group);
     }

@@ -33,11 +33,11 @@ final class DeviceConversion {
 
   /**
    * Of two sessions with one device, both ends should select the same. So this prefers the later
-   * handshake, and not the session that this end heard last.
+   * finished handshake, and not the session that this end heard last.
    */
   private static final Comparator<OldChannel> SESSION_ORDER =
       Comparator.comparing(DeviceConversion::hasDeviceKeys)
-          .thenComparing(channel -> channel.session().state() != OldSession.State.INITIATED)
+          .thenComparing(channel -> channel.session().state() == OldSession.State.ESTABLISHED)
           .thenComparingLong(channel -> channel.session().recovery().peerRestoreSeconds())
           .thenComparingLong(channel -> hashRootKey(channel.session()));
 

@@ -187,6 +187,30 @@ record OldChannel(
         List.of());
   }
 
+  /**
+   * Returns this channel and, if two invitations of release 0.1.0 have crossed in its session, one
+   * that takes over the open invitation.
+   */
+  List<OldChannel> splitCrossedInvitations() {
+    OldSession.Secrets secrets = session.secrets();
+    boolean isPairHandshake = session.isInitiating() && !session.awaitsInviter();
+    if (secrets.invitationSecret() == null || secrets.rootKey() == null || isPairHandshake) {
+      return List.of(this);
+    }
+    OldChannel connected = copyWith(id, name, session.withoutInvitation(), primaryId);
+    return session.awaitsInviter() && introducerName.isEmpty()
+        ? List.of(connected, copyWith(~id | 1, "", session.selectInvitation(), id))
+        : List.of(connected);
+  }
+
+  private OldChannel copyWith(long newId, String newName, OldSession newSession, long contactId) {
+    boolean isSame = newId == id;
+    return new OldChannel(newId, newName, isRemoved, introducerName, introducerId, newSession, zones,
+        delaySeconds, envelopeRate, unansweredSinceSeconds, baseStream, baseSequence,
+        receiveOrder, isSame ? referral : null, replacedKeyHashes, isSame ? restriction : null, contactId,
+        abandonedSessionIds, isSame ? formerNames : List.of(), periods);
+  }
+
   boolean hasRestriction(Restriction.Kind kind) {
     return restriction != null && restriction.kind() == kind;
   }

@@ -2,6 +2,7 @@ package org.driftpost.core.channel.upgrade;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.KeyChain;
 import org.jspecify.annotations.Nullable;
@@ -98,12 +99,12 @@ record OldSession(
         state, secrets, chains, 0, 0, 0, FIRST_RECOVERY_KEYS, recovery, ABSENT, ABSENT, List.of());
   }
 
-  /** Reads the fields that a channel record has from version 2. */
+  /** Reads the fields from version 2, whose message 2 is replaced like that of version 1. */
   static OldSession decode(ByteBuffer input, int version, Secrets secrets, OldChains chains) {
     State state = State.values()[Fields.getVarint(input)];
     int flags = Fields.getVarint(input);
     return new OldSession(
-        state,
+        version == 2 && state == State.ANSWERED ? State.STALE : state,
         secrets,
         chains,
         Fields.getVarint(input),
@@ -155,6 +156,30 @@ record OldSession(
         ABSENT,
         holderKeyChains.subList(
             Math.min(firstIndex, holderKeyChains.size()), holderKeyChains.size()));
+  }
+
+  /** Keeps only this node's own invitation. */
+  OldSession selectInvitation() {
+    return createFirst(
+        State.INVITED,
+        new Secrets(false, secrets.staticPrivateKey(), null, secrets.invitationSecret(), null, 0),
+        new OldChains(0, null, selectReceiveChains(true), List.of(), null),
+        OldRecovery.NONE);
+  }
+
+  OldSession withoutInvitation() {
+    return new OldSession(
+        state,
+        new Secrets(secrets.isFirstInitiator(), secrets.staticPrivateKey(), secrets.peerStaticKey(), null,
+            secrets.rootKey(), secrets.acceptedInvitationHash()),
+        new OldChains(chains.sessionId(), chains.sendChain(), selectReceiveChains(false), chains.handshakes(), chains.recoverySendChain()),
+        updateCount, invitationEpoch, keyUpdateDueSeconds, recoveryKeys, recovery, keyUpdate, usedInvitation, holderKeyChains);
+  }
+
+  private List<OldChains.ReceiveChain> selectReceiveChains(boolean isInvitation) {
+    return chains.receiveChains().stream()
+        .filter(chain -> (chain.kind() == OldChains.INVITATION) == isInvitation)
+        .collect(Collectors.toList());
   }
 
   /** Returns whether the contact has yet to answer the first handshake. */

@@ -40,9 +40,9 @@ final class OldStore {
         RecordType.CHANNEL,
         (input, id) -> {
           OldChannel channel = OldChannel.decode(input, records.getState(id));
-          channels.put(channel.id(), channel);
+          channel.splitCrossedInvitations().forEach(part -> channels.put(part.id(), part));
           if (isMergeable(channel)) {
-            firstByDeviceId.putIfAbsent(channel.getDeviceId(), channel);
+            firstByDeviceId.putIfAbsent(channel.getDeviceId(), channels.get(channel.id()));
           }
         });
     decodeAll(

@@ -21,7 +21,10 @@ final class SessionConversion {
   private static final int HAS_RECOVERY_SEND_CHAIN = 8;
   private static final int HOLDER_KEY_CHAIN_COUNT_SHIFT = 4;
 
-  /** The length of message 1 in release 0.1.0, whose pre-shared key is the invitation's secret. */
+  /** The length of message 1 from release 0.3.0. Earlier payloads have further fields. */
+  private static final int MESSAGE_BYTES = 130;
+
+  /** Its length in release 0.1.0, whose pre-shared key is the invitation's secret. */
   private static final int FIRST_MESSAGE_BYTES = 138;
 
   private final OldSession session;
@@ -39,22 +42,23 @@ final class SessionConversion {
     chains = session.chains();
     boolean resets =
         chains.findHandshake(OldChains.RECOVERY) != null
-            || (forcesReset && session.state() == State.ESTABLISHED);
+            || (forcesReset && (session.state() == State.ESTABLISHED || session.state() == State.ANSWERED));
     state = resets ? State.STALE : session.state();
     storedInitiation = chains.findHandshake(OldChains.INVITATION);
     initiation =
-        storedInitiation != null && storedInitiation.message().length == FIRST_MESSAGE_BYTES
+        storedInitiation != null && storedInitiation.message().length != MESSAGE_BYTES
             ? rewriteInitiation(storedInitiation)
             : storedInitiation;
   }
 
-  /** Keeps the payload, and so the root key and the early chains. */
+  /** Keeps the early secret, and so the root key and the early chains. */
   private OldChains.Handshake rewriteInitiation(OldChains.Handshake stored) {
     ByteBuffer secrets = ByteBuffer.wrap(stored.secrets());
     byte[] ephemeralKey =
         Kdf.derive(Fields.getBytes(secrets, Fields.KEY_BYTES), "driftpost upgraded ephemeral");
+    byte[] storedKey = Fields.getBytes(secrets, Fields.KEY_BYTES);
     byte[] presharedKey =
-        HandshakeKeys.deriveInvitationPresharedKey(Fields.getBytes(secrets, Fields.KEY_BYTES));
+        stored.message().length == FIRST_MESSAGE_BYTES ? HandshakeKeys.deriveInvitationPresharedKey(storedKey) : storedKey;
     byte[] payload = Fields.getBytes(secrets, Fields.KEY_BYTES + Short.BYTES);
     byte[] message =
         new NoiseHandshake(

@@ -17,6 +17,7 @@ import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Generations;
 import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.store.RecordStore;
@@ -108,11 +109,16 @@ public final class Upgrade {
       // The first commit ends the store's report of the damage.
       upgrade.requestRestore(hasStarted);
     }
-    if (!hasStarted) {
-      upgrade.addContacts(cacheEraser);
-      upgrade.replaceIdentity();
+    try {
+      if (!hasStarted) {
+        upgrade.addContacts(cacheEraser);
+        upgrade.replaceIdentity();
+      }
+      upgrade.replaceMessages();
+    } catch (RefusedException noSpace) {
+      throw new StorageException(
+          "The store's upgrade has stopped, and continues once there is space: " + noSpace.getMessage(), noSpace);
     }
-    upgrade.replaceMessages();
     upgrade.removeAll(OLD_TYPES);
     records.eraseDeadRecords();
   }
@@ -144,7 +150,7 @@ public final class Upgrade {
           neededBytes - freeBytes, "more within the store's capacity: delete messages with it");
     }
     cacheEraser.run();
-    if (!records.hasDiskSpaceFor(neededBytes)) {
+    if (!records.hasDiskSpace() || !records.hasDiskSpaceFor(neededBytes)) {
       throw createRefusal(neededBytes, "on the disk, and space to compact: free some");
     }
     removeAll(droppedTypes);
@@ -247,10 +253,6 @@ public final class Upgrade {
   private <T> void runInParts(List<T> items, Consumer<T> step) {
     for (int start = 0, end; start < items.size(); start = end) {
       end = Math.min(items.size(), start + Math.min(start + 1, MAX_ITEMS_PER_COMMIT));
-      if (!records.hasDiskSpaceFor(0)) {
-        // It compacts the log, which the replaced records have filled.
-        records.eraseDeadRecords();
-      }
       target.removeInParts(items.subList(start, end), step);
       records.commit();
     }
