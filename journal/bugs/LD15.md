@@ -12,6 +12,9 @@ I also tried the sender's side: it dated a handshake after its own latest packet
 A handshake's expiry follows its date, and carriers decline one that is a day ahead. Limited to a day, it would still need a stored time, and would carry the wrong date into each later handshake.
 A contact trusts that date to exclude a handshake that its lost disk has answered. So I withdrew it.
 
+**Outcome in 0.5.0.** Each handshake and reset states how many sessions its sender has ended with that device, in one byte. While the device's latest status is dated over 15 minutes in the future,
+a message 1 with a higher count is new, whatever its date. The count does not replace the date: a pair handshake that its sender gave up for an earlier invitation's session has the higher count too.
+
 **Cost.** Under a clock that stays ahead, two zone updates that overtake each other within that lead can apply in the wrong order, until the next packet or search.
 
-**Test.** `ZoneUpdateTest`, where one that is expected to fail shows the remaining delay; `unblock_ignored_after_clock_correction.py`.
+**Test.** `ZoneUpdateTest`; `unblock_ignored_after_clock_correction.py`.

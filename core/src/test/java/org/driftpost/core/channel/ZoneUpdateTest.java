@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ZoneUpdateTest extends EndpointPairFixture {
   @BeforeEach
@@ -341,9 +340,6 @@ class ZoneUpdateTest extends EndpointPairFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "through carriers, a corrected clock's handshake looks like a stale one",
-      withExceptions = AssertionError.class)
   void unblockThroughACarrierReconnectsAfterAHandshakeUnderAClockThatWasAhead() {
     unblockAfterACorrectionOfTheClockReconnects(true, false);
   }

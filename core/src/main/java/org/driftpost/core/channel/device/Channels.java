@@ -155,11 +155,12 @@ public final class Channels {
 
   /** Stages a change of nothing but the last sequence number of the device's stream. */
   void saveSequence(Device device) {
-    long unsavedCount = device.getSendStream().getLastSequence() - device.savedSequence;
+    int unsavedCount = device.getSendStream().getLastSequence() - device.savedSequence;
     if (unsavedCount >= 0 && unsavedCount <= MAX_UNSAVED_SEQUENCES) {
       long otherBits = ~((long) MAX_UNSAVED_SEQUENCES << COUNT_BITS);
       long state = store.records.getState(device.recordId);
-      store.records.setState(device.recordId, (state & otherBits) | unsavedCount << COUNT_BITS);
+      store.records.setState(
+          device.recordId, (state & otherBits) | (long) unsavedCount << COUNT_BITS);
     } else {
       save(device);
     }

@@ -38,6 +38,7 @@ public final class Device extends Channel {
   private static final int KEYS_ERASED = 4;
   private static final int HAS_REQUEST = 8;
   private static final int REQUEST_DECLINED = 16;
+  private static final int HAS_SERIALS = 32;
   private static final int MAX_REMEMBERED_HANDSHAKE_COUNT = 8;
 
   private final byte[] key;
@@ -50,6 +51,12 @@ public final class Device extends Channel {
   /** Whether this node has erased keys that the device may still use. */
   boolean hasErasedKeys;
 
+  /**
+   * See {@link SenderState#sessionSerial}: this end's, and the latest that the device has stated.
+   */
+  int sessionSerial;
+
+  private int peerSessionSerial;
   private boolean hasStatedIncarnation;
 
   /** The stated incarnation that has the label 0. */
@@ -195,7 +202,13 @@ public final class Device extends Channel {
       restoreNoticeSeconds = hasStatedIncarnation ? nowSeconds : 0;
     }
     hasStatedIncarnation = true;
+    peerSessionSerial = sender.sessionSerial();
     receivedRanges.markStated(sender.stream(), sender.lastSequence(), sealedSeconds);
+  }
+
+  boolean isLaterSession(SenderState sender) {
+    return getLabel(sender.incarnation()) == peerIncarnation
+        && (byte) (sender.sessionSerial() - peerSessionSerial) > 0;
   }
 
   /** After a number is taken, the caller calls {@link Devices#saveStream}. */
@@ -235,6 +248,7 @@ public final class Device extends Channel {
   @Override
   void forgetSession() {
     abandonedSessionIds = prepend(getSession().streamAnsweredIds(), abandonedSessionIds);
+    sessionSerial = (sessionSerial + (hasKeys() ? 1 : 0)) & 0xff;
     super.forgetSession();
     reconnectRequest = null;
     acceptedInvitations.forEach(invitation -> invitation.hasOverlappedHandshake = true);
@@ -265,10 +279,14 @@ public final class Device extends Channel {
         (isImported ? IMPORTED : 0)
             | (hasStatedIncarnation ? HAS_STATED_INCARNATION : 0)
             | (hasErasedKeys ? KEYS_ERASED : 0)
+            | (sessionSerial != 0 || peerSessionSerial != 0 ? HAS_SERIALS : 0)
             | (request != null ? HAS_REQUEST : 0)
             | (request != null && request.isDeclined() ? REQUEST_DECLINED : 0);
     sendStream.encode(output.put((byte) VERSION).put((byte) flags).put(key));
     Fields.putVarints(output, baseIncarnation, peerIncarnation, restoreNoticeSeconds);
+    if ((flags & HAS_SERIALS) != 0) {
+      output.put((byte) sessionSerial).put((byte) peerSessionSerial);
+    }
     if (request != null) {
       output.putLong(request.sessionId()).putShort((short) request.zone());
     }
@@ -290,6 +308,10 @@ public final class Device extends Channel {
     device.baseIncarnation = Fields.getLongVarint(input);
     device.peerIncarnation = Fields.getLongVarint(input);
     device.restoreNoticeSeconds = Fields.getLongVarint(input);
+    if ((flags & HAS_SERIALS) != 0) {
+      device.sessionSerial = Fields.getUnsignedByte(input);
+      device.peerSessionSerial = Fields.getUnsignedByte(input);
+    }
     if ((flags & HAS_REQUEST) != 0) {
       device.reconnectRequest =
           new ReconnectRequest(

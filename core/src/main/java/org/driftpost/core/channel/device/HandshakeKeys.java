@@ -137,7 +137,8 @@ public final class HandshakeKeys {
   static SenderState readPeerState(Session session, byte[] payload, int offset) {
     return payload.length - offset >= SenderState.ENCODED_BYTES
         ? SenderState.decode(ByteBuffer.wrap(payload, offset, SenderState.ENCODED_BYTES))
-        : new SenderState(0, true, deriveStream(session.getRootKey(), !session.firstInitiator), 0);
+        : new SenderState(
+            0, true, 0, deriveStream(session.getRootKey(), !session.firstInitiator), 0);
   }
 
   /** Returns what tells the peer which root key this node has. */

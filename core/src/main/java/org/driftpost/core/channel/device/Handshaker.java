@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.device;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import org.driftpost.core.channel.api.Messenger;
@@ -18,6 +19,7 @@ import org.driftpost.core.crypto.NoiseHandshake;
 import org.driftpost.core.crypto.X25519;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The steps that key a session: its first Noise IKpsk1 handshake, and its resets. The protocol's
@@ -42,7 +44,11 @@ public record Handshaker(
   private SenderState describeSelf(Session session) {
     SendStream stream = getDevice(session).getSendStream();
     return new SenderState(
-        identity.getIncarnation(), isSettled(), stream.getId(), stream.getLastSequence());
+        identity.getIncarnation(),
+        isSettled(),
+        getDevice(session).sessionSerial,
+        stream.getId(),
+        stream.getLastSequence());
   }
 
   private static Device getDevice(Session session) {
@@ -265,19 +271,41 @@ public record Handshaker(
         new PendingHandshake(ReceiveChain.Kind.REPLY, sessionId, replyChain, message, new byte[0]));
   }
 
-  /** Reads what the device has sent under a pair handshake that gives way to this node's. */
-  public void listenToCrossedHandshake(Device device, Packet packet) {
-    Session session = device.getSession();
+  /** The payload of an authentic message 1. */
+  private record PairInitiation(Initiation initiation, SenderState sender) {}
+
+  private @Nullable PairInitiation readPairInitiation(Device device, Packet packet) {
+    Session session = new Session(device);
+    session.staticPrivateKey = identity.getPrivateKey();
     NoiseHandshake noise =
         createResponder(session, createPairInvitation(device, 0, false).secret());
     byte[] payload = noise.readMessage(packet.body());
-    if (payload == null
-        || payload.length < Initiation.ENCODED_BYTES + SenderState.ENCODED_BYTES
-        || !Arrays.equals(noise.getRemoteStaticKey(), device.getKey())) {
+    int offset = Initiation.ENCODED_BYTES;
+    return payload == null
+            || payload.length < offset + SenderState.ENCODED_BYTES
+            || !Arrays.equals(noise.getRemoteStaticKey(), device.getKey())
+        ? null
+        : new PairInitiation(
+            Initiation.decode(payload),
+            SenderState.decode(ByteBuffer.wrap(payload, offset, SenderState.ENCODED_BYTES)));
+  }
+
+  /**
+   * Returns whether the device counts this pair handshake after every session that it has shown.
+   */
+  public boolean isLaterSession(Device device, Packet packet) {
+    PairInitiation read = readPairInitiation(device, packet);
+    return read != null && device.isLaterSession(read.sender());
+  }
+
+  /** Reads what the device has sent under a pair handshake that gives way to this node's. */
+  public void listenToCrossedHandshake(Device device, Packet packet) {
+    Session session = device.getSession();
+    PairInitiation read = readPairInitiation(device, packet);
+    if (read == null) {
       return;
     }
-    SenderState peer = HandshakeKeys.readPeerState(session, payload, Initiation.ENCODED_BYTES);
-    ReceiveChain early = addEarlyChain(session, packet, Initiation.decode(payload), peer);
+    ReceiveChain early = addEarlyChain(session, packet, read.initiation(), read.sender());
     if (!isSettled()) {
       early.markFromBackup();
     }

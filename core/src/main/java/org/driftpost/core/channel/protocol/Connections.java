@@ -238,9 +238,15 @@ public record Connections(
     // Within one second, a pair handshake follows that of an invitation, and may precede another.
     long staleSeconds =
         device.getZones().getPeerSeconds() - (session.getUsedInvitation() == null ? 0 : 1);
+    // A status from the future may come from a clock that has been corrected since.
+    boolean isStale =
+        packet.sealedSeconds() <= staleSeconds
+            && !(staleSeconds > clock.getNowSeconds() + ZoneState.MAX_LEAD_SECONDS
+                && !isProbe
+                && handshaker.isLaterSession(device, packet));
     if (reply != null && reply.sessionId == sessionId) {
       handshaker.queueHandshake(session, reply);
-    } else if (packet.sealedSeconds() <= staleSeconds
+    } else if (isStale
         || (own == null && session.findReceiveChain(Kind.EARLY, sessionId) != null)) {
       if (own != null && packet.sealedSeconds() == staleSeconds) {
         // If both have unblocked in that second, the device takes this node's for stale too.
