@@ -32,6 +32,7 @@ import org.driftpost.cli.node.PositionCommand;
 import org.driftpost.cli.node.RunCommand;
 import org.driftpost.cli.node.SettingsCommand;
 import org.driftpost.cli.node.StatusCommand;
+import org.driftpost.cli.node.StoreCommand;
 import org.driftpost.cli.node.TripCommand;
 import org.driftpost.cli.node.WipeCommand;
 import org.driftpost.cli.operator.DirectoryOptions;
@@ -74,6 +75,7 @@ public final class Main {
     TripCommand.class,
     ClockCommand.class,
     BackupCommand.class,
+    StoreCommand.class,
     WipeCommand.class,
     NetworkCommand.class,
     RelayCommand.class,

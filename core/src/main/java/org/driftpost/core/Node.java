@@ -1,5 +1,6 @@
 package org.driftpost.core;
 
+import java.io.IOException;
 import java.util.List;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Label;
@@ -21,13 +22,17 @@ import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.RemovalReason;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.model.StorageException;
+import org.driftpost.core.model.StoreState;
 import org.driftpost.core.model.UsageLimits;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelayCredential;
+import org.driftpost.core.node.DamageRecord;
 import org.driftpost.core.node.LoadedNode;
 import org.driftpost.core.node.NodeRecords;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.Platform;
+import org.driftpost.core.platform.Storage;
+import org.driftpost.core.store.LogStates;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +95,16 @@ public final class Node implements AutoCloseable {
    */
   public static String getResizedFileName(String fileName, long minStorageBytes) {
     return RecordStore.getResizedFileName(fileName, minStorageBytes);
+  }
+
+  /** Returns the states in storage in which a copy was written over another, oldest first. */
+  public static List<StoreState> listStoreStates(Storage storage) throws IOException {
+    return LogStates.read(storage).listStates();
+  }
+
+  /** Deletes all states but {@code stateId}. Call {@link #handleRestore} after the next opening. */
+  public static void keepStoreState(Storage storage, long stateId) throws IOException {
+    LogStates.read(storage).keepState(stateId);
   }
 
   private void load(SharedStorage storage, RecordStore records, boolean create) {
@@ -196,6 +211,17 @@ public final class Node implements AutoCloseable {
   public void setUsageLimits(UsageLimits limits) {
     LoadedNode node = refreshNode();
     node.setPreferences(node.getPreferences().withLimits(limits));
+  }
+
+  /** Raises the store's cap, which ends the open encounters. Refuses a lower one. */
+  public void raiseStorageBytes(long storageBytes) {
+    LoadedNode node = refreshNode();
+    node.records.checkRaisedCapacity(storageBytes);
+    if (storageBytes > node.records.getCapacityBytes()) {
+      node.close();
+      node.records.raiseCapacity(storageBytes);
+      refreshNode();
+    }
   }
 
   /** Gives a relay its credential, and with it its position. */
@@ -446,6 +472,12 @@ public final class Node implements AutoCloseable {
         node.getPreferences().limits(),
         node.movement.getStatedTrip(),
         node.getLastEncounterSeconds());
+  }
+
+  /** Returns when a relay last found its store damaged, or 0. It outlasts restarts. */
+  public long getLastDamageSeconds() {
+    LoadedNode node = refreshNode();
+    return DamageRecord.readSeconds(node.records, node.clock);
   }
 
   public Counters getCounters() {
