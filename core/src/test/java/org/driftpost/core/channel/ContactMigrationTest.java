@@ -19,7 +19,12 @@ class ContactMigrationTest extends GroupFixture {
     assertThat(bob.getMessenger().findContact("alice2")).isEqualTo(bob.getContact("alice"));
     assertThat(describeConversation(bob, "alice"))
         .containsExactly(
-            "first reply", "first channel", "second reply", "second channel", "pending 1", "pending 2");
+            "first reply",
+            "first channel",
+            "second reply",
+            "second channel",
+            "pending 1",
+            "pending 2");
     assertChannelWorks();
   }
 
@@ -35,7 +40,6 @@ class ContactMigrationTest extends GroupFixture {
     assertThat(alice.getMessenger().listOutbox("bob", 2)).isEmpty();
     assertThat(alice.containsText("secret to bob")).isFalse();
   }
-
 
   @Test
   void removingOneDuplicateBlocksTheDevice() {

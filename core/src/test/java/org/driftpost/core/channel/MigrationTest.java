@@ -44,7 +44,9 @@ class MigrationTest extends EndpointPairFixture {
   void releasedInvitationConnects() {
     loadPair("established");
     TestEndpoint invitee = new TestEndpoint(clock, NETWORK, 3);
-    invitee.getMessenger().acceptInvitation("alice", StoredRelease.read("channels-0.1.0/invitation").lines().get(0));
+    invitee
+        .getMessenger()
+        .acceptInvitation("alice", StoredRelease.read("channels-0.1.0/invitation").lines().get(0));
     invitee.send("alice", "hello");
     TestEndpoint.exchangeDirectly(invitee, alice);
     assertThat(alice.getMessenger().listInbox("Jos\u00e9-2", 9)).hasSize(1);
@@ -52,7 +54,15 @@ class MigrationTest extends EndpointPairFixture {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"initiated", "answered", "crossed", "restored", "responded", "replied", "recovered"})
+      strings = {
+        "initiated",
+        "answered",
+        "crossed",
+        "restored",
+        "responded",
+        "replied",
+        "recovered"
+      })
   void release020ContinuesByDirectDelivery(String stage) {
     release = "0.2.0";
     loadPair(stage);

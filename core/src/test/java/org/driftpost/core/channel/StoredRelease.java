@@ -35,7 +35,8 @@ record StoredRelease(List<String> lines) {
 
   /** Omits the channel and the group called {@code name}, as release 0.2.0 did at a removal. */
   StoredRelease eraseChannel(String name) {
-    String encodedName = "%02x".formatted(name.length()) + HexFormat.of().formatHex(name.getBytes(UTF_8));
+    String encodedName =
+        "%02x".formatted(name.length()) + HexFormat.of().formatHex(name.getBytes(UTF_8));
     // Both records start with a version and the channel's ID, which the name follows.
     String id =
         lines.stream()
@@ -47,7 +48,8 @@ record StoredRelease(List<String> lines) {
             .substring(2, 18);
     return new StoredRelease(
         lines.stream()
-            .filter(line -> !(line.matches("(CHANNEL|GROUP) .*") && getBody(line).startsWith(id, 2)))
+            .filter(
+                line -> !(line.matches("(CHANNEL|GROUP) .*") && getBody(line).startsWith(id, 2)))
             .toList());
   }
 

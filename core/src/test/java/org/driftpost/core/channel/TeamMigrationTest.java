@@ -71,7 +71,8 @@ class TeamMigrationTest extends GroupFixture {
     long messageId = getMessageId(group);
     exchangeAll(RECEIPT_HOURS, carol);
     alice.restart();
-    assertThat(listStates(alice, messageId)).containsExactlyInAnyOrder("ben DELIVERED", "carol SENT");
+    assertThat(listStates(alice, messageId))
+        .containsExactlyInAnyOrder("ben DELIVERED", "carol SENT");
     assertThat(getState(alice, messageId)).isEqualTo(SentMessage.State.SENT);
 
     exchangeAll(RECEIPT_HOURS);

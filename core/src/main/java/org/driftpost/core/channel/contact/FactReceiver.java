@@ -19,9 +19,9 @@ import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.fact.Position;
 import org.driftpost.core.channel.protocol.Arrival;
 import org.driftpost.core.channel.protocol.Outcome;
-import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.model.Durations;
 
 /** Validates and stores the notices about facts. An invalid one is acknowledged and ignored. */
@@ -141,7 +141,8 @@ record FactReceiver(
         }
       } else if (code == NoticeCodes.CONTACT_FACT) {
         applyContactFact(device, notice);
-      } else if (group == null || (code == NoticeCodes.GROUP_FACT && group.signatureKey.length == 0)) {
+      } else if (group == null
+          || (code == NoticeCodes.GROUP_FACT && group.signatureKey.length == 0)) {
         return false;
       } else if (code == NoticeCodes.GROUP_FACT) {
         return applyGroupFact(device, group, notice);
@@ -149,7 +150,9 @@ record FactReceiver(
         input.getLong();
         Inventory inventory = Inventory.decode(input);
         Fields.getLongVarint(input);
-        facts.add(ImportedExclusions.createRemovals(Roster.of(group, signer.rules()), device.getId(), input));
+        facts.add(
+            ImportedExclusions.createRemovals(
+                Roster.of(group, signer.rules()), device.getId(), input));
         applyInventory(device, group, inventory, notice);
       }
     } catch (BufferUnderflowException malformed) {

@@ -205,7 +205,8 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
       // Only a device that has restored a backup, or has asked, may lack it.
       isDue =
           (active != null || device.getId() == roster.getCreatorId())
-              && (roster.group().summary != null || (roster.group().isList && roster.group().signatureKey.length > 0))
+              && (roster.group().summary != null
+                  || (roster.group().isList && roster.group().signatureKey.length > 0))
               && (peer.headerPosition == PeerLog.REQUESTED
                   || (peer.headerPosition == PeerLog.NONE && device.getPeerIncarnation() != 0));
     } else if (active != null) {

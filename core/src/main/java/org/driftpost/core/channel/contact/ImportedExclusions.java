@@ -18,7 +18,9 @@ final class ImportedExclusions {
 
   /** Appends the entries that fit in {@code maxBytes} in all. */
   static void encode(Roster roster, long recipientId, int maxBytes, ByteBuffer output) {
-    if (roster.group().isList || roster.group().summary != null || recipientId != roster.getCreatorId()) {
+    if (roster.group().isList
+        || roster.group().summary != null
+        || recipientId != roster.getCreatorId()) {
       return;
     }
     for (Member member : roster.log().getMembers()) {
@@ -36,7 +38,9 @@ final class ImportedExclusions {
   static List<Fact> createRemovals(Roster roster, long senderId, ByteBuffer input) {
     FactIssuer issuer = FactIssuer.createProvisional(roster.log());
     boolean isAwaited =
-        roster.isOwned() && roster.group().isCatchingUp() && roster.findActiveMember(senderId) != null;
+        roster.isOwned()
+            && roster.group().isCatchingUp()
+            && roster.findActiveMember(senderId) != null;
     while (isAwaited && input.remaining() >= ENTRY_BYTES) {
       int shortSubject = input.getInt();
       int shortDeviceId = input.getInt();

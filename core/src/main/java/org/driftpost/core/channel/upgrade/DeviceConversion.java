@@ -163,7 +163,8 @@ final class DeviceConversion {
         hasKeys ? channel.zones() : OldZones.createUnconnected(channel.getHomeZone()),
         output);
     // When its receipts are due. No reply and no refusal is pending.
-    Fields.putVarints(output, inbox.hasPendingReceipts(channel.getDeviceId()) ? 0 : Epochs.NEVER, 0, 0, 0, 0);
+    Fields.putVarints(
+        output, inbox.hasPendingReceipts(channel.getDeviceId()) ? 0 : Epochs.NEVER, 0, 0, 0, 0);
     inbox.encodeRanges(
         channels,
         hasKeys ? deriveStream(session, !session.secrets().isFirstInitiator()) : null,

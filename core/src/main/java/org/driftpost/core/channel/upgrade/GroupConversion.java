@@ -78,7 +78,8 @@ final class GroupConversion {
     byte[] key = group.isList() ? contact.findConfirmedKey() : contact.findDeviceKey();
     return new Member(
         group.isList() || key == null ? contactId : Fields.hash64(key),
-        (member.isEnded() && !isErased) || (contact.isRemoved() && (key == null || group.ownerId() == 0))
+        (member.isEnded() && !isErased)
+                || (contact.isRemoved() && (key == null || group.ownerId() == 0))
             ? MemberState.REMOVED
             : key == null ? MemberState.AWAITING_DEVICE : MemberState.ACTIVE,
         key == null ? createKeyless() : new DeviceData(key, contact.getHomeZone(), contact.name()),
@@ -92,7 +93,9 @@ final class GroupConversion {
   /** Returns whether the group has a present member with {@code key}, which it thereby offers. */
   boolean offersDevice(long groupId, byte[] key) {
     return members.getOrDefault(groupId, List.of()).stream()
-        .anyMatch(member -> member.state() == MemberState.ACTIVE && Arrays.equals(member.device().key(), key));
+        .anyMatch(
+            member ->
+                member.state() == MemberState.ACTIVE && Arrays.equals(member.device().key(), key));
   }
 
   private static DeviceData createKeyless() {
@@ -120,7 +123,9 @@ final class GroupConversion {
   long getCreatorId(OldGroup group) {
     byte[] key = getCreatorKey(group);
     OldChannel owner = store.findContact(group.ownerId());
-    return key.length > 0 ? Fields.hash64(key) : owner != null ? owner.getDeviceId() : group.ownerId();
+    return key.length > 0
+        ? Fields.hash64(key)
+        : owner != null ? owner.getDeviceId() : group.ownerId();
   }
 
   private byte[] getCreatorKey(OldGroup group) {
@@ -140,10 +145,17 @@ final class GroupConversion {
       importer.addGroup(describeGroup(group, label));
       List<Member> imported = listImportedMembers(group, label);
       for (Member member : imported) {
-        boolean mayOffer = !group.isList() && group.ownerId() != 0 && member.state() == MemberState.ACTIVE;
+        boolean mayOffer =
+            !group.isList() && group.ownerId() != 0 && member.state() == MemberState.ACTIVE;
         importer.addMember(
-            label.id(), member.subject(), member.state(), member.device(), member.contactId(),
-            mayOffer ? retiredByOfferedId.getOrDefault(Fields.hash64(member.device().key()), 0L) : 0);
+            label.id(),
+            member.subject(),
+            member.state(),
+            member.device(),
+            member.contactId(),
+            mayOffer
+                ? retiredByOfferedId.getOrDefault(Fields.hash64(member.device().key()), 0L)
+                : 0);
       }
       if (group.members().stream().anyMatch(OldMember::isUntrusted)) {
         importer.setTrustedDevices(
@@ -166,7 +178,9 @@ final class GroupConversion {
       if (device != null && device.staticKey() != null) {
         retiredByOfferedId.put(
             Fields.hash64(device.staticKey()),
-            key != null ? Fields.hash64(key) : Arrays.stream(contact.replacedKeyHashes()).findFirst().orElse(0));
+            key != null
+                ? Fields.hash64(key)
+                : Arrays.stream(contact.replacedKeyHashes()).findFirst().orElse(0));
       }
     }
     return retiredByOfferedId;
@@ -179,8 +193,7 @@ final class GroupConversion {
     boolean isLeaveUnconfirmed =
         group.isLeavePending()
             || (label.isRemoved() && group.membership() == Membership.ACTIVE)
-            || (group.membership() == Membership.LEFT
-                && (isOwned || owesCreatorANotice(group)));
+            || (group.membership() == Membership.LEFT && (isOwned || owesCreatorANotice(group)));
     return new GroupData(
         label.id(),
         group.id(),
@@ -201,7 +214,8 @@ final class GroupConversion {
   private boolean owesCreatorANotice(OldGroup group) {
     for (OldMember member : group.members()) {
       OldChannel contact = store.findContact(member.contactId());
-      if (member.hasDueNotice() && (contact == null || contact.getDeviceId() == getCreatorId(group))) {
+      if (member.hasDueNotice()
+          && (contact == null || contact.getDeviceId() == getCreatorId(group))) {
         return true;
       }
     }

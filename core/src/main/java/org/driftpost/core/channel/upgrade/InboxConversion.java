@@ -46,11 +46,14 @@ final class InboxConversion {
     this.store = store;
     entries = new ArrayList<>(store.getInbox());
     // No node opens the receipts that are in transit, so the latest ones are sent again.
-    long latestSeconds = entries.stream().mapToLong(OldInboxEntry::deliveredSeconds).max().orElse(0);
+    long latestSeconds =
+        entries.stream().mapToLong(OldInboxEntry::deliveredSeconds).max().orElse(0);
     for (OldInboxEntry entry : entries) {
       if (entry.hasAnyFlag(OldInboxEntry.RECEIPT_PENDING)
           || entry.deliveredSeconds() > latestSeconds - Envelope.MAX_TTL_SECONDS) {
-        receiptsByDeviceId.computeIfAbsent(getAuthorDeviceId(entry), id -> new ArrayList<>()).add(entry);
+        receiptsByDeviceId
+            .computeIfAbsent(getAuthorDeviceId(entry), id -> new ArrayList<>())
+            .add(entry);
       }
     }
     entries.sort(Comparator.comparingLong(OldInboxEntry::orderKey));
@@ -109,7 +112,8 @@ final class InboxConversion {
             deviceId,
             getFirstId(entry),
             entry.messageId(),
-            findTeam(entry) != null ? entry.orderKey()
+            findTeam(entry) != null
+                ? entry.orderKey()
                 : orderKeysByRecordId.getOrDefault(entry.recordId(), 0L),
             entry.writtenSeconds(),
             entry.createdSeconds(),
@@ -146,7 +150,8 @@ final class InboxConversion {
       byte[] body =
           Fields.encode(
               output ->
-                  Fields.putIntList(output.put((byte) 1).putLong(deviceId).putInt(seconds), shortIds));
+                  Fields.putIntList(
+                      output.put((byte) 1).putLong(deviceId).putInt(seconds), shortIds));
       records.add(new NewRecord(RecordType.ACKNOWLEDGMENTS, body, 0));
     }
     return records;

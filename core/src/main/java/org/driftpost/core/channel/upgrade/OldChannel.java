@@ -205,10 +205,27 @@ record OldChannel(
 
   private OldChannel copyWith(long newId, String newName, OldSession newSession, long contactId) {
     boolean isSame = newId == id;
-    return new OldChannel(newId, newName, isRemoved, introducerName, introducerId, newSession, zones,
-        delaySeconds, envelopeRate, unansweredSinceSeconds, baseStream, baseSequence,
-        receiveOrder, isSame ? referral : null, replacedKeyHashes, isSame ? restriction : null, contactId,
-        abandonedSessionIds, isSame ? formerNames : List.of(), periods);
+    return new OldChannel(
+        newId,
+        newName,
+        isRemoved,
+        introducerName,
+        introducerId,
+        newSession,
+        zones,
+        delaySeconds,
+        envelopeRate,
+        unansweredSinceSeconds,
+        baseStream,
+        baseSequence,
+        receiveOrder,
+        isSame ? referral : null,
+        replacedKeyHashes,
+        isSame ? restriction : null,
+        contactId,
+        abandonedSessionIds,
+        isSame ? formerNames : List.of(),
+        periods);
   }
 
   boolean hasRestriction(Restriction.Kind kind) {

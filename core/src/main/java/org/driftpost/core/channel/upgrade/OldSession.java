@@ -170,10 +170,27 @@ record OldSession(
   OldSession withoutInvitation() {
     return new OldSession(
         state,
-        new Secrets(secrets.isFirstInitiator(), secrets.staticPrivateKey(), secrets.peerStaticKey(), null,
-            secrets.rootKey(), secrets.acceptedInvitationHash()),
-        new OldChains(chains.sessionId(), chains.sendChain(), selectReceiveChains(false), chains.handshakes(), chains.recoverySendChain()),
-        updateCount, invitationEpoch, keyUpdateDueSeconds, recoveryKeys, recovery, keyUpdate, usedInvitation, holderKeyChains);
+        new Secrets(
+            secrets.isFirstInitiator(),
+            secrets.staticPrivateKey(),
+            secrets.peerStaticKey(),
+            null,
+            secrets.rootKey(),
+            secrets.acceptedInvitationHash()),
+        new OldChains(
+            chains.sessionId(),
+            chains.sendChain(),
+            selectReceiveChains(false),
+            chains.handshakes(),
+            chains.recoverySendChain()),
+        updateCount,
+        invitationEpoch,
+        keyUpdateDueSeconds,
+        recoveryKeys,
+        recovery,
+        keyUpdate,
+        usedInvitation,
+        holderKeyChains);
   }
 
   private List<OldChains.ReceiveChain> selectReceiveChains(boolean isInvitation) {

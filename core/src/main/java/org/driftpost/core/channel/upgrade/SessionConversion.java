@@ -42,7 +42,8 @@ final class SessionConversion {
     chains = session.chains();
     boolean resets =
         chains.findHandshake(OldChains.RECOVERY) != null
-            || (forcesReset && (session.state() == State.ESTABLISHED || session.state() == State.ANSWERED));
+            || (forcesReset
+                && (session.state() == State.ESTABLISHED || session.state() == State.ANSWERED));
     state = resets ? State.STALE : session.state();
     storedInitiation = chains.findHandshake(OldChains.INVITATION);
     initiation =
@@ -58,7 +59,9 @@ final class SessionConversion {
         Kdf.derive(Fields.getBytes(secrets, Fields.KEY_BYTES), "driftpost upgraded ephemeral");
     byte[] storedKey = Fields.getBytes(secrets, Fields.KEY_BYTES);
     byte[] presharedKey =
-        stored.message().length == FIRST_MESSAGE_BYTES ? HandshakeKeys.deriveInvitationPresharedKey(storedKey) : storedKey;
+        stored.message().length == FIRST_MESSAGE_BYTES
+            ? HandshakeKeys.deriveInvitationPresharedKey(storedKey)
+            : storedKey;
     byte[] payload = Fields.getBytes(secrets, Fields.KEY_BYTES + Short.BYTES);
     byte[] message =
         new NoiseHandshake(

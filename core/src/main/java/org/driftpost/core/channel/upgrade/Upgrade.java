@@ -117,7 +117,9 @@ public final class Upgrade {
       upgrade.replaceMessages();
     } catch (RefusedException noSpace) {
       throw new StorageException(
-          "The store's upgrade has stopped, and continues once there is space: " + noSpace.getMessage(), noSpace);
+          "The store's upgrade has stopped, and continues once there is space: "
+              + noSpace.getMessage(),
+          noSpace);
     }
     upgrade.removeAll(OLD_TYPES);
     records.eraseDeadRecords();
