@@ -99,7 +99,8 @@ record GroupReconciler(
     long timeoutSeconds = hasAnswer ? CATCH_UP_SECONDS : UNANSWERED_CATCH_UP_SECONDS;
     if (awaitsAnswer && Math.abs(clock.getNowSeconds() - group.catchUpSeconds) < timeoutSeconds) {
       changes.markGroupAt(group.id, group.catchUpSeconds + timeoutSeconds);
-    } else {
+    } else if (hasAnswer || !awaitsAnswer || !roster.isOwned() || !hasUnsignedMember(roster)) {
+      // Without any answer, signing the members anew would conflict with a lost disk's facts.
       group.catchUpSeconds = 0;
       groups.save(group);
     }
