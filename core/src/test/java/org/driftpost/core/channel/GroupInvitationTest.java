@@ -99,13 +99,12 @@ class GroupInvitationTest extends GroupFixture {
     connect(mallory, "mallory", ben, "ben");
     alice.getMessenger().createGroup("group", List.of("ben", "mallory"), false);
     inFlight.addAll(alice.takeEnvelopes());
-    byte[] header =
-        ben.getInternals().openEnvelope(listEnvelopesFor(ben, inFlight).get(0)).get(0).body();
+    byte[] header = ben.getInternals().openEnvelope(findHeader(inFlight)).get(0).body();
     mallory.getMessenger().createGroup("other", List.of("ben"), claimsAsList);
     byte[] forged =
         rewritePacket(
             ben,
-            mallory.takeEnvelopes().get(0),
+            findHeader(mallory.takeEnvelopes()),
             packet -> {
               System.arraycopy(header, 1, packet.body(), 1, Long.BYTES);
               return packet;
@@ -116,6 +115,13 @@ class GroupInvitationTest extends GroupFixture {
     exchangeAll(1, mallory);
 
     assertThat(listMemberNames(ben)).containsExactly("alice", "mallory");
+  }
+
+  private byte[] findHeader(List<byte[]> envelopes) {
+    return listEnvelopesFor(ben, envelopes).stream()
+        .filter(envelope -> ben.getInternals().openEnvelope(envelope).get(0).getNoticeCode() == 16)
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test
