@@ -6,6 +6,7 @@ import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.SharedStorage;
 import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.upgrade.Upgrade;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.encounter.EncounterTable;
 import org.driftpost.core.encounter.LinkEncounter;
@@ -86,7 +87,7 @@ public final class Node implements AutoCloseable {
   /** Opens an existing node. Empty storage is an error, never a new identity. */
   public static Node open(Platform platform) {
     SharedStorage storage = new SharedStorage(platform.storage());
-    return new Node(platform, storage, storage.openRecordStore(platform.listener()), false);
+    return new Node(platform, storage, openRecordStore(platform, storage), false);
   }
 
   /**
@@ -105,6 +106,13 @@ public final class Node implements AutoCloseable {
   /** Deletes all states but {@code stateId}. Call {@link #handleRestore} after the next opening. */
   public static void keepStoreState(Storage storage, long stateId) throws IOException {
     LogStates.read(storage).keepState(stateId);
+  }
+
+  private static RecordStore openRecordStore(Platform platform, SharedStorage storage) {
+    return Upgrade.open(
+        () -> storage.openRecordStore(platform.listener()),
+        platform.random(),
+        storage::eraseCacheFiles);
   }
 
   private void load(SharedStorage storage, RecordStore records, boolean create) {
@@ -143,7 +151,7 @@ public final class Node implements AutoCloseable {
       previous.close();
       if (previous.isFailed()) {
         SharedStorage storage = new SharedStorage(platform.storage());
-        load(storage, storage.openRecordStore(platform.listener()), false);
+        load(storage, openRecordStore(platform, storage), false);
         earlierCommitCount += previous.records.getCommitCount();
       } else {
         load(previous.storage, previous.records, false);

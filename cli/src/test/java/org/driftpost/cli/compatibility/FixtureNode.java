@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.driftpost.core.Node;
 import org.driftpost.core.NodeStatus;
@@ -19,6 +20,7 @@ import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.keys.EnrollmentStatus;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
@@ -55,11 +57,36 @@ final class FixtureNode implements Closeable {
   }
 
   FixtureNode(Path path, Clock clock) throws IOException {
-    store =
-        DataDirectory.find(path).openStore(KeyWrapper.fromSecret(() -> PASSPHRASE.getBytes(UTF_8)));
+    store = openStore(path);
     node =
         Node.open(
             new Platform(store.getStorage(), clock, new SecureRandomSource(), NodeListener.NONE));
+  }
+
+  private static StoreFiles openStore(Path path) throws IOException {
+    return DataDirectory.find(path)
+        .openStore(KeyWrapper.fromSecret(() -> PASSPHRASE.getBytes(UTF_8)));
+  }
+
+  /** Opens a node up to that commit, and returns false if its opening has fewer. */
+  static boolean killAfterCommits(Path root, String name, int commitCount) throws IOException {
+    AtomicInteger remainingCount = new AtomicInteger(commitCount);
+    NodeListener killer =
+        new NodeListener() {
+          @Override
+          public void onCommitted() {
+            if (remainingCount.decrementAndGet() == 0) {
+              throw new StorageException("killed", null);
+            }
+          }
+        };
+    try (StoreFiles files = openStore(root.resolve(name))) {
+      Clock clock = new FixedClock(readOpeningMillis(root));
+      Node.open(new Platform(files.getStorage(), clock, new SecureRandomSource(), killer));
+      return false;
+    } catch (StorageException killed) {
+      return true;
+    }
   }
 
   static void copyRelease(Path release, Path root) throws IOException {
@@ -167,8 +194,6 @@ final class FixtureNode implements Closeable {
                         new String(message.text(), UTF_8),
                         message.state(),
                         message.expirySeconds())));
-    node.forEachEnvelope(
-        (address, zone, count) -> lines.add(formatLine("envelope", address, zone, count)));
     lines.addAll(describeOptionalContent(status.enrollment()));
     Collections.sort(lines);
     return lines;

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,9 +66,10 @@ class HistoryDataTest {
       // The second opening reads what the first one wrote.
       for (int opening = 0; opening < 2; opening++) {
         try (FixtureNode phone = FixtureNode.openCopy(root, name)) {
-          assertThat(MessengerListing.listLines(phone.node.getMessenger()))
+          assertThat(omitRedefinedFields(MessengerListing.listLines(phone.node.getMessenger())))
               .as(name)
-              .containsExactlyElementsOf(Files.readAllLines(root.resolve(name + ".txt")));
+              .containsExactlyElementsOf(
+                  omitRedefinedFields(Files.readAllLines(root.resolve(name + ".txt"))));
           assertThat(phone.node.getStatus().undecodableRecordCount()).isZero();
         }
       }
@@ -200,6 +202,33 @@ class HistoryDataTest {
     gateway.updateNetwork(NetworkFile.decode(Files.readAllBytes(operator.resolve("network.dpn"))));
 
     assertThat(gateway.getStatus().networkSerialNumber()).isGreaterThan(serialNumber);
+  }
+
+  /**
+   * Since release 0.4.0, a send that was resent shows the deliveries of the whole message, a
+   * cancelled message does not count members that have gone, and a contact that has an offer shows
+   * the device that its owner has confirmed. Both ends of an accepted introduction are connecting.
+   */
+  private static List<String> omitRedefinedFields(List<String> lines) {
+    List<String> kept = new ArrayList<>(lines);
+    for (String line : lines) {
+      String[] fields = line.split(", ", -1);
+      if (fields[0].equals("[outbox") && fields[9].equals("true")) {
+        kept.removeIf(other -> other.startsWith("[recipient, " + fields[2]));
+        Arrays.fill(fields, 12, 16, "");
+      } else if (fields[0].equals("[outbox") && fields[7].equals("CANCELLED")) {
+        fields[11] = "";
+      } else if (fields[0].equals("[contact")
+          && fields[4].equals("INVITED")
+          && !fields[6].equals("null")) {
+        fields[4] = "CONNECTING";
+      } else if (line.contains("REPLACEMENT_OFFERED")) {
+        Arrays.fill(fields, 4, 6, "");
+        fields[11] = "";
+      }
+      kept.replaceAll(other -> other.equals(line) ? String.join(", ", fields) : other);
+    }
+    return kept;
   }
 
   private void runEncounters() throws IOException {

@@ -48,14 +48,14 @@ class PendingDataTest {
   }
 
   @Test
-  void storedEnvelopesArriveWithoutTheirAuthors() throws IOException {
-    assertThat(listInbox("ben")).isEmpty();
-    network.visitNodes("ben", "relay", "relay");
-    assertThat(listInbox("ben")).isEqualTo(listExpected("ben", List.of("relay")));
+  void carriedEnvelopesAreDroppedAndTheirAuthorsSealThemAgain() throws IOException {
+    for (String name : List.of("relay", "carrier")) {
+      assertThat(network.getNode(name).node.getStatus().envelopeCount()).as(name).isZero();
+    }
+    network.visitNodes("ben", "ana", "cal", "ana", "cal");
 
-    network.visitNodes("carrier", "ben", "relay", "ben");
-    network.visitNodes("ben", "relay");
-    assertThat(listInbox("ben")).isEqualTo(listExpected("ben", List.of("relay", "carrier")));
+    assertThat(network.getNode("ben").receiveTexts())
+        .containsExactlyInAnyOrderElementsOf(listExpected("ben"));
   }
 
   @Test
@@ -81,13 +81,13 @@ class PendingDataTest {
     assertThat(listInbox("eve")).doesNotContain("new");
   }
 
-  /** A restored node refuses what it may have shown, and the author then sends that again. */
+  /** What was queued in a backup waits for its author to send it again. */
   @ParameterizedTest
   @CsvSource({"ana, false", "ana, true", "ben, false", "cal, false", "cal, true"})
   void eachMessageArrivesOnceAfterARestoreOfTheOldBackup(String name, boolean othersHaveFetched)
       throws IOException {
     for (String other : othersHaveFetched ? List.of("ben", "eve") : List.<String>of()) {
-      network.visitNodes(other, "relay", "carrier");
+      network.visitNodes(other, name, name);
     }
     network.restoreBackup(name);
     network.advanceHours(1);
@@ -95,7 +95,7 @@ class PendingDataTest {
     for (String author : List.of("ana", "cal")) {
       Messenger messenger = network.getMessenger(author);
       for (SentMessage message : messenger.listOutbox(null, 100)) {
-        if (message.refusedCount() > 0) {
+        if (message.canResend()) {
           messenger.resendMessage(message.id());
         }
       }
@@ -115,12 +115,12 @@ class PendingDataTest {
 
   private void assertAllArrivedOnce() throws IOException {
     for (String name : List.of("ana", "ben", "cal", "eve")) {
-      assertThat(listInbox(name)).as(name).isEqualTo(listExpected(name, STAGES));
+      assertThat(listInbox(name)).as(name).isEqualTo(listExpected(name));
     }
   }
 
-  private static List<String> listExpected(String name, List<String> stages) {
-    return stages.stream()
+  private static List<String> listExpected(String name) {
+    return STAGES.stream()
         .flatMap(stage -> ROUTES_BY_RECIPIENT.get(name).stream().map(route -> stage + ": " + route))
         .sorted()
         .toList();

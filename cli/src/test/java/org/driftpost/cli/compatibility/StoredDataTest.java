@@ -8,7 +8,6 @@ import static org.driftpost.cli.node.InProcessLink.runEncounter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.driftpost.cli.node.TestNode;
@@ -40,15 +39,37 @@ class StoredDataTest {
     FixtureNode.copyRelease(release, root);
     for (String name : FixtureGenerator.NODE_NAMES) {
       try (FixtureNode node = FixtureNode.openCopy(root, name)) {
-        List<String> expected = new ArrayList<>(Files.readAllLines(root.resolve(name + ".txt")));
-        if (name.equals("relay") && release.endsWith("0.2.0")) {
-          // Its wrapped items are now in a block, without their tags: see
-          // relayDeliversFromItsCache.
-          expected.removeIf(line -> line.startsWith("[envelope") && line.endsWith(", 0]"));
-        }
-        assertThat(node.describeContent()).isEqualTo(expected);
+        assertThat(node.describeContent()).isEqualTo(readExpectedContent(release, name));
       }
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listReleases")
+  void nodesOpenWithAllTheirContentAfterAKillAtAnyCommit(Path release) throws IOException {
+    for (String name : FixtureGenerator.NODE_NAMES) {
+      int commitCount = 0;
+      for (boolean isKilled = true; isKilled; ) {
+        Path copy = Files.createTempDirectory(root, name);
+        FixtureNode.copyRelease(release, copy);
+        isKilled = FixtureNode.killAfterCommits(copy, name, ++commitCount);
+        try (FixtureNode node = FixtureNode.openCopy(copy, name)) {
+          assertThat(node.describeContent()).isEqualTo(readExpectedContent(release, name));
+        }
+      }
+      assertThat(commitCount).isGreaterThan(1);
+    }
+  }
+
+  /** Two contacts of one device become one. Releases 0.2.0 and 0.3.0 had such a pair. */
+  private static List<String> readExpectedContent(Path release, String name) throws IOException {
+    boolean hasDuplicate = release.endsWith("0.2.0") || release.endsWith("0.3.0");
+    return Files.readAllLines(release.resolve(name + ".txt")).stream()
+        // No node opens the envelopes of an earlier release.
+        .filter(line -> !line.startsWith("[envelope"))
+        .filter(line -> !(hasDuplicate && line.startsWith("[contact, connecting")))
+        .map(line -> hasDuplicate ? line.replace(", connecting,", ", member,") : line)
+        .toList();
   }
 
   @ParameterizedTest
@@ -79,12 +100,12 @@ class StoredDataTest {
 
   @ParameterizedTest
   @MethodSource("listReleasesWithEnrollment")
-  void relayDeliversFromItsCache(Path release) throws IOException {
+  void messageThatWaitedAtTheRelayArrivesFromItsAuthor(Path release) throws IOException {
     FixtureNode.copyRelease(release, root);
-    try (FixtureNode relay = FixtureNode.openCopy(root, "relay");
+    try (FixtureNode author = FixtureNode.openCopy(root, "encrypted-phone");
         FixtureNode phone = FixtureNode.openCopy(root, "plain-phone")) {
       assertThat(phone.receiveTexts()).containsExactly("unread");
-      runEncounter(phone.node, relay.node);
+      runEncounter(phone.node, author.node);
       assertThat(phone.receiveTexts()).containsExactly(FixtureGenerator.PENDING_TEXT);
     }
   }

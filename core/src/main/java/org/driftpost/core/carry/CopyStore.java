@@ -305,11 +305,7 @@ public final class CopyStore {
     indexes.forEach(
         index -> removeIf(index, slot -> !index.hasFlag(slot, CopyIndex.COUNTED), reason));
     log.flush();
-    try {
-      storage.eraseCacheFiles();
-    } catch (IOException e) {
-      throw new StorageException("Cannot erase the cache: " + e.getMessage(), e);
-    }
+    storage.eraseCacheFiles();
   }
 
   /** Removes what uptime has confirmed to be expired. It scans at most once an hour. */

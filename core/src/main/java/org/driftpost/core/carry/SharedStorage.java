@@ -145,11 +145,15 @@ public final class SharedStorage extends ForwardingStorage {
   }
 
   /** Deletes every cache file, so that no power loss brings one back. */
-  public void eraseCacheFiles() throws IOException {
-    for (String name : listCacheFiles(CACHE_PREFIX)) {
-      delete(name);
+  public void eraseCacheFiles() {
+    try {
+      for (String name : listCacheFiles(CACHE_PREFIX)) {
+        delete(name);
+      }
+      syncDirectory();
+    } catch (IOException e) {
+      throw new StorageException("Cannot erase the cache: " + e.getMessage(), e);
     }
-    syncDirectory();
   }
 
   private void reclaimSpace(int neededBytes) throws IOException {

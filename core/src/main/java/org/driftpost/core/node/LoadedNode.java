@@ -8,7 +8,6 @@ import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.HandoffLedger;
 import org.driftpost.core.carry.SharedStorage;
 import org.driftpost.core.channel.Endpoint;
-import org.driftpost.core.channel.upgrade.Upgrade;
 import org.driftpost.core.encounter.Committer;
 import org.driftpost.core.encounter.CopyReceiver;
 import org.driftpost.core.encounter.EncounterHost;
@@ -91,7 +90,6 @@ public final class LoadedNode implements EncounterHost {
     this.storage = storage;
     this.records = records;
     enforceCapacity(storage, records);
-    Upgrade.run(records, platform.random(), () -> eraseCacheFiles(storage));
     role = NodeRecords.readRole(records);
     network = StoredNetwork.read(records);
     preferences = Preferences.load(records);
@@ -161,14 +159,6 @@ public final class LoadedNode implements EncounterHost {
       storage.enforceCapacity(records.getCapacityBytes());
     } catch (IOException e) {
       throw new StorageException("Cannot measure the store: " + e.getMessage(), e);
-    }
-  }
-
-  private static void eraseCacheFiles(SharedStorage storage) {
-    try {
-      storage.eraseCacheFiles();
-    } catch (IOException e) {
-      throw new StorageException("Cannot delete the cache: " + e.getMessage(), e);
     }
   }
 

@@ -103,35 +103,25 @@ class InterruptedUpgradeTest {
     }
   }
 
-  /** The stores differ in how much of their capacity another record takes. */
   @ParameterizedTest
   @MethodSource("listNodes")
-  void fullStoreRefusesBeforeAnyChange(StoredRelease node) {
-    MemoryStorage original = node.createStorage(CAPACITY_BYTES);
-    List<String> expected = listUpgradedRecords(original.copy());
-    RecordStore filled = open(original);
+  void storeThatIsFullByItsCapacityGrows(StoredRelease node) {
+    MemoryStorage storage = node.createStorage(CAPACITY_BYTES);
+    List<String> expected = listUpgradedRecords(storage.copy());
+    RecordStore filled = open(storage);
     while (filled.getLiveBytes() + 2 * FILLER_BYTES < filled.getLiveLimitBytes()) {
       filled.put(-1, RecordType.UNDECODABLE, new byte[FILLER_BYTES]);
       filled.commit();
     }
-    List<String> stored = listRecords(original.copy());
-    boolean isFinished = false;
-    for (int fillerId : filled.listIds(RecordType.UNDECODABLE)) {
-      MemoryStorage storage = original.copy();
-      isFinished = tryUpgrade(storage, NodeListener.NONE);
-      assertThat(listRecords(storage)).isEqualTo(isFinished ? expected : stored);
-      if (isFinished) {
-        break;
-      }
-      filled.remove(fillerId);
-      filled.commit();
-    }
-    assertThat(isFinished).isTrue();
+
+    assertThat(listUpgradedRecords(storage)).isEqualTo(expected);
+    assertThat(open(storage).getCapacityBytes())
+        .isBetween(CAPACITY_BYTES + 1L, CAPACITY_BYTES * 3L / 2);
   }
 
   private static boolean tryUpgrade(MemoryStorage storage, NodeListener listener) {
     try {
-      Upgrade.run(RecordStore.open(storage, listener), new SeededRandom(1), () -> {});
+      Upgrade.open(() -> RecordStore.open(storage, listener), new SeededRandom(1), () -> {});
       return true;
     } catch (StorageException interrupted) {
       return false;
@@ -139,7 +129,7 @@ class InterruptedUpgradeTest {
   }
 
   private static List<String> listUpgradedRecords(MemoryStorage storage) {
-    Upgrade.run(open(storage), new SeededRandom(1), () -> {});
+    Upgrade.open(() -> open(storage), new SeededRandom(1), () -> {});
     return listRecords(storage);
   }
 

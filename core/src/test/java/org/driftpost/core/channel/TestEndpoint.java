@@ -290,8 +290,7 @@ final class TestEndpoint implements Carrier, NodeListener {
   /** Loses power, then opens the store again. */
   void restart() {
     storage.losePower();
-    store = RecordStore.open(storage, NodeListener.NONE);
-    Upgrade.run(store, random, () -> {});
+    store = Upgrade.open(() -> RecordStore.open(storage, NodeListener.NONE), random, () -> {});
     nodeClock = new NodeClock(clock, store);
     endpoint = new Endpoint(false, network, store, nodeClock, random, this, counters, this);
   }

@@ -9,12 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.driftpost.core.channel.contact.ContactImporter;
 import org.driftpost.core.channel.contact.ContactImporter.ContactData;
 import org.driftpost.core.channel.contact.ContactImporter.DeviceData;
 import org.driftpost.core.channel.contact.ContactImporter.Status;
 import org.driftpost.core.channel.upgrade.OldChannel.Restriction;
 import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the channels into contacts, and their reports, offers and introductions into facts. */
@@ -58,7 +60,7 @@ final class ContactConversion {
     return key == null ? 0 : Fields.hash64(key);
   }
 
-  List<NewRecord> createRecords() {
+  void forEachRecord(BiConsumer<RecordType, byte[]> writer) {
     channelsByContactId.values().forEach(channels -> importer.addContact(describe(channels)));
     groups.importGroups(importer);
     for (OldStore.Report report : store.getReports()) {
@@ -72,9 +74,7 @@ final class ContactConversion {
       }
     }
     importSentNotices();
-    List<NewRecord> records = new ArrayList<>();
-    importer.forEachRecord((type, body) -> records.add(new NewRecord(type, body, 0)));
-    return records;
+    importer.forEachRecord(writer);
   }
 
   private ContactData describe(List<OldChannel> channels) {

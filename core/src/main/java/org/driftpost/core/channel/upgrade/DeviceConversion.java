@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.device.HandshakeKeys;
 import org.driftpost.core.channel.device.PendingInvitation;
@@ -81,8 +82,7 @@ final class DeviceConversion {
     return rootKey == null ? 0 : Fields.hash64(rootKey);
   }
 
-  List<NewRecord> createRecords() {
-    List<NewRecord> records = new ArrayList<>();
+  void forEachRecord(BiConsumer<RecordType, byte[]> writer) {
     Map<Long, List<OldChannel>> byDeviceId = new LinkedHashMap<>();
     for (OldChannel channel : store.getChannels()) {
       for (OldChannel source : listDeviceSources(channel)) {
@@ -91,15 +91,14 @@ final class DeviceConversion {
       PendingInvitation.State state = findInvitationState(channel);
       if (state != null) {
         byte[] body = Fields.encode(output -> encodeInvitation(channel, state, output));
-        records.add(new NewRecord(RecordType.INVITATION, body, 0));
+        writer.accept(RecordType.INVITATION, body);
       }
     }
     for (List<OldChannel> channels : byDeviceId.values()) {
       byte[] body = Fields.encode(output -> encodeDevice(channels, output));
-      records.add(new NewRecord(RecordType.DEVICE, body, 0));
-      records.addAll(inbox.createAcknowledgments(channels.get(0).getDeviceId()));
+      writer.accept(RecordType.DEVICE, body);
+      inbox.writeAcknowledgments(channels.get(0).getDeviceId(), writer);
     }
-    return records;
   }
 
   /** Returns a channel for each device that the contact needs a record of. */

@@ -1,5 +1,7 @@
 package org.driftpost.core.channel.upgrade;
 
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.cursors.IntCursor;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -7,9 +9,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.driftpost.core.channel.device.ReceivedRanges;
 import org.driftpost.core.channel.mailbox.InboxEntry;
 import org.driftpost.core.channel.state.ChannelStore;
@@ -26,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A private or a list's message gets the latest order key that is neither after its writing nor
  * after its successor's key. So the order stays, whatever is still pending sorts after it, and the
- * key depends only on the messages that {@link #listEntries} has after it.
+ * key depends only on the entries after it, which are converted later.
  */
 final class InboxConversion {
   /** More than a record grows by. */
@@ -37,10 +40,10 @@ final class InboxConversion {
   private final OldStore store;
   private final Map<Long, List<OldInboxEntry>> receiptsByDeviceId = new HashMap<>();
   private final List<OldInboxEntry> entries;
-  private final Map<Integer, Long> orderKeysByRecordId = new HashMap<>();
+  private final long[] newKeys;
 
-  /** For each conversation, the new order keys by the old ones. */
-  private final Map<Long, NavigableMap<Long, Long>> orderKeys = new HashMap<>();
+  /** For each private conversation and list, the indexes of its messages, the latest first. */
+  private final Map<Long, IntArrayList> indexesByConversation = new HashMap<>();
 
   InboxConversion(OldStore store) {
     this.store = store;
@@ -57,30 +60,27 @@ final class InboxConversion {
       }
     }
     entries.sort(Comparator.comparingLong(OldInboxEntry::orderKey));
+    newKeys = new long[entries.size()];
+    Map<Long, Long> nextKeys = new HashMap<>();
     for (int index = entries.size() - 1; index >= 0; index--) {
       OldInboxEntry entry = entries.get(index);
-      if (!entry.hasAnyFlag(OldInboxEntry.HIDDEN) && findTeam(entry) == null) {
-        orderKeysByRecordId.put(entry.recordId(), assignOrderKey(entry));
+      long conversationId = getConversationId(entry);
+      if (findTeam(entry) != null) {
+        newKeys[index] = entry.orderKey();
+      } else if (!entry.hasAnyFlag(OldInboxEntry.HIDDEN)) {
+        newKeys[index] = computeKey(entry, nextKeys.getOrDefault(conversationId, Long.MAX_VALUE));
+        nextKeys.put(conversationId, newKeys[index]);
+        indexesByConversation.computeIfAbsent(conversationId, id -> new IntArrayList()).add(index);
       }
     }
   }
 
-  private long assignOrderKey(OldInboxEntry entry) {
-    NavigableMap<Long, Long> keys = getOrderKeys(getConversationId(entry));
+  private static long computeKey(OldInboxEntry entry, long nextKey) {
     // Release 0.1.0 has the rank 0, above a time in place of the number.
     int sequence = entry.orderKey() >>> Integer.SIZE == 0 ? 0 : (int) entry.orderKey();
-    long key = OrderKeys.pack(entry.writtenSeconds(), sequence);
-    if (!keys.isEmpty() && key > keys.firstEntry().getValue()) {
-      long nextKey = keys.firstEntry().getValue();
-      key = OrderKeys.pack(OrderKeys.getSeconds(nextKey), sequence);
-      key = key > nextKey ? key - OrderKeys.pack(1, 0) : key;
-    }
-    keys.put(entry.orderKey(), key);
-    return key;
-  }
-
-  private NavigableMap<Long, Long> getOrderKeys(long conversationId) {
-    return orderKeys.computeIfAbsent(conversationId, id -> new TreeMap<>());
+    long seconds = Math.min(entry.writtenSeconds(), OrderKeys.getSeconds(nextKey));
+    return OrderKeys.pack(
+        seconds - (OrderKeys.pack(seconds, sequence) > nextKey ? 1 : 0), sequence);
   }
 
   private static long getConversationId(OldInboxEntry entry) {
@@ -92,13 +92,13 @@ final class InboxConversion {
     return group == null || group.isList() ? null : group;
   }
 
-  /** Returns the entries in the order in which they must be converted. */
-  List<OldInboxEntry> listEntries() {
-    return entries;
+  int getEntryCount() {
+    return entries.size();
   }
 
-  /** Stages the entry's replacement. That of a notice or of a repeated send has none. */
-  void convertEntry(OldInboxEntry entry, ChannelStore target) {
+  /** Stages an entry's replacement. That of a notice or of a repeated send has none. */
+  void convertEntry(int index, ChannelStore target) {
+    OldInboxEntry entry = entries.get(index);
     byte[] text = store.readText(entry);
     target.records.remove(entry.recordId());
     boolean isHidden = entry.hasAnyFlag(OldInboxEntry.HIDDEN);
@@ -112,9 +112,7 @@ final class InboxConversion {
             deviceId,
             getFirstId(entry),
             entry.messageId(),
-            findTeam(entry) != null
-                ? entry.orderKey()
-                : orderKeysByRecordId.getOrDefault(entry.recordId(), 0L),
+            newKeys[index],
             entry.writtenSeconds(),
             entry.createdSeconds(),
             entry.expirySeconds(),
@@ -138,10 +136,9 @@ final class InboxConversion {
     return receiptsByDeviceId.containsKey(deviceId);
   }
 
-  /** Returns the device's {@code ACKNOWLEDGMENTS} records of version 1. */
-  List<NewRecord> createAcknowledgments(long deviceId) {
+  /** Writes the device's {@code ACKNOWLEDGMENTS} records of version 1. */
+  void writeAcknowledgments(long deviceId, BiConsumer<RecordType, byte[]> writer) {
     List<OldInboxEntry> pending = receiptsByDeviceId.getOrDefault(deviceId, List.of());
-    List<NewRecord> records = new ArrayList<>(0);
     for (int start = 0; start < pending.size(); start += RECEIPTS_PER_RECORD) {
       List<OldInboxEntry> batch =
           pending.subList(start, Math.min(pending.size(), start + RECEIPTS_PER_RECORD));
@@ -152,9 +149,8 @@ final class InboxConversion {
               output ->
                   Fields.putIntList(
                       output.put((byte) 1).putLong(deviceId).putInt(seconds), shortIds));
-      records.add(new NewRecord(RecordType.ACKNOWLEDGMENTS, body, 0));
+      writer.accept(RecordType.ACKNOWLEDGMENTS, body);
     }
-    return records;
   }
 
   private long getAuthorDeviceId(OldInboxEntry entry) {
@@ -178,8 +174,8 @@ final class InboxConversion {
     for (OldChannel contact : contacts) {
       collectStreams(contact, ReceivedRanges.PRIVATE, privateStreamIds, streams);
       for (OldGroup group : store.getGroups()) {
-        OldChannel list = store.findChannel(group.channelId());
-        if (group.isList() && group.ownerId() == contact.id() && list != null) {
+        if (group.isList() && group.ownerId() == contact.id()) {
+          OldChannel list = Objects.requireNonNull(store.findChannel(group.channelId()));
           collectStreams(list, list.id(), new HashSet<>(), streams);
         }
       }
@@ -238,18 +234,16 @@ final class InboxConversion {
 
   /** Returns the logical second that sorts the gap between the messages around it. */
   private long getGapSeconds(OldChannel channel, OldReceiveOrder.Gap gap) {
-    NavigableMap<Long, Long> keys = getOrderKeys(channel.id());
-    Map.Entry<Long, Long> next = keys.higherEntry(gap.lastKey());
-    Map.Entry<Long, Long> previous = keys.lowerEntry(gap.lastKey());
-    long rank = gap.lastKey() >>> Integer.SIZE;
-    if (next != null && (previous == null || next.getKey() >>> Integer.SIZE == rank)) {
-      boolean isSameStream = next.getKey() >>> Integer.SIZE == rank;
-      return OrderKeys.getSeconds(next.getValue()) - (isSameStream ? 0 : 1);
+    long seconds = channel.zones().peerSeconds();
+    for (IntCursor cursor : indexesByConversation.getOrDefault(channel.id(), new IntArrayList())) {
+      long oldKey = entries.get(cursor.value).orderKey();
+      boolean isSameStream = oldKey >>> Integer.SIZE == gap.lastKey() >>> Integer.SIZE;
+      long messageSeconds = OrderKeys.getSeconds(newKeys[cursor.value]);
+      if (oldKey < gap.lastKey()) {
+        return Math.max(seconds, messageSeconds + (isSameStream ? 0 : 1));
+      }
+      seconds = messageSeconds - (isSameStream ? 0 : 1);
     }
-    if (previous == null) {
-      return channel.zones().peerSeconds();
-    }
-    boolean isSameStream = previous.getKey() >>> Integer.SIZE == rank;
-    return OrderKeys.getSeconds(previous.getValue()) + (isSameStream ? 0 : 1);
+    return seconds;
   }
 }

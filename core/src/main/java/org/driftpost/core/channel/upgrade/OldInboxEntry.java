@@ -51,7 +51,8 @@ record OldInboxEntry(
     long expirySeconds = Fields.getSeconds(input);
     long createdSeconds = Fields.getSeconds(input);
     long deliveredSeconds = Fields.getSeconds(input);
-    String channelName = Fields.getString(input);
+    // A full store has the same few names in 100,000 records.
+    String channelName = Fields.getString(input).intern();
     int textOffset = input.position();
     Fields.getVariable(input);
     long orderKey = version > 1 ? OldReceiveOrder.decodeKey(input) : createdSeconds;

@@ -41,11 +41,13 @@ record OldOutboxEntry(
    * @param isForGroup whether the record is a member's copy, or a group's notice
    * @param parentId the message of which the record is a copy, or 0
    * @param recipientInstance the low 32 bits of the contact's generation when a copy first left
-   * @param secrets for a message to a list, the addresses of its shared envelopes
+   * @param secrets for a list's message of release 0.2.0, the addresses of its shared envelopes
    */
   record Transmission(
       boolean isForGroup, long parentId, int recipientInstance, List<Long> secrets) {
-    static Transmission decode(ByteBuffer input) {
+    static final Transmission NONE = new Transmission(false, 0, 0, List.of());
+
+    static Transmission decode(ByteBuffer input, boolean keepsSecrets) {
       boolean isForGroup = input.get() != 0;
       long linkedId = isForGroup ? input.getLong() : 0;
       boolean isCopy = isForGroup && input.getLong() >>> Integer.SIZE != 0;
@@ -58,7 +60,11 @@ record OldOutboxEntry(
         input.getInt();
         secrets.add(input.getLong());
       }
-      return new Transmission(isForGroup, isCopy ? linkedId : 0, recipientInstance, secrets);
+      return new Transmission(
+          isForGroup,
+          isCopy ? linkedId : 0,
+          recipientInstance,
+          keepsSecrets ? secrets : NONE.secrets);
     }
   }
 
@@ -95,7 +101,8 @@ record OldOutboxEntry(
     long expirySeconds = Fields.getSeconds(input);
     Fields.getBytes(input, version == 1 ? VERSION_1_ENVELOPE_BYTES : 0);
     long createdSeconds = Fields.getSeconds(input);
-    String channelName = Fields.getString(input);
+    // A full store has the same few names in 100,000 records.
+    String channelName = Fields.getString(input).intern();
     int textOffset = input.position();
     Fields.getVariable(input);
     long stream = version > 1 ? Fields.getLongVarint(input) : 0;
@@ -108,7 +115,9 @@ record OldOutboxEntry(
                 ? OldGroupProgress.decodeVersion2(input, recipientCount)
                 : OldGroupProgress.decode(input);
     Transmission transmission =
-        version > 1 ? Transmission.decode(input) : new Transmission(false, 0, 0, List.of());
+        version > 1
+            ? Transmission.decode(input, version == 2 && progress != null)
+            : Transmission.NONE;
     int options = version > 2 ? Fields.getVarint(input) : 0;
     boolean hasOrigin = version > 3 && input.get() != 0;
     return new OldOutboxEntry(

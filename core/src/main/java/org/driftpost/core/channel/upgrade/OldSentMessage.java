@@ -3,6 +3,7 @@ package org.driftpost.core.channel.upgrade;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,19 +33,22 @@ record OldSentMessage(List<OldOutboxEntry> sends, List<OldOutboxEntry> copies) {
               ? byId.get(send.origin().messageId())
               : byResendKey.get(send.idempotencyHash());
       if (message == null) {
-        message = new OldSentMessage(new ArrayList<>(1), new ArrayList<>(0));
+        message =
+            new OldSentMessage(
+                new ArrayList<>(1),
+                send.progress() == null ? Collections.emptyList() : new ArrayList<>());
         messages.add(message);
       }
       message.sends.add(send);
-      byId.put(send.messageId(), message);
-      byId.put(message.getFirstId(), message);
-      if (send.hasAnyFlag(OldOutboxEntry.RESENT)) {
+      if (send.progress() != null || send.hasAnyFlag(OldOutboxEntry.RESENT)) {
+        byId.put(send.messageId(), message);
+        byId.put(message.getFirstId(), message);
         byResendKey.put(computeResendKeyHash(send), message);
       }
     }
     for (OldOutboxEntry copy : outbox) {
       long parentId = copy.transmission().parentId();
-      if (parentId != 0 && byId.containsKey(parentId)) {
+      if (byId.containsKey(parentId) && byId.get(parentId).getLastSend().progress() != null) {
         byId.get(parentId).copies.add(copy);
       }
     }
@@ -57,7 +61,7 @@ record OldSentMessage(List<OldOutboxEntry> sends, List<OldOutboxEntry> copies) {
   static List<OldSentMessage> collectDeleted(OldStore store) {
     Set<List<Long>> numbers = new HashSet<>();
     for (OldOutboxEntry send : store.getOutbox()) {
-      if (!send.hasAnyFlag(OldOutboxEntry.UNLISTED)) {
+      if (!send.hasAnyFlag(OldOutboxEntry.UNLISTED) && send.hasAnyFlag(OldOutboxEntry.CANCELLED)) {
         numbers.add(send.getNumber());
       }
     }

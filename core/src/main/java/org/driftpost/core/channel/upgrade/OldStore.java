@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.store.RecordStore;
@@ -25,6 +26,7 @@ final class OldStore {
   record SentReport(long recipientId, long keyHash) {}
 
   private final RecordStore records;
+  private final OldIdentity identity;
   private final Map<Long, OldChannel> channels = new LinkedHashMap<>();
   private final Map<Long, OldChannel> firstByDeviceId = new HashMap<>();
   private final Map<Long, OldGroup> groups = new LinkedHashMap<>();
@@ -34,7 +36,7 @@ final class OldStore {
   private final List<SentReport> sentReports = new ArrayList<>();
 
   /** A record that cannot be decoded is quarantined, as any other. */
-  OldStore(RecordStore records) {
+  OldStore(RecordStore records, RandomSource random) {
     this.records = records;
     decodeAll(
         RecordType.CHANNEL,
@@ -61,6 +63,8 @@ final class OldStore {
         (input, id) -> outbox.add(OldOutboxEntry.decode(id, input, records.getState(id))));
     decodeAll(RecordType.DEVICE_REPORT, (input, id) -> decodeReport(input));
     decodeAll(RecordType.SENT_REPORTS, (input, id) -> decodeSentReports(input));
+    identity = readIdentity(random);
+    listHeldMessages();
     inbox.sort(Comparator.comparingLong(OldMessage::getListNumber));
     outbox.sort(Comparator.comparingLong(OldMessage::getListNumber));
     for (OldInboxEntry entry : inbox) {
@@ -74,6 +78,29 @@ final class OldStore {
         addIfMissing(entry.channelId(), entry.channelName());
       }
     }
+  }
+
+  /** Stages that each message that was dated ahead is listed now, after every client's cursor. */
+  private void listHeldMessages() {
+    long listNumber = getLastListNumber();
+    for (int index = 0; index < inbox.size(); index++) {
+      OldInboxEntry entry = inbox.get(index);
+      if (entry.hasAnyFlag(OldInboxEntry.HELD) && !entry.hasAnyFlag(OldInboxEntry.HIDDEN)) {
+        long state = listNumber++ << Byte.SIZE | (entry.state() & 0xff & ~OldInboxEntry.HELD);
+        records.setState(entry.recordId(), state);
+        inbox.set(index, OldInboxEntry.decode(entry.recordId(), readBody(entry), state));
+      }
+    }
+  }
+
+  long getLastListNumber() {
+    return Stream.concat(inbox.stream(), outbox.stream())
+        .mapToLong(OldMessage::getListNumber)
+        .reduce(identity.lastListNumber(), Math::max);
+  }
+
+  OldIdentity getIdentity() {
+    return identity;
   }
 
   private void decodeAll(RecordType type, ObjIntConsumer<ByteBuffer> decoder) {
@@ -135,7 +162,7 @@ final class OldStore {
   }
 
   /** Each session holds a copy of the private key, so that damage does not lose it. */
-  OldIdentity readIdentity(RandomSource random) {
+  private OldIdentity readIdentity(RandomSource random) {
     List<OldIdentity> stored = new ArrayList<>();
     decodeAll(
         RecordType.IDENTITY,
@@ -196,9 +223,14 @@ final class OldStore {
   }
 
   byte[] readText(OldMessage message) {
+    ByteBuffer body = readBody(message);
+    Fields.getBytes(body, message.textOffset());
+    return Fields.getVariable(body);
+  }
+
+  private ByteBuffer readBody(OldMessage message) {
     byte[] body = new byte[records.getLength(message.recordId())];
     records.read(message.recordId(), body, 0);
-    int offset = message.textOffset();
-    return Fields.getVariable(ByteBuffer.wrap(body, offset, body.length - offset));
+    return ByteBuffer.wrap(body);
   }
 }

@@ -1,16 +1,13 @@
 package org.driftpost.core.channel.upgrade;
 
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.channel.contact.GroupHead;
@@ -24,11 +21,10 @@ import org.driftpost.core.channel.wire.MessageHeader;
 import org.driftpost.core.channel.wire.OrderKeys;
 import org.driftpost.core.channel.wire.TeamOrder;
 import org.driftpost.core.model.RefusedException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Converts each sent message, with its resends and its members' copies, into one record. What it
- * becomes depends only on the messages that {@link #listMessages} has after it.
+ * becomes depends only on the earlier messages, so the latest is converted first.
  */
 final class OutboxConversion {
   /** More than a message's records grow by, in all and for each member of its group. */
@@ -39,12 +35,14 @@ final class OutboxConversion {
   /** A stream that no handshake states, for the messages without a number. */
   private static final long UNNUMBERED_STREAM = Generations.MAX;
 
-  private record Plan(OutboxEntry.Header header, @Nullable OldGroupProgress progress) {}
-
   private final OldStore store;
   private final GroupConversion groups;
   private final List<OldSentMessage> messages;
-  private final Map<OldSentMessage, Plan> plans = new IdentityHashMap<>();
+  private final Map<Integer, OldGroupProgress> progresses = new HashMap<>();
+
+  /** For each message, the highest order key of the earlier ones in its conversation. */
+  private final long[] previousKeys;
+
   private final Map<Long, Long> latestKeys = new HashMap<>();
 
   /** The cursor numbers of the received messages of release 0.1.0, by their positions. */
@@ -63,29 +61,31 @@ final class OutboxConversion {
     messages.addAll(OldSentMessage.collectDeleted(store));
     messages.sort(Comparator.comparingLong(OldSentMessage::getPosition));
     GroupRecipients recipients = new GroupRecipients(store);
-    for (OldSentMessage message : messages) {
+    previousKeys = new long[messages.size()];
+    for (int index = 0; index < messages.size(); index++) {
+      OldSentMessage message = messages.get(index);
       OldOutboxEntry last = message.getLastSend();
-      OldGroupProgress progress =
-          last.progress() == null ? null : recipients.completeProgress(last, message.copies());
-      plans.put(message, new Plan(createHeader(message), progress));
+      previousKeys[index] = getLatestKey(last.channelId());
+      latestKeys.merge(last.channelId(), createHeader(index).orderKey(), Math::max);
+      if (last.progress() != null) {
+        progresses.put(index, recipients.completeProgress(last, message.copies()));
+      }
     }
-    Collections.reverse(messages);
   }
 
-  /** Returns the messages in the order in which they must be converted. */
-  List<OldSentMessage> listMessages() {
-    return messages;
+  int getMessageCount() {
+    return messages.size();
   }
 
   /** Returns the records that are part of no message. */
-  List<Integer> listUnusedRecordIds() {
-    Set<Integer> ids = new LinkedHashSet<>();
-    store.getOutbox().forEach(entry -> ids.add(entry.recordId()));
+  int[] listUnusedRecordIds() {
+    BitSet ids = new BitSet();
+    store.getOutbox().forEach(entry -> ids.set(entry.recordId()));
     for (OldSentMessage message : messages) {
-      message.sends().forEach(send -> ids.remove(send.recordId()));
-      message.copies().forEach(copy -> ids.remove(copy.recordId()));
+      message.sends().forEach(send -> ids.clear(send.recordId()));
+      message.copies().forEach(copy -> ids.clear(copy.recordId()));
     }
-    return new ArrayList<>(ids);
+    return ids.stream().toArray();
   }
 
   /** Returns the highest order key of the conversation's sent messages, or 0. */
@@ -93,19 +93,20 @@ final class OutboxConversion {
     return latestKeys.getOrDefault(conversationId, 0L);
   }
 
-  long computeMaxGrowthBytes(OldSentMessage message) {
-    OldGroup group = store.findGroup(message.getLastSend().channelId());
+  int computeMaxGrowthBytes(int index) {
+    OldGroup group = store.findGroup(messages.get(index).getLastSend().channelId());
     return MAX_GROWTH_BYTES
         + (group == null ? 0 : group.members().size() * MAX_MEMBER_GROWTH_BYTES);
   }
 
-  private OutboxEntry.Header createHeader(OldSentMessage message) {
+  private OutboxEntry.Header createHeader(int index) {
+    OldSentMessage message = messages.get(index);
     OldOutboxEntry last = message.getLastSend();
     OldChannel channel = Objects.requireNonNull(store.findChannel(last.channelId()));
     OldGroup group = store.findGroup(channel.id());
     long id = message.getFirstId();
     long writtenSeconds = message.getWrittenSeconds();
-    long latestKey = getLatestKey(channel.id());
+    long latestKey = previousKeys[index];
     long stream = 0;
     int sequence = 0;
     long orderKey;
@@ -133,7 +134,6 @@ final class OutboxConversion {
           OrderKeys.pack(Math.max(writtenSeconds, OrderKeys.getSeconds(latestKey)), sequence);
       orderKey += orderKey <= latestKey ? OrderKeys.pack(1, 0) : 0;
     }
-    latestKeys.put(channel.id(), Math.max(latestKey, orderKey));
     boolean isLatestVersion = message.sends().get(0).version() == OldOutboxEntry.LAST_VERSION;
     return new OutboxEntry.Header(
         id,
@@ -159,9 +159,9 @@ final class OutboxConversion {
   }
 
   /** Stages the message's replacement. {@code tables} holds those of the converted messages. */
-  void convertMessage(
-      OldSentMessage message, Map<Long, RecipientTable> tables, ChannelStore target) {
-    Plan plan = Objects.requireNonNull(plans.get(message));
+  void convertMessage(int index, Map<Long, RecipientTable> tables, ChannelStore target) {
+    OldSentMessage message = messages.get(index);
+    OldGroupProgress progress = progresses.get(index);
     OldOutboxEntry last = message.getLastSend();
     byte[] text = message.isDeleted() ? new byte[0] : store.readText(last);
     message.sends().forEach(send -> target.records.remove(send.recordId()));
@@ -169,7 +169,7 @@ final class OutboxConversion {
     RecipientTable table = tables.computeIfAbsent(last.channelId(), RecipientTable::new);
     DeliveryConversion deliveries =
         new DeliveryConversion(store, groups, message, new Deliveries(table));
-    GroupHead head = deliveries.addSlots(plan.progress());
+    GroupHead head = deliveries.addSlots(progress);
     if (!table.trySave(target)) {
       throw new RefusedException("store_full", "the store has no space for a message's recipients");
     }
@@ -189,11 +189,11 @@ final class OutboxConversion {
     boolean isCancelled = last.hasAnyFlag(OldOutboxEntry.CANCELLED) || message.isDeleted();
     int flags =
         (last.hasAnyFlag(OldOutboxEntry.LEFT) && !message.isDeleted() ? OutboxEntry.LEFT : 0)
-            | (isCancelled || deliveries.isAbandoned(plan.progress()) ? OutboxEntry.STOPPED : 0)
-            | (deliveries.isRejected(plan.progress()) ? OutboxEntry.REJECTED : 0)
+            | (isCancelled || deliveries.isAbandoned(progress) ? OutboxEntry.STOPPED : 0)
+            | (deliveries.isRejected(progress) ? OutboxEntry.REJECTED : 0)
             | (message.isDeleted() ? OutboxEntry.DELETED : 0);
     new OutboxEntry(
-            plan.header(),
+            createHeader(index),
             attempts,
             head,
             deliveries.deliveries(),

@@ -92,9 +92,11 @@ final class SessionConversion {
   void encode(ByteBuffer output) {
     OldSession.Secrets secrets = session.secrets();
     boolean hasKeyUpdate = state == State.ESTABLISHED && session.keyUpdate().length > 0;
+    // The holder of the invitation may have replaced message 1, which must not be rejected.
+    byte[] usedInvitation = session.state() == State.STALE ? new byte[0] : session.usedInvitation();
     int flags =
         (hasKeyUpdate ? HAS_KEY_UPDATE : 0)
-            | (session.usedInvitation().length > 0 ? HAS_USED_INVITATION : 0)
+            | (usedInvitation.length > 0 ? HAS_USED_INVITATION : 0)
             | (secrets.isFirstInitiator() ? FIRST_INITIATOR : 0)
             | (chains.recoverySendChain() != null ? HAS_RECOVERY_SEND_CHAIN : 0)
             | (session.holderKeyChains().size() << HOLDER_KEY_CHAIN_COUNT_SHIFT);
@@ -116,7 +118,7 @@ final class SessionConversion {
       chains.recoverySendChain().encode(output);
     }
     encodeRecovery(output.put(session.recoveryKeys()));
-    output.put(hasKeyUpdate ? session.keyUpdate() : new byte[0]).put(session.usedInvitation());
+    output.put(hasKeyUpdate ? session.keyUpdate() : new byte[0]).put(usedInvitation);
     session.holderKeyChains().forEach(chain -> chain.encode(output));
   }
 

@@ -1,13 +1,12 @@
 package org.driftpost.core.channel.upgrade;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.driftpost.core.channel.device.HandshakeKeys;
 import org.driftpost.core.channel.device.SendStream;
 import org.driftpost.core.channel.mailbox.GroupOrders;
@@ -28,7 +27,7 @@ import org.driftpost.core.store.RecordType;
  * interrupted at any commit, and the next run continues:
  *
  * <ol>
- *   <li>It checks the space, and drops the carried envelopes, which no node opens any more.
+ *   <li>It makes space, and drops the carried envelopes, which no node opens any more.
  *   <li>It adds the devices, contacts and facts. Until here the earlier release can still open the
  *       store, so a later run starts over.
  *   <li>One commit replaces the identity, and makes earlier releases refuse the store.
@@ -50,9 +49,10 @@ public final class Upgrade {
           RecordType.GROUP,
           RecordType.CHANNEL);
 
-  /** What an interrupted second step has left. */
-  private static final List<RecordType> ADDED_TYPES =
+  /** The carried envelopes, and what an interrupted second step has left. */
+  private static final List<RecordType> DROPPED_TYPES =
       List.of(
+          RecordType.ENVELOPE,
           RecordType.DEVICE,
           RecordType.INVITATION,
           RecordType.ACKNOWLEDGMENTS,
@@ -70,7 +70,7 @@ public final class Upgrade {
 
   private static final int TABLE_MEMBER_BYTES = 60;
 
-  private static final int MAX_ITEMS_PER_COMMIT = 1024;
+  private static final int MAX_STEPS_PER_COMMIT = 128;
   private static final byte NODE_RECORD_VERSION = 2;
 
   private final RecordStore records;
@@ -80,49 +80,62 @@ public final class Upgrade {
   private final GroupConversion groups;
   private final InboxConversion inbox;
   private final OutboxConversion outbox;
+  private int stepCount;
 
   private Upgrade(RecordStore records, RandomSource random) {
     this.records = records;
     target =
         new ChannelStore(
             records, (int bytes) -> records.getLiveBytes() + bytes <= records.getLiveLimitBytes());
-    old = new OldStore(records);
-    identity = old.readIdentity(random);
+    old = new OldStore(records, random);
+    identity = old.getIdentity();
     groups = new GroupConversion(old, identity.privateKey());
     inbox = new InboxConversion(old);
     outbox = new OutboxConversion(old, groups);
   }
 
   /**
-   * Does nothing unless an earlier release wrote {@code records}. Throws a {@link StorageException}
-   * if the store or the disk is too full, before any change that the earlier release would miss.
+   * Opens the store, and upgrades it if an earlier release wrote it. Raises its capacity if the
+   * upgrade needs that. Throws a {@link StorageException} if the disk is too full.
    *
    * @param cacheEraser deletes the files with further carried envelopes
    */
-  public static void run(RecordStore records, RandomSource random, Runnable cacheEraser) {
-    if (!records.hasAny(OLD_TYPES)) {
-      return;
+  public static RecordStore open(
+      Supplier<RecordStore> opener, RandomSource random, Runnable cacheEraser) {
+    RecordStore records = opener.get();
+    try {
+      while (records.hasAny(OLD_TYPES) && !new Upgrade(records, random).tryRun(cacheEraser)) {
+        records = opener.get();
+      }
+    } catch (RefusedException noSpace) {
+      throw new StorageException(
+          "The disk is too full to upgrade the stored data, and nothing is lost. Free some space,"
+              + " then start Driftpost again ("
+              + noSpace.getMessage()
+              + ")",
+          noSpace);
     }
-    Upgrade upgrade = new Upgrade(records, random);
+    return records;
+  }
+
+  /** Returns false if it has raised the capacity instead, so that the store must be reopened. */
+  private boolean tryRun(Runnable cacheEraser) {
     boolean hasStarted = records.hasAny(List.of(RecordType.DEVICE_IDENTITY));
     if (records.isRollbackPossible()) {
       // The first commit ends the store's report of the damage.
-      upgrade.requestRestore(hasStarted);
+      requestRestore(hasStarted);
     }
-    try {
-      if (!hasStarted) {
-        upgrade.addContacts(cacheEraser);
-        upgrade.replaceIdentity();
+    if (!hasStarted) {
+      if (!tryMakeSpace(cacheEraser)) {
+        return false;
       }
-      upgrade.replaceMessages();
-    } catch (RefusedException noSpace) {
-      throw new StorageException(
-          "The store's upgrade has stopped, and continues once there is space: "
-              + noSpace.getMessage(),
-          noSpace);
+      addContacts();
+      replaceIdentity();
     }
-    upgrade.removeAll(OLD_TYPES);
+    replaceMessages();
+    removeAll(OLD_TYPES);
     records.eraseDeadRecords();
+    return true;
   }
 
   private void requestRestore(boolean hasStarted) {
@@ -132,54 +145,37 @@ public final class Upgrade {
     }
   }
 
-  private void addContacts(Runnable cacheEraser) {
-    List<NewRecord> added = new DeviceConversion(old, identity.privateKey(), inbox).createRecords();
-    added.addAll(new ContactConversion(old, groups, identity.privateKey()).createRecords());
-    long neededBytes = computeMessageGrowthBytes() + FIXED_BYTES;
-    for (NewRecord record : added) {
-      neededBytes += records.getChargedBytes(record.type(), record.body().length);
-    }
-    List<RecordType> droppedTypes = new ArrayList<>(ADDED_TYPES);
-    droppedTypes.add(RecordType.ENVELOPE);
-    long freeBytes = records.getLiveLimitBytes() - records.getLiveBytes();
-    for (RecordType type : droppedTypes) {
-      for (int id : records.listIds(type)) {
-        freeBytes += records.getChargedBytes(type, records.getLength(id));
-      }
-    }
-    if (neededBytes > freeBytes) {
-      throw createRefusal(
-          neededBytes - freeBytes, "more within the store's capacity: delete messages with it");
-    }
+  private boolean tryMakeSpace(Runnable cacheEraser) {
+    long[] addedBytes = {computeMessageGrowthBytes() + FIXED_BYTES};
+    forEachAddedRecord((type, body) -> addedBytes[0] += records.getChargedBytes(type, body.length));
     cacheEraser.run();
-    if (!records.hasDiskSpace() || !records.hasDiskSpaceFor(neededBytes)) {
-      throw createRefusal(neededBytes, "on the disk, and space to compact: free some");
+    if (!records.hasDiskSpace() || !records.hasDiskSpaceFor(addedBytes[0])) {
+      throw new RefusedException("it needs at least " + addedBytes[0] + " bytes");
     }
-    removeAll(droppedTypes);
-    runInParts(
-        added,
-        record -> {
-          reserveStaging(record.body().length);
-          target.put(-1, record.type(), record.body(), 0);
-        });
-    runInParts(new ArrayList<>(old.getGroups()), this::addGroupOrder);
+    removeAll(DROPPED_TYPES);
+    long missingBytes = records.getLiveBytes() + addedBytes[0] - records.getLiveLimitBytes();
+    if (missingBytes > 0) {
+      // Up to an eighth of a capacity is kept for compaction.
+      records.raiseCapacity(records.getCapacityBytes() + missingBytes * 8 / 7 + FIXED_BYTES);
+    }
+    return missingBytes <= 0;
   }
 
-  private static StorageException createRefusal(long bytes, String remedy) {
-    return new StorageException(
-        "The earlier release can still open this store. Its upgrade needs "
-            + bytes
-            + " bytes "
-            + remedy
-            + ", then try again",
-        null);
+  private void forEachAddedRecord(BiConsumer<RecordType, byte[]> writer) {
+    new DeviceConversion(old, identity.privateKey(), inbox).forEachRecord(writer);
+    new ContactConversion(old, groups, identity.privateKey()).forEachRecord(writer);
+  }
+
+  private void addContacts() {
+    forEachAddedRecord((type, body) -> runStep(body.length, () -> target.put(-1, type, body, 0)));
+    old.getGroups().forEach(group -> runStep(0, () -> addGroupOrder(group)));
+    records.commit();
   }
 
   private long computeMessageGrowthBytes() {
-    long bytes = (long) inbox.listEntries().size() * InboxConversion.MAX_GROWTH_BYTES;
-    for (OldSentMessage message : outbox.listMessages()) {
-      bytes += outbox.computeMaxGrowthBytes(message);
-    }
+    long bytes = (long) inbox.getEntryCount() * InboxConversion.MAX_GROWTH_BYTES;
+    bytes +=
+        IntStream.range(0, outbox.getMessageCount()).mapToLong(outbox::computeMaxGrowthBytes).sum();
     bytes +=
         TABLE_BYTES * old.getOutbox().stream().map(OldOutboxEntry::channelId).distinct().count();
     for (OldGroup group : old.getGroups()) {
@@ -219,9 +215,7 @@ public final class Upgrade {
         isRestorePending);
     MailboxState.insertRecord(
         target,
-        Stream.concat(old.getInbox().stream(), old.getOutbox().stream())
-            .mapToLong(OldMessage::getListNumber)
-            .reduce(identity.lastListNumber(), Math::max),
+        old.getLastListNumber(),
         identity.restoreListNumber(),
         identity.retentionDays(),
         identity.urgentSeconds(),
@@ -237,41 +231,40 @@ public final class Upgrade {
 
   private void replaceMessages() {
     // First, because a later run could not tell which message a remaining notice belongs to.
-    runInParts(outbox.listUnusedRecordIds(), records::remove);
+    removeRecords(outbox.listUnusedRecordIds());
     Map<Long, RecipientTable> tables = RecipientTable.loadAll(target);
-    runInParts(
-        outbox.listMessages(),
-        message -> {
-          reserveStaging((int) outbox.computeMaxGrowthBytes(message));
-          outbox.convertMessage(message, tables, target);
-        });
-    runInParts(inbox.listEntries(), entry -> inbox.convertEntry(entry, target));
-  }
-
-  /**
-   * Runs {@code step} for each item, and commits in between. The first commits are small, so a
-   * process that is killed soon after each start still advances.
-   */
-  private <T> void runInParts(List<T> items, Consumer<T> step) {
-    for (int start = 0, end; start < items.size(); start = end) {
-      end = Math.min(items.size(), start + Math.min(start + 1, MAX_ITEMS_PER_COMMIT));
-      target.removeInParts(items.subList(start, end), step);
-      records.commit();
+    for (int index = outbox.getMessageCount() - 1; index >= 0; index--) {
+      int next = index;
+      runStep(
+          outbox.computeMaxGrowthBytes(index), () -> outbox.convertMessage(next, tables, target));
     }
-  }
-
-  /** Commits if a record of about {@code bodyLength} might not fit in the staged changes. */
-  private void reserveStaging(int bodyLength) {
-    if (!records.canStage(FIXED_BYTES + 2 * bodyLength)) {
-      records.commit();
-    }
+    IntStream.range(0, inbox.getEntryCount())
+        .forEach(index -> runStep(0, () -> inbox.convertEntry(index, target)));
   }
 
   private void removeAll(List<RecordType> types) {
-    for (RecordType type : types) {
-      runInParts(
-          Arrays.stream(records.listIds(type)).boxed().collect(Collectors.toList()),
-          records::remove);
+    types.forEach(type -> removeRecords(records.listIds(type)));
+    records.commit();
+  }
+
+  private void removeRecords(int[] ids) {
+    Arrays.stream(ids).forEach(id -> runStep(0, () -> records.remove(id)));
+  }
+
+  /**
+   * Stages {@code step}, which adds about {@code bodyLength} bytes, and commits now and then. The
+   * first commits are small, so a process that is killed soon after each start still advances.
+   */
+  private void runStep(int bodyLength, Runnable step) {
+    if (!records.canStage(FIXED_BYTES + 2 * bodyLength)) {
+      records.commit();
+    }
+    step.run();
+    stepCount++;
+    if (Integer.bitCount(stepCount) == 1 || stepCount % MAX_STEPS_PER_COMMIT == 0) {
+      records.commit();
+      // On a nearly full disk this compacts the log, which the replaced records have filled.
+      records.hasDiskSpace();
     }
   }
 }
