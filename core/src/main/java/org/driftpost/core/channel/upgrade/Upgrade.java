@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.driftpost.core.channel.device.HandshakeKeys;
@@ -16,6 +17,7 @@ import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Generations;
 import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.store.RecordStore;
@@ -53,6 +55,7 @@ public final class Upgrade {
       List.of(
           RecordType.DEVICE,
           RecordType.INVITATION,
+          RecordType.ACKNOWLEDGMENTS,
           RecordType.CONTACT,
           RecordType.GROUP_STATE,
           RecordType.FACT,
@@ -67,6 +70,7 @@ public final class Upgrade {
 
   private static final int TABLE_MEMBER_BYTES = 60;
 
+  private static final int MAX_ITEMS_PER_COMMIT = 1024;
   private static final byte NODE_RECORD_VERSION = 2;
 
   private final RecordStore records;
@@ -105,11 +109,18 @@ public final class Upgrade {
       // The first commit ends the store's report of the damage.
       upgrade.requestRestore(hasStarted);
     }
-    if (!hasStarted) {
-      upgrade.addContacts(cacheEraser);
-      upgrade.replaceIdentity();
+    try {
+      if (!hasStarted) {
+        upgrade.addContacts(cacheEraser);
+        upgrade.replaceIdentity();
+      }
+      upgrade.replaceMessages();
+    } catch (RefusedException noSpace) {
+      throw new StorageException(
+          "The store's upgrade has stopped, and continues once there is space: "
+              + noSpace.getMessage(),
+          noSpace);
     }
-    upgrade.replaceMessages();
     upgrade.removeAll(OLD_TYPES);
     records.eraseDeadRecords();
   }
@@ -141,17 +152,17 @@ public final class Upgrade {
           neededBytes - freeBytes, "more within the store's capacity: delete messages with it");
     }
     cacheEraser.run();
-    if (!records.hasDiskSpaceFor(neededBytes)) {
+    if (!records.hasDiskSpace() || !records.hasDiskSpaceFor(neededBytes)) {
       throw createRefusal(neededBytes, "on the disk, and space to compact: free some");
     }
     removeAll(droppedTypes);
-    target.removeInParts(
+    runInParts(
         added,
         record -> {
           reserveStaging(record.body().length);
           target.put(-1, record.type(), record.body(), 0);
         });
-    target.removeInParts(new ArrayList<>(old.getGroups()), this::addGroupOrder);
+    runInParts(new ArrayList<>(old.getGroups()), this::addGroupOrder);
   }
 
   private static StorageException createRefusal(long bytes, String remedy) {
@@ -190,7 +201,6 @@ public final class Upgrade {
   }
 
   private void replaceIdentity() {
-    records.commit();
     boolean isRestorePending =
         identity.isRestorePending()
             || Arrays.stream(records.listIds(RecordType.IDENTITY))
@@ -227,15 +237,27 @@ public final class Upgrade {
 
   private void replaceMessages() {
     // First, because a later run could not tell which message a remaining notice belongs to.
-    target.removeInParts(outbox.listUnusedRecordIds(), records::remove);
+    runInParts(outbox.listUnusedRecordIds(), records::remove);
     Map<Long, RecipientTable> tables = RecipientTable.loadAll(target);
-    target.removeInParts(
+    runInParts(
         outbox.listMessages(),
         message -> {
           reserveStaging((int) outbox.computeMaxGrowthBytes(message));
           outbox.convertMessage(message, tables, target);
         });
-    target.removeInParts(inbox.listEntries(), entry -> inbox.convertEntry(entry, target));
+    runInParts(inbox.listEntries(), entry -> inbox.convertEntry(entry, target));
+  }
+
+  /**
+   * Runs {@code step} for each item, and commits in between. The first commits are small, so a
+   * process that is killed soon after each start still advances.
+   */
+  private <T> void runInParts(List<T> items, Consumer<T> step) {
+    for (int start = 0, end; start < items.size(); start = end) {
+      end = Math.min(items.size(), start + Math.min(start + 1, MAX_ITEMS_PER_COMMIT));
+      target.removeInParts(items.subList(start, end), step);
+      records.commit();
+    }
   }
 
   /** Commits if a record of about {@code bodyLength} might not fit in the staged changes. */
@@ -247,10 +269,9 @@ public final class Upgrade {
 
   private void removeAll(List<RecordType> types) {
     for (RecordType type : types) {
-      target.removeInParts(
+      runInParts(
           Arrays.stream(records.listIds(type)).boxed().collect(Collectors.toList()),
           records::remove);
     }
-    records.commit();
   }
 }
