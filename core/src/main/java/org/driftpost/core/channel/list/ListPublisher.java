@@ -108,8 +108,12 @@ final class ListPublisher {
     long groupId = list.getGroupId();
     Map<Long, Item> pending = new LinkedHashMap<>();
     for (Item message : messages.listRunning(groupId)) {
-      if ((list.findEnvelopes(message.id()) != null || messages.canShare(message.id()))
-          && !messages.listOutstanding(message.id()).isEmpty()) {
+      boolean isPending =
+          list.findEnvelopes(message.id()) == null
+              ? messages.canShare(message.id())
+              : !list.takeAnswered(message.id())
+                  || !messages.listOutstanding(message.id()).isEmpty();
+      if (isPending) {
         pending.put(message.id(), message);
       }
     }
@@ -263,19 +267,27 @@ final class ListPublisher {
 
   /** Marks the copies whose timeouts have passed, and returns the next one. */
   private long markTimeouts(OwnedList list, Set<Device> members) {
-    long nowSeconds = clock.getNowSeconds();
     long nextSeconds = Epochs.NEVER;
     for (SharedEnvelopes shared : list.listEnvelopes()) {
-      // Timeouts follow the measured delays, so they are evaluated at least daily.
-      nextSeconds = Math.min(nextSeconds, nowSeconds + Epochs.EPOCH_SECONDS);
-      nextSeconds = Math.min(nextSeconds, Math.max(nowSeconds + 1, shared.endSeconds()));
-      for (Device device : members) {
-        long timeoutSeconds = getTimeoutSeconds(shared, device);
-        if (timeoutSeconds > nowSeconds) {
-          nextSeconds = Math.min(nextSeconds, timeoutSeconds);
-        } else {
-          changes.markItem(device.getId(), shared.itemId());
-        }
+      if (list.getScanSeconds(shared) <= clock.getNowSeconds()) {
+        list.setScanSeconds(shared, markTimeouts(shared, members));
+      }
+      nextSeconds = Math.min(nextSeconds, list.getScanSeconds(shared));
+    }
+    return nextSeconds;
+  }
+
+  private long markTimeouts(SharedEnvelopes shared, Set<Device> members) {
+    long nowSeconds = clock.getNowSeconds();
+    // Timeouts follow the measured delays, so they are evaluated at least daily.
+    long nextSeconds =
+        Math.min(nowSeconds + Epochs.EPOCH_SECONDS, Math.max(nowSeconds + 1, shared.endSeconds()));
+    for (Device device : members) {
+      long timeoutSeconds = getTimeoutSeconds(shared, device);
+      if (timeoutSeconds > nowSeconds) {
+        nextSeconds = Math.min(nextSeconds, timeoutSeconds);
+      } else {
+        changes.markItem(device.getId(), shared.itemId());
       }
     }
     return nextSeconds;

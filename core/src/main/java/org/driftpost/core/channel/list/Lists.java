@@ -197,7 +197,7 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
   @Override
   public boolean handleAnswer(Device device, int shortId, Answer answer, long incarnation) {
     for (OwnedList sending : owned.values()) {
-      if (sending.listEnvelopes().stream().anyMatch(shared -> (int) shared.itemId() == shortId)) {
+      if (sending.markAnswered(shortId)) {
         // The mailbox records the answer, which may be the last that the envelopes wait for.
         due.mark(sending.getGroupId());
       }

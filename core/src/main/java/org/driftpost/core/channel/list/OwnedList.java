@@ -1,5 +1,7 @@
 package org.driftpost.core.channel.list;
 
+import com.carrotsearch.hppc.LongHashSet;
+import com.carrotsearch.hppc.LongLongHashMap;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -29,6 +31,10 @@ final class OwnedList {
 
   /** Never iterated. */
   private final LongObjectHashMap<SharedEnvelopes> byAddress = new LongObjectHashMap<>(0);
+
+  // By the ID of a sealed message, and not stored.
+  private final LongHashSet answeredIds = new LongHashSet(0);
+  private final LongLongHashMap scanSeconds = new LongLongHashMap(0);
 
   /** Null from a holder's departure until the next message. */
   private @Nullable ListKey key;
@@ -201,7 +207,33 @@ final class OwnedList {
   void removeEnvelopes(SharedEnvelopes removed) {
     store.records.remove(removed.recordId());
     envelopes.remove(removed.itemId());
+    answeredIds.remove(removed.itemId());
+    scanSeconds.remove(removed.itemId());
     Arrays.stream(removed.addresses()).forEach(byAddress::remove);
+  }
+
+  /** Records an answer to a sealed message, and returns false if none has {@code shortId}. */
+  boolean markAnswered(int shortId) {
+    for (long itemId : envelopes.keySet()) {
+      if ((int) itemId == shortId) {
+        answeredIds.add(itemId);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean takeAnswered(long itemId) {
+    return answeredIds.remove(itemId);
+  }
+
+  /** Returns when the members' timeouts for these envelopes must next be examined; 0 at first. */
+  long getScanSeconds(SharedEnvelopes shared) {
+    return scanSeconds.get(shared.itemId());
+  }
+
+  void setScanSeconds(SharedEnvelopes shared, long seconds) {
+    scanSeconds.put(shared.itemId(), seconds);
   }
 
   boolean hasLeft(SharedEnvelopes shared) {

@@ -116,9 +116,8 @@ public final class Reconciler implements Readiness {
 
   /** Follows a command: applies its changes, and seals what they have made due. */
   public void reconcile() {
-    applyChanges();
+    sealShared();
     if (isReady()) {
-      sealShared();
       scheduler.runChangedChannels();
       applyChanges();
     }
@@ -145,21 +144,26 @@ public final class Reconciler implements Readiness {
     reconcile();
   }
 
-  /** It precedes the devices' own envelopes, which it can make unnecessary. */
+  /** Applies the changes. Shared envelopes precede the devices' items, which they can suppress. */
   private void sealShared() {
-    parts.forEach(Reconcilable::sealDue);
+    while (reconcileNextConversation(clock.getNowSeconds())) {
+      // Each step may mark further work.
+    }
+    if (isReady()) {
+      parts.forEach(Reconcilable::sealDue);
+    }
     applyChanges();
   }
 
   /** Drains the marks. It adds no envelope, whose timing could show that a packet has arrived. */
   public void applyChanges() {
     long nowSeconds = clock.getNowSeconds();
-    while (reconcileNext(nowSeconds)) {
+    while (reconcileNextConversation(nowSeconds) || reconcileNextDevice(nowSeconds)) {
       // Each step may mark further work.
     }
   }
 
-  private boolean reconcileNext(long nowSeconds) {
+  private boolean reconcileNextConversation(long nowSeconds) {
     // Nothing may be signed for an incarnation that is about to end.
     long partLimitSeconds = identity.isRestorePending() ? -1 : nowSeconds;
     long contactId = changes.pollContact(partLimitSeconds);
@@ -179,8 +183,11 @@ public final class Reconciler implements Readiness {
     long changedId = changes.pollDeviceStatus();
     if (changedId != DueSet.NONE) {
       runForDevice(changedId, device -> parts.forEach(part -> part.handleDeviceStatus(device)));
-      return true;
     }
+    return changedId != DueSet.NONE;
+  }
+
+  private boolean reconcileNextDevice(long nowSeconds) {
     long deviceId = changes.pollDevice(nowSeconds);
     if (deviceId != DueSet.NONE) {
       runForDevice(deviceId, this::reconcileDevice);
@@ -252,10 +259,7 @@ public final class Reconciler implements Readiness {
     reconcile();
     long changeCount = countChanges();
     markAll();
-    applyChanges();
-    if (isReady()) {
-      sealShared();
-    }
+    sealShared();
     return countChanges() == changeCount;
   }
 
