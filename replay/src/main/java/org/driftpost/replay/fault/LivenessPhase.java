@@ -118,11 +118,12 @@ record LivenessPhase(SimulationContext context, Population population) {
         Statistic.RESTORED_MESSAGES_THAT_AWAIT_A_RESEND);
   }
 
-  /** The owners accept a backup that is too old to recover its channels by itself. */
+  /** The owners accept a backup that is too old to recover by itself, and a restored invitation's holder. */
   private void confirmRestores() {
     for (Device phone : population.phones) {
       for (Contact contact : phone.getMessenger().listContacts()) {
-        if (contact.problem() == Contact.Problem.RESTORE_UNCONFIRMED) {
+        if (contact.problem() == Contact.Problem.RESTORE_UNCONFIRMED
+ || (contact.problem() == Contact.Problem.RECONNECT_REQUESTED && (phone.restored || phone.damaged))) {
           phone.getMessenger().confirmContact(contact.id());
           context.count(Statistic.RESTORES_CONFIRMED_BY_THE_CONTACT);
         }
