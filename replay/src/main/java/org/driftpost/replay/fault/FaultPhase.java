@@ -1,5 +1,6 @@
 package org.driftpost.replay.fault;
 
+import org.driftpost.core.model.RefusedException;
 import static org.driftpost.replay.fault.SimulationContext.DAY_MILLIS;
 import static org.driftpost.replay.fault.SimulationContext.HOUR_MILLIS;
 import static org.driftpost.replay.fault.Violation.failIf;
@@ -251,9 +252,24 @@ final class FaultPhase {
   private void reconnectContact(Device device, Device contact) {
     List<String> invitations = new ArrayList<>();
     // A call fails if the contact finds its damaged region, and reloads.
+    long deadlineMillis = context.nowMillis + Messenger.MAX_TTL_SECONDS * 1000L + DAY_MILLIS;
     while (invitations.isEmpty()) {
       contact.moveTo(contact.homeSite);
-      contact.callNode(node -> invitations.add(createInvitation(contact, device)));
+      try {
+        contact.callNode(node -> invitations.add(createInvitation(contact, device)));
+      } catch (RefusedException e) {
+        // The owner's unsent messages can fill a small store, until they expire.
+        failIf(
+            !e.getCode().equals("store_full")
+                || LivenessPhase.carriesEvictableEnvelope(contact)
+                || context.nowMillis > deadlineMillis,
+            "liveness",
+            "%s refuses a replacement: %s",
+            contact,
+            e.getMessage());
+        context.nowMillis += DAY_MILLIS;
+        contact.callNode(Node::runDueTasks);
+      }
     }
     device.getMessenger().acceptInvitation(contact.name, invitations.get(0));
   }

@@ -201,7 +201,7 @@ record LivenessPhase(SimulationContext context, Population population) {
     return probes;
   }
 
-  private static boolean carriesEvictableEnvelope(Device device) {
+  static boolean carriesEvictableEnvelope(Device device) {
     // Commits the evictions that the refused send staged.
     device.getNode().close();
     device.cyclePower();
