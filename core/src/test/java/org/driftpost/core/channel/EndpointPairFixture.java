@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Conversation;
+import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
@@ -62,14 +63,16 @@ abstract class EndpointPairFixture {
   void assertRecoversWithin(int roundTripCount) {
     alice.receiveAllTexts();
     bob.receiveAllTexts();
-    alice.send("bob", "in time");
-    bob.send("alice", "in time");
+    // A restore can bring an earlier call's text back, as a possible duplicate.
+    String text = "in time at " + clock.getWallMillis();
+    alice.send("bob", text);
+    bob.send("alice", text);
     for (int roundTrip = 0; roundTrip < roundTripCount; roundTrip++) {
       bob.fetch(alice.takeEnvelopes());
       alice.fetch(bob.takeEnvelopes());
     }
-    assertThat(alice.receiveAllTexts()).containsOnlyOnce("in time");
-    assertThat(bob.receiveAllTexts()).containsOnlyOnce("in time");
+    assertThat(alice.receiveAllTexts()).containsOnlyOnce(text);
+    assertThat(bob.receiveAllTexts()).containsOnlyOnce(text);
   }
 
   /** Returns a second device that has restored a backup of {@code original}. */
@@ -83,6 +86,14 @@ abstract class EndpointPairFixture {
     assertThatThrownBy(request::run)
         .isInstanceOfSatisfying(
             RefusedException.class, refusal -> assertThat(refusal.getCode()).isEqualTo(code));
+  }
+
+  /** Returns the texts of the listed messages that have the mark. */
+  static List<String> listPossibleDuplicates(TestEndpoint endpoint) {
+    return endpoint.getMessenger().listInbox(null, Integer.MAX_VALUE).stream()
+        .filter(ReceivedMessage::possibleDuplicate)
+        .map(message -> new String(message.text(), UTF_8))
+        .toList();
   }
 
   static List<String> describeConversation(TestEndpoint endpoint, String contactName) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.driftpost.core.channel.api.SentMessage.State;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The state of a group message that misses a member who was removed and added again. */
 class GroupResendStateTest extends GroupFixture {
@@ -12,9 +11,6 @@ class GroupResendStateTest extends GroupFixture {
   private final TestEndpoint cai = addContact("cai");
 
   @Test
-  @ExpectedToFail(
-      value = "a resend assumes that each uncancelled earlier send has left",
-      withExceptions = AssertionError.class)
   void cancelledResendOfAQueuedListMessageLeavesNoGap() {
     createGroup(true, "ben", "cai");
     long id = alice.send("group", "cancelled");
@@ -31,9 +27,6 @@ class GroupResendStateTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a blocked member gets a second index when its team is joined again",
-      withExceptions = AssertionError.class)
   void teamMessageCanBeResentToAMemberThatWasBlockedDuringARejoin() {
     createGroup(false, "ben", "cai");
     long id = ben.send("group", "missed");

@@ -87,9 +87,18 @@ public final class MessageCommands {
     return !entries.isEmpty();
   }
 
-  /** A long conversation takes several commits. */
-  public void deleteConversation(long id) {
-    store.removeInParts(outbox.listMessages(id), composer::delete);
+  /**
+   * A long conversation takes several commits. {@code withdrawal} removes the envelopes of each
+   * pending message at once, so that every commit frees space on a full disk.
+   */
+  public void deleteConversation(long id, Runnable withdrawal) {
+    store.removeInParts(
+        outbox.listRunning(id),
+        entry -> {
+          composer.delete(entry);
+          withdrawal.run();
+        });
+    store.removeInParts(outbox.listMessages(id), outbox::delete);
     store.removeInParts(inbox.listMessages(id), inbox::delete);
     drafts.deleteDraft(id);
     views.gaps().hideGapsBefore(id, inbox.listAuthorIds(id), Long.MAX_VALUE);
