@@ -13,6 +13,7 @@ public enum RecordType {
   ISSUED_TICKETS(9),
   NETWORK_PART(10),
   REPLACED_KEYS(11),
+  DAMAGE(12),
   PREFERENCES(14),
   PEER_HISTORY(15),
 
@@ -67,6 +68,7 @@ public enum RecordType {
         || code == NETWORK_PART.code
         || code == IDENTITY.code
         || code == DEVICE_IDENTITY.code
+        || code == MAILBOX.code
         || code == ENROLLMENT.code
         || code == RELAY_CREDENTIAL.code;
   }

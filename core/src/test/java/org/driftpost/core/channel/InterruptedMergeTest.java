@@ -90,6 +90,8 @@ class InterruptedMergeTest extends GroupFixture {
     }
     MemoryStorage danaImage = dana.storage.copy();
     MemoryStorage phoneImage = newPhone.storage.copy();
+    restartFrom(dana, danaImage);
+    restartFrom(newPhone, phoneImage);
     dana.confirmContact("ben");
     List<String> expected = finishConversation(newPhone);
 
