@@ -36,11 +36,11 @@ def check_records(records_directory, requirements):
         history = histories[directory.name]
         _check_daemon(history, report)
         _check_store(history, report)
-        check_duplicates(history, report)
         _replay_audit_logs(history, directory, handoffs.add_node(history.name), vaccines)
         _check_log(history, directory / "daemon.log", report)
     handoffs.check_handoffs()
     vaccines.check_vaccines(_check_conversations(histories, report))
+    check_duplicates(histories, report)
     check_network(histories, report)
     check_contacts(histories, report)
     for figure, minimum in requirements.items():

@@ -1,15 +1,22 @@
 """P3's "at most once": only a restore lets a message repeat, and then it has a mark."""
 
-from message_checks import KEY_LENGTH, RESOLUTION_SECONDS
+from message_checks import KEY_LENGTH, RESOLUTION_SECONDS, load_messages
 
 
-def check_duplicates(history, report):
-    """Judges the private and group messages that one node has listed or handed out."""
-    _check_arrivals(history, report)
-    _check_handouts(history, report)
+def check_duplicates(histories, report):
+    """Judges the private and group messages that each node has listed or handed out."""
+    restored_keys = {
+        key
+        for key, message in load_messages(histories).items()
+        if message.precedes_restore(histories[message.sender])
+    }
+    for history in histories.values():
+        _check_arrivals(history, restored_keys, report)
+        _check_handouts(history, report)
 
 
-def _check_arrivals(history, report):
+def _check_arrivals(history, restored_keys, report):
+    """restored_keys names the messages that a lost disk of their sender may have sent."""
     listings = [event["messages"] for event in history.list_events("old_inbox")]
     for path in ("/v1/inbox", "/v1/receive"):
         listings += [call.response for call in history.list_successful_calls(path)]
@@ -25,7 +32,7 @@ def _check_arrivals(history, report):
     for key, arrivals in marks.items():
         times = sorted(arrivals)
         report.figures["possible_duplicates"] += sum(arrivals.values())
-        if any(arrivals.values()) and not history.restores:
+        if any(arrivals.values()) and not history.restores and key not in restored_keys:
             report.add_violation("false_mark", f"{history.name} marks {key} without a restore")
         for earlier, later in zip(times, times[1:]):
             if not (arrivals[later] and _is_arrival_lost(history, earlier, later)):

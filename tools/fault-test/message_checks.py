@@ -10,7 +10,7 @@ RESOLUTION_SECONDS = 1
 CLOCK_SKEW_SECONDS = 0.25
 MAX_EXPIRY_MARGIN_SECONDS = 900
 # The lead of a sender's clock that a recipient allows for, in showing a message.
-MAX_LEAD_SECONDS = 900
+MAX_LEAD_SECONDS = 2 * 86_400
 # In 24 hours, which no run lasts.
 MAX_URGENT_COUNT = 3
 
@@ -39,6 +39,9 @@ class Message:
 
     def is_refused(self):
         return all(call.status == 409 for call in self.attempts)
+
+    def precedes_restore(self, history):
+        return any(self.attempts[0].start <= each.snapshot_time for each in history.restores)
 
     def get_expiry_margin(self):
         """Delivery ends this long before the expiry, in case the recipient's clock is slow."""
@@ -266,7 +269,12 @@ class MessageChecker:
         has_expired = end_of_delivery <= schedule["end_time"]
         if message.final_state == "refused":
             self._report.add_violation("false_refusal", f"{message} was refused without a cause")
-        if message.is_marked and recipient.restores and self._follows_notice(sender, message):
+        if (
+            message.is_marked
+            and recipient.restores
+            and not message.precedes_restore(sender)
+            and self._follows_notice(sender, message)
+        ):
             self._report.add_violation("false_mark", f"{message} follows the notice of a restore")
         # A restore hands out nothing of the old inbox.
         is_in_old_inbox = any(

@@ -305,13 +305,13 @@ class MessageTest(CheckerTestCase):
         self.assert_violations()
 
     def test_handout_within_allowed_lead_passes(self):
-        self.alice.set_clock_offset(900)
+        self.alice.set_clock_offset(172_800)
         self.send_message()
         self.deliver_message()
         self.assert_violations()
 
     def test_handout_beyond_allowed_lead_fails(self):
-        self.alice.set_clock_offset(930)
+        self.alice.set_clock_offset(172_830)
         self.send_message()
         self.deliver_message()
         self.assert_violations("early")

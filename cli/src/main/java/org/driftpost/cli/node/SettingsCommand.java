@@ -52,6 +52,12 @@ public final class SettingsCommand implements Runnable {
       description = "The bytes to write to storage for others' messages.")
   private @Nullable Long flashBytes;
 
+  @Option(
+      names = "--storage-bytes",
+      paramLabel = "N",
+      description = "Raise the store's capacity, of which the inbox has half.")
+  private @Nullable Long storageBytes;
+
   @Override
   public void run() {
     ObjectNode changes =
@@ -61,7 +67,8 @@ public final class SettingsCommand implements Runnable {
             .put("stationary", toFlag(stationary))
             .put("radio_seconds_per_day", radioSeconds)
             .put("wifi_seconds_per_day", wifiSeconds)
-            .put("flash_bytes_per_day", flashBytes);
+            .put("flash_bytes_per_day", flashBytes)
+            .put("storage_bytes", storageBytes);
     // Only a GET works on a read-only disk.
     JsonNode settings =
         changes.valueStream().allMatch(JsonNode::isNull)

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import org.driftpost.daemon.Daemon;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,9 +67,7 @@ class InboxCommandsTest {
   @Test
   void warningNamesTheCursorThatKeepsTheInboxFull() throws Exception {
     office.run("cursor", "set", "export", "0");
-    for (int index = 0; index < 200; index++) {
-      ram.run("send", "office", index + "x".repeat(220));
-    }
+    sendLongMessages(200);
     ram.meetUntil(office, () -> office.run("status").contains("The inbox is"));
     office.run("receive");
     assertThat(office.run("status")).contains("the cursor 'export'");
@@ -84,12 +83,32 @@ class InboxCommandsTest {
   }
 
   @Test
+  void largerStoreEndsTheWarningAndAdmitsTheWaitingMessages() throws Exception {
+    sendLongMessages(400);
+    ram.meetUntil(office, () -> getInboxStatus(office).path("used_percent").asInt() >= 70);
+    office.checkFailure(1, "200000", "settings", "--storage-bytes=100000");
+
+    try (Daemon unused = office.startDaemon()) {
+      assertThat(office.run("settings", "--storage-bytes=2000000")).contains("2000000");
+    }
+
+    ram.meetUntil(office, () -> office.listField("id", "inbox").size() == 400);
+    assertThat(office.run("status")).contains("of 2000000 bytes").doesNotContain("The inbox is");
+  }
+
+  @Test
   void messageLivesForUpToFourteenDays() throws IOException {
     ram.run("send", "office", "report", "--ttl=14d");
 
     JsonNode sent = ram.runJson("outbox").get(0);
     assertThat(Instant.parse(sent.path("created").asText()).plus(Duration.ofDays(14)))
         .isEqualTo(sent.path("expires").asText());
+  }
+
+  private void sendLongMessages(int count) {
+    for (int index = 0; index < count; index++) {
+      ram.run("send", "office", index + "x".repeat(220));
+    }
   }
 
   private static JsonNode getInboxStatus(TestNode node) throws IOException {

@@ -143,8 +143,7 @@ class MessageCommandsTest {
     b.run("backup", "export", backup, key);
     a.run("send", "b", "one");
     a.run("send", "b", "two");
-    a.meetUntil(
-        TestNode.create(root, "carrier"), () -> !a.listField("state", "outbox").contains("queued"));
+    a.meetUntil(b, () -> a.listField("state", "outbox").stream().allMatch("delivered"::equals));
     b = new TestNode(root.resolve("restored"));
     b.run("backup", "restore", backup, key);
 
@@ -153,7 +152,8 @@ class MessageCommandsTest {
     assertThat(a.run("message", "resend", "--all").lines()).hasSize(2);
     deliverMessages(2);
 
-    assertThat(b.listField("text", "receive")).containsExactly("one", "two");
+    assertThat(b.listField("text", "receive", "--include-possible-duplicates"))
+        .containsExactly("one", "two");
     assertThat(a.run("status")).doesNotContain("are missing");
     assertThat(a.run("message", "resend", "--all")).isEmpty();
   }
@@ -187,8 +187,7 @@ class MessageCommandsTest {
     a.run("send", "b", "before");
     a.run("send", "team", "to the team");
     a.run("send", "b", "after");
-    a.meetUntil(
-        TestNode.create(root, "carrier"), () -> !a.listField("state", "outbox").contains("queued"));
+    a.meetUntil(b, () -> a.listField("state", "outbox").stream().allMatch("delivered"::equals));
     b = new TestNode(root.resolve("restored"));
     b.run("backup", "restore", backup, key);
     a.meetUntil(b, () -> a.run("status").contains("3 of your messages are missing"));

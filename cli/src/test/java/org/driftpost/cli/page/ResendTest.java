@@ -25,9 +25,7 @@ class ResendTest extends PageFixture {
   void messageThatOnlyTheLostPhoneHadIsOffered() throws Exception {
     String backup =
         clinic.execute(Route.SAVE_BACKUP, "passphrase", "cool box").path("file").asText();
-    nurse.deliver(clinic, "A");
-    nurse.send("Clinic", "B");
-    nurse.meet(startPhone("Carrier"));
+    nurse.deliver(clinic, "A", "B");
     TestPhone restored = restorePhone("Clinic", Path.of(backup), "cool box");
     nurse.meet(restored);
     nurse.meet(restored);
@@ -56,7 +54,7 @@ class ResendTest extends PageFixture {
 
     page.tapButtons("message.cancel");
 
-    page.waitForText(".meta", "Expired, not confirmed");
+    page.waitForText(".meta", "Stopped, not confirmed");
     page.tap(".history .text", "20 doses");
     page.waitForText("dialog", "It may have arrived");
   }

@@ -51,22 +51,24 @@ public final class EnvelopeFuzzTarget implements FuzzTarget {
   @Override
   public List<byte[]> createSeeds() {
     List<Packet> packets = new ArrayList<>();
-    FuzzedEndpoint peer = new FuzzedEndpoint(new MemoryStorage(), new SettableClock(), 5);
-    Messenger messenger = peer.messenger;
-    messenger.importChannel("host", new byte[32], false, 0);
-    messenger.importChannel("other", X25519.generatePublicKey(new byte[32]), false, 0);
+    FuzzedEndpoint sender = new FuzzedEndpoint(invited.storage.copy(), new SettableClock(), 5);
+    Messenger messenger = sender.messenger;
     messenger.send("host", new byte[20], TTL_SECONDS, null);
     messenger.cancelMessage(messenger.send("host", new byte[20], TTL_SECONDS, null));
     messenger.createGroup("team", List.of("host"), false);
     messenger.createGroup("list", List.of("host"), true);
     messenger.send("team", new byte[20], TTL_SECONDS, null);
-    peer.endpoint.runDueTasks();
-    EndpointInternals recipient = new EndpointInternals(original.endpoint);
-    original.endpoint.collectExpectedAddresses(Role.RELAY, new LongArrayList());
-    for (FuzzedEndpoint sender : List.of(invited, peer)) {
-      sender.sentEnvelopes.stream()
-          .filter(recipient::isRecipientOf)
-          .forEach(envelope -> packets.addAll(recipient.openEnvelope(envelope)));
+    sender.endpoint.runDueTasks();
+    Endpoint recipient = new FuzzedEndpoint(original.storage.copy(), new SettableClock(), 6).endpoint;
+    EndpointInternals internals = new EndpointInternals(recipient);
+    for (FuzzedEndpoint each : List.of(invited, sender)) {
+      for (byte[] envelope : each.sentEnvelopes) {
+        recipient.collectExpectedAddresses(Role.RELAY, new LongArrayList());
+        if (internals.isRecipientOf(envelope)) {
+          packets.addAll(internals.openEnvelope(envelope));
+          recipient.acceptEnvelope(envelope, 0);
+        }
+      }
     }
     long nowSeconds = original.nodeClock.getNowSeconds();
     int sentId = (int) original.messenger.listOutbox(null, 1).get(0).id();

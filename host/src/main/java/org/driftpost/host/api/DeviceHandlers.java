@@ -32,8 +32,12 @@ record DeviceHandlers(ApiHost host, Node node, Parameters parameters) {
     int oldDays = node.getMessenger().getRetentionDays();
     int days = parameters.getCount("retention_days", MAX_RETENTION_DAYS, oldDays);
     boolean privateTravel = parameters.getFlag("private_travel");
+    boolean stationary = parameters.getFlag("stationary");
+    if (parameters.has("storage_bytes")) {
+      node.raiseStorageBytes(parameters.getLong("storage_bytes", 1, Long.MAX_VALUE));
+    }
     if (parameters.has("stationary")) {
-      node.setStationary(parameters.getFlag("stationary"));
+      node.setStationary(stationary);
     }
     if (parameters.has("private_travel")) {
       node.setPrivateTravel(privateTravel);

@@ -90,7 +90,8 @@ public final class JsonViews {
         .put("stationary", status.stationary())
         .put("radio_seconds_per_day", status.limits().radioSeconds())
         .put("wifi_seconds_per_day", status.limits().wifiSeconds())
-        .put("flash_bytes_per_day", status.limits().flashBytes());
+        .put("flash_bytes_per_day", status.limits().flashBytes())
+        .put("storage_bytes", status.capacityBytes());
   }
 
   static ObjectNode toJson(EnrollmentStatus enrollment) {

@@ -58,7 +58,7 @@ public enum Route {
   UPDATE_SETTINGS(
       PAGE,
       "PUT /v1/settings",
-      "retention_days private_travel stationary"
+      "retention_days private_travel stationary storage_bytes"
           + " radio_seconds_per_day wifi_seconds_per_day flash_bytes_per_day"),
   SET_POSITION(PAGE, "PUT /v1/position", "latitude longitude moving"),
   LIST_VILLAGES(PAGE, "GET /v1/villages", ""),

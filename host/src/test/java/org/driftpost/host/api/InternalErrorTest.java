@@ -26,14 +26,14 @@ class InternalErrorTest implements NodeListener, ApiHost {
   private final NodeApi api = new NodeApi(this);
 
   @Test
-  void requestThatAnswers500IsNeverCommitted() throws IOException {
+  void requestThatMeetsABugIsNeverCommitted() throws IOException {
     network.connect(alice, "alice", bob, "bob");
     alice.node.getMessenger().createGroup("list", List.of("bob"), true);
     sealingFails = true;
     ObjectNode request = Json.createObject().put("to", "list").put("text", "text");
 
     assertThatThrownBy(() -> api.execute(Route.SEND_MESSAGE, request))
-        .isInstanceOf(IllegalStateException.class);
+        .hasMessageContaining("an internal error has suspended it");
     sealingFails = false;
     alice.node.runDueTasks();
     assertThat(alice.node.getMessenger().listOutbox(null, 9)).isEmpty();

@@ -65,7 +65,12 @@ record ConversationChecker(
         throw new Violation("P3", "%s shows %s a second time", phone, post);
       }
       if (context.countIf(message.possibleDuplicate(), Statistic.POSSIBLE_DUPLICATES)) {
-        failIf(phone.restoreMillis == 0, "P3", "%s marks %s without a restore", phone, post);
+        failIf(
+            phone.restoreMillis == 0 && !post.precedesRestore,
+            "P3",
+            "%s marks %s without a restore",
+            phone,
+            post);
       }
       failIf(post.cancelled, "cancellation", "%s shows %s, which was cancelled", phone, post);
       if (post.isForbidden(phone, message.expirySeconds())) {

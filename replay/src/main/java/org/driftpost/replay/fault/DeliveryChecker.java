@@ -187,9 +187,9 @@ final class DeliveryChecker implements Device.Observer {
   private void checkMark(Message message, boolean possibleDuplicate) {
     if (possibleDuplicate) {
       failIf(
-          !device.restored && !device.damaged,
+          !device.restored && !device.damaged && !message.mayPrecedeSenderLoss(),
           "P3",
-          "%s is a possible duplicate at a node that has lost no data",
+          "%s is a possible duplicate, but neither end has lost data",
           message);
       device.context.countIf(!message.possibleDuplicate, Statistic.POSSIBLE_DUPLICATES);
     } else {

@@ -153,7 +153,6 @@ final class Device {
     return Optional.ofNullable(getMessenger().findContact(other.name));
   }
 
-
   /** A message has no name once damage has taken its contact's record. */
   boolean isLabelOf(String label, Device other) {
     return label.equals(other.name) || (damaged && label.isEmpty());

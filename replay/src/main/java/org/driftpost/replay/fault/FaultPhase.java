@@ -1,6 +1,5 @@
 package org.driftpost.replay.fault;
 
-import org.driftpost.core.model.RefusedException;
 import static org.driftpost.replay.fault.SimulationContext.DAY_MILLIS;
 import static org.driftpost.replay.fault.SimulationContext.HOUR_MILLIS;
 import static org.driftpost.replay.fault.Violation.failIf;
@@ -13,6 +12,7 @@ import org.driftpost.core.Node;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Position;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 
 /** The first part of a run: random sends, encounters and waits, most of them under a fault. */

@@ -92,7 +92,6 @@ record LivenessPhase(SimulationContext context, Population population) {
     }
   }
 
-
   private void logState(Message message) {
     context.log("the sender has %s", message.sender.findContact(message.recipient));
     context.log("the recipient has %s", message.recipient.findContact(message.sender));
@@ -111,19 +110,23 @@ record LivenessPhase(SimulationContext context, Population population) {
     }
     SentMessage sent = message.sender.getMessenger().findSentMessage(message.id);
     return context.countIf(
-        (message.precedesSenderLoss || message.sender.damaged)
+        message.mayPrecedeSenderLoss()
             && sent != null
             && sent.state() == SentMessage.State.UNCONFIRMED
             && sent.canResend(),
         Statistic.RESTORED_MESSAGES_THAT_AWAIT_A_RESEND);
   }
 
-  /** The owners accept a backup that is too old to recover by itself, and a restored invitation's holder. */
+  /**
+   * The owners accept a backup that is too old to recover by itself, and a restored invitation's
+   * holder.
+   */
   private void confirmRestores() {
     for (Device phone : population.phones) {
       for (Contact contact : phone.getMessenger().listContacts()) {
         if (contact.problem() == Contact.Problem.RESTORE_UNCONFIRMED
- || (contact.problem() == Contact.Problem.RECONNECT_REQUESTED && (phone.restored || phone.damaged))) {
+            || (contact.problem() == Contact.Problem.RECONNECT_REQUESTED
+                && (phone.restored || phone.damaged))) {
           phone.getMessenger().confirmContact(contact.id());
           context.count(Statistic.RESTORES_CONFIRMED_BY_THE_CONTACT);
         }

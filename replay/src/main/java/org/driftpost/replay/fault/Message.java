@@ -66,6 +66,11 @@ final class Message {
     lostAfterDelivery |= delivered || recipient.damaged || recipient.clock.getWallMillis() <= 0;
   }
 
+  /** A node can find damage long after it has occurred. */
+  boolean mayPrecedeSenderLoss() {
+    return precedesSenderLoss || sender.damaged;
+  }
+
   /** Returns the time from which the recipient neither delivers the message nor hands it out. */
   long getDeadlineSeconds() {
     return getExpirySeconds() - Math.min(15 * 60, ttlSeconds / 10);

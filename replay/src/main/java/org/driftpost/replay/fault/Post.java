@@ -55,6 +55,9 @@ final class Post {
   /** Whether its author was restored after its latest send. */
   boolean restored;
 
+  /** Whether a lost disk of its author may have sent it. */
+  boolean precedesRestore;
+
   boolean resent;
 
   Post(int index, Phone author, String target, @Nullable GroupModel group) {
