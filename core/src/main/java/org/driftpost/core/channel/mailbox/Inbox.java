@@ -56,8 +56,8 @@ final class Inbox {
   private final NumberedList<InboxEntry> messages = new NumberedList<>();
   private final Map<Long, History> histories = new HashMap<>(2);
 
-  /** The entries without a text, by device. Removed ones are dropped daily. */
-  private final Map<Long, List<InboxEntry>> tombstones = new HashMap<>(0);
+  /** All entries, in the order of arrival. Removed ones are dropped daily. */
+  private final Map<Long, List<InboxEntry>> byDevice = new HashMap<>(0);
 
   /** Those that may be receivable. Others are dropped daily. */
   private final List<InboxEntry> possibleDuplicates = new ArrayList<>(0);
@@ -142,38 +142,15 @@ final class Inbox {
     return selected;
   }
 
-  /** Returns the low 32 bits of the IDs of the device's messages, also of the deleted ones. */
-  IntHashSet collectShortIds(long deviceId) {
-    List<InboxEntry> entries =
-        new ArrayList<>(tombstones.getOrDefault(deviceId, Collections.emptyList()));
-    entries.removeIf(entry -> !entry.isStored());
-    for (History history : histories.values()) {
-      if (history.authorIds.contains(deviceId)) {
-        entries.addAll(history.messages.select(entry -> entry.getHeader().deviceId() == deviceId));
-      }
-    }
-    IntHashSet ids = new IntHashSet();
-    entries.forEach(entry -> ids.add((int) entry.getHeader().firstId()));
-    return ids;
-  }
 
-  /**
-   * Returns the entries that arrived after {@code seconds}, also the deleted ones, in that order.
-   */
-  List<InboxEntry> listDeliveredAfter(long seconds) {
-    List<InboxEntry> entries = messages.select(entry -> true);
-    tombstones.values().forEach(entries::addAll);
-    entries.removeIf(entry -> !entry.isStored() || entry.getHeader().deliveredSeconds() <= seconds);
-    entries.sort(Comparator.comparingLong(InboxEntry::getListNumber));
+  /** Returns the device's entries in the order of arrival, also those without a text. */
+  List<InboxEntry> listEntries(long deviceId) {
+    List<InboxEntry> entries =
+        new ArrayList<>(byDevice.getOrDefault(deviceId, Collections.emptyList()));
+    entries.removeIf(entry -> !entry.isStored());
     return entries;
   }
 
-  /** Returns the devices whose messages are listed or remembered. */
-  Set<Long> collectAuthorIds() {
-    Set<Long> ids = new LinkedHashSet<>(tombstones.keySet());
-    messages.select(entry -> true).forEach(entry -> ids.add(entry.getHeader().deviceId()));
-    return ids;
-  }
 
   /** Returns the devices that have written in the conversation. */
   Set<Long> listAuthorIds(long conversationId) {
@@ -253,7 +230,6 @@ final class Inbox {
     } else {
       entry.save(store, NO_TEXT);
       quota.add(entry);
-      addTombstone(entry);
     }
     messages.handleRemoval();
     getHistory(entry).messages.handleRemoval();
@@ -263,17 +239,17 @@ final class Inbox {
   /** Removes the messages past the retention, and the entries that no attempt can repeat. */
   void removeOld() {
     List<InboxEntry> obsolete = new ArrayList<>();
-    tombstones.values().forEach(obsolete::addAll);
+    byDevice.values().forEach(obsolete::addAll);
     obsolete.removeIf(
-        entry -> !entry.isStored() || entry.getObsoleteSeconds() > clock.getConfirmedSeconds());
+        entry -> !entry.isStored() || entry.isListed() || entry.getObsoleteSeconds() > clock.getConfirmedSeconds());
     store.removeInParts(obsolete, this::removeTombstone);
 
     long limitSeconds = state.getLimitSeconds(clock.getConfirmedSeconds());
     store.removeInParts(
         messages.select(entry -> entry.getHeader().deliveredSeconds() < limitSeconds), this::evict);
 
-    tombstones.values().forEach(entries -> entries.removeIf(entry -> !entry.isStored()));
-    tombstones.values().removeIf(List::isEmpty);
+    byDevice.values().forEach(entries -> entries.removeIf(entry -> !entry.isStored()));
+    byDevice.values().removeIf(List::isEmpty);
     possibleDuplicates.removeIf(entry -> !entry.isReceivable(clock.getConfirmedSeconds()));
     quota.compact();
     receiveQueue = null;
@@ -356,9 +332,8 @@ final class Inbox {
     quota.add(entry);
     History history = getHistory(entry);
     history.latestKey = Math.max(history.latestKey, header.orderKey());
-    if (!entry.isListed()) {
-      addTombstone(entry);
-      return;
+    byDevice.computeIfAbsent(header.deviceId(), id -> new ArrayList<>(1)).add(entry);
+    if (!entry.isListed()) { return;
     }
     messages.add(entry);
     history.messages.add(entry);
@@ -372,9 +347,6 @@ final class Inbox {
     }
   }
 
-  private void addTombstone(InboxEntry entry) {
-    tombstones.computeIfAbsent(entry.getHeader().deviceId(), id -> new ArrayList<>()).add(entry);
-  }
 
   private boolean isLate(InboxEntry.Header header) {
     long consumedKey = 0;

@@ -16,22 +16,7 @@ import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.time.NodeClock;
 
 /** What a list's shared envelopes need from the mailbox. Every method only stages. */
-public final class ListMessages {
-  /** Tells for which members a shared envelope takes the place of a copy. */
-  public interface Coverage {
-    /** Whoever changes the answer marks that item or the device. */
-    boolean isCovered(Item message, Device member);
-  }
-
-  private final ChannelStore store;
-  private final NodeClock clock;
-  private final Directory directory;
-  private final Routes routes;
-  private final Outbox outbox;
-  private final GroupOrders orders;
-  private final MessageReceiver receiver;
-
-  ListMessages(
+public record ListMessages(
       ChannelStore store,
       NodeClock clock,
       Directory directory,
@@ -39,14 +24,12 @@ public final class ListMessages {
       Outbox outbox,
       GroupOrders orders,
       MessageReceiver receiver) {
-    this.store = store;
-    this.clock = clock;
-    this.directory = directory;
-    this.routes = routes;
-    this.outbox = outbox;
-    this.orders = orders;
-    this.receiver = receiver;
+  /** Tells for which members a shared envelope takes the place of a copy. */
+  public interface Coverage {
+    /** Whoever changes the answer marks that item or the device. */
+    boolean isCovered(Item message, Device member);
   }
+
 
   /** Returns the messages that can leave now, oldest first. All members may have one already. */
   public List<Item> listRunning(long groupId) {

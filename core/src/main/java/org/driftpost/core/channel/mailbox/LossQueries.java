@@ -92,7 +92,8 @@ final class LossQueries implements Traffic {
     if (packet.getNoticeCode() != CODE) {
       return null;
     }
-    IntHashSet knownIds = inbox.collectShortIds(author.getId());
+    IntHashSet knownIds = new IntHashSet();
+    inbox.listEntries(author.getId()).forEach(entry -> knownIds.add((int) entry.getHeader().firstId()));
     ByteBuffer input = ByteBuffer.wrap(packet.body(), 1, packet.body().length - 1);
     for (int shortId : Fields.getInts(input, input.remaining() / Integer.BYTES)) {
       if (knownIds.contains(shortId)) {

@@ -69,13 +69,13 @@ public final class Mailbox implements Reconcilable {
         new MessageViews(store, clock, carrier, devices, directory, state, gaps, outbox, composer);
     conversations =
         new Conversations(clock, changes, directory, inbox, outbox, gaps, drafts, views);
-    commands = new MessageCommands(changes, inbox, drafts, views);
+    commands = new MessageCommands(store, changes, directory, state, inbox, outbox, gaps, drafts, composer, views);
     Routes routes = new Routes(directory);
     listMessages = new ListMessages(store, clock, directory, routes, outbox, orders, receiver);
     traffic =
         Arrays.asList(
             new MessageTraffic(
-                store, clock, changes, devices, directory, routes, outbox, inbox, receiver,
+                store, clock, changes, directory, routes, outbox, inbox, receiver,
                 coverage),
             new Voids(changes, directory, routes, outbox),
             new LossQueries(clock, receipts, routes, outbox, inbox));
@@ -111,10 +111,6 @@ public final class Mailbox implements Reconcilable {
     return inbox.hasMessages(conversationId) || outbox.hasMessages(conversationId);
   }
 
-  /** Returns the devices whose messages are listed or remembered. It scans the inbox. */
-  public Set<Long> collectAuthorDevices() {
-    return inbox.collectAuthorIds();
-  }
 
   @Override
   public void markAll() {

@@ -23,30 +23,9 @@ import org.jspecify.annotations.Nullable;
  * The owner's commands and queries about messages, as {@link Messenger} documents them. They take
  * resolved conversation IDs, and only stage.
  */
-public final class MessageCommands {
+public record MessageCommands(ChannelStore store, Changes changes, Directory directory, MailboxState state, Inbox inbox, Outbox outbox, Gaps gaps, Drafts drafts, Composer composer, MessageViews views) {
   private static final int MAX_RETENTION_DAYS = 3650;
 
-  private final ChannelStore store;
-  private final Changes changes;
-  private final Directory directory;
-  private final MailboxState state;
-  private final Inbox inbox;
-  private final Outbox outbox;
-  private final Drafts drafts;
-  private final Composer composer;
-  private final MessageViews views;
-
-  MessageCommands(Changes changes, Inbox inbox, Drafts drafts, MessageViews views) {
-    this.changes = changes;
-    this.inbox = inbox;
-    this.drafts = drafts;
-    this.views = views;
-    store = views.store();
-    directory = views.directory();
-    state = views.state();
-    outbox = views.outbox();
-    composer = views.composer();
-  }
 
   public static void checkMessage(byte[] text, int ttlSeconds) {
     if (text.length > Messenger.MAX_MESSAGE_BYTES) {
@@ -101,7 +80,7 @@ public final class MessageCommands {
     store.removeInParts(outbox.listMessages(id), outbox::delete);
     store.removeInParts(inbox.listMessages(id), inbox::delete);
     drafts.deleteDraft(id);
-    views.gaps().hideGapsBefore(id, inbox.listAuthorIds(id), Long.MAX_VALUE);
+    gaps.hideGapsBefore(id, inbox.listAuthorIds(id), Long.MAX_VALUE);
     changes.markConversation(id);
   }
 

@@ -2,7 +2,7 @@ package org.driftpost.core.channel.mailbox;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.function.ObjIntConsumer;
+import java.util.function.IntConsumer;
 import org.driftpost.core.channel.contact.Directory;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Devices;
@@ -25,7 +25,7 @@ record MessageTraffic(
     ChannelStore store,
     NodeClock clock,
     Changes changes,
-    Devices devices,
+    
     Directory directory,
     Routes routes,
     Outbox outbox,
@@ -162,11 +162,10 @@ record MessageTraffic(
   }
 
   @Override
-  public void forEachDelivery(long sinceSeconds, ObjIntConsumer<Device> visitor) {
-    for (InboxEntry entry : inbox.listDeliveredAfter(sinceSeconds)) {
-      Device author = devices.find(entry.getHeader().deviceId());
-      if (author != null) {
-        visitor.accept(author, (int) entry.getHeader().firstId());
+  public void forEachDelivery(Device author, long sinceSeconds, IntConsumer visitor) {
+    for (InboxEntry entry : inbox.listEntries(author.getId())) {
+      if (entry.getHeader().deliveredSeconds() > sinceSeconds) {
+        visitor.accept((int) entry.getHeader().firstId());
       }
     }
   }

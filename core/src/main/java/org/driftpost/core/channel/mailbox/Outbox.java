@@ -290,7 +290,9 @@ final class Outbox {
 
   /** A refused message stays until it expires, because its entry is the only report of the loss. */
   private @Nullable Progress findRetainedProgress(OutboxEntry entry, long seconds) {
-    if (!entry.isListed() || entry.getLatest().expirySeconds() <= seconds) {
+    if (!entry.isListed()
+        || entry.getLatest().expirySeconds() <= seconds
+        || (!entry.isToGroup() && entry.getDeliveries().isHeldBy(RecipientTable.CONTACT))) {
       return null;
     }
     Progress progress = Progress.compute(entry, directory, seconds);

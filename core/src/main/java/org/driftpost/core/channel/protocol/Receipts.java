@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.protocol;
 
+import java.util.function.ObjIntConsumer;
 import com.carrotsearch.hppc.IntHashSet;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -57,9 +58,13 @@ public final class Receipts {
 
   /** Makes the acknowledgments from before the start available for repetition. */
   public void loadRecent() {
-    traffics.forEachDelivery(
-        clock.getNowSeconds() - Envelope.MAX_TTL_SECONDS,
+    forEachRecentDelivery(
         (device, shortId) -> addRecent(getLedger(device.getId()), new int[] {shortId}));
+  }
+
+  private void forEachRecentDelivery(ObjIntConsumer<Device> visitor) {
+    long sinceSeconds = clock.getNowSeconds() - Envelope.MAX_TTL_SECONDS;
+    for (Device device : channels.list(Device.class)) { traffics.forEachDelivery(device, sinceSeconds, shortId -> visitor.accept(device, shortId)); }
   }
 
   private Ledger getLedger(long deviceId) {
@@ -90,14 +95,7 @@ public final class Receipts {
   void repeatAnswers(Device device) {
     long nowSeconds = clock.getNowSeconds();
     IntHashSet deliveredIds = new IntHashSet();
-    traffics.forEachDelivery(
-        nowSeconds - Envelope.MAX_TTL_SECONDS,
-        (author, shortId) -> {
-          if (author.equals(device)) {
-            deliveredIds.add(shortId);
-            requestAcknowledgment(device, shortId);
-          }
-        });
+    traffics.forEachDelivery(device, nowSeconds - Envelope.MAX_TTL_SECONDS, shortId -> { deliveredIds.add(shortId); requestAcknowledgment(device, shortId); });
     for (int shortId : device.getReplies().getSentRefusals(nowSeconds)) {
       if (!deliveredIds.contains(shortId)) {
         requestRefusal(device, shortId);
@@ -107,8 +105,7 @@ public final class Receipts {
 
   /** Stages every acknowledgment of the last 3 days as pending again. */
   public void repeatAcknowledgments() {
-    traffics.forEachDelivery(
-        clock.getNowSeconds() - Envelope.MAX_TTL_SECONDS, this::requestAcknowledgment);
+    forEachRecentDelivery( this::requestAcknowledgment);
   }
 
   /** Stages the removal of the acknowledgments that have outlived every message. */

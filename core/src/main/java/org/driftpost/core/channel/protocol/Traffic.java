@@ -1,7 +1,7 @@
 package org.driftpost.core.channel.protocol;
 
 import java.util.List;
-import java.util.function.ObjIntConsumer;
+import java.util.function.IntConsumer;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.wire.Packet;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +47,8 @@ public interface Traffic {
   @Nullable Outcome handlePacket(Device device, Packet packet, Arrival arrival);
 
   /**
-   * Passes the author and the short ID of each message that arrived after {@code sinceSeconds} and
+   * Passes the short ID of each of the author's messages that arrived after {@code sinceSeconds} and
    * was acknowledged, oldest first, so that lost receipts can be repeated.
    */
-  default void forEachDelivery(long sinceSeconds, ObjIntConsumer<Device> visitor) {}
+  default void forEachDelivery(Device author, long sinceSeconds, IntConsumer visitor) {}
 }

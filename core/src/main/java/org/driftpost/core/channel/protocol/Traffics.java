@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.ObjIntConsumer;
+import java.util.function.IntConsumer;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.state.Suspensions;
 import org.driftpost.core.channel.wire.Packet;
@@ -96,7 +96,7 @@ public final class Traffics {
     return packet.kind() == Packet.Kind.NOTICE ? Outcome.APPLIED : Outcome.UNANSWERED;
   }
 
-  void forEachDelivery(long sinceSeconds, ObjIntConsumer<Device> visitor) {
-    all.forEach(traffic -> traffic.forEachDelivery(sinceSeconds, visitor));
+  void forEachDelivery(Device author, long sinceSeconds, IntConsumer visitor) {
+    all.forEach(traffic -> traffic.forEachDelivery(author, sinceSeconds, visitor));
   }
 }
