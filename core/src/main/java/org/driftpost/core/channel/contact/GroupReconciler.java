@@ -92,13 +92,14 @@ record GroupReconciler(
     if (awaitsAnswer
         && Math.abs(signer.clock().getNowSeconds() - group.catchUpSeconds) < timeoutSeconds) {
       changes.markGroupAt(group.id, group.catchUpSeconds + timeoutSeconds);
-    } else {
+    } else if (hasAnswer || !awaitsAnswer || !roster.isOwned() || !hasUnsignedMember(roster)) {
+      // Without any answer, signing the members anew would conflict with a lost disk's facts.
       group.catchUpSeconds = 0;
       groups.save(group);
     }
   }
 
-  private static long getActiveDeviceId(Member member) {
+  static long getActiveDeviceId(Member member) {
     Fact bind = member.findBind();
     return bind == null || member.getStatus() != Member.Status.ACTIVE ? 0 : bind.getDeviceId();
   }

@@ -184,9 +184,9 @@ public record HandshakeHandler(
     PendingHandshake pending = session.findHandshake(ReceiveChain.Kind.INVITATION);
     // Without a pending handshake it is a repeat: the peer awaits a packet on the final chain.
     boolean isApplied =
-        pending != null && pending.sessionId == chain.sessionId
+        (pending != null && pending.sessionId == chain.sessionId)
             ? handshaker.completeHandshake(session, pending, packet)
-            : session.getState() == Session.State.ESTABLISHED && session.sendsOn(chain.sessionId);
+            : (session.getState() == Session.State.ESTABLISHED && session.sendsOn(chain.sessionId));
     if (isApplied) {
       receipts.requestReply(chain.getChannel());
     }
