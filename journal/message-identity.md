@@ -77,4 +77,7 @@ The quota keeps the consumed messages and the expired deduplication entries in q
 | Listing the conversations of a sender and a recipient with 30,000 messages | 8 ms | 16 ms |
 | Stored bytes for a finished 200-byte message at the sender; at the recipient | 318; 282 | 291; 288 |
 
+At an office's size (40,000 contacts, 200,000 received and 40,000 sent messages, ten lists of 4,000 with 100 pending messages), the outbox's share for `status` first took 1.3 s, because each list message computed its 4,000 recipients.
+Messages under the same facts now share that list until anything changes: 60 ms. A send to such a list takes 170 ms, the unread count 30 ms, and listing all conversations 0.6 s.
+
 An expired message that nobody has read now stays, since erasing it loses it. The price is that a program which only calls `receive`, and is down for over three days with a full inbox, needs its owner to mark those messages as read. `status` warns from half.

@@ -59,7 +59,8 @@ public final class EnvelopeFuzzTarget implements FuzzTarget {
     messenger.createGroup("list", List.of("host"), true);
     messenger.send("team", new byte[20], TTL_SECONDS, null);
     sender.endpoint.runDueTasks();
-    Endpoint recipient = new FuzzedEndpoint(original.storage.copy(), new SettableClock(), 6).endpoint;
+    Endpoint recipient =
+        new FuzzedEndpoint(original.storage.copy(), new SettableClock(), 6).endpoint;
     EndpointInternals internals = new EndpointInternals(recipient);
     for (FuzzedEndpoint each : List.of(invited, sender)) {
       for (byte[] envelope : each.sentEnvelopes) {

@@ -106,7 +106,9 @@ class ListTest extends GroupFixture {
     assertThat(alice.getMessenger().getOutboxUsedShare()).isLessThan(0.5);
     alice.send("ben", "direct");
     List<byte[]> envelopes = alice.takeEnvelopes();
-    assertThat(envelopes).as("a part of the key notices").hasSizeBetween(400, 3900); ben.fetch(envelopes); assertThat(describeInbox(ben)).containsExactly("alice: direct");
+    assertThat(envelopes).as("a part of the key notices").hasSizeBetween(400, 3900);
+    ben.fetch(envelopes);
+    assertThat(describeInbox(ben)).containsExactly("alice: direct");
     Set<Long> keyedIds = new HashSet<>();
     for (int round = 0; round < 4; round++) {
       keyedIds.addAll(

@@ -23,6 +23,10 @@ public record GroupHead(
     List<Long> untrustedSubjects,
     @Nullable BitSet importedMembers) {
 
+  public GroupHead withoutTime() {
+    return new GroupHead(log, blockSerial, 0, untrustedSubjects, importedMembers);
+  }
+
   public void encode(ByteBuffer output) {
     log.encode(output);
     Ids.encode(output, untrustedSubjects);

@@ -138,7 +138,7 @@ record Composer(
       return attempts.get(attempts.indexOf(row.getAttempt()) + 1).id();
     }
     long nowSeconds = clock.getWallSeconds();
-    Progress progress = Progress.compute(entry, directory, nowSeconds);
+    Progress progress = outbox.computeProgress(entry, nowSeconds);
     List<Recipient> recipients = checkResend(progress);
     long id = directory.resolveAlias(entry.getConversationId());
     Kind kind = directory.getKind(id);
@@ -247,7 +247,7 @@ record Composer(
           "already_sent", "the message was sent again; cancel that resend by its own ID");
     }
     OutboxEntry entry = row.entry();
-    State current = Progress.compute(entry, directory, clock.getWallSeconds()).getState();
+    State current = outbox.computeProgress(entry, clock.getWallSeconds()).getState();
     if (current == State.QUEUED) {
       withdraw(entry);
     } else if (current != State.CANCELLED
@@ -261,7 +261,7 @@ record Composer(
   /** Erases the message, or only its earlier attempts if {@code row} has a pending resend. */
   void delete(Outbox.Row row) {
     OutboxEntry entry = row.entry();
-    if (!row.isLatest() && Progress.compute(entry, directory, clock.getWallSeconds()).isPending()) {
+    if (!row.isLatest() && outbox.computeProgress(entry, clock.getWallSeconds()).isPending()) {
       outbox.removeOldAttempts(entry, 1);
       outbox.saveBody(entry, entry.readText(store));
       changes.markConversation(directory.resolveAlias(entry.getConversationId()));
@@ -308,7 +308,7 @@ record Composer(
     for (OutboxEntry entry : outbox.listAll()) {
       boolean isQueued =
           !entry.hasAnyFlag(OutboxEntry.LEFT)
-              && Progress.compute(entry, directory, clock.getConfirmedWallSeconds()).isPending();
+              && outbox.computeProgress(entry, clock.getConfirmedWallSeconds()).isPending();
       entry.addFlags(OutboxEntry.FROM_BACKUP | (isQueued ? OutboxEntry.STOPPED : 0));
       outbox.saveProgress(entry);
     }

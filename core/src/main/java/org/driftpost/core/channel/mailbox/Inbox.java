@@ -1,7 +1,6 @@
 package org.driftpost.core.channel.mailbox;
 
 import com.carrotsearch.hppc.BitMixer;
-import com.carrotsearch.hppc.IntHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -142,7 +141,6 @@ final class Inbox {
     return selected;
   }
 
-
   /** Returns the device's entries in the order of arrival, also those without a text. */
   List<InboxEntry> listEntries(long deviceId) {
     List<InboxEntry> entries =
@@ -150,7 +148,6 @@ final class Inbox {
     entries.removeIf(entry -> !entry.isStored());
     return entries;
   }
-
 
   /** Returns the devices that have written in the conversation. */
   Set<Long> listAuthorIds(long conversationId) {
@@ -241,7 +238,10 @@ final class Inbox {
     List<InboxEntry> obsolete = new ArrayList<>();
     byDevice.values().forEach(obsolete::addAll);
     obsolete.removeIf(
-        entry -> !entry.isStored() || entry.isListed() || entry.getObsoleteSeconds() > clock.getConfirmedSeconds());
+        entry ->
+            !entry.isStored()
+                || entry.isListed()
+                || entry.getObsoleteSeconds() > clock.getConfirmedSeconds());
     store.removeInParts(obsolete, this::removeTombstone);
 
     long limitSeconds = state.getLimitSeconds(clock.getConfirmedSeconds());
@@ -333,7 +333,8 @@ final class Inbox {
     History history = getHistory(entry);
     history.latestKey = Math.max(history.latestKey, header.orderKey());
     byDevice.computeIfAbsent(header.deviceId(), id -> new ArrayList<>(1)).add(entry);
-    if (!entry.isListed()) { return;
+    if (!entry.isListed()) {
+      return;
     }
     messages.add(entry);
     history.messages.add(entry);
@@ -346,7 +347,6 @@ final class Inbox {
       receiveQueue.add(entry);
     }
   }
-
 
   private boolean isLate(InboxEntry.Header header) {
     long consumedKey = 0;

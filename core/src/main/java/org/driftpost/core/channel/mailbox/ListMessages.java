@@ -17,19 +17,18 @@ import org.driftpost.core.time.NodeClock;
 
 /** What a list's shared envelopes need from the mailbox. Every method only stages. */
 public record ListMessages(
-      ChannelStore store,
-      NodeClock clock,
-      Directory directory,
-      Routes routes,
-      Outbox outbox,
-      GroupOrders orders,
-      MessageReceiver receiver) {
+    ChannelStore store,
+    NodeClock clock,
+    Directory directory,
+    Routes routes,
+    Outbox outbox,
+    GroupOrders orders,
+    MessageReceiver receiver) {
   /** Tells for which members a shared envelope takes the place of a copy. */
   public interface Coverage {
     /** Whoever changes the answer marks that item or the device. */
     boolean isCovered(Item message, Device member);
   }
-
 
   /** Returns the messages that can leave now, oldest first. All members may have one already. */
   public List<Item> listRunning(long groupId) {
@@ -53,7 +52,7 @@ public record ListMessages(
 
   /** Returns the devices of the members that the message still waits for. */
   public List<Long> listOutstanding(long messageId) {
-    Progress progress = Progress.compute(getEntry(messageId), directory, clock.getWallSeconds());
+    Progress progress = outbox.computeProgress(getEntry(messageId), clock.getWallSeconds());
     List<Long> deviceIds = new ArrayList<>();
     for (Directory.Recipient member : progress.recipients()) {
       if (member.isReachable() && progress.isOutstanding(member)) {

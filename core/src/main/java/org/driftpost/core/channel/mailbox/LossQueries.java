@@ -93,7 +93,9 @@ final class LossQueries implements Traffic {
       return null;
     }
     IntHashSet knownIds = new IntHashSet();
-    inbox.listEntries(author.getId()).forEach(entry -> knownIds.add((int) entry.getHeader().firstId()));
+    inbox
+        .listEntries(author.getId())
+        .forEach(entry -> knownIds.add((int) entry.getHeader().firstId()));
     ByteBuffer input = ByteBuffer.wrap(packet.body(), 1, packet.body().length - 1);
     for (int shortId : Fields.getInts(input, input.remaining() / Integer.BYTES)) {
       if (knownIds.contains(shortId)) {

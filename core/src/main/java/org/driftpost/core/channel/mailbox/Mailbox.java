@@ -2,7 +2,6 @@ package org.driftpost.core.channel.mailbox;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import org.driftpost.core.channel.contact.Directory;
 import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.protocol.Receipts;
@@ -69,14 +68,15 @@ public final class Mailbox implements Reconcilable {
         new MessageViews(store, clock, carrier, devices, directory, state, gaps, outbox, composer);
     conversations =
         new Conversations(clock, changes, directory, inbox, outbox, gaps, drafts, views);
-    commands = new MessageCommands(store, changes, directory, state, inbox, outbox, gaps, drafts, composer, views);
+    commands =
+        new MessageCommands(
+            store, changes, directory, state, inbox, outbox, gaps, drafts, composer, views);
     Routes routes = new Routes(directory);
     listMessages = new ListMessages(store, clock, directory, routes, outbox, orders, receiver);
     traffic =
         Arrays.asList(
             new MessageTraffic(
-                store, clock, changes, directory, routes, outbox, inbox, receiver,
-                coverage),
+                store, clock, changes, directory, routes, outbox, inbox, receiver, coverage),
             new Voids(changes, directory, routes, outbox),
             new LossQueries(clock, receipts, routes, outbox, inbox));
   }
@@ -110,7 +110,6 @@ public final class Mailbox implements Reconcilable {
   public boolean hasMessages(long conversationId) {
     return inbox.hasMessages(conversationId) || outbox.hasMessages(conversationId);
   }
-
 
   @Override
   public void markAll() {

@@ -23,9 +23,18 @@ import org.jspecify.annotations.Nullable;
  * The owner's commands and queries about messages, as {@link Messenger} documents them. They take
  * resolved conversation IDs, and only stage.
  */
-public record MessageCommands(ChannelStore store, Changes changes, Directory directory, MailboxState state, Inbox inbox, Outbox outbox, Gaps gaps, Drafts drafts, Composer composer, MessageViews views) {
+public record MessageCommands(
+    ChannelStore store,
+    Changes changes,
+    Directory directory,
+    MailboxState state,
+    Inbox inbox,
+    Outbox outbox,
+    Gaps gaps,
+    Drafts drafts,
+    Composer composer,
+    MessageViews views) {
   private static final int MAX_RETENTION_DAYS = 3650;
-
 
   public static void checkMessage(byte[] text, int ttlSeconds) {
     if (text.length > Messenger.MAX_MESSAGE_BYTES) {

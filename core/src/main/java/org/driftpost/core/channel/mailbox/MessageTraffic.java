@@ -5,7 +5,6 @@ import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.driftpost.core.channel.contact.Directory;
 import org.driftpost.core.channel.device.Device;
-import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.mailbox.RecipientTable.Slot;
 import org.driftpost.core.channel.protocol.Answer;
 import org.driftpost.core.channel.protocol.Arrival;
@@ -25,7 +24,6 @@ record MessageTraffic(
     ChannelStore store,
     NodeClock clock,
     Changes changes,
-    
     Directory directory,
     Routes routes,
     Outbox outbox,

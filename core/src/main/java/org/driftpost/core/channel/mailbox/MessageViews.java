@@ -116,7 +116,7 @@ record MessageViews(
   }
 
   private Progress computeProgress(OutboxEntry entry) {
-    return Progress.compute(entry, directory, clock.getWallSeconds());
+    return outbox.computeProgress(entry, clock.getWallSeconds());
   }
 
   private QueuedReason getQueuedReason(long conversationId, Progress progress) {

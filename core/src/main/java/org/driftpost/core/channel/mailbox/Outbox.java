@@ -82,6 +82,7 @@ final class Outbox {
   private final Changes changes;
   private final Directory directory;
   private final MailboxState state;
+  private final RecipientCache recipients;
 
   private final NumberedList<Row> rows = new NumberedList<>();
   private final Map<Long, History> histories = new HashMap<>(2);
@@ -115,6 +116,7 @@ final class Outbox {
     this.changes = changes;
     this.directory = directory;
     this.state = state;
+    recipients = new RecipientCache(directory, changes);
     tables = RecipientTable.loadAll(store);
     List<OutboxEntry> loaded = new ArrayList<>();
     store.forEach(
@@ -127,6 +129,10 @@ final class Outbox {
     }
     rows.sort();
     copyBytes = loaded.isEmpty() ? 0 : getQuotaBytes();
+  }
+
+  Progress computeProgress(OutboxEntry entry, long seconds) {
+    return Progress.compute(entry, directory, recipients, seconds);
   }
 
   RecipientTable getTable(long conversationId) {
@@ -295,7 +301,7 @@ final class Outbox {
         || (!entry.isToGroup() && entry.getDeliveries().isHeldBy(RecipientTable.CONTACT))) {
       return null;
     }
-    Progress progress = Progress.compute(entry, directory, seconds);
+    Progress progress = computeProgress(entry, seconds);
     return progress.isPending() || progress.countRefusals() > 0 || entry.awaitsOwner()
         ? progress
         : null;
@@ -428,7 +434,7 @@ final class Outbox {
   /** Returns the devices to which the message or its void can be due. */
   List<Long> listDeviceIds(OutboxEntry entry) {
     List<Long> ids = new ArrayList<>(1);
-    for (Directory.Recipient member : Progress.compute(entry, directory, 0).recipients()) {
+    for (Directory.Recipient member : computeProgress(entry, 0).recipients()) {
       if (member.deviceId() != 0) {
         ids.add(member.deviceId());
       }

@@ -1,10 +1,10 @@
 package org.driftpost.core.channel.protocol;
 
-import java.util.function.ObjIntConsumer;
 import com.carrotsearch.hppc.IntHashSet;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.device.Channel;
@@ -64,7 +64,9 @@ public final class Receipts {
 
   private void forEachRecentDelivery(ObjIntConsumer<Device> visitor) {
     long sinceSeconds = clock.getNowSeconds() - Envelope.MAX_TTL_SECONDS;
-    for (Device device : channels.list(Device.class)) { traffics.forEachDelivery(device, sinceSeconds, shortId -> visitor.accept(device, shortId)); }
+    for (Device device : channels.list(Device.class)) {
+      traffics.forEachDelivery(device, sinceSeconds, shortId -> visitor.accept(device, shortId));
+    }
   }
 
   private Ledger getLedger(long deviceId) {
@@ -95,7 +97,13 @@ public final class Receipts {
   void repeatAnswers(Device device) {
     long nowSeconds = clock.getNowSeconds();
     IntHashSet deliveredIds = new IntHashSet();
-    traffics.forEachDelivery(device, nowSeconds - Envelope.MAX_TTL_SECONDS, shortId -> { deliveredIds.add(shortId); requestAcknowledgment(device, shortId); });
+    traffics.forEachDelivery(
+        device,
+        nowSeconds - Envelope.MAX_TTL_SECONDS,
+        shortId -> {
+          deliveredIds.add(shortId);
+          requestAcknowledgment(device, shortId);
+        });
     for (int shortId : device.getReplies().getSentRefusals(nowSeconds)) {
       if (!deliveredIds.contains(shortId)) {
         requestRefusal(device, shortId);
@@ -105,7 +113,7 @@ public final class Receipts {
 
   /** Stages every acknowledgment of the last 3 days as pending again. */
   public void repeatAcknowledgments() {
-    forEachRecentDelivery( this::requestAcknowledgment);
+    forEachRecentDelivery(this::requestAcknowledgment);
   }
 
   /** Stages the removal of the acknowledgments that have outlived every message. */

@@ -47,8 +47,8 @@ public interface Traffic {
   @Nullable Outcome handlePacket(Device device, Packet packet, Arrival arrival);
 
   /**
-   * Passes the short ID of each of the author's messages that arrived after {@code sinceSeconds} and
-   * was acknowledged, oldest first, so that lost receipts can be repeated.
+   * Passes the short ID of each of the author's messages that arrived after {@code sinceSeconds}
+   * and was acknowledged, oldest first, so that lost receipts can be repeated.
    */
   default void forEachDelivery(Device author, long sinceSeconds, IntConsumer visitor) {}
 }

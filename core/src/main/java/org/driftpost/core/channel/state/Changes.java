@@ -28,6 +28,8 @@ public final class Changes {
   /** The changes before this revision cannot be listed. */
   private long oldestRevision;
 
+  private long markCount;
+
   public Changes(RandomSource random, NodeListener listener) {
     this.listener = listener;
     // JSON numbers have 53 bits.
@@ -37,6 +39,7 @@ public final class Changes {
 
   public void markContact(long contactId) {
     contacts.mark(contactId);
+    markCount++;
   }
 
   public void markContactAt(long contactId, long seconds) {
@@ -45,6 +48,7 @@ public final class Changes {
 
   public void markGroup(long groupId) {
     groups.mark(groupId);
+    markCount++;
   }
 
   public void markGroupAt(long groupId, long seconds) {
@@ -53,6 +57,7 @@ public final class Changes {
 
   /** Records that the device's need for keys, or any item that is due to it, may have changed. */
   public void markDevice(long deviceId) {
+    markCount++;
     devices.mark(deviceId);
   }
 
@@ -63,6 +68,7 @@ public final class Changes {
   /** Records a change of the device's keys, incarnation, zones, block, problem or silence. */
   public void markDeviceStatus(long deviceId) {
     deviceStatuses.mark(deviceId);
+    markCount++;
     devices.mark(deviceId);
   }
 
@@ -74,6 +80,7 @@ public final class Changes {
   /** Records a change that the owner can see. */
   public void markConversation(long conversationId) {
     revisions.put(conversationId, ++revision);
+    markCount++;
     listener.onMessengerChanged();
   }
 
@@ -88,6 +95,11 @@ public final class Changes {
   public void markAllConversations() {
     oldestRevision = ++revision;
     listener.onMessengerChanged();
+  }
+
+  /** Returns a number that grows whenever a contact, a group or a device is marked as changed. */
+  public long getMarkCount() {
+    return markCount;
   }
 
   public long getRevision() {
