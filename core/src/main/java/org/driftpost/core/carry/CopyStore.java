@@ -3,7 +3,6 @@ package org.driftpost.core.carry;
 import static org.driftpost.core.model.Durations.HOUR_SECONDS;
 
 import com.carrotsearch.hppc.LongArrayList;
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;

@@ -537,6 +537,15 @@ class MessageIdentityTest extends UnconfirmedMessageFixture {
   }
 
   @Test
+  void secondCancellationWithdrawsTheVoidOfTheResend() {
+    long id = alice.send("bob", "twice");
+    alice.getMessenger().cancelMessage(id);
+    alice.getMessenger().cancelMessage(alice.getMessenger().resendMessage(id));
+
+    assertThat(alice.envelopes).as("the latest void").hasSize(1);
+  }
+
+  @Test
   void cancelledResendToAListKeepsTheGap() {
     createGroup(true, "bob");
     long id = sendShortLived("group", "lost");

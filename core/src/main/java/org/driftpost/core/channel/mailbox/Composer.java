@@ -315,6 +315,8 @@ record Composer(
   }
 
   private void withdraw(OutboxEntry entry) {
+    // Each counter's void is another item, so the previous one is marked too.
+    markDue(entry);
     entry.cancel();
     outbox.saveProgress(entry);
     markDue(entry);
