@@ -1,7 +1,6 @@
 package org.driftpost.core.channel.mailbox;
 
 import com.carrotsearch.hppc.BitMixer;
-import com.carrotsearch.hppc.IntHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -56,8 +55,8 @@ final class Inbox {
   private final NumberedList<InboxEntry> messages = new NumberedList<>();
   private final Map<Long, History> histories = new HashMap<>(2);
 
-  /** The entries without a text, by device. Removed ones are dropped daily. */
-  private final Map<Long, List<InboxEntry>> tombstones = new HashMap<>(0);
+  /** All entries, in the order of arrival. Removed ones are dropped daily. */
+  private final Map<Long, List<InboxEntry>> byDevice = new HashMap<>(0);
 
   /** Those that may be receivable. Others are dropped daily. */
   private final List<InboxEntry> possibleDuplicates = new ArrayList<>(0);
@@ -142,37 +141,12 @@ final class Inbox {
     return selected;
   }
 
-  /** Returns the low 32 bits of the IDs of the device's messages, also of the deleted ones. */
-  IntHashSet collectShortIds(long deviceId) {
+  /** Returns the device's entries in the order of arrival, also those without a text. */
+  List<InboxEntry> listEntries(long deviceId) {
     List<InboxEntry> entries =
-        new ArrayList<>(tombstones.getOrDefault(deviceId, Collections.emptyList()));
+        new ArrayList<>(byDevice.getOrDefault(deviceId, Collections.emptyList()));
     entries.removeIf(entry -> !entry.isStored());
-    for (History history : histories.values()) {
-      if (history.authorIds.contains(deviceId)) {
-        entries.addAll(history.messages.select(entry -> entry.getHeader().deviceId() == deviceId));
-      }
-    }
-    IntHashSet ids = new IntHashSet();
-    entries.forEach(entry -> ids.add((int) entry.getHeader().firstId()));
-    return ids;
-  }
-
-  /**
-   * Returns the entries that arrived after {@code seconds}, also the deleted ones, in that order.
-   */
-  List<InboxEntry> listDeliveredAfter(long seconds) {
-    List<InboxEntry> entries = messages.select(entry -> true);
-    tombstones.values().forEach(entries::addAll);
-    entries.removeIf(entry -> !entry.isStored() || entry.getHeader().deliveredSeconds() <= seconds);
-    entries.sort(Comparator.comparingLong(InboxEntry::getListNumber));
     return entries;
-  }
-
-  /** Returns the devices whose messages are listed or remembered. */
-  Set<Long> collectAuthorIds() {
-    Set<Long> ids = new LinkedHashSet<>(tombstones.keySet());
-    messages.select(entry -> true).forEach(entry -> ids.add(entry.getHeader().deviceId()));
-    return ids;
   }
 
   /** Returns the devices that have written in the conversation. */
@@ -253,7 +227,6 @@ final class Inbox {
     } else {
       entry.save(store, NO_TEXT);
       quota.add(entry);
-      addTombstone(entry);
     }
     messages.handleRemoval();
     getHistory(entry).messages.handleRemoval();
@@ -263,17 +236,20 @@ final class Inbox {
   /** Removes the messages past the retention, and the entries that no attempt can repeat. */
   void removeOld() {
     List<InboxEntry> obsolete = new ArrayList<>();
-    tombstones.values().forEach(obsolete::addAll);
+    byDevice.values().forEach(obsolete::addAll);
     obsolete.removeIf(
-        entry -> !entry.isStored() || entry.getObsoleteSeconds() > clock.getConfirmedSeconds());
+        entry ->
+            !entry.isStored()
+                || entry.isListed()
+                || entry.getObsoleteSeconds() > clock.getConfirmedSeconds());
     store.removeInParts(obsolete, this::removeTombstone);
 
     long limitSeconds = state.getLimitSeconds(clock.getConfirmedSeconds());
     store.removeInParts(
         messages.select(entry -> entry.getHeader().deliveredSeconds() < limitSeconds), this::evict);
 
-    tombstones.values().forEach(entries -> entries.removeIf(entry -> !entry.isStored()));
-    tombstones.values().removeIf(List::isEmpty);
+    byDevice.values().forEach(entries -> entries.removeIf(entry -> !entry.isStored()));
+    byDevice.values().removeIf(List::isEmpty);
     possibleDuplicates.removeIf(entry -> !entry.isReceivable(clock.getConfirmedSeconds()));
     quota.compact();
     receiveQueue = null;
@@ -356,8 +332,8 @@ final class Inbox {
     quota.add(entry);
     History history = getHistory(entry);
     history.latestKey = Math.max(history.latestKey, header.orderKey());
+    byDevice.computeIfAbsent(header.deviceId(), id -> new ArrayList<>(1)).add(entry);
     if (!entry.isListed()) {
-      addTombstone(entry);
       return;
     }
     messages.add(entry);
@@ -370,10 +346,6 @@ final class Inbox {
     if (receiveQueue != null) {
       receiveQueue.add(entry);
     }
-  }
-
-  private void addTombstone(InboxEntry entry) {
-    tombstones.computeIfAbsent(entry.getHeader().deviceId(), id -> new ArrayList<>()).add(entry);
   }
 
   private boolean isLate(InboxEntry.Header header) {
