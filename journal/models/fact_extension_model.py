@@ -64,6 +64,19 @@ def sign_fact(world, kind, device):
     return world._replace(disk=world.disk._replace(facts=world.disk.facts | {fact}), facts=world.facts | {fact})
 
 
+def is_added_since_restore(world):
+    disk = world.disk
+    own = sorted(fact for fact in disk.facts if fact.stream == world.stream > 0)
+    removals = {fact.index for fact in disk.facts if fact.kind == REMOVE}
+    is_migrated = any(fact.stream == PROVISIONAL for fact in disk.facts)
+    return (
+        any(fact.kind != REMOVE and (fact.parents & removals or not (fact.parents or is_migrated)) for fact in own)
+        and own[-1].kind == BIND
+        and own[-1].index not in disk.leaves
+        and not disk.is_blocked
+    )
+
+
 def reconcile_member(world, options, is_caught_up):
     disk = world.disk
     facts, status = select_facts(disk.facts), get_status(disk, options)
@@ -76,7 +89,8 @@ def reconcile_member(world, options, is_caught_up):
     if status == "active" and active in disk.retired:
         return reconcile_member(sign_fact(world, RETIRE, active), options, is_caught_up)
     is_complete = all(fact.parents <= {other.index for other in facts} for fact in facts)
-    if status == "awaiting" and is_complete and is_caught_up and not list_retirements(facts, disk.device, RULE):
+    needs_bind = status == "awaiting" or (status != "active" and "repeat" in options and is_added_since_restore(world))
+    if needs_bind and is_complete and is_caught_up and not list_retirements(facts, disk.device, RULE):
         return sign_fact(world, BIND, disk.device)
     if facts and all(fact.stream == PROVISIONAL for fact in facts) and is_caught_up:
         return sign_fact(world, BIND, active) if status == "active" else sign_fact(world, REMOVE, None)
@@ -139,6 +153,12 @@ def check_member(world, options):
     left = [bind.index for bind in binds if bind.index in world.leaves and bind.device not in retired]
     if is_active and any(index >= world.last_addition for index in left):
         yield "member that left is active without another addition"
+    is_added = any(
+        fact.index == world.last_addition and fact.stream == world.stream > 0 and fact.kind == BIND
+        for fact in world.facts
+    )
+    if is_added and not is_active and world.last_exclusion is None and not world.leaves and not retired:
+        yield "addition after the restore is undone"
     if is_active and find_active_device(select_facts(final.disk.facts), RULE) in final.disk.retired:
         yield "replaced device is active"
     if reconcile_member(final, options, True) != final:
@@ -219,13 +239,8 @@ if __name__ == "__main__":
     step_count = int(sys.argv[1])
     for is_built in (True, False):
         search_creators(is_built, step_count)
-    for selected in (
-        "precaution block_stream",
-        "precaution block_stream all_leaves",
-        "precaution",
-        "block_stream",
-        "migrated precaution block_stream",
-        "list few_witnesses block_stream",
-        "few_witnesses precaution block_stream",
-    ):
-        search_member(selected.split(), step_count)
+    built = ["precaution", "block_stream", "repeat"]
+    omissions = [[option for option in built if option != omitted] for omitted in built]
+    additions = ([], ["all_leaves"], ["migrated"], ["list", "few_witnesses"], ["few_witnesses"])
+    for selected in [built + added for added in additions] + omissions:
+        search_member(selected, step_count)

@@ -259,7 +259,7 @@ class TeamRosterTest extends GroupFixture {
   }
 
   @Test
-  void additionThatConflictsWithALostRemovalHoldsOnceItIsRepeated() {
+  void additionAfterTheCreatorsRestoreOutranksALostRemoval() {
     createGroup(false, "ben");
     MemoryStorage backup = alice.storage.copy();
     setMembers("ben", "carol");
@@ -270,12 +270,6 @@ class TeamRosterTest extends GroupFixture {
     setMembers("ben", "carol");
     alice.restart();
     exchangeAll(3 * RECEIPT_HOURS);
-    assertThat(listMemberNames(alice)).containsExactly("ben");
-    assertThat(listMemberNames(ben)).containsExactly("alice");
-    assertThat(getMembership(carol)).isEqualTo(Contact.Membership.REMOVED);
-
-    setMembers("ben", "carol");
-    exchangeAll(2);
 
     assertThat(listMemberNames(alice)).containsExactly("ben", "carol");
     assertThat(listMemberNames(ben)).containsExactly("alice", "carol");

@@ -267,7 +267,9 @@ final class ContactStore implements ContactIndex {
         keys.add(new Key(Field.FORMER_NAME, ContactNames.getKey(name)));
       }
       for (String name : contact.namesByInvitationId.values()) {
-        keys.add(new Key(Field.INVITED_NAME, ContactNames.getKey(name)));
+        if (!name.isEmpty()) {
+          keys.add(new Key(Field.INVITED_NAME, ContactNames.getKey(name)));
+        }
       }
     }
     return keys;

@@ -169,7 +169,9 @@ record GroupReconciler(
       Roster roster, FactIssuer issuer, Member member, ContactRecord contact) {
     GroupRecord group = roster.group();
     long subject = member.getSubject();
-    RosterChange change = RosterChange.select(member, getContactState(group, member, contact));
+    RosterChange change =
+        RosterChange.select(
+            member, getContactState(group, member, contact), identity.getIncarnation());
     if (change == RosterChange.RETIRE) {
       signer.retire(issuer, subject, contact, getActiveDeviceId(member));
     } else if (change == RosterChange.SUSPEND) {

@@ -42,8 +42,7 @@ record KeyRules(Devices devices, GroupStore groups, DeviceRules rules, ContactBi
   /** Returns whether the team's traffic needs a channel to the member, whatever its contact. */
   static boolean needsKeys(Roster team, Member member) {
     GroupRecord group = team.group();
-    Fact bind = member.findBind();
-    if (group.isList || bind == null || group.acceptedLeaveCount == GroupRecord.NOT_ACCEPTED) {
+    if (group.isList || group.acceptedLeaveCount == GroupRecord.NOT_ACCEPTED) {
       return false;
     }
     boolean isMember = member.getStatus() == Member.Status.ACTIVE;
@@ -51,8 +50,7 @@ record KeyRules(Devices devices, GroupStore groups, DeviceRules rules, ContactBi
     return (team.isAccepted()
             ? isMember || hasRecentLeave
             : isMember && hasRecentLeave && team.getMembership() == Membership.LEFT)
-        && team.isReachable(member)
-        && MemberContacts.isConnectable(bind);
+        && team.isReachable(member);
   }
 
   /** Only the private messages of a device that has used an invitation from a backup wait. */

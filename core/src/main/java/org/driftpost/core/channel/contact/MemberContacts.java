@@ -41,11 +41,13 @@ record MemberContacts(
   void reconcileTeam(Roster team) {
     for (Member member : team.log().getMembers()) {
       Fact bind = member.findBind();
-      if (bind != null && bind.getDeviceId() != rules.ownId()) {
+      if (bind != null
+          && bind.getDeviceId() != rules.ownId()
+          && devices.find(bind.getDeviceId()) == null
+          && KeyRules.needsKeys(team, member)
+          && isConnectable(bind)) {
         store.commitIfStagingIsFull();
-        if (KeyRules.needsKeys(team, member) && devices.find(bind.getDeviceId()) == null) {
-          addDevice(bind, team);
-        }
+        addDevice(bind, team);
       }
     }
     reconcileLog(team.group().logId);
@@ -73,6 +75,9 @@ record MemberContacts(
   }
 
   void reconcileDevice(long deviceId) {
+    if (deviceId == rules.ownId()) {
+      return;
+    }
     ContactRecord pending = null;
     for (ContactRecord contact : new ArrayList<>(contacts.listByDevice(deviceId))) {
       pending = contact.isPending() ? contact : pending;
@@ -81,6 +86,12 @@ record MemberContacts(
         binder.removeInvitations(contact);
         contacts.save(contact);
       }
+    }
+    if (pending == null
+        && contacts.listByDevice(deviceId).stream()
+            .anyMatch(contact -> contact.isAccepted() && rules.listHolds(contact).isEmpty())) {
+      // No claim can add a contact, and listing them costs a pass over each of its teams.
+      return;
     }
     Claim best = null;
     for (Claim claim : listClaims(deviceId)) {
@@ -190,7 +201,7 @@ record MemberContacts(
   private void apply(Claim claim, @Nullable ContactRecord pending) {
     Fact bind = claim.bind();
     Roster team = claim.team();
-    if (!isConnectable(bind)) {
+    if (pending == null && !isConnectable(bind)) {
       return;
     }
     addDevice(bind, connects(claim) ? team : null);

@@ -1,5 +1,8 @@
 package org.driftpost.core.channel.fact;
 
+import java.util.List;
+import org.driftpost.core.channel.wire.Generations;
+
 /** What a group's creator signs about a member without its owner's command: merge rule 8. */
 public enum RosterChange {
   NONE,
@@ -18,16 +21,46 @@ public enum RosterChange {
     OTHER
   }
 
-  /** Never resolves a conflict, and never binds a device whose retirement may be in transit. */
-  public static RosterChange select(Member member, ContactState contact) {
+  /**
+   * Never binds a device whose retirement may be in transit. Of conflicts, it resolves only that of
+   * the owner's addition in the present {@code incarnation} with an end from before that restore.
+   */
+  public static RosterChange select(Member member, ContactState contact, long incarnation) {
+    boolean canBind = contact == ContactState.CONNECTED && member.isComplete();
     return switch (member.getStatus()) {
       case ACTIVE ->
           contact == ContactState.REPLACED
               ? RETIRE
               : contact == ContactState.DISPUTED ? SUSPEND : NONE;
-      case AWAITING_DEVICE ->
-          contact == ContactState.CONNECTED && member.isComplete() ? BIND : NONE;
-      case LEFT, OUT -> NONE;
+      case AWAITING_DEVICE -> canBind ? BIND : NONE;
+      case LEFT, OUT -> canBind && isAddedSinceRestore(member, incarnation) ? BIND : NONE;
     };
+  }
+
+  private static boolean isAddedSinceRestore(Member member, long incarnation) {
+    // An issuer may count on from a higher incarnation, but keeps the random bits of its own.
+    List<Fact> own =
+        member.select(
+            fact ->
+                incarnation != 0
+                    && fact.isLocal()
+                    && Generations.getRandomBits(Position.getIncarnation(fact.getPosition()))
+                        == Generations.getRandomBits(incarnation));
+    Fact last = own.isEmpty() ? null : own.get(own.size() - 1);
+    return last != null
+        && last.getKind() == Fact.Kind.BIND
+        && member.getHeads().contains(last)
+        && !member.hasLeave(last)
+        && !member.isRetired(last.getDeviceId())
+        && own.stream().anyMatch(fact -> startsMembership(member, fact));
+  }
+
+  /** The reconciler's facts continue a present member, so only a command signs any other. */
+  private static boolean startsMembership(Member member, Fact fact) {
+    List<Fact> parents = member.select(fact::hasParent);
+    return fact.getKind() != Fact.Kind.REMOVE
+        && (parents.isEmpty()
+            ? !member.getFacts().get(0).isProvisional()
+            : parents.stream().anyMatch(parent -> parent.getKind() == Fact.Kind.REMOVE));
   }
 }

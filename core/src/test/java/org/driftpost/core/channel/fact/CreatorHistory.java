@@ -132,7 +132,8 @@ final class CreatorHistory {
           disk.retiredIds().contains(activeId)
               ? ContactState.REPLACED
               : disk.deviceId() != 0 && !isHeld() ? ContactState.CONNECTED : ContactState.OTHER;
-      RosterChange change = member == null ? RosterChange.NONE : RosterChange.select(member, state);
+      RosterChange change =
+          member == null ? RosterChange.NONE : RosterChange.select(member, state, incarnation);
       hasSigned = change != RosterChange.NONE;
       if (hasSigned) {
         sign(
