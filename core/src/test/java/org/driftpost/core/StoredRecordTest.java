@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.driftpost.core.carry.SharedStorage;
+import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.model.ChannelFailureException;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.network.NetworkBuilder;
@@ -110,6 +111,23 @@ class StoredRecordTest {
       node.runDueTasks();
       assertThat(node.getStatus().envelopeCount()).isGreaterThan(envelopeCount);
       assertThat(node.getMessenger().listConversations(0).conversations()).isNotEmpty();
+    }
+  }
+
+  @Test
+  void acceptedInvitationGoesOnAfterTheLossOfItsDeviceRecord() {
+    alice
+        .node
+        .getMessenger()
+        .acceptInvitation("bob", bob.node.getMessenger().createInvitation("alice"));
+    alice.node.close();
+
+    try (Node node = openNode(changeFirstRecord(RecordType.DEVICE, body -> new byte[0]))) {
+      node.runDueTasks();
+
+      assertThat(node.getMessenger().findContact("bob").state())
+          .isEqualTo(Contact.State.CONNECTING);
+      assertThat(node.getStatus().envelopeCount()).isPositive();
     }
   }
 

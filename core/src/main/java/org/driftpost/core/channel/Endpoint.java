@@ -22,7 +22,10 @@ import org.driftpost.core.channel.device.Timeouts;
 import org.driftpost.core.channel.device.ZoneResolver;
 import org.driftpost.core.channel.direct.DirectDelivery;
 import org.driftpost.core.channel.direct.DirectExchange;
+import org.driftpost.core.channel.list.ListPublisher;
 import org.driftpost.core.channel.list.Lists;
+import org.driftpost.core.channel.list.Subscriptions;
+import org.driftpost.core.channel.mailbox.ListMessages;
 import org.driftpost.core.channel.mailbox.Mailbox;
 import org.driftpost.core.channel.messenger.Reconciler;
 import org.driftpost.core.channel.messenger.Retention;
@@ -30,6 +33,8 @@ import org.driftpost.core.channel.messenger.StoredMessenger;
 import org.driftpost.core.channel.protocol.Connections;
 import org.driftpost.core.channel.protocol.ContactSearch;
 import org.driftpost.core.channel.protocol.Dispatcher;
+import org.driftpost.core.channel.protocol.HandshakeHandler;
+import org.driftpost.core.channel.protocol.HolderKeys;
 import org.driftpost.core.channel.protocol.Item;
 import org.driftpost.core.channel.protocol.ItemSender;
 import org.driftpost.core.channel.protocol.KeyUpdater;
@@ -38,6 +43,8 @@ import org.driftpost.core.channel.protocol.MarkerSender;
 import org.driftpost.core.channel.protocol.PacketBuilder;
 import org.driftpost.core.channel.protocol.Receipts;
 import org.driftpost.core.channel.protocol.Receiver;
+import org.driftpost.core.channel.protocol.Reconcilable;
+import org.driftpost.core.channel.protocol.ResetHandler;
 import org.driftpost.core.channel.protocol.Scheduler;
 import org.driftpost.core.channel.protocol.Sealer;
 import org.driftpost.core.channel.protocol.Traffics;
@@ -105,30 +112,86 @@ public final class Endpoint {
     Handshaker handshaker = new Handshaker(channels, identity, clock, random, zones);
     Devices devices = new Devices(channels, identity, random, zones, handshaker);
     Invitations invitations =
-        new Invitations(store, devices, handshaker, Invitation.computeNetworkId(network));
+        new Invitations(
+            channels,
+            identity,
+            clock,
+            random,
+            zones,
+            carrier,
+            store,
+            devices,
+            handshaker,
+            Invitation.computeNetworkId(network));
 
     Traffics traffics = new Traffics(suspensions);
-    Receipts receipts = new Receipts(store, channels, timeouts, traffics);
+    Receipts receipts = new Receipts(clock, store, channels, timeouts, traffics);
     KeyUpdater keyUpdater = new KeyUpdater(handshaker, channels, identity, clock, random);
     packets = new PacketBuilder(clock, zones, keyUpdater, receipts);
     Sealer sealer = new Sealer(store, channels, clock, random, zones, carrier);
     Transmissions transmissions = new Transmissions(store, channels, carrier);
     ItemSender sender =
         new ItemSender(
-            sealer, packets, transmissions, traffics, timeouts, changes, listener, counters);
+            channels,
+            clock,
+            store,
+            zones,
+            policy,
+            receipts,
+            sealer,
+            packets,
+            transmissions,
+            traffics,
+            timeouts,
+            changes,
+            listener,
+            counters);
     dispatcher =
         new Dispatcher(store, channels, clock, carrier, traffics, transmissions, receipts, sender);
     unsentResets = new UnsentResets(channels, carrier, clock);
     Transmitter transmitter =
-        new Transmitter(sealer, packets, unsentResets, zones, carrier, counters);
+        new Transmitter(
+            random,
+            policy,
+            receipts,
+            clock,
+            sealer,
+            packets,
+            unsentResets,
+            zones,
+            carrier,
+            counters);
+    ResetHandler resets = new ResetHandler(handshaker, transmitter, receipts, channels, clock);
+    HolderKeys holderKeys =
+        new HolderKeys(carrier, identity, clock, invitations, transmitter, dispatcher);
+    HandshakeHandler handshakes =
+        new HandshakeHandler(
+            handshaker, invitations, transmitter, receipts, resets, holderKeys, identity, clock);
     Connections connections =
-        Connections.create(devices, invitations, handshaker, transmitter, dispatcher);
-    ContactSearch search = new ContactSearch(transmitter, dispatcher, timeouts, zones, clock);
+        new Connections(
+            resets,
+            carrier,
+            store,
+            channels,
+            devices,
+            handshaker,
+            handshakes,
+            identity,
+            clock,
+            zones);
+    ContactSearch search =
+        new ContactSearch(
+            carrier, store, traffics, transmitter, dispatcher, timeouts, zones, clock);
     ZoneUpdater zoneUpdater =
         new ZoneUpdater(transmitter, search, receipts, channels, timeouts, zones, clock);
     addresses = new AddressTable(clock, random, policy, zones, channels);
     receiver =
         new Receiver(
+            handshakes,
+            traffics,
+            transmitter,
+            receipts,
+            handshaker,
             store,
             channels,
             clock,
@@ -138,9 +201,35 @@ public final class Endpoint {
             zoneUpdater,
             keyUpdater,
             connections);
+    Scheduler scheduler =
+        new Scheduler(
+            store,
+            holderKeys,
+            channels,
+            clock,
+            zones,
+            sender,
+            search,
+            transmitter,
+            handshaker,
+            policy,
+            receipts,
+            dispatcher,
+            connections,
+            zoneUpdater,
+            timeouts);
     maintenance =
-        new Maintenance(store, channels, identity, clock, handshaker, invitations, dispatcher);
-    markers = new MarkerSender(sealer, channels, clock, zones);
+        new Maintenance(
+            receipts,
+            transmissions,
+            store,
+            channels,
+            identity,
+            clock,
+            handshaker,
+            invitations,
+            dispatcher);
+    markers = new MarkerSender(policy, store, sealer, channels, clock, zones);
 
     contacts =
         new ContactBook(
@@ -159,35 +248,68 @@ public final class Endpoint {
             receipts,
             directory,
             this::isCovered);
+    ListMessages messages = mailbox.getListMessages();
+    ListPublisher publisher =
+        new ListPublisher(
+            sealer, store, clock, zones, random, carrier, markers, timeouts, changes, devices,
+            directory, messages, listener);
+    Subscriptions subscriptions =
+        new Subscriptions(channels, clock, store, receipts, directory, messages);
     lists =
         new Lists(
-            markers,
-            receipts,
-            timeouts,
+            store,
+            carrier,
+            clock,
+            publisher,
+            subscriptions,
             changes,
             suspensions,
             devices,
             directory,
-            mailbox.getListMessages(),
-            listener);
+            messages);
     // A group's facts and its key precede its messages.
     traffics.add(contacts.getTraffic());
     traffics.add(lists);
     mailbox.listTraffic().forEach(traffics::add);
+    List<Reconcilable> parts =
+        Arrays.asList(
+            contacts.getReconcilable(),
+            mailbox,
+            lists,
+            new Retention(maintenance, contacts.getCommands(), mailbox));
     reconciler =
         new Reconciler(
+            store,
+            identity,
+            clock,
+            dispatcher,
+            devices,
+            unsentResets,
+            transmissions,
+            random,
             changes,
             suspensions,
             connections,
-            new Scheduler(dispatcher, connections, zoneUpdater, timeouts),
+            scheduler,
             maintenance,
-            Arrays.asList(
-                contacts.getReconcilable(),
-                mailbox,
-                lists,
-                new Retention(maintenance, contacts.getCommands(), mailbox)),
+            parts,
             contacts::getKeyPolicy);
-    direct = new DirectDelivery(receiver, packets, random, lists::listOwners);
+    direct =
+        new DirectDelivery(
+            store,
+            channels,
+            clock,
+            addresses,
+            dispatcher,
+            zones,
+            receipts,
+            handshakes,
+            traffics,
+            carrier,
+            receiver,
+            packets,
+            random,
+            lists::listOwners);
     messenger =
         new StoredMessenger(
             store,

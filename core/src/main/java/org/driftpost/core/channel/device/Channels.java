@@ -59,11 +59,13 @@ public final class Channels {
         (input, id) -> {
           PendingInvitation invitation = PendingInvitation.decode(input);
           addLoaded(invitation, id);
+          byte[] inviterKey = invitation.getSession().peerStaticKey;
+          if (inviterKey != null && find(invitation.deviceId) == null) {
+            // Damage has taken that record. The restore that follows draws a stream, and saves it.
+            index(new Device(inviterKey, false, new SendStream(0, 0, 0)));
+          }
           if (find(invitation.deviceId) instanceof Device device) {
-            invitation.device = device;
-            if (invitation.state == PendingInvitation.State.ACCEPTED) {
-              device.acceptedInvitations.add(invitation);
-            }
+            invitation.setDevice(device);
           }
         });
   }

@@ -73,8 +73,8 @@ public final class Device extends Channel {
   private long[] futureProbeHashes = Fields.NO_LONGS;
 
   // The remaining fields are not stored.
-  /** Its invitations that this node has accepted, and that it has not answered. */
-  final List<PendingInvitation> acceptedInvitations = new ArrayList<>(0);
+  /** The invitations that name it. */
+  final List<PendingInvitation> invitations = new ArrayList<>(0);
 
   /** The last sequence number in the record's body. The state word has those after it. */
   int savedSequence;
@@ -138,17 +138,28 @@ public final class Device extends Channel {
 
   /** Returns whether it has yet to answer an invitation that this node has accepted. */
   public boolean hasAcceptedInvitation() {
-    return !acceptedInvitations.isEmpty();
+    return !listAcceptedInvitations().isEmpty();
+  }
+
+  /** Returns the invitations that it has created or used, until they are removed. */
+  public List<PendingInvitation> listInvitations() {
+    return new ArrayList<>(invitations);
+  }
+
+  List<PendingInvitation> listAcceptedInvitations() {
+    List<PendingInvitation> accepted = listInvitations();
+    accepted.removeIf(invitation -> invitation.state != PendingInvitation.State.ACCEPTED);
+    return accepted;
   }
 
   /** Returns the channel that carries its traffic: until it has keys, an accepted invitation. */
   public Channel getSendingChannel() {
-    return hasKeys() || acceptedInvitations.isEmpty() ? this : acceptedInvitations.get(0);
+    return hasKeys() || !hasAcceptedInvitation() ? this : listAcceptedInvitations().get(0);
   }
 
-  /** Returns its session, and those of its accepted invitations. */
+  /** Returns its session, and those of its invitations. */
   public Stream<Session> streamSessions() {
-    return Stream.concat(Stream.of(this), acceptedInvitations.stream()).map(Channel::getSession);
+    return Stream.concat(Stream.of(this), invitations.stream()).map(Channel::getSession);
   }
 
   /** Returns whether it may use keys that this node has, or has erased. */
@@ -251,7 +262,7 @@ public final class Device extends Channel {
     sessionSerial = (sessionSerial + (hasKeys() ? 1 : 0)) & 0xff;
     super.forgetSession();
     reconnectRequest = null;
-    acceptedInvitations.forEach(invitation -> invitation.hasOverlappedHandshake = true);
+    invitations.forEach(invitation -> invitation.hasOverlappedHandshake = true);
   }
 
   private static long[] prepend(LongStream latest, long[] earlier) {

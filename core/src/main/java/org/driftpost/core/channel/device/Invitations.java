@@ -1,10 +1,9 @@
 package org.driftpost.core.channel.device;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
+import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Epochs;
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The pending invitations. Every change only stages, and a refusal precedes every change. */
 public final class Invitations {
+  private final Carrier carrier;
   private final ChannelStore store;
   private final Channels channels;
   private final Devices devices;
@@ -28,16 +28,27 @@ public final class Invitations {
   private final Handshaker handshaker;
   private final int networkId;
 
-  public Invitations(ChannelStore store, Devices devices, Handshaker handshaker, int networkId) {
+  public Invitations(
+      Channels channels,
+      Identity identity,
+      NodeClock clock,
+      RandomSource random,
+      ZoneResolver zones,
+      Carrier carrier,
+      ChannelStore store,
+      Devices devices,
+      Handshaker handshaker,
+      int networkId) {
+    this.channels = channels;
+    this.identity = identity;
+    this.clock = clock;
+    this.random = random;
+    this.zones = zones;
+    this.carrier = carrier;
     this.store = store;
     this.devices = devices;
     this.handshaker = handshaker;
     this.networkId = networkId;
-    channels = handshaker.channels();
-    identity = handshaker.identity();
-    clock = handshaker.clock();
-    random = handshaker.random();
-    zones = handshaker.zones();
   }
 
   public @Nullable PendingInvitation find(long invitationId) {
@@ -107,8 +118,7 @@ public final class Invitations {
     Device device = devices.find(invitation.staticKey());
     long hash = Fields.hash64(invitation.secret());
     return device != null
-        && Stream.concat(Stream.of(device), list().stream())
-            .anyMatch(channel -> channel.getSession().acceptedInvitationHash == hash);
+        && device.streamSessions().anyMatch(session -> session.acceptedInvitationHash == hash);
   }
 
   /**
@@ -119,8 +129,8 @@ public final class Invitations {
     check(invitation);
     Device device = devices.getOrCreate(invitation.staticKey(), invitation.zone());
     PendingInvitation accepted = createRecord(contactId, PendingInvitation.State.ACCEPTED);
-    setDevice(accepted, device);
-    device.acceptedInvitations.add(accepted);
+    accepted.setDevice(device);
+
     accepted.hasOverlappedHandshake = device.getSession().state != Session.State.ESTABLISHED;
     handshaker.acceptInvitation(accepted.getSession(), invitation);
     // The first epoch precedes the day of the invitation, and a move takes about a day.
@@ -139,6 +149,9 @@ public final class Invitations {
   /** Stages its removal in any state. */
   public void remove(PendingInvitation invitation) {
     stop(invitation);
+    if (invitation.device != null) {
+      invitation.device.invitations.remove(invitation);
+    }
     channels.remove(invitation);
   }
 
@@ -148,7 +161,7 @@ public final class Invitations {
    */
   public Device recordUse(PendingInvitation invitation, byte[] key, int zone) {
     Device device = devices.getOrCreate(key, zone, invitation::getSendStream);
-    setDevice(invitation, device);
+    invitation.setDevice(device);
     return device;
   }
 
@@ -157,7 +170,8 @@ public final class Invitations {
     Device device = Objects.requireNonNull(invitation.device);
     if (invitation.state == PendingInvitation.State.OPEN) {
       // The device is connected, and two crossed handshakes could each end the other.
-      new ArrayList<>(device.acceptedInvitations)
+      device
+          .listAcceptedInvitations()
           .forEach(accepted -> finish(accepted, PendingInvitation.State.SUCCEEDED));
     }
     device.forgetSession();
@@ -183,18 +197,10 @@ public final class Invitations {
     PendingHandshake initiation =
         invitation.getSession().findHandshake(ReceiveChain.Kind.INVITATION);
     if (initiation != null) {
-      initiation.chain.forEachUsedAddress(
-          clock.getNowSeconds(), zones.carrier()::removeOwnEnvelope);
+      initiation.chain.forEachUsedAddress(clock.getNowSeconds(), carrier::removeOwnEnvelope);
     }
-    if (invitation.device != null) {
-      invitation.device.acceptedInvitations.remove(invitation);
-    }
-    identity.requestErasure();
-  }
 
-  private static void setDevice(PendingInvitation invitation, Device device) {
-    invitation.device = device;
-    invitation.deviceId = device.getId();
+    identity.requestErasure();
   }
 
   private PendingInvitation createRecord(long contactId, PendingInvitation.State state) {

@@ -60,6 +60,12 @@ public final class PendingInvitation extends Channel {
     return device;
   }
 
+  void setDevice(Device peer) {
+    device = peer;
+    deviceId = peer.getId();
+    peer.invitations.add(this);
+  }
+
   /** Returns whether an earlier incarnation created it, and so may have seen it used. */
   public boolean isFromBackup() {
     return isFromBackup;

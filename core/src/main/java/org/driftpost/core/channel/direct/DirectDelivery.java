@@ -18,10 +18,13 @@ import org.driftpost.core.channel.device.Session;
 import org.driftpost.core.channel.device.ZoneResolver;
 import org.driftpost.core.channel.protocol.Dispatcher;
 import org.driftpost.core.channel.protocol.DueItem;
+import org.driftpost.core.channel.protocol.HandshakeHandler;
 import org.driftpost.core.channel.protocol.Outcome;
 import org.driftpost.core.channel.protocol.PacketBuilder;
 import org.driftpost.core.channel.protocol.Receipts;
 import org.driftpost.core.channel.protocol.Receiver;
+import org.driftpost.core.channel.protocol.Traffics;
+import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.DirectRecords;
@@ -34,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Moves packets between the channels and the items of direct records. Every method only stages. */
 public final class DirectDelivery {
+  private final HandshakeHandler handshakes;
+  final Traffics traffics;
+  private final Carrier carrier;
   final ChannelStore store;
   final Channels channels;
   final NodeClock clock;
@@ -53,21 +59,34 @@ public final class DirectDelivery {
   private final Receipts receipts;
 
   public DirectDelivery(
+      ChannelStore store,
+      Channels channels,
+      NodeClock clock,
+      AddressTable addresses,
+      Dispatcher dispatcher,
+      ZoneResolver zones,
+      Receipts receipts,
+      HandshakeHandler handshakes,
+      Traffics traffics,
+      Carrier carrier,
       Receiver receiver,
       PacketBuilder packets,
       RandomSource random,
       Supplier<List<Device>> listOwners) {
+    this.store = store;
+    this.channels = channels;
+    this.clock = clock;
+    this.addresses = addresses;
+    this.dispatcher = dispatcher;
+    this.zones = zones;
+    this.receipts = receipts;
+    this.handshakes = handshakes;
+    this.traffics = traffics;
+    this.carrier = carrier;
     this.receiver = receiver;
     this.packets = packets;
     this.random = random;
     this.listOwners = listOwners;
-    store = receiver.store();
-    channels = receiver.channels();
-    clock = receiver.clock();
-    addresses = receiver.addresses();
-    dispatcher = receiver.dispatcher();
-    zones = packets.zones();
-    receipts = packets.receipts();
   }
 
   /** Returns the answer to an offer of {@code chain}, or null if it exceeds {@code maxBytes}. */
@@ -112,7 +131,7 @@ public final class DirectDelivery {
     }
     Channel channel = offer.session().getChannel();
     if (isRejection) {
-      receiver.connections().handshakes().rejectInvitation(channel);
+      handshakes.rejectInvitation(channel);
     } else {
       channel.getZones().handlePeerClock(packet.sealedSeconds());
       receiver.applyDirectAnswer(channel, packet);
@@ -138,9 +157,7 @@ public final class DirectDelivery {
       Device device = Objects.requireNonNull(channel.findDevice());
       DueItem due = dispatcher.findDirectItem(device, unsentIds.getFirst());
       if (due != null
-          && !dispatcher
-              .traffics()
-              .callIsolated(due, () -> putDueItem(offer, device, due, output))) {
+          && !traffics.callIsolated(due, () -> putDueItem(offer, device, due, output))) {
         return;
       }
     }
@@ -231,11 +248,9 @@ public final class DirectDelivery {
       appliedCount++;
       ReceiveWindow window = retireEnvelope(current, space, index);
       if (window != null && outcome == Outcome.APPLIED && index != flaggedIndex) {
-        receiver
-            .carrier()
-            .addOwnVaccine(
-                window.createVaccine(index),
-                packet.getEndSeconds() + Envelope.MAX_EXPIRY_SLACK_SECONDS);
+        carrier.addOwnVaccine(
+            window.createVaccine(index),
+            packet.getEndSeconds() + Envelope.MAX_EXPIRY_SLACK_SECONDS);
       }
     }
     return appliedCount;

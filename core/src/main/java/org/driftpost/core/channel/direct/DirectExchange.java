@@ -145,7 +145,7 @@ public final class DirectExchange {
     Device device = recognized.findDevice();
     Channel channel = recognized instanceof Device own ? own.getSendingChannel() : recognized;
     if (delivery.channels.isActive(channel)
-        || (device != null && delivery.dispatcher.traffics().hasCoveredItem(device))) {
+        || (device != null && delivery.traffics.hasCoveredItem(device))) {
       sender.requestOffer(channel);
       // A slow link has no slots for a second offer's packets, so the next round starts with it.
       delivery.channels.markActive(

@@ -22,6 +22,7 @@ import org.driftpost.core.channel.protocol.Item;
 import org.driftpost.core.channel.protocol.MarkerSender;
 import org.driftpost.core.channel.protocol.Scheduler;
 import org.driftpost.core.channel.protocol.Sealer;
+import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Epochs;
@@ -31,16 +32,20 @@ import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.time.NodeClock;
 
 /**
  * Seals each message of an own list once for each zone with members. That only suppresses their
  * copies: a member that no shared envelope reaches gets the message on its own channel.
  */
-final class ListPublisher {
+public final class ListPublisher {
   /** More than the records of a key, a holder and a message's envelopes take, zones aside. */
   private static final int RECORD_BYTES = 512;
 
+  private final ZoneResolver zones;
+  private final RandomSource random;
+  private final Carrier carrier;
   private final Sealer sealer;
   private final MarkerSender markers;
   private final Timeouts timeouts;
@@ -52,7 +57,13 @@ final class ListPublisher {
   private final ChannelStore store;
   private final NodeClock clock;
 
-  ListPublisher(
+  public ListPublisher(
+      Sealer sealer,
+      ChannelStore store,
+      NodeClock clock,
+      ZoneResolver zones,
+      RandomSource random,
+      Carrier carrier,
       MarkerSender markers,
       Timeouts timeouts,
       Changes changes,
@@ -60,6 +71,12 @@ final class ListPublisher {
       Directory directory,
       ListMessages messages,
       NodeListener listener) {
+    this.sealer = sealer;
+    this.store = store;
+    this.clock = clock;
+    this.zones = zones;
+    this.random = random;
+    this.carrier = carrier;
     this.markers = markers;
     this.timeouts = timeouts;
     this.changes = changes;
@@ -67,15 +84,12 @@ final class ListPublisher {
     this.directory = directory;
     this.messages = messages;
     this.listener = listener;
-    sealer = markers.sealer();
-    store = sealer.store();
-    clock = sealer.clock();
   }
 
   /** Returns whether a shared envelope reaches {@code device}, and has not timed out. */
   boolean isCovered(OwnedList list, SharedEnvelopes shared, Device device) {
     return canOpen(list, shared, device)
-        && Arrays.stream(sealer.zones().getDestinations(device))
+        && Arrays.stream(zones.getDestinations(device))
             .allMatch(zone -> hasEnvelopeFor(shared, zone))
         && clock.getNowSeconds() < getTimeoutSeconds(shared, device);
   }
@@ -88,7 +102,6 @@ final class ListPublisher {
   }
 
   private boolean hasEnvelopeFor(SharedEnvelopes shared, int zone) {
-    ZoneResolver zones = sealer.zones();
     return Arrays.stream(shared.zones())
         .anyMatch(other -> zones.getSpaceZone(other) == zones.getSpaceZone(zone));
   }
@@ -191,8 +204,8 @@ final class ListPublisher {
             .max()
             .orElse(0);
     return ListKey.derive(
-        sealer.random().nextBytes(Fields.KEY_BYTES),
-        Generations.drawNext(latestVersion, clock.getNowSeconds(), sealer.random()),
+        random.nextBytes(Fields.KEY_BYTES),
+        Generations.drawNext(latestVersion, clock.getNowSeconds(), random),
         directory.getBindHash(groupId, directory.getHead(groupId)),
         messages.getStream(groupId),
         Epochs.getEpoch(clock.getConfirmedSeconds()) - 1);
@@ -238,17 +251,18 @@ final class ListPublisher {
             packet.withSignature(new byte[Ed25519.SIGNATURE_BYTES]), key.stream())) {
       return;
     }
-    int[] zones = sealer.zones().getDestinations(readers);
+    int[] destinations = zones.getDestinations(readers);
     store.commitIfStagingIsFull();
-    store.requireSpace(RECORD_BYTES + zones.length * Dispatcher.ITEM_BYTES / 2);
+    store.requireSpace(RECORD_BYTES + destinations.length * Dispatcher.ITEM_BYTES / 2);
     int index = chain.takeIndex(ListKey.getCountedSpace(epoch));
     byte[] digest = ListKey.computeDigest(packet, key.version(), epoch, index);
     Packet signed = packet.withSignature(Ed25519.sign(key.signatureKey(), digest));
-    long[] addresses = new long[zones.length];
-    for (int i = 0; i < zones.length; i++) {
-      addresses[i] = sealer.sendShared(chain.keys, signed, key.stream(), epoch, zones[i], index);
-      listener.onEnvelopeCreated(packet.getId(), addresses[i], zones[i]);
-      chain.getMarkerSchedule(ListKey.getCountedSpace(epoch)).addListZone(zones[i]);
+    long[] addresses = new long[destinations.length];
+    for (int i = 0; i < destinations.length; i++) {
+      addresses[i] =
+          sealer.sendShared(chain.keys, signed, key.stream(), epoch, destinations[i], index);
+      listener.onEnvelopeCreated(packet.getId(), addresses[i], destinations[i]);
+      chain.getMarkerSchedule(ListKey.getCountedSpace(epoch)).addListZone(destinations[i]);
     }
     list.saveKey(key);
     list.addEnvelopes(
@@ -260,7 +274,7 @@ final class ListPublisher {
             epoch,
             nowSeconds,
             message.endSeconds(),
-            zones,
+            destinations,
             addresses));
     readers.forEach(device -> changes.markItem(device.getId(), message.id()));
   }
@@ -294,14 +308,13 @@ final class ListPublisher {
   }
 
   void withdraw(OwnedList list, SharedEnvelopes shared) {
-    Arrays.stream(shared.addresses()).forEach(sealer.carrier()::removeOwnEnvelope);
+    Arrays.stream(shared.addresses()).forEach(carrier::removeOwnEnvelope);
     list.removeEnvelopes(shared);
     list.listHolders().forEach(holder -> changes.markItem(holder.deviceId(), shared.itemId()));
   }
 
   /** Stages that the envelope to one zone has left, for every holder there that can open it. */
   void handleEnvelopeSent(OwnedList list, SharedEnvelopes shared, int zone) {
-    ZoneResolver zones = sealer.zones();
     List<Device> readers = listHolderDevices(list);
     readers.removeIf(
         device ->
@@ -326,21 +339,9 @@ final class ListPublisher {
     }
     markers.sendMarkers(
         key.chain(),
-        new MarkerSender.Target() {
-          @Override
-          public int[] getDestinations(int space) {
-            return sealer.zones().getDestinations(listHolderDevices(list));
-          }
-
-          @Override
-          public void saveChain() {
-            list.saveKey(key);
-          }
-
-          @Override
-          public byte[] getSignatureKey() {
-            return key.signatureKey();
-          }
-        });
+        new MarkerSender.Target(
+            space -> zones.getDestinations(listHolderDevices(list)),
+            () -> list.saveKey(key),
+            key.signatureKey()));
   }
 }

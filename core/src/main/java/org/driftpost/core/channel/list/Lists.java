@@ -11,20 +11,17 @@ import java.util.stream.Collectors;
 import org.driftpost.core.channel.contact.Directory;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Devices;
-import org.driftpost.core.channel.device.Timeouts;
 import org.driftpost.core.channel.mailbox.ListMessages;
 import org.driftpost.core.channel.protocol.Answer;
 import org.driftpost.core.channel.protocol.Arrival;
 import org.driftpost.core.channel.protocol.Item;
-import org.driftpost.core.channel.protocol.MarkerSender;
 import org.driftpost.core.channel.protocol.Outcome;
-import org.driftpost.core.channel.protocol.Receipts;
 import org.driftpost.core.channel.protocol.Reconcilable;
 import org.driftpost.core.channel.protocol.Scheduler;
-import org.driftpost.core.channel.protocol.Sealer;
 import org.driftpost.core.channel.protocol.Traffic;
 import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.Changes;
+import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.DueSet;
 import org.driftpost.core.channel.state.Suspensions;
 import org.driftpost.core.channel.wire.Epochs;
@@ -34,12 +31,14 @@ import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.RefusedException;
-import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** The shared envelopes of announcement lists, at their owners and at their members. */
 public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage {
-  private final Sealer sealer;
+  private final ChannelStore store;
+  private final Carrier carrier;
+  private final NodeClock clock;
   private final Changes changes;
   private final Suspensions suspensions;
   private final Devices devices;
@@ -59,31 +58,33 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
   private final LongHashSet erasedItemIds = new LongHashSet(0);
 
   public Lists(
-      MarkerSender markers,
-      Receipts receipts,
-      Timeouts timeouts,
+      ChannelStore store,
+      Carrier carrier,
+      NodeClock clock,
+      ListPublisher publisher,
+      Subscriptions subscriptions,
       Changes changes,
       Suspensions suspensions,
       Devices devices,
       Directory directory,
-      ListMessages messages,
-      NodeListener listener) {
+      ListMessages messages) {
+    this.store = store;
+    this.carrier = carrier;
+    this.clock = clock;
     this.changes = changes;
     this.suspensions = suspensions;
     this.devices = devices;
     this.directory = directory;
     this.messages = messages;
-    sealer = markers.sealer();
-    publisher =
-        new ListPublisher(markers, timeouts, changes, devices, directory, messages, listener);
-    subscriptions = new Subscriptions(sealer, receipts, directory, messages);
-    OwnedList.load(sealer.store(), this::getOwned);
+
+    this.publisher = publisher;
+    this.subscriptions = subscriptions;
+    OwnedList.load(store, this::getOwned);
     for (OwnedList list : owned.values()) {
       for (SharedEnvelopes shared : list.listEnvelopes()) {
         for (long address : shared.addresses()) {
-          if (!sealer.carrier().reloadOwnEnvelope(address, Carrier.Priority.ORDINARY)
-              && shared.sealedSeconds() + Envelope.MAX_TTL_SECONDS
-                  > sealer.clock().getNowSeconds()) {
+          if (!carrier.reloadOwnEnvelope(address, Carrier.Priority.ORDINARY)
+              && shared.sealedSeconds() + Envelope.MAX_TTL_SECONDS > clock.getNowSeconds()) {
             erasedItemIds.add(shared.itemId());
           }
         }
@@ -92,7 +93,7 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
   }
 
   private OwnedList getOwned(long groupId) {
-    return owned.computeIfAbsent(groupId, id -> new OwnedList(sealer.store(), id));
+    return owned.computeIfAbsent(groupId, id -> new OwnedList(store, id));
   }
 
   /** Stages the key of a list that both sides have imported. Its members can forge its messages. */
@@ -113,7 +114,7 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
     OwnedList list = getOwned(groupId);
     list.saveKey(key);
     for (Device member : publisher.listMembers(groupId)) {
-      sealer.store().commitIfStagingIsFull();
+      store.commitIfStagingIsFull();
       list.markAcknowledged(list.putHolder(member, 0, 0));
     }
   }
@@ -262,7 +263,9 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
     }
     for (OwnedList list : owned.values()) {
       KeyHolder holder = list.findHolder(device.getId());
-      if (holder == null || !holder.isCurrent(device)) {
+      if (holder == null
+          ? directory.listConversations(device.getId()).contains(list.getGroupId())
+          : !holder.isCurrent(device)) {
         due.mark(list.getGroupId());
       }
     }
@@ -270,7 +273,7 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
 
   @Override
   public void sealDue() {
-    long nowSeconds = sealer.clock().getNowSeconds();
+    long nowSeconds = clock.getNowSeconds();
     while (due.isDue(nowSeconds)) {
       OwnedList list = getOwned(due.poll(nowSeconds));
       long groupId = list.getGroupId();
@@ -301,7 +304,7 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
     for (OwnedList list : owned.values()) {
       list.removeKey();
       list.listEnvelopes().forEach(shared -> publisher.withdraw(list, shared));
-      sealer.store().removeInParts(list.listHolders(), list::removeHolder);
+      store.removeInParts(list.listHolders(), list::removeHolder);
     }
   }
 
@@ -309,7 +312,7 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
   public void runDailyTasks() {
     subscriptions.removeUnusable();
     subscriptions.endRefused();
-    int oldestEpoch = Epochs.getOldestLiveEpoch(sealer.clock().getConfirmedSeconds());
+    int oldestEpoch = Epochs.getOldestLiveEpoch(clock.getConfirmedSeconds());
     for (OwnedList list : owned.values()) {
       ListKey key = list.getKey();
       if (key != null && key.chain().eraseBefore(oldestEpoch)) {

@@ -10,7 +10,7 @@ import org.driftpost.core.channel.device.ReceiveChain;
 import org.driftpost.core.channel.mailbox.ListMessages;
 import org.driftpost.core.channel.protocol.Outcome;
 import org.driftpost.core.channel.protocol.Receipts;
-import org.driftpost.core.channel.protocol.Sealer;
+import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.store.RecordType;
@@ -18,10 +18,11 @@ import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of other nodes' lists. A superseded one stays until its messages have expired. */
-final class Subscriptions {
+public final class Subscriptions {
   /** For one owner. The oldest is dropped beyond it. */
   private static final int MAX_COUNT = 127;
 
+  private final ChannelStore store;
   private final Channels channels;
   private final NodeClock clock;
   private final Receipts receipts;
@@ -29,21 +30,26 @@ final class Subscriptions {
   private final ListMessages messages;
   private final List<Subscription> all = new ArrayList<>(0);
 
-  Subscriptions(Sealer sealer, Receipts receipts, Directory directory, ListMessages messages) {
+  public Subscriptions(
+      Channels channels,
+      NodeClock clock,
+      ChannelStore store,
+      Receipts receipts,
+      Directory directory,
+      ListMessages messages) {
+    this.channels = channels;
+    this.clock = clock;
+    this.store = store;
     this.receipts = receipts;
     this.directory = directory;
     this.messages = messages;
-    channels = sealer.channels();
-    clock = sealer.clock();
-    sealer
-        .store()
-        .forEach(
-            RecordType.LIST_SUBSCRIPTION,
-            (input, recordId) -> {
-              Subscription loaded = Subscription.decode(this, input);
-              channels.addLoaded(loaded, recordId);
-              all.add(loaded);
-            });
+    store.forEach(
+        RecordType.LIST_SUBSCRIPTION,
+        (input, recordId) -> {
+          Subscription loaded = Subscription.decode(this, input);
+          channels.addLoaded(loaded, recordId);
+          all.add(loaded);
+        });
   }
 
   @Nullable Device findOwner(Subscription subscription) {

@@ -12,6 +12,8 @@ import org.driftpost.core.channel.protocol.Dispatcher;
 import org.driftpost.core.channel.protocol.Maintenance;
 import org.driftpost.core.channel.protocol.Reconcilable;
 import org.driftpost.core.channel.protocol.Scheduler;
+import org.driftpost.core.channel.protocol.Transmissions;
+import org.driftpost.core.channel.protocol.UnsentResets;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.DueSet;
@@ -19,6 +21,7 @@ import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.Suspensions;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.time.NodeClock;
 
 /**
@@ -26,6 +29,9 @@ import org.driftpost.core.time.NodeClock;
  * drains the marks to a fixed point, in the order contact, group, device, and keeps the deadlines.
  */
 public final class Reconciler implements Readiness {
+  private final UnsentResets unsentResets;
+  private final Transmissions transmissions;
+  private final RandomSource random;
   private final ChannelStore store;
   private final Changes changes;
   private final Suspensions suspensions;
@@ -50,6 +56,14 @@ public final class Reconciler implements Readiness {
 
   /** Each of {@code parts} may use the earlier ones. */
   public Reconciler(
+      ChannelStore store,
+      Identity identity,
+      NodeClock clock,
+      Dispatcher dispatcher,
+      Devices devices,
+      UnsentResets unsentResets,
+      Transmissions transmissions,
+      RandomSource random,
       Changes changes,
       Suspensions suspensions,
       Connections connections,
@@ -57,6 +71,14 @@ public final class Reconciler implements Readiness {
       Maintenance maintenance,
       List<Reconcilable> parts,
       LongFunction<KeyPolicy> keyPolicies) {
+    this.store = store;
+    this.identity = identity;
+    this.clock = clock;
+    this.dispatcher = dispatcher;
+    this.devices = devices;
+    this.unsentResets = unsentResets;
+    this.transmissions = transmissions;
+    this.random = random;
     this.changes = changes;
     this.suspensions = suspensions;
     this.connections = connections;
@@ -64,11 +86,6 @@ public final class Reconciler implements Readiness {
     this.maintenance = maintenance;
     this.parts = parts;
     this.keyPolicies = keyPolicies;
-    store = maintenance.store();
-    identity = maintenance.identity();
-    clock = maintenance.clock();
-    dispatcher = maintenance.dispatcher();
-    devices = connections.devices();
   }
 
   /** Returns whether the node may send and deliver. */
@@ -138,7 +155,7 @@ public final class Reconciler implements Readiness {
       maintenance.runDailyTasks(oldestEpoch);
       applyChanges();
     }
-    connections.transmitter().unsentResets().runDueTasks();
+    unsentResets.runDueTasks();
     sealShared();
     scheduler.runDueTasks();
     reconcile();
@@ -264,7 +281,7 @@ public final class Reconciler implements Readiness {
   }
 
   private long countChanges() {
-    return store.records.getChangeCount() + dispatcher.transmissions().getChangeCount();
+    return store.records.getChangeCount() + transmissions.getChangeCount();
   }
 
   private void handleClockCorrection() {
@@ -277,7 +294,7 @@ public final class Reconciler implements Readiness {
   }
 
   private void finishRestore() {
-    identity.startIncarnation(clock.getNowSeconds(), connections.handshaker().random());
+    identity.startIncarnation(clock.getNowSeconds(), random);
     maintenance.handleRestore();
     parts.forEach(Reconcilable::handleRestore);
     // Last, so that a crash between the commits above repeats the restore.

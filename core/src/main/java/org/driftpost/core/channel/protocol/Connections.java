@@ -9,7 +9,6 @@ import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.device.HandshakeKeys;
 import org.driftpost.core.channel.device.Handshaker;
-import org.driftpost.core.channel.device.Invitations;
 import org.driftpost.core.channel.device.KeyPolicy;
 import org.driftpost.core.channel.device.PendingHandshake;
 import org.driftpost.core.channel.device.ReceiveChain;
@@ -18,6 +17,7 @@ import org.driftpost.core.channel.device.Session;
 import org.driftpost.core.channel.device.StaticKeys;
 import org.driftpost.core.channel.device.ZoneResolver;
 import org.driftpost.core.channel.device.ZoneState;
+import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Epochs;
@@ -34,12 +34,13 @@ import org.driftpost.core.time.NodeClock;
  * erased them, restored an older backup, or joined a team first. Every method only stages.
  */
 public record Connections(
+    ResetHandler resets,
+    Carrier carrier,
     ChannelStore store,
     Channels channels,
     Devices devices,
     Handshaker handshaker,
     HandshakeHandler handshakes,
-    Transmitter transmitter,
     Identity identity,
     NodeClock clock,
     ZoneResolver zones) {
@@ -48,39 +49,6 @@ public record Connections(
 
   /** Longer than most first handshakes take, which a probe that overtakes them starts over. */
   private static final int FIRST_PROBE_DELAY_SECONDS = Epochs.EPOCH_SECONDS;
-
-  /** Builds the handlers of handshakes, resets and holder keys too. */
-  public static Connections create(
-      Devices devices,
-      Invitations invitations,
-      Handshaker handshaker,
-      Transmitter transmitter,
-      Dispatcher dispatcher) {
-    Channels channels = handshaker.channels();
-    Identity identity = handshaker.identity();
-    NodeClock clock = handshaker.clock();
-    Receipts receipts = dispatcher.receipts();
-    HandshakeHandler handshakes =
-        new HandshakeHandler(
-            handshaker,
-            invitations,
-            transmitter,
-            receipts,
-            new ResetHandler(handshaker, transmitter, receipts, channels, clock),
-            new HolderKeys(identity, clock, invitations, transmitter, dispatcher),
-            identity,
-            clock);
-    return new Connections(
-        dispatcher.store(),
-        channels,
-        devices,
-        handshaker,
-        handshakes,
-        transmitter,
-        identity,
-        clock,
-        handshaker.zones());
-  }
 
   /**
    * Returns false if a handshake must wait for space, for a home zone, or until {@code isReady}.
@@ -123,7 +91,7 @@ public record Connections(
         handshaker.startGeneration(session);
         handshaker.startRecovery(session);
       }
-      case RESTORE_UNCONFIRMED -> handshakes.resets().confirmReset(session);
+      case RESTORE_UNCONFIRMED -> resets.confirmReset(session);
     }
     channels.markStatus(device);
     channels.save(device);
@@ -173,7 +141,7 @@ public record Connections(
         || device == null
         || device.isImported()
         || session.findHandshake(Kind.PAIR) != null
-        || !zones.carrier().receivesEnvelopes()
+        || !carrier.receivesEnvelopes()
         || (!channel.equals(device) && device.hasKeys())) {
       return Epochs.NEVER;
     }

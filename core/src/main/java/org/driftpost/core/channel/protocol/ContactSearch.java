@@ -7,6 +7,8 @@ import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Timeouts;
 import org.driftpost.core.channel.device.ZoneResolver;
 import org.driftpost.core.channel.device.ZoneState;
+import org.driftpost.core.channel.state.Carrier;
+import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.model.Durations;
@@ -17,6 +19,9 @@ import org.driftpost.core.time.NodeClock;
  * the backup, the invitation or the roster entry that names its zone. The caller saves the channel.
  */
 public record ContactSearch(
+    Carrier carrier,
+    ChannelStore store,
+    Traffics traffics,
     Transmitter transmitter,
     Dispatcher dispatcher,
     Timeouts timeouts,
@@ -72,7 +77,7 @@ public record ContactSearch(
 
   /** If both sides have moved, each one's packets go to a zone that the other has left. */
   void handleOwnMove(Channel channel) {
-    if (zones.tracksContacts() && zones.carrier().receivesEnvelopes()) {
+    if (zones.tracksContacts() && carrier.receivesEnvelopes()) {
       channel.getZones().endSearch(true);
       sendSearch(channel, false);
     }
@@ -93,8 +98,7 @@ public record ContactSearch(
   }
 
   private boolean hasSearchSpace() {
-    return zones.carrier().computeOwnEnvelopeBytes()
-        < dispatcher.store().records.getLiveLimitBytes() * MAX_STORE_SHARE;
+    return carrier.computeOwnEnvelopeBytes() < store.records.getLiveLimitBytes() * MAX_STORE_SHARE;
   }
 
   private int[] selectDestinations(Channel channel, boolean includesHome, int searchIndex) {
@@ -125,7 +129,7 @@ public record ContactSearch(
         channel.getUnansweredSinceSeconds() != 0
             && (channel.getZones().getSearchCount() == 0 || dispatcher.hasItem(channel));
     return zones.tracksContacts()
-        && zones.carrier().receivesEnvelopes()
+        && carrier.receivesEnvelopes()
         && Zones.getHome(channel.getZones().getPeer()) != Zones.NONE
         && (isUnanswered || mayHaveMissedAMove(channel));
   }
@@ -164,6 +168,6 @@ public record ContactSearch(
       return dispatcher.hasItem(channel, transmission -> transmission.isPrivate);
     }
     return dispatcher.hasItem(channel, transmission -> transmission.item.kind().isMessage())
-        || (channel instanceof Device device && dispatcher.traffics().hasCoveredItem(device));
+        || (channel instanceof Device device && traffics.hasCoveredItem(device));
   }
 }

@@ -41,10 +41,9 @@ public record Dispatcher(
 
   /** Adds what has become due to the device, and withdraws what no longer is. */
   public void reconcileDevice(Device device) {
-    Map<Long, DueItem> due = new LinkedHashMap<>();
+    Map<Long, Item> due = new LinkedHashMap<>();
     if (isReachable(device)) {
-      traffics.forEachDue(
-          device, (traffic, item) -> due.put(item.id(), new DueItem(traffic, item)));
+      traffics.forEachDue(device, (traffic, item) -> due.put(item.id(), item));
     }
     List<Transmission> obsolete = new ArrayList<>(transmissions.getAll(device));
     obsolete.removeIf(transmission -> isCurrent(transmission, due.get(transmission.item.id())));
@@ -64,7 +63,8 @@ public record Dispatcher(
 
   /** As {@link #reconcileDevice}, for one item. */
   public void reconcileItem(Device device, long itemId) {
-    DueItem due = isReachable(device) ? traffics.findDue(device, itemId) : null;
+    DueItem found = isReachable(device) ? traffics.findDue(device, itemId) : null;
+    Item due = found == null ? null : found.item();
     Transmission transmission = transmissions.find(device, itemId);
     if (transmission != null && !isCurrent(transmission, due)) {
       remove(transmission);
@@ -79,20 +79,17 @@ public record Dispatcher(
     return channel.getSession().hasRootKey() && channels.isOpen(device) && channels.isOpen(channel);
   }
 
-  private static boolean isCurrent(Transmission transmission, @Nullable DueItem due) {
-    return due != null
-        && due.item().equals(transmission.item)
+  private static boolean isCurrent(Transmission transmission, @Nullable Item due) {
+    return transmission.item.equals(due)
         && transmission.incarnation == transmission.device.getPeerIncarnation();
   }
 
-  private void add(Device device, DueItem due) {
-    Transmission transmission = transmissions.find(device, due.item().id());
-    if (transmission == null) {
-      transmission = new Transmission(device, due.item(), device.getPeerIncarnation());
-      transmissions.add(transmission).added.add(transmission);
+  private void add(Device device, Item item) {
+    if (transmissions.find(device, item.id()) == null) {
+      Transmission added = new Transmission(device, item, device.getPeerIncarnation());
+      transmissions.add(added).added.add(added);
       channels.markActive(device.getSendingChannel(), 0);
     }
-    transmission.traffic = due.traffic();
   }
 
   private void remove(Transmission transmission) {

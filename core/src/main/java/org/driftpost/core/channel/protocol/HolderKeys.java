@@ -10,6 +10,7 @@ import org.driftpost.core.channel.device.Invitations;
 import org.driftpost.core.channel.device.PendingInvitation;
 import org.driftpost.core.channel.device.ReceiveChain;
 import org.driftpost.core.channel.device.SendChain;
+import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
@@ -27,6 +28,7 @@ import org.driftpost.core.time.NodeClock;
  * Such a backup has neither the holder's key nor its zone, so only the holder can start.
  */
 public record HolderKeys(
+    Carrier carrier,
     Identity identity,
     NodeClock clock,
     Invitations invitations,
@@ -42,7 +44,7 @@ public record HolderKeys(
   long getDueSeconds(Channel channel) {
     List<SendChain> chains = channel.getSession().listHolderKeyChains();
     long nowSeconds = clock.getNowSeconds();
-    if (chains.isEmpty() || !transmitter.carrier().receivesEnvelopes()) {
+    if (chains.isEmpty() || !carrier.receivesEnvelopes()) {
       return Epochs.NEVER;
     }
     if (isNeeded(channel)) {

@@ -12,7 +12,9 @@ import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.SendChain;
 import org.driftpost.core.channel.device.Session;
 import org.driftpost.core.channel.device.Timeouts;
+import org.driftpost.core.channel.device.ZoneResolver;
 import org.driftpost.core.channel.state.Changes;
+import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.MessageHeader;
 import org.driftpost.core.channel.wire.Packet;
@@ -22,6 +24,7 @@ import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Durations;
 import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.policy.AddressingPolicy;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,10 @@ public final class ItemSender {
     TIMEOUT
   }
 
+  private final ChannelStore store;
+  private final ZoneResolver zones;
+  private final AddressingPolicy policy;
+  private final Receipts receipts;
   private final Sealer sealer;
   private final PacketBuilder packets;
   private final Transmissions transmissions;
@@ -66,6 +73,12 @@ public final class ItemSender {
   private int startEpoch;
 
   public ItemSender(
+      Channels channels,
+      NodeClock clock,
+      ChannelStore store,
+      ZoneResolver zones,
+      AddressingPolicy policy,
+      Receipts receipts,
       Sealer sealer,
       PacketBuilder packets,
       Transmissions transmissions,
@@ -74,6 +87,12 @@ public final class ItemSender {
       Changes changes,
       NodeListener listener,
       Counters counters) {
+    this.channels = channels;
+    this.clock = clock;
+    this.store = store;
+    this.zones = zones;
+    this.policy = policy;
+    this.receipts = receipts;
     this.sealer = sealer;
     this.packets = packets;
     this.transmissions = transmissions;
@@ -82,8 +101,6 @@ public final class ItemSender {
     this.changes = changes;
     this.listener = listener;
     this.counters = counters;
-    channels = sealer.channels();
-    clock = sealer.clock();
   }
 
   /** Makes the scheduler examine all of the device's transmissions at its next run. */
@@ -149,13 +166,19 @@ public final class ItemSender {
         postponed.add(device);
         continue;
       }
-      if (reason != null
-          && !traffics.callIsolated(
-              transmission.getDueItem(), () -> seal(channel, transmission, reason))) {
-        scanSeconds = nowSeconds;
-        break;
+      if (reason != null) {
+        // Time, or an earlier step of this run, may have ended it.
+        DueItem due = traffics.findDue(device, transmission.item.id());
+        if (due == null || !due.item().equals(transmission.item)) {
+          changes.markItem(device.getId(), transmission.item.id());
+          continue;
+        }
+        if (!traffics.callIsolated(due, () -> seal(channel, transmission, due, reason))) {
+          scanSeconds = nowSeconds;
+          break;
+        }
+        hasSealed = true;
       }
-      hasSealed |= reason != null;
       scanSeconds = Math.min(scanSeconds, getOverdueSeconds(channel, transmission));
       scanSeconds = Math.min(scanSeconds, transmission.getEnvelopeEndSeconds());
     }
@@ -173,7 +196,7 @@ public final class ItemSender {
 
   private boolean fitsShare(
       Transmission transmission, Transmissions.Queue queue, boolean isThrottled) {
-    long share = sealer.store().records.getLiveLimitBytes() / SHARE_DIVISOR / SHARED_ITEM_BYTES;
+    long share = store.records.getLiveLimitBytes() / SHARE_DIVISOR / SHARED_ITEM_BYTES;
     int usedCount = transmissions.getSharedCount();
     return switch (transmission.item.kind()) {
       case MESSAGE, URGENT_MESSAGE -> true;
@@ -194,7 +217,7 @@ public final class ItemSender {
         <= Math.min(nowSeconds, transmission.getEndSeconds() - 1)) {
       return Reason.ENVELOPE_ENDED;
     }
-    if (sealer.zones().tracksContacts()
+    if (zones.tracksContacts()
         && !Zones.coversAll(transmission.zones, channel.getZones().getPeer())) {
       return Reason.MOVE;
     }
@@ -210,14 +233,14 @@ public final class ItemSender {
   }
 
   /** Returns false, with nothing changed, if the channel cannot send now. */
-  private boolean seal(Channel channel, Transmission transmission, Reason reason) {
+  private boolean seal(Channel channel, Transmission transmission, DueItem due, Reason reason) {
     Session session = channel.getSession();
     SendChain chain = session.getSendChain();
-    int[] destinations = sealer.zones().getDestinations(channel);
+    int[] destinations = zones.getDestinations(channel);
     if (chain == null) {
       return false;
     }
-    sealer.store().commitIfStagingIsFull();
+    store.commitIfStagingIsFull();
     if (!sealer.canSend(chain, destinations)) {
       return false;
     }
@@ -233,15 +256,20 @@ public final class ItemSender {
     transmission.sessionId = session.getId();
     transmission.sealedSeconds = nowSeconds;
     transmission.zones = channel.getZones().getPeer();
-    if (timeouts.policy().sendsReceipts()) {
+    if (policy.sendsReceipts()) {
       channel.markUnanswered(nowSeconds);
       // If the disk was rolled back before this start, its lost state may have used the addresses.
       startEpoch = startEpoch == 0 ? chain.getEpoch(nowSeconds) : startEpoch;
       transmission.needsReceipt |= session.isLoaded() && chain.getEpoch(nowSeconds) <= startEpoch;
     }
     if (uncovered.length > 0) {
+      Packet packet = packets.createItemPacket(channel, due);
       sendEnvelopes(
-          channel, chain, transmission, uncovered, uncovered.length == destinations.length);
+          channel,
+          chain,
+          transmission,
+          uncovered,
+          createPayload(channel, transmission, packet, uncovered.length == destinations.length));
     }
     transmissions.save(transmission);
     return true;
@@ -253,8 +281,7 @@ public final class ItemSender {
       SendChain chain,
       Transmission transmission,
       int[] destinations,
-      boolean goesToAllZones) {
-    Sealer.Payload payload = createPayload(channel, transmission, goesToAllZones);
+      Sealer.Payload payload) {
     MessageHeader message = payload.packet().message();
     transmission.isPrivate = message != null && message.group() == null;
     transmission.chainNumber = channel.getSession().getSendChainNumber();
@@ -281,12 +308,9 @@ public final class ItemSender {
 
   /** Only one envelope of a burst grows for the same acknowledgments. */
   private Sealer.Payload createPayload(
-      Channel channel, Transmission transmission, boolean goesToAllZones) {
-    Receipts receipts = packets.receipts();
-
-    Packet packet = packets.createItemPacket(channel, transmission.getDueItem());
+      Channel channel, Transmission transmission, Packet packet, boolean goesToAllZones) {
     transmission.carriedIds = Packet.NO_IDS;
-    boolean withReceipts = goesToAllZones && timeouts.policy().sendsReceipts();
+    boolean withReceipts = goesToAllZones && policy.sendsReceipts();
     boolean grows = withReceipts && !receipts.isLatestCarried(transmission.device);
     int sizeClass = packets.selectSizeClass(channel, packet, grows);
     Receipts.Filled filled = packets.fillEnvelope(channel, packet, sizeClass, withReceipts);

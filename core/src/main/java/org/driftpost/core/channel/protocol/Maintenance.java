@@ -24,6 +24,8 @@ import org.driftpost.core.time.NodeClock;
 
 /** The tasks for all channels: restores, clock corrections, and the daily erasure of keys. */
 public record Maintenance(
+    Receipts receipts,
+    Transmissions transmissions,
     ChannelStore store,
     Channels channels,
     Identity identity,
@@ -102,13 +104,13 @@ public record Maintenance(
       channels.schedule(channel, 0);
     }
     // The erasure may have taken the only copies of their receipts and vaccines.
-    dispatcher.receipts().repeatAcknowledgments();
+    receipts.repeatAcknowledgments();
   }
 
   /** Erases the keys before {@code oldestEpoch}, which commits, unless that has been done. */
   public void runDailyTasks(int oldestEpoch) {
-    dispatcher.receipts().removeOld();
-    dispatcher.transmissions().removeOrphans();
+    receipts.removeOld();
+    transmissions.removeOrphans();
 
     if (oldestEpoch == identity.getErasedEpoch()) {
       return;

@@ -6,11 +6,13 @@ import org.driftpost.core.channel.device.MarkerSchedule;
 import org.driftpost.core.channel.device.SendChain;
 import org.driftpost.core.channel.device.ZoneResolver;
 import org.driftpost.core.channel.state.Carrier.Priority;
+import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.CountMarker;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.policy.AddressingPolicy;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
@@ -19,37 +21,22 @@ import org.jspecify.annotations.Nullable;
  * Seals the {@link CountMarker}s that lead recipients past lost envelopes. It runs only when a peer
  * can take them, so that any number of withdrawals between two encounters costs one marker.
  */
-public record MarkerSender(Sealer sealer, Channels channels, NodeClock clock, ZoneResolver zones) {
-  /** The chain's owner, which knows where its markers go and how they are sealed. */
-  public interface Target {
-    int[] getDestinations(int space);
-
-    /** Stages the chain, which has taken a marker's index. */
-    void saveChain();
-
-    /** Returns the private key that signs the markers of a {@link SharedChannel}, or null. */
-    byte @Nullable [] getSignatureKey();
-  }
-
-  private record ChannelTarget(Channel channel, Channels channels, ZoneResolver zones)
-      implements Target {
-    @Override
-    public int[] getDestinations(int space) {
-      return zones.policy().routesByZone()
-          ? new int[] {AddressSpace.getZone(space)}
-          : zones.getDestinations(channel);
-    }
-
-    @Override
-    public void saveChain() {
-      channels.save(channel);
-    }
-
-    @Override
-    public byte @Nullable [] getSignatureKey() {
-      return null;
-    }
-  }
+public record MarkerSender(
+    AddressingPolicy policy,
+    ChannelStore store,
+    Sealer sealer,
+    Channels channels,
+    NodeClock clock,
+    ZoneResolver zones) {
+  /**
+   * What the owner of a chain knows about its markers.
+   *
+   * @param destinations the zones of a space's markers
+   * @param saver stages the chain, which has taken a marker's index
+   * @param signatureKey the private key that signs those of a {@link SharedChannel}
+   */
+  public record Target(
+      IntFunction<int[]> destinations, Runnable saver, byte @Nullable [] signatureKey) {}
 
   /** Stages the channels' markers that are due. Cheap if none has sealed anything since. */
   public void sendDueMarkers() {
@@ -58,11 +45,17 @@ public record MarkerSender(Sealer sealer, Channels channels, NodeClock clock, Zo
   }
 
   private boolean sendMarkers(Channel channel) {
+    Target target =
+        new Target(
+            space ->
+                policy.routesByZone()
+                    ? new int[] {AddressSpace.getZone(space)}
+                    : zones.getDestinations(channel),
+            () -> channels.save(channel),
+            null);
     boolean isCurrent = true;
     for (SendChain chain : channel.getSession().listCountedChains()) {
-      isCurrent &=
-          channels.isOpen(channel)
-              && sendMarkers(chain, new ChannelTarget(channel, channels, zones));
+      isCurrent &= channels.isOpen(channel) && sendMarkers(chain, target);
     }
     return isCurrent;
   }
@@ -85,17 +78,17 @@ public record MarkerSender(Sealer sealer, Channels channels, NodeClock clock, Zo
   }
 
   private void sendMarker(SendChain chain, int space, Target target) {
-    int[] destinations = target.getDestinations(space);
-    sealer.store().commitIfStagingIsFull();
+    int[] destinations = target.destinations().apply(space);
+    store.commitIfStagingIsFull();
     int envelopeBytes = destinations.length * RecordStore.getRecordBytes(Envelope.MAX_BYTES);
-    if (!sealer.store().reserveSpace(envelopeBytes)) {
+    if (!store.reserveSpace(envelopeBytes)) {
       return;
     }
     int usedCount = chain.getCount(space);
     int index = chain.getMarkerSchedule(space).takeIndex(usedCount, clock.getNowSeconds());
-    target.saveChain();
+    target.saver().run();
     int epoch = AddressSpace.getEpoch(space);
-    byte[] signatureKey = target.getSignatureKey();
+    byte[] signatureKey = target.signatureKey();
     // A marker expires with the epoch's last envelope.
     Packet packet =
         Packet.createHandshake(

@@ -47,12 +47,17 @@ public final class Receipts {
   private final Traffics traffics;
   private final Map<Long, Ledger> ledgers = new LinkedHashMap<>(0);
 
-  public Receipts(ChannelStore store, Channels channels, Timeouts timeouts, Traffics traffics) {
+  public Receipts(
+      NodeClock clock,
+      ChannelStore store,
+      Channels channels,
+      Timeouts timeouts,
+      Traffics traffics) {
+    this.clock = clock;
     this.store = store;
     this.channels = channels;
     this.timeouts = timeouts;
     this.traffics = traffics;
-    clock = timeouts.clock();
     PendingAcknowledgments.load(store, deviceId -> getLedger(deviceId).pending);
   }
 

@@ -10,6 +10,7 @@ import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Channels;
 import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Handshaker;
 import org.driftpost.core.channel.device.ReceiveChain;
 import org.driftpost.core.channel.device.ReceiveWindow;
 import org.driftpost.core.channel.device.Session;
@@ -27,6 +28,11 @@ import org.driftpost.core.time.NodeClock;
 
 /** Opens envelopes, and passes each authentic packet to its handler. Every method only stages. */
 public record Receiver(
+    HandshakeHandler handshakes,
+    Traffics traffics,
+    Transmitter transmitter,
+    Receipts receipts,
+    Handshaker handshaker,
     ChannelStore store,
     Channels channels,
     NodeClock clock,
@@ -148,7 +154,7 @@ public record Receiver(
       return Outcome.UNANSWERED;
     }
     if (!chain.kind.carriesMessages()) {
-      boolean isApplied = connections.handshakes().handlePacket(chain, packet);
+      boolean isApplied = handshakes.handlePacket(chain, packet);
       if (isApplied) {
         applyStatus(chain.getChannel(), packet);
       }
@@ -172,12 +178,12 @@ public record Receiver(
   }
 
   private Outcome applyItem(Device device, Packet packet, Arrival arrival) {
-    Outcome outcome = dispatcher.traffics().handlePacket(device, packet, arrival);
+    Outcome outcome = traffics.handlePacket(device, packet, arrival);
     if (outcome == Outcome.REFUSED && device.getReplies().hasMaxRefusals()) {
-      connections.transmitter().sendReceipt(device, Priority.CONTROL);
+      transmitter.sendReceipt(device, Priority.CONTROL);
       channels.save(device);
     }
-    return dispatcher.receipts().answerItem(device, packet, outcome);
+    return receipts.answerItem(device, packet, outcome);
   }
 
   /** Applies the receipts with which a peer has answered a direct offer on {@code channel}. */
@@ -196,14 +202,14 @@ public record Receiver(
     Session session = chain.getChannel().getSession();
     if (chain.kind == ReceiveChain.Kind.FINAL) {
       if (session.getState() == Session.State.ANSWERED && session.getId() == chain.sessionId) {
-        connections.handshaker().confirmAnswer(session);
+        handshaker.confirmAnswer(session);
       }
       session.endChainsBefore(chain, Epochs.getEpoch(packet.sealedSeconds()));
       keyUpdater.handlePacket(chain, packet);
     }
     applyStatus(chain.getChannel(), packet);
     if (packet.replyRequested()) {
-      dispatcher.receipts().requestReply(chain.getChannel());
+      receipts.requestReply(chain.getChannel());
     }
   }
 

@@ -3,15 +3,18 @@ package org.driftpost.core.channel.protocol;
 import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Channels;
 import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Handshaker;
 import org.driftpost.core.channel.device.KeyUpdate;
 import org.driftpost.core.channel.device.PendingHandshake;
 import org.driftpost.core.channel.device.ReceiveChain;
 import org.driftpost.core.channel.device.Session;
 import org.driftpost.core.channel.device.Timeouts;
+import org.driftpost.core.channel.device.ZoneResolver;
 import org.driftpost.core.channel.state.Carrier.Priority;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.policy.AddressingPolicy;
 import org.driftpost.core.time.NodeClock;
 
 /** Runs the timers of each channel: handshakes, items, zone updates, receipts and searches. */
@@ -31,6 +34,14 @@ public final class Scheduler {
   private static final int MAX_HANDSHAKE_DOUBLINGS = 8;
   private static final int MAX_HANDSHAKE_INTERVAL_SECONDS = 2 * Epochs.EPOCH_SECONDS;
 
+  private final ZoneResolver zones;
+  private final ItemSender sender;
+  private final ContactSearch search;
+  private final Transmitter transmitter;
+  private final Handshaker handshaker;
+  private final AddressingPolicy policy;
+  private final Receipts receipts;
+  private final ChannelStore store;
   private final Dispatcher dispatcher;
   private final Connections connections;
   private final ZoneUpdater zoneUpdater;
@@ -43,19 +54,41 @@ public final class Scheduler {
   private int scannedZones = Zones.UNKNOWN;
 
   public Scheduler(
-      Dispatcher dispatcher, Connections connections, ZoneUpdater zoneUpdater, Timeouts timeouts) {
+      ChannelStore store,
+      HolderKeys holderKeys,
+      Channels channels,
+      NodeClock clock,
+      ZoneResolver zones,
+      ItemSender sender,
+      ContactSearch search,
+      Transmitter transmitter,
+      Handshaker handshaker,
+      AddressingPolicy policy,
+      Receipts receipts,
+      Dispatcher dispatcher,
+      Connections connections,
+      ZoneUpdater zoneUpdater,
+      Timeouts timeouts) {
+    this.holderKeys = holderKeys;
+    this.channels = channels;
+    this.clock = clock;
+    this.zones = zones;
+    this.sender = sender;
+    this.search = search;
+    this.transmitter = transmitter;
+    this.handshaker = handshaker;
+    this.policy = policy;
+    this.receipts = receipts;
+    this.store = store;
     this.dispatcher = dispatcher;
     this.connections = connections;
     this.zoneUpdater = zoneUpdater;
     this.timeouts = timeouts;
-    holderKeys = connections.handshakes().holderKeys();
-    channels = dispatcher.channels();
-    clock = dispatcher.clock();
   }
 
   /** Runs the channels whose timers are due. Cheap if there is none. */
   public void runDueTasks() {
-    int ownZones = timeouts.zones().getOwnZones();
+    int ownZones = zones.getOwnZones();
     if (ownZones != scannedZones) {
       scannedZones = ownZones;
       scheduleAll();
@@ -86,8 +119,7 @@ public final class Scheduler {
       channels.setActive(channel, false);
       return Epochs.NEVER;
     }
-    int ownZones = timeouts.zones().getOwnZones();
-    ChannelStore store = dispatcher.store();
+    int ownZones = zones.getOwnZones();
     boolean isChanged = false;
     if (isDue(getHandshakeSeconds(channel)) || zoneUpdater.isOutdated(channel, ownZones)) {
       store.commitIfStagingIsFull();
@@ -97,8 +129,7 @@ public final class Scheduler {
       }
     }
     // A zone update or a receipt that rides on an item saves an envelope.
-    boolean hasSentItem =
-        isDue(dispatcher.sender().getDueSeconds(channel)) && dispatcher.sender().sendDue(channel);
+    boolean hasSentItem = isDue(sender.getDueSeconds(channel)) && sender.sendDue(channel);
     if (isChanged || isDue(getControlSeconds(channel))) {
       store.commitIfStagingIsFull();
       if (store.reserveSpace(0) && (sendControlPackets(channel, hasSentItem) || isChanged)) {
@@ -109,7 +140,7 @@ public final class Scheduler {
     channels.setActive(channel, hasWork(channel));
     long dueSeconds =
         Math.min(
-            dispatcher.sender().getDueSeconds(channel),
+            sender.getDueSeconds(channel),
             Math.min(getHandshakeSeconds(channel), getControlSeconds(channel)));
     return isDue(dueSeconds) || zoneUpdater.isOutdated(channel, ownZones)
         ? clock.getNowSeconds() + RETRY_SECONDS
@@ -129,7 +160,7 @@ public final class Scheduler {
   private long getControlSeconds(Channel channel) {
     return Math.min(
         Math.min(channel.getZones().getUpdateDueSeconds(), getReceiptSeconds(channel)),
-        Math.min(zoneUpdater.search().getDueSeconds(channel), holderKeys.getDueSeconds(channel)));
+        Math.min(search.getDueSeconds(channel), holderKeys.getDueSeconds(channel)));
   }
 
   /** Returns whether the channel changed. */
@@ -138,11 +169,11 @@ public final class Scheduler {
         isDue(channel.getZones().getUpdateDueSeconds())
             && zoneUpdater.sendUpdate(channel, hasSentItem);
     while (isDue(getReceiptSeconds(channel))
-        && connections.transmitter().sendReceipt(channel, Priority.CONTROL)) {
+        && transmitter.sendReceipt(channel, Priority.CONTROL)) {
       isChanged = true;
     }
-    if (isDue(zoneUpdater.search().getDueSeconds(channel))) {
-      zoneUpdater.search().runDueTask(channel);
+    if (isDue(search.getDueSeconds(channel))) {
+      search.runDueTask(channel);
       isChanged = true;
     }
     if (isDue(holderKeys.getDueSeconds(channel))) {
@@ -160,16 +191,15 @@ public final class Scheduler {
         || (reply != null
             && reply.getSendCount() >= MAX_REPLY_COUNT
             && isDue(reply.getDueSeconds()))) {
-      connections.handshaker().startRecovery(session);
+      handshaker.startRecovery(session);
       isChanged = true;
     }
     if (isDue(connections.getProbeSeconds(channel))) {
-      connections.handshaker().queueProbe(session);
+      handshaker.queueProbe(session);
       isChanged = true;
     }
     for (PendingHandshake handshake : session.getHandshakes()) {
-      if (isDue(handshake.getDueSeconds())
-          && connections.transmitter().sendHandshake(channel, handshake)) {
+      if (isDue(handshake.getDueSeconds()) && transmitter.sendHandshake(channel, handshake)) {
         long intervalSeconds =
             (timeouts.getReplyTimeoutSeconds(channel) / HANDSHAKE_REPEATS_PER_TIMEOUT)
                 << Math.min(handshake.getSendCount(), MAX_HANDSHAKE_DOUBLINGS);
@@ -191,7 +221,7 @@ public final class Scheduler {
 
   private boolean needsReceipt(Device device) {
     return device.getReplies().isReplyPending()
-        || (timeouts.policy().sendsReceipts() && dispatcher.receipts().hasUnsealedAnswer(device));
+        || (policy.sendsReceipts() && receipts.hasUnsealedAnswer(device));
   }
 
   /** Returns whether a direct exchange with the peer would carry anything. */

@@ -4,7 +4,6 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.driftpost.core.channel.device.Channels;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.state.Carrier.Priority;
@@ -55,9 +54,6 @@ final class Transmission {
   /** Negative until it is first sealed. */
   int recordId = -1;
 
-  /** Null from the start until the first reconciliation. */
-  @Nullable Traffic traffic;
-
   /** The acknowledgments that count as sent once the latest envelopes have left. */
   int[] carriedIds = Packet.NO_IDS;
 
@@ -68,10 +64,6 @@ final class Transmission {
     this.device = device;
     this.item = item;
     this.incarnation = incarnation;
-  }
-
-  DueItem getDueItem() {
-    return new DueItem(Objects.requireNonNull(traffic), item);
   }
 
   long getEndSeconds() {

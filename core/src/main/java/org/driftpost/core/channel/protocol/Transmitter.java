@@ -16,10 +16,16 @@ import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.policy.AddressingPolicy;
+import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the packets that hold no item. Every method only stages; the caller saves the channel. */
 public record Transmitter(
+    RandomSource random,
+    AddressingPolicy policy,
+    Receipts receipts,
+    NodeClock clock,
     Sealer sealer,
     PacketBuilder packets,
     UnsentResets unsentResets,
@@ -58,11 +64,11 @@ public record Transmitter(
       return false;
     }
     Packet packet = packets.createReceipt(channel);
-    boolean withReceipts = zones.policy().sendsReceipts();
+    boolean withReceipts = policy.sendsReceipts();
     int sizeClass = packets.selectSizeClass(channel, packet, withReceipts);
     Receipts.Filled filled = packets.fillEnvelope(channel, packet, sizeClass, withReceipts);
     if (channel instanceof Device device) {
-      packets.receipts().markSent(device, filled.acknowledgedIds());
+      receipts.markSent(device, filled.acknowledgedIds());
     }
     Sealer.Payload payload = new Sealer.Payload(filled.packet(), sizeClass, 0);
     sendReceipts(channel, chain, payload, destinations, priority);
@@ -97,7 +103,7 @@ public record Transmitter(
 
   /** A blind relay gives each visitor few envelopes, and every handshake goes first. */
   private void withdrawEarlierEnvelopes(SendChain chain, int[] destinations) {
-    long nowSeconds = sealer.clock().getNowSeconds();
+    long nowSeconds = clock.getNowSeconds();
     if (chain.keys.isRatcheted()) {
       chain.forEachUsedAddress(nowSeconds, carrier::removeOwnEnvelope);
       return;
@@ -177,7 +183,6 @@ public record Transmitter(
   private void sendAtDrawnIndexes(
       Session session, Target target, boolean isAnswer, @Nullable PendingHandshake repeated) {
     SendChain chain = target.chain();
-    RandomSource random = sealer.random();
     int todaysSpace = sealer.getSpace(chain, target.zone());
     int space = isAnswer ? todaysSpace : chain.selectRecoverySpace(todaysSpace);
     int index =
