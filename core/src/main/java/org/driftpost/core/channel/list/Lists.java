@@ -37,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 /** The shared envelopes of announcement lists, at their owners and at their members. */
 public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage {
   private final ChannelStore store;
-  private final Carrier carrier;
   private final NodeClock clock;
   private final Changes changes;
   private final Suspensions suspensions;
@@ -69,7 +68,6 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
       Directory directory,
       ListMessages messages) {
     this.store = store;
-    this.carrier = carrier;
     this.clock = clock;
     this.changes = changes;
     this.suspensions = suspensions;

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.protocol;
 
+import java.util.function.IntFunction;
 import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Channels;
 import org.driftpost.core.channel.device.MarkerSchedule;

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** The big-endian fields that the channel layer's packets and records share. */
 public final class Fields {
   public static final int KEY_BYTES = 32;
-  public static final int MAX_VARINT_BYTES = 5;
   public static final int STREAM_BYTES = 6;
   public static final long[] NO_LONGS = new long[0];
 
