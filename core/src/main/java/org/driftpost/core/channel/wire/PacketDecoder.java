@@ -3,7 +3,6 @@ package org.driftpost.core.channel.wire;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -41,13 +40,13 @@ final class PacketDecoder {
         decoder = new PacketDecoder(input, referenceSeconds);
         Packet packet = decoder.createPacket(defaultStream);
         if (!decoder.isValid(packet)) {
-          return Collections.emptyList();
+          return new ArrayList<>(0);
         }
         packets.add(packet);
       } while (decoder.has(PacketOption.NEXT_PACKET));
       return packets;
     } catch (BufferUnderflowException truncated) {
-      return Collections.emptyList();
+      return new ArrayList<>(0);
     }
   }
 
