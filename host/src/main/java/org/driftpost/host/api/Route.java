@@ -58,8 +58,8 @@ public enum Route {
   UPDATE_SETTINGS(
       PAGE,
       "PUT /v1/settings",
-      "retention_days private_travel stationary storage_bytes"
-          + " radio_seconds_per_day wifi_seconds_per_day flash_bytes_per_day"),
+      "retention_days private_travel stationary"
+          + " radio_seconds_per_day wifi_seconds_per_day flash_bytes_per_day storage_bytes"),
   SET_POSITION(PAGE, "PUT /v1/position", "latitude longitude moving"),
   LIST_VILLAGES(PAGE, "GET /v1/villages", ""),
   SET_TRIP(PAGE, "PUT /v1/trip", "zone village until"),
