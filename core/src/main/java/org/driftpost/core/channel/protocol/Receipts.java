@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.IntHashSet;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.device.Channel;
@@ -57,9 +58,15 @@ public final class Receipts {
 
   /** Makes the acknowledgments from before the start available for repetition. */
   public void loadRecent() {
-    traffics.forEachDelivery(
-        clock.getNowSeconds() - Envelope.MAX_TTL_SECONDS,
+    forEachRecentDelivery(
         (device, shortId) -> addRecent(getLedger(device.getId()), new int[] {shortId}));
+  }
+
+  private void forEachRecentDelivery(ObjIntConsumer<Device> visitor) {
+    long sinceSeconds = clock.getNowSeconds() - Envelope.MAX_TTL_SECONDS;
+    for (Device device : channels.list(Device.class)) {
+      traffics.forEachDelivery(device, sinceSeconds, shortId -> visitor.accept(device, shortId));
+    }
   }
 
   private Ledger getLedger(long deviceId) {
@@ -91,12 +98,11 @@ public final class Receipts {
     long nowSeconds = clock.getNowSeconds();
     IntHashSet deliveredIds = new IntHashSet();
     traffics.forEachDelivery(
+        device,
         nowSeconds - Envelope.MAX_TTL_SECONDS,
-        (author, shortId) -> {
-          if (author.equals(device)) {
-            deliveredIds.add(shortId);
-            requestAcknowledgment(device, shortId);
-          }
+        shortId -> {
+          deliveredIds.add(shortId);
+          requestAcknowledgment(device, shortId);
         });
     for (int shortId : device.getReplies().getSentRefusals(nowSeconds)) {
       if (!deliveredIds.contains(shortId)) {
@@ -107,8 +113,7 @@ public final class Receipts {
 
   /** Stages every acknowledgment of the last 3 days as pending again. */
   public void repeatAcknowledgments() {
-    traffics.forEachDelivery(
-        clock.getNowSeconds() - Envelope.MAX_TTL_SECONDS, this::requestAcknowledgment);
+    forEachRecentDelivery(this::requestAcknowledgment);
   }
 
   /** Stages the removal of the acknowledgments that have outlived every message. */
