@@ -67,7 +67,6 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
           && (group.isList || member.isActiveOn(rules.ownId()))
           && !(member.isProvisional() && group.isDenied)) {
         binds.addAll(member.getHeads());
-        binds.removeIf(member::hasLeave);
       }
     }
     return binds;
@@ -112,7 +111,10 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
     if (!listOwnBinds().isEmpty()) {
       return Membership.ACTIVE;
     }
-    return rules.facts().getMember(latest).hasLeave(latest) ? Membership.LEFT : Membership.REMOVED;
+    Member member = rules.facts().getMember(latest);
+    return member.hasLeave(latest) || (member.getStatus() == Status.LEFT && !isExcluded())
+        ? Membership.LEFT
+        : Membership.REMOVED;
   }
 
   /** Returns whether the creator has ended this node's membership, also after it has left. */
@@ -190,13 +192,6 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
   /** Returns whether it is a present member other than this node. */
   boolean isPeer(Member member) {
     return member.isPresent() && !member.isActiveOn(rules.ownId()) && isConfirmed(member);
-  }
-
-  /** Returns whether the contact is a member of this node's group that has no device. */
-  boolean awaitsDeviceOf(ContactRecord contact) {
-    return contact.subjects.stream()
-        .map(log::findMember)
-        .anyMatch(member -> member != null && member.getStatus() == Status.AWAITING_DEVICE);
   }
 
   /** Returns false for a device that only a creator has added who may be a thief. */
