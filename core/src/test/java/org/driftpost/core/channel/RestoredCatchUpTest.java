@@ -1,0 +1,36 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restored node's catch-up ends by its members' answers, whatever has replaced their keys. */
+class RestoredCatchUpTest extends GroupFixture {
+  /** The seeds vary which end has the lower key. */
+  @ParameterizedTest
+  @ValueSource(longs = {2, 3, 4, 5})
+  void memberThatHasBlockedAndUnblockedTheCreatorAnswers(long seed) {
+    bob = new TestEndpoint(clock, NETWORK, seed);
+    endpoints.add(bob);
+    connect(alice, "alice", bob, "bob");
+    createGroup(false, "bob");
+    MemoryStorage backup = alice.storage.copy();
+    long aliceId = bob.getContact("alice").id();
+    bob.getMessenger().removeContact("alice");
+    clock.advanceSeconds(HOUR_SECONDS);
+    bob.getMessenger().unblockContact(aliceId);
+    alice.restore(backup);
+    alice.send("group", "hello");
+
+    for (int count = 0; count < 2 * MAX_ROUND_TRIPS; count++) {
+      bob.send("alice", "carries the receipts");
+      alice.fetch(bob.takeEnvelopes());
+      bob.fetch(alice.takeEnvelopes());
+      clock.advanceSeconds(60);
+    }
+
+    assertThat(describeInbox(bob)).containsExactly("group: hello");
+  }
+}
