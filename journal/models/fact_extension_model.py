@@ -68,9 +68,14 @@ def is_added_since_restore(world):
     disk = world.disk
     own = sorted(fact for fact in disk.facts if fact.stream == world.stream > 0)
     removals = {fact.index for fact in disk.facts if fact.kind == REMOVE}
+    binds = {fact.index for fact in disk.facts if fact.kind == BIND}
     is_migrated = any(fact.stream == PROVISIONAL for fact in disk.facts)
     return (
-        any(fact.kind != REMOVE and (fact.parents & removals or not (fact.parents or is_migrated)) for fact in own)
+        any(
+            fact.kind != REMOVE and (fact.parents & removals or not (fact.parents or is_migrated))
+            or fact.kind == BIND and fact.parents & binds
+            for fact in own
+        )
         and own[-1].kind == BIND
         and own[-1].index not in disk.leaves
         and not disk.is_blocked
@@ -98,7 +103,7 @@ def reconcile_member(world, options, is_caught_up):
 
 
 def receive_fact(world, fact, options):
-    was_present = get_status(world.disk, options) in ("active", "awaiting")
+    was_present = get_status(world.disk, options) in ("active", "awaiting") or is_added_since_restore(world)
     world = world._replace(disk=world.disk._replace(facts=world.disk.facts | {fact}))
     return sign_fact(world, REMOVE, None) if "list" in options and fact.kind == BIND and not was_present else world
 
@@ -151,8 +156,10 @@ def check_member(world, options):
     # A Leave may be a thief's if its device is retired. A provisional member leaves again by itself.
     retired = {fact.device for fact in final.facts if fact.kind == RETIRE}
     left = [bind.index for bind in binds if bind.index in world.leaves and bind.device not in retired]
-    if is_active and any(index >= world.last_addition for index in left):
-        yield "member that left is active without another addition"
+    uncommanded = {index for index in left if index >= world.last_addition}
+    if is_active and uncommanded:
+        is_repeated = any(bind.parents & uncommanded for bind in binds)
+        yield "cost: a leave crosses a repeated addition" if is_repeated else "member that left is active"
     is_added = any(
         fact.index == world.last_addition and fact.stream == world.stream > 0 and fact.kind == BIND
         for fact in world.facts

@@ -126,7 +126,7 @@ class GroupInvitationTest extends GroupFixture {
 
   @Test
   void factsOfUnacceptedTeamsAreBoundedAndFollowAnAcceptance() {
-    addContact("cai");
+    TestEndpoint cai = addContact("cai");
     for (int teamIndex = 0; teamIndex < 3; teamIndex++) {
       String name = teamIndex == 2 ? "group" : "team " + teamIndex;
       long id = alice.getMessenger().createGroup(name, List.of("ben"), false);
@@ -134,8 +134,10 @@ class GroupInvitationTest extends GroupFixture {
         alice
             .getMessenger()
             .setGroupMembers(id, change % 2 == 1 ? List.of("ben", "cai") : List.of("ben"));
-        ben.fetch(alice.takeEnvelopes());
-        alice.fetch(ben.takeEnvelopes());
+        if (change % 10 == 9) {
+          TestEndpoint.exchangeDirectly(alice, ben);
+          TestEndpoint.exchangeDirectly(alice, cai);
+        }
       }
     }
     assertThat(ben.store.listIds(RecordType.FACT)).hasSize(2048);

@@ -62,7 +62,17 @@ public final class ContactBook {
         new InventoryReceiver(store, changes, identity, clock, groups, facts, peers, rules, sender);
     FactReceiver receiver =
         new FactReceiver(
-            store, clock, devices, groups, facts, early, rules, signer, headers, inventories);
+            store,
+            identity,
+            clock,
+            devices,
+            groups,
+            facts,
+            early,
+            rules,
+            signer,
+            headers,
+            inventories);
     MemberContacts memberContacts =
         new MemberContacts(
             store, changes, identity, random, zones, devices, contacts, groups, rules, binder);

@@ -17,15 +17,18 @@ import org.driftpost.core.channel.fact.FactLog;
 import org.driftpost.core.channel.fact.LogId;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.fact.Position;
+import org.driftpost.core.channel.fact.RosterChange;
 import org.driftpost.core.channel.protocol.Arrival;
 import org.driftpost.core.channel.protocol.Outcome;
 import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and stores the notices about facts. An invalid one is acknowledged and ignored. */
 record FactReceiver(
     ChannelStore store,
+    Identity identity,
     NodeClock clock,
     Devices devices,
     GroupStore groups,
@@ -201,7 +204,9 @@ record FactReceiver(
     if (group.isList
         && roster.isOwned()
         && fact.getKind() == Fact.Kind.BIND
-        && (previous == null || !previous.isPresent())) {
+        && (previous == null
+            || !(previous.isPresent()
+                || RosterChange.isAddedSinceRestore(previous, identity.getIncarnation())))) {
       // A restore has lost the addition, and few members know whether a removal has followed it.
       FactIssuer issuer = signer.createIssuer(group, roster.log().merge(added));
       issuer.remove(fact.getSubject());

@@ -65,12 +65,15 @@ record MemberContacts(
   /** A member's earlier device comes first, and frees its name for the next one. */
   private void reconcileLog(LogId id) {
     for (Member member : rules.facts().getLog(id).getMembers()) {
-      for (Fact fact : member.getFacts()) {
-        if (fact.getKind() == Fact.Kind.BIND) {
-          store.commitIfStagingIsFull();
-          reconcileDevice(fact.getDeviceId());
-        }
-      }
+      member.getFacts().stream()
+          .filter(fact -> fact.getKind() == Fact.Kind.BIND)
+          .map(Fact::getDeviceId)
+          .distinct()
+          .forEach(
+              deviceId -> {
+                store.commitIfStagingIsFull();
+                reconcileDevice(deviceId);
+              });
     }
   }
 

@@ -4,7 +4,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.driftpost.core.channel.fact.Fact.Kind;
@@ -34,23 +39,30 @@ public final class Member {
     List<Fact> sorted = new ArrayList<>(facts);
     sorted.sort(Fact.ORDER);
     this.facts = Collections.unmodifiableList(sorted);
-    List<Fact> issued = select(fact -> fact.getKind().compareTo(Kind.LEAVE) < 0);
-    heads = select(fact -> issued.contains(fact) && !isSuperseded(fact, issued));
+    heads = selectHeads(select(fact -> fact.getKind().compareTo(Kind.LEAVE) < 0));
     retirements = select(fact -> fact.isRetire() && !isUndone(fact));
     status = computeStatus();
   }
 
-  private static boolean isSuperseded(Fact fact, List<Fact> others) {
-    long incarnation = Position.getIncarnation(fact.getPosition());
-    for (Fact other : others) {
-      if (other.hasParent(fact)
-          || (other.getPosition() > fact.getPosition()
-              && (fact.isProvisional()
-                  || Position.getIncarnation(other.getPosition()) == incarnation))) {
-        return true;
+  private static List<Fact> selectHeads(List<Fact> issued) {
+    Set<Long> parents = new HashSet<>();
+    Map<Long, Long> lastPositions = new HashMap<>();
+    for (Fact fact : issued) {
+      Arrays.stream(fact.getParents()).forEach(parents::add);
+      lastPositions.put(Position.getIncarnation(fact.getPosition()), fact.getPosition());
+    }
+    List<Fact> heads = new ArrayList<>(1);
+    for (Fact fact : issued) {
+      if (!parents.contains(fact.getHash())
+          && (fact.isProvisional()
+              ? issued.get(issued.size() - 1).isProvisional()
+              : Objects.equals(
+                  lastPositions.get(Position.getIncarnation(fact.getPosition())),
+                  fact.getPosition()))) {
+        heads.add(fact);
       }
     }
-    return false;
+    return heads;
   }
 
   /** No issuer can name a provisional fact. */
@@ -162,9 +174,10 @@ public final class Member {
 
   /** Returns whether no fact names a parent that is unknown. */
   public boolean isComplete() {
+    Set<Long> hashes = facts.stream().map(Fact::getHash).collect(Collectors.toSet());
     return facts.stream()
         .flatMapToLong(fact -> Arrays.stream(fact.getParents()))
-        .allMatch(hash -> facts.stream().anyMatch(fact -> fact.getHash() == hash));
+        .allMatch(hashes::contains);
   }
 
   public boolean isRemovedAfter(long position) {

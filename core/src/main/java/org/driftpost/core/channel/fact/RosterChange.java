@@ -26,7 +26,10 @@ public enum RosterChange {
    * the owner's addition in the present {@code incarnation} with an end from before that restore.
    */
   public static RosterChange select(Member member, ContactState contact, long incarnation) {
-    boolean canBind = contact == ContactState.CONNECTED && member.isComplete();
+    boolean canBind =
+        contact == ContactState.CONNECTED
+            && member.getStatus() != Member.Status.ACTIVE
+            && member.isComplete();
     return switch (member.getStatus()) {
       case ACTIVE ->
           contact == ContactState.REPLACED
@@ -37,7 +40,11 @@ public enum RosterChange {
     };
   }
 
-  private static boolean isAddedSinceRestore(Member member, long incarnation) {
+  /**
+   * Returns whether an addition by the owner since its restore is the last that this disk has
+   * signed.
+   */
+  public static boolean isAddedSinceRestore(Member member, long incarnation) {
     // An issuer may count on from a higher incarnation, but keeps the random bits of its own.
     List<Fact> own =
         member.select(
@@ -61,6 +68,11 @@ public enum RosterChange {
     return fact.getKind() != Fact.Kind.REMOVE
         && (parents.isEmpty()
             ? !member.getFacts().get(0).isProvisional()
-            : parents.stream().anyMatch(parent -> parent.getKind() == Fact.Kind.REMOVE));
+            : parents.stream()
+                .anyMatch(
+                    parent ->
+                        parent.getKind() == Fact.Kind.REMOVE
+                            || (parent.getKind() == Fact.Kind.BIND
+                                && fact.getKind() == Fact.Kind.BIND)));
   }
 }
