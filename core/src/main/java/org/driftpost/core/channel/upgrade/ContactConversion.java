@@ -111,7 +111,11 @@ final class ContactConversion {
 
   private Status getStatus(OldChannel contact) {
     if (contact.isRemoved()) {
-      return contact.hasRestriction(Restriction.Kind.BLOCKED) ? Status.BLOCKED : Status.REMOVED;
+      // Inviting the device again has ended the block.
+      return contact.hasRestriction(Restriction.Kind.BLOCKED)
+              && !acceptedByDeviceId.containsKey(getDeviceId(contact))
+          ? Status.BLOCKED
+          : Status.REMOVED;
     }
     return contact.isIntroduced() && store.findGroup(contact.id()) == null
         ? Status.INTRODUCED

@@ -133,7 +133,14 @@ final class DeviceConversion {
   private void encodeDevice(List<OldChannel> channels, ByteBuffer output) {
     OldChannel channel = Collections.max(channels, SESSION_ORDER);
     OldSession session = channel.session();
-    boolean hasKeys = hasDeviceKeys(channel);
+    // The stored message 1 of an accepted invitation implies the stream, and so does that of a pair
+    // handshake, which therefore gives way to it.
+    OldChannel accepted =
+        channels.stream()
+            .filter(each -> findInvitationState(each) == PendingInvitation.State.ACCEPTED)
+            .findFirst()
+            .orElse(null);
+    boolean hasKeys = hasDeviceKeys(channel) && !(accepted != null && session.isInitiating());
     boolean isDeclined = channel.hasRestriction(Restriction.Kind.RECONNECT_DECLINED);
     Restriction request =
         isDeclined || channel.hasRestriction(Restriction.Kind.RECONNECT_REQUESTED)
@@ -146,7 +153,8 @@ final class DeviceConversion {
             | (request != null ? HAS_REQUEST : 0)
             | (isDeclined ? REQUEST_DECLINED : 0);
     output.put((byte) RECORD_VERSION).put((byte) flags);
-    createStream(channel).encode(output.put(Objects.requireNonNull(channel.findDeviceKey())));
+    createStream(accepted != null ? accepted : channel)
+        .encode(output.put(Objects.requireNonNull(channel.findDeviceKey())));
     // The present incarnation has the label 0.
     Fields.putVarints(output, 0, 0, session.recovery().peerRestoreNoticeSeconds());
     if (request != null) {
@@ -154,11 +162,13 @@ final class DeviceConversion {
     }
     Fields.putLongList(output, channel.abandonedSessionIds());
     Fields.putLongList(output, Fields.NO_LONGS);
-    // If the contact has selected another session, the unanswered reset leads to a pair handshake.
-    boolean hasDuplicate = channels.stream().filter(DeviceConversion::hasDeviceKeys).count() > 1;
+    // A reset states that stream. If the contact has selected another session, it stays unanswered,
+    // which leads to a pair handshake.
+    boolean forcesReset =
+        accepted != null || channels.stream().filter(DeviceConversion::hasDeviceKeys).count() > 1;
     encodeChannel(
         channel,
-        new SessionConversion(hasKeys ? session : session.withoutKeys(), hasDuplicate),
+        new SessionConversion(hasKeys ? session : session.withoutKeys(), forcesReset),
         hasKeys ? channel.zones() : OldZones.createUnconnected(channel.getHomeZone()),
         output);
     // When its receipts are due. No reply and no refusal is pending.

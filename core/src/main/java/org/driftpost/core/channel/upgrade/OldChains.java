@@ -21,7 +21,7 @@ record OldChains(
   static final int INVITATION = 0;
   static final int RECOVERY = 1;
   static final int REPLY = 2;
-  static final int LIST = 6;
+  private static final int PAIR = 7;
 
   /** {@code windows} has the unchanged layout of the used addresses, with its end mark. */
   record ReceiveChain(
@@ -85,6 +85,8 @@ record OldChains(
     }
     List<ReceiveChain> receiveChains =
         OldFields.getList(input.get(), () -> ReceiveChain.decode(input, version));
+    // A device adds that chain by itself, and an invitation has none.
+    receiveChains.removeIf(chain -> chain.kind() == PAIR);
     List<Handshake> handshakes =
         OldFields.getList(input.get(), () -> Handshake.decode(input, version));
     OldSendChain recoveryChain =
