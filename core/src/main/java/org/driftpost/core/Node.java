@@ -125,9 +125,19 @@ public final class Node implements AutoCloseable {
                 node.clock::getNowSeconds,
                 node.movement::getSite,
                 platform.random(),
-                update -> runUnlessUpdated(() -> updateNetwork(update))),
+                update -> runUnlessUpdated(() -> storeTransferredFile(update))),
             new EnrollmentTransfer(
                 enroller, node::commit, code -> runUnlessUpdated(() -> enroll(code)))));
+  }
+
+  private void storeTransferredFile(NetworkFile file) {
+    if (loaded.network.isSupersededBy(file)) {
+      updateNetwork(file);
+    } else {
+      enroller.stageMissedFile(file);
+      loaded.commit();
+      networkUpdated = true;
+    }
   }
 
   private void runUnlessUpdated(Runnable action) {
@@ -316,6 +326,11 @@ public final class Node implements AutoCloseable {
 
   public NetworkFile getNetwork() {
     return refreshNode().network;
+  }
+
+  /** Returns a file of this network with revocations that the installed one lacks, or null. */
+  public @Nullable NetworkFile getMissedNetwork() {
+    return refreshNode().keyring.getMissedNetwork();
   }
 
   /** Installs a newer file of the same network. The node's next call ends its open encounters. */

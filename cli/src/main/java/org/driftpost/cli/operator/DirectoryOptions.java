@@ -1,5 +1,6 @@
 package org.driftpost.cli.operator;
 
+import org.driftpost.host.storage.ChangeTimeMarker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
@@ -43,6 +44,7 @@ public final class DirectoryOptions extends SecretOptions {
             if (dryRun) {
               return new MissingNode(state.network());
             }
+            new ChangeTimeMarker(path).markCopyIfAbsent();
             NodeConnection.createNode(path, state, secret);
             noticeListener.accept(
                 "created the missing node in %s; it has neither later updates nor the keys of earlier relays' reports: see Restore in the operator guide"
@@ -68,9 +70,15 @@ public final class DirectoryOptions extends SecretOptions {
       Path path, NetworkFile network, SecretSource secrets, Consumer<String> noticeListener)
       throws IOException {
     OperatorState state = OperatorState.read(path, secrets);
-    if (!state.needsUpgrade() && state.hasNetwork(network) && NodeConnection.existsIn(path)) {
+    ChangeTimeMarker marker = new ChangeTimeMarker(path);
+    if (!state.needsUpgrade()
+        && state.hasNetwork(network)
+        && NodeConnection.existsIn(path)
+        && (marker.isIntact() || !marker.isPresent())) {
       try (OperatorNode node = new NodeConnection(path, secrets)) {
-        if (state.hasNetwork(node.readNetwork())) {
+        if (state.hasNetwork(node.readNetwork())
+            && node.readMissedNetwork() == null
+            && (marker.isPresent() || !node.isRestored())) {
           return state;
         }
       }

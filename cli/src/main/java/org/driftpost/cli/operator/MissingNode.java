@@ -1,5 +1,6 @@
 package org.driftpost.cli.operator;
 
+import org.jspecify.annotations.Nullable;
 import static org.driftpost.host.api.Json.createObject;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -22,6 +23,16 @@ record MissingNode(NetworkFile network) implements OperatorNode {
   @Override
   public NetworkFile readNetwork() {
     return network;
+  }
+
+  @Override
+  public @Nullable NetworkFile readMissedNetwork() {
+    return null;
+  }
+
+  @Override
+  public boolean isRestored() {
+    return true;
   }
 
   @Override

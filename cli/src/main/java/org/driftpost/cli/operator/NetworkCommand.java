@@ -112,10 +112,11 @@ public final class NetworkCommand extends OperatorSupport {
             || !settings.isEmpty()
             || rotateKeys
             || officeName != null
-            || signer.needsSnapshot(),
+            || signer.needsUpdate(),
         "nothing to change: give RELAYS.csv, --set, --design, --office or --rotate-key");
     signer.signUpdate(
         rotateKeys,
+        /* mayMerge= */ true,
         update -> {
           settings.applyTo(update.getBuilder());
           if (spreadsheet != null) {
@@ -155,9 +156,24 @@ public final class NetworkCommand extends OperatorSupport {
   }
 
   @Command(
+      name = "confirm",
+      description =
+          "After a restore: state that the directory has the latest network file, so that it signs again.")
+  void confirmRestore(@Mixin DirectoryOptions options) throws IOException {
+    try (NetworkDirectory directory = options.openDirectory(false, this::printDiagnostic)) {
+      printFormatted(
+          directory.confirmRestore()
+              ? "Confirmed network file %s as the latest. Stop using every other copy."
+              : "The directory is at network file %s, and needs no confirmation.",
+          directory.getState().network().getSerialNumber());
+      directory.listProblems().forEach(this::printWarning);
+    }
+  }
+
+  @Command(
       name = "health",
       description =
-          "Print each relay's latest report and write a map. Exit with 1 if a relay needs attention.")
+          "Print each relay's latest report and write a map. Exit with 1 if a relay or a missed file needs attention.")
   int printHealth(
       @Mixin DirectoryOptions options,
       @Option(
@@ -183,7 +199,8 @@ public final class NetworkCommand extends OperatorSupport {
       }
       String html = table.renderHtml(directory.getState().createLayout());
       PrivateFiles.replaceFile(mapFile, html.getBytes(UTF_8));
-      return relays.stream().anyMatch(RelayHealth::needsAttention)
+      directory.listProblems().forEach(this::printWarning);
+      return directory.hasUnmergedFile() || relays.stream().anyMatch(RelayHealth::needsAttention)
           ? ExitCode.SOFTWARE
           : ExitCode.OK;
     }

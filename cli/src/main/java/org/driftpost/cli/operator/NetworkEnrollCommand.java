@@ -105,7 +105,7 @@ final class NetworkEnrollCommand extends OperatorSupport implements Callable<Int
   private void writeCourierCode(NetworkDirectory directory, String name, Path file)
       throws IOException {
     Provisioner.checkCodeFile(file);
-    NetworkUpdate update = directory.startUpdate();
+    NetworkUpdate update = directory.startUpdate(false);
     update.putCourier(name, route, gateway);
     directory.publishChange(update.buildChange());
     OperatorState state = directory.getState();

@@ -14,7 +14,6 @@ import picocli.CommandLine.Option;
 
 /** The mixin of a command that signs an update: a preview, a confirmation and a key overlap. */
 final class UpdateSigner extends OperatorSupport {
-  private static final Duration DEFAULT_OVERLAP = Duration.ofDays(14);
 
   @Mixin private DirectoryOptions directoryOptions;
 
@@ -31,21 +30,27 @@ final class UpdateSigner extends OperatorSupport {
   private @Nullable Duration overlap;
 
   /** Returns whether an update without changes has a purpose. It changes no file. */
-  boolean needsSnapshot() throws IOException {
+  boolean needsUpdate() throws IOException {
     try (NetworkDirectory directory = directoryOptions.openDirectory(true, notice -> {})) {
-      return directory.needsSnapshot();
+      return directory.needsUpdate();
     }
   }
 
   /** Publishes an update with {@code changes}. Returns false after a dry run. */
   boolean signUpdate(boolean rotateKeys, Consumer<NetworkUpdate> changes) throws IOException {
+    return signUpdate(rotateKeys, false, changes);
+  }
+
+  /** With {@code mayMerge}, the update also merges a file of another copy of the directory. */
+  boolean signUpdate(boolean rotateKeys, boolean mayMerge, Consumer<NetworkUpdate> changes)
+      throws IOException {
     checkUsage(overlap == null || rotateKeys, "--overlap needs --rotate-key");
     try (NetworkDirectory directory =
         directoryOptions.openDirectory(dryRun, this::printDiagnostic)) {
-      NetworkUpdate update = directory.startUpdate();
+      NetworkUpdate update = directory.startUpdate(mayMerge);
       changes.accept(update);
       if (rotateKeys) {
-        update.rotateKeys(overlap == null ? DEFAULT_OVERLAP : overlap);
+        update.rotateKeys(overlap == null ? NetworkUpdate.DEFAULT_OVERLAP : overlap);
       }
       NetworkChange change = update.buildChange();
       change.listChanges().forEach(this::printLine);
@@ -55,7 +60,7 @@ final class UpdateSigner extends OperatorSupport {
             "this file is too large to hold a copy of your records, so no older backup can catch"
                 + " up from it; back up the directory now");
       }
-      if (rotateKeys) {
+      if (change.rotatesKeys()) {
         printLine("Nodes switch keys at " + change.getKeySwitchTime());
         if (change.next().network().areKeysDerived()) {
           printWarning(

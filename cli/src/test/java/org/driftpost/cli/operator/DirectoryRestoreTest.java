@@ -1,5 +1,9 @@
 package org.driftpost.cli.operator;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import java.util.ArrayList;
+import org.driftpost.cli.node.TestNode.Result;
+import org.driftpost.daemon.Daemon;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.cli.operator.TestOperator.ROWS;
@@ -31,10 +35,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An old or partial copy of the operator's directory catches up, or is refused. */
+/** An old or partial copy of the operator's directory catches up, or signs only when told to. */
 class DirectoryRestoreTest {
+  private static final String MILL_ROW = "Mill,-3.345,36.8,150\n";
+
   private final Path root;
   private final TestOperator operator;
 
@@ -47,7 +52,7 @@ class DirectoryRestoreTest {
   @Test
   void oldStateKeepsALaterVillageAndItsCode() throws IOException {
     byte[] backup = Files.readAllBytes(getStateFile());
-    operator.run("network", "update", operator.writeSpreadsheet(ROWS + "Mill,-3.345,36.8,150\n"));
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS + MILL_ROW));
     TestNode phone = operator.createPhone("phone", "Mill");
     List<Village> villages = operator.readNetwork().getVillages();
 
@@ -121,6 +126,7 @@ class DirectoryRestoreTest {
     operator.getNode().run("network", "install", laterFile.toString());
     assertThat(operator.tryRun("network", "health").err())
         .contains("caught up with network file 2");
+    operator.run("network", "confirm");
     operator.run("network", "revoke", "bus");
 
     assertThat(operator.installUpdate(courier)).isEqualTo("revoked Ford");
@@ -135,13 +141,16 @@ class DirectoryRestoreTest {
     TestNode courier = TestNode.create(root, "bus", "--enrollment", code, "--no-encrypt");
     operator.enrollCourier("truck", "Ford");
     Path laterFile = Files.copy(operator.getNetworkPath(), root.resolve("later.dpn"));
-    restoreStateAlone(backup);
+    restoreOldCopy(backup);
     operator.run("network", "revoke", "Ford");
     TestNode replacement = operator.createPhone("replacement", "Ford");
     operator.getNode().run("network", "install", laterFile.toString());
 
-    assertThat(operator.tryRun("network", "health").err())
-        .contains("file 4 repeats the revocations");
+    assertRefused(operator.tryRun("network", "health"), "has signed network file 3");
+    assertRefused(operator.tryRun("network", "revoke", "bus", "--yes"), "to merge");
+    assertRefused(operator.tryRun("network", "enroll", "--all"), "to merge");
+    assertRefused(operator.tryRun("network", "update"), "--yes");
+    assertThat(operator.run("network", "update", "--yes")).contains("Network file 4");
 
     assertThat(operator.installUpdate(seized)).isEqualTo("revoked Ford");
     assertThat(operator.installUpdate(replacement)).isEqualTo("enrolled Ford");
@@ -158,7 +167,7 @@ class DirectoryRestoreTest {
     byte[] laterFile = restoreOldCopy(backup);
     operator.run("network", "revoke", "bus");
 
-    assertThat(supplyFile(laterFile)).contains("Revoked bus again");
+    assertThat(supplyFile(laterFile)).contains("the code of bus in file 4 is revoked");
     assertThat(operator.installUpdate(seized)).isEqualTo("revoked Ford");
   }
 
@@ -190,7 +199,7 @@ class DirectoryRestoreTest {
     TestNode courier = TestNode.create(root, "bus", "--enrollment", code, "--no-encrypt");
     operator.enrollCourier("truck", "Ford");
 
-    assertThat(supplyFile(restoreOldCopy(backup))).contains("caught up").doesNotContain("repeats");
+    assertThat(supplyFile(restoreOldCopy(backup))).contains("caught up").doesNotContain("merge");
     operator.run("network", "revoke", "Market");
 
     assertThat(operator.installUpdate(courier)).isEqualTo("enrolled Ford");
@@ -201,7 +210,7 @@ class DirectoryRestoreTest {
   void villageThatAnOldCopyAddsAgainKeepsItsCode() throws IOException {
     operator.run("network", "update", "--rotate-key");
     byte[] backup = Files.readAllBytes(getStateFile());
-    String spreadsheet = operator.writeSpreadsheet(ROWS + "Mill,-3.345,36.8,150\n");
+    String spreadsheet = operator.writeSpreadsheet(ROWS + MILL_ROW);
     operator.run("network", "update", spreadsheet);
     TestNode phone = operator.createPhone("phone", "Mill");
     operator.enrollCourier("bus", "Ford");
@@ -277,32 +286,32 @@ class DirectoryRestoreTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void mergeKeepsTheSettingsThatEitherCopyHasChanged(int extraUpdateCount) throws IOException {
-    operator.run("network", "update", "--set=night_hour_utc=3");
+  void mergeNamesEachSettingThatItChanges(int extraUpdateCount) throws IOException {
     byte[] backup = Files.readAllBytes(getStateFile());
     operator.run("network", "update", "--set=night_hour_utc=4");
     operator.run("network", "update", "--set=night_hour_utc=5");
     byte[] missedFile = restoreOldCopy(backup);
     for (int index = 0; index <= extraUpdateCount; index++) {
-      operator.run("network", "update", "--set=min_zone_population=" + (90 + index));
+      operator.run("network", "update", "--set=max_resends=" + (5 + index));
     }
+    Files.write(operator.getNetworkPath(), missedFile);
 
-    supplyFile(missedFile);
+    assertThat(operator.tryRun("network", "update").err())
+        .containsPattern("compared with file \\d: Set max_resends from")
+        .containsPattern("compared with file \\d: Set night_hour_utc from");
 
-    NetworkFile merged = operator.readNetwork();
-    assertThat(merged.get(Setting.NIGHT_HOUR_UTC)).isEqualTo(5);
-    assertThat(merged.get(Setting.MIN_ZONE_POPULATION)).isEqualTo(90 + extraUpdateCount);
-    operator.run("network", "update", "--set=night_hour_utc=6");
-    assertThat(supplyFile(missedFile)).doesNotContain("repeats");
-    assertThat(operator.readNetwork().get(Setting.NIGHT_HOUR_UTC)).isEqualTo(6);
+    supplyFile(missedFile, "--set=night_hour_utc=5", "--set=max_resends=9");
+    assertThat(operator.readNetwork().get(Setting.NIGHT_HOUR_UTC)).isEqualTo(5);
+    assertThat(operator.readNetwork().get(Setting.MAX_RESENDS)).isEqualTo(9);
+    assertThat(supplyFile(missedFile)).doesNotContain("merge");
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void mergeKeepsTheRowsRoutesAndOfficeThatEitherCopyHasChanged(int variant) throws IOException {
+  void mergeKeepsTheCodeAndRelayOfAVillageThatOneCopyHasAdded(int variant) throws IOException {
     operator.enrollCourier("bus", "Ford");
     byte[] backup = Files.readAllBytes(getStateFile());
-    String rows = ROWS + "Mill,-3.345,36.8,150\n";
+    String rows = ROWS + MILL_ROW;
     operator.run("network", "update", operator.writeSpreadsheet(rows), "--office=Mill");
     TestNode phone = operator.createPhone("phone", "Mill");
     TestNode relay = operator.installRelay("mill");
@@ -314,60 +323,43 @@ class DirectoryRestoreTest {
       operator.enrollCourier("truck" + index, "Market");
     }
 
-    supplyFile(missedFile);
+    supplyFile(
+        missedFile, operator.writeSpreadsheet(rows), "--office=Mill", "--set=night_hour_utc=4");
     operator.run("network", "update", "--rotate-key");
 
     OperatorState merged = readState();
     assertThat(merged.listRows()).extracting("name").contains("Mill");
     assertThat(merged.network().get(Setting.NIGHT_HOUR_UTC)).isEqualTo(4);
     assertThat(merged.office()).isEqualTo("Mill");
-    assertThat(merged.findCourier("bus").orElseThrow().stops()).containsExactly("Mill");
+    assertThat(merged.findCourier("bus")).isPresent();
     assertThat(readEnrollment(operator.getNode())).isEqualTo("enrolled Mill");
     assertThat(operator.installUpdate(phone)).isEqualTo("enrolled Mill");
     assertThat(operator.installUpdate(relay)).isEqualTo("enrolled Mill");
-    assertThat(supplyFile(missedFile)).doesNotContain("repeats");
+    assertThat(supplyFile(missedFile)).doesNotContain("merge");
   }
 
   @Test
-  void conflictingSpreadsheetsAreNotCombined() throws IOException {
+  void mergeOfDifferentRowsNeedsASpreadsheetWithTheVillagesOfBoth() throws IOException {
     TestNode seized = operator.createPhone("seized", "Ford");
     byte[] backup = Files.readAllBytes(getStateFile());
-    operator.run("network", "update", operator.writeSpreadsheet(ROWS.replace("Ford", "Bridge")));
+    String renamedRows = ROWS.replace("Ford", "Bridge");
+    operator.run("network", "update", operator.writeSpreadsheet(renamedRows));
     operator.enrollCourier("bus", "Market");
     operator.enrollCourier("truck", "Market");
-    List<RelayRow> expectedRows = readState().listRows();
     byte[] laterFile = restoreOldCopy(backup);
-    operator.run("network", "update", operator.writeSpreadsheet(ROWS + "Mill,-3.345,36.8,150\n"));
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS + MILL_ROW));
+    TestNode phone = operator.createPhone("phone", "Mill");
     operator.run("network", "revoke", "Ford");
+    Files.write(operator.getNetworkPath(), laterFile);
 
-    assertThat(supplyFile(laterFile)).contains("Removed Mill", "file 3 conflicts", "file 4, which");
+    assertRefused(operator.tryRun("network", "update", "--yes"), "renamed from Ford. Removed Mill.");
+    assertRefused(
+        operator.tryRun("network", "update", "--yes", operator.writeSpreadsheet(renamedRows)),
+        "(Mill)");
+    supplyFile(laterFile, operator.writeSpreadsheet(renamedRows + MILL_ROW));
 
-    assertThat(readState().listRows()).isEqualTo(expectedRows);
     assertThat(operator.installUpdate(seized)).isEqualTo("revoked Bridge");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void mergeKeepsTheZonesOfTheCopyWhoseRowsItKeeps(boolean retiresZone) throws IOException {
-    byte[] backup = Files.readAllBytes(getStateFile());
-    signSettingUpdates(4);
-    byte[] laterFile = restoreOldCopy(backup);
-    String farm = "Farm,-3.42,36.68,150\n";
-    String rows = ROWS + "Hill,-3.24,36.6,170\n";
-    operator.run("network", "update", operator.writeSpreadsheet(ROWS + farm));
-    operator.run("network", "update", operator.writeSpreadsheet(rows + farm));
-    List<Village> separateVillages = operator.readNetwork().getVillages();
-    if (retiresZone) {
-      String smallFarm = farm.replace("150", "10");
-      operator.run("network", "update", operator.writeSpreadsheet(rows + smallFarm), "--yes");
-    }
-    List<Village> expectedVillages = operator.readNetwork().getVillages();
-
-    assertThat(supplyFile(laterFile)).contains("repeats").doesNotContain("zone");
-
-    assertThat(operator.readNetwork().getVillages()).isEqualTo(expectedVillages);
-    operator.run("network", "update", operator.writeSpreadsheet(rows + farm), "--yes");
-    assertThat(operator.readNetwork().getVillages()).isEqualTo(separateVillages);
+    assertThat(operator.installUpdate(phone)).isEqualTo("enrolled Mill");
   }
 
   @Test
@@ -387,23 +379,6 @@ class DirectoryRestoreTest {
   }
 
   @Test
-  void correctedPositionDoesNotConflictWithARouteOrTheOffice() throws IOException {
-    operator.enrollCourier("bus", "Ford");
-    byte[] backup = Files.readAllBytes(getStateFile());
-    String rows = moveFord(ROWS).replace("36.68", "36.681");
-    operator.run("network", "update", operator.writeSpreadsheet(rows), "--yes");
-    signSettingUpdates(2);
-    byte[] laterFile = restoreOldCopy(backup);
-    operator.enrollCourier("bus", "Market");
-    operator.run("network", "update", "--office=Ford");
-
-    supplyFile(laterFile);
-
-    assertThat(readState().findCourier("bus").orElseThrow().stops()).containsExactly("Market");
-    assertThat(readState().office()).isEqualTo("Ford");
-  }
-
-  @Test
   void mergeNamesTheOfficeZoneIfTheMissedFileDoes() throws IOException {
     byte[] backup = Files.readAllBytes(getStateFile());
     operator.run("network", "update", "--office=" + readState().office());
@@ -417,44 +392,34 @@ class DirectoryRestoreTest {
   }
 
   @Test
-  void missedFileWhoseRowsPrecedeItsHistoryIsReportedAsAConflict() throws IOException {
-    assertThat(supplyMissedFileWithLegacyRow()).contains("Removed Mill", "conflicts");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "files of release 0.3.0 do not show which copy changed a row",
-      withExceptions = AssertionError.class)
   void missedFileRestoresAVillageThatPrecedesItsHistory() throws IOException {
-    supplyMissedFileWithLegacyRow();
-
-    assertThat(operator.readNetwork().getVillages()).map(Village::name).contains("Mill");
-  }
-
-  /** Merges a file whose village Mill was added without a history entry. Returns the notices. */
-  private String supplyMissedFileWithLegacyRow() throws IOException {
     byte[] backup = Files.readAllBytes(getStateFile());
-    String spreadsheet = operator.writeSpreadsheet(ROWS + "Mill,-3.345,36.8,150\n");
+    String spreadsheet = operator.writeSpreadsheet(ROWS + MILL_ROW);
     operator.run("network", "update", spreadsheet);
-    OperatorState state = readState();
-    NetworkFile legacy = NetworkBuilder.startUpdate(state.signingKey(), state.network()).build();
-    Files.write(operator.getNetworkPath(), legacy.encode());
+    TestNode phone = operator.createPhone("phone", "Mill");
+    signWithoutSnapshot();
     operator.run("network", "update", spreadsheet, "--yes");
     byte[] missedFile = restoreOldCopy(backup);
     signSettingUpdates(4);
-    return supplyFile(missedFile);
+    Files.write(operator.getNetworkPath(), missedFile);
+
+    assertRefused(operator.tryRun("network", "update", "--yes"), "Added Mill");
+    supplyFile(missedFile, spreadsheet);
+
+    operator.run("network", "update", "--rotate-key", "--overlap=0s");
+    assertThat(operator.installUpdate(phone)).isEqualTo("enrolled Mill");
   }
 
   @Test
   void relayEditionOfAMergeSupersedesThatOfTheDiscardedRows() throws IOException {
     byte[] backup = Files.readAllBytes(getStateFile());
-    operator.run("network", "update", operator.writeSpreadsheet(ROWS + "Mill,-3.345,36.8,150\n"));
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS + MILL_ROW));
     operator.enrollCourier("bus", "Ford");
     byte[] laterFile = restoreOldCopy(backup);
     operator.run("network", "update", operator.writeSpreadsheet(ROWS.replace("260", "270")));
     NetworkFile discardedEdition = operator.readNetwork().getRelayEdition(0);
 
-    supplyFile(laterFile);
+    supplyFile(laterFile, operator.writeSpreadsheet(ROWS + MILL_ROW));
 
     assertThat(discardedEdition.isSupersededBy(operator.readNetwork().getRelayEdition(0))).isTrue();
   }
@@ -469,7 +434,7 @@ class DirectoryRestoreTest {
     operator.run("network", "update", operator.writeSpreadsheet(ROWS.replace("Ford", "Bridge")));
     operator.run("relay", "provision", "Bridge");
 
-    supplyFile(laterFile);
+    supplyFile(laterFile, operator.writeSpreadsheet(moveFord(ROWS)));
 
     assertThat(readState().listRows()).isEqualTo(expectedRows);
     assertThat(readState().getRelay("Ford").hasProvision()).isTrue();
@@ -487,7 +452,7 @@ class DirectoryRestoreTest {
       operator.run("network", "update", operator.writeSpreadsheet(rows), "--yes");
     }
 
-    supplyFile(laterFile);
+    supplyFile(laterFile, operator.writeSpreadsheet(moveFord(ROWS).replace("Ford", "Bridge")));
 
     assertThat(operator.installUpdate(phone)).isEqualTo("enrolled Bridge");
     assertThat(readState().findCourier("bus").orElseThrow().stops()).containsExactly("Bridge");
@@ -501,35 +466,18 @@ class DirectoryRestoreTest {
     byte[] laterFile = restoreOldCopy(backup);
     operator.run("network", "update", operator.writeSpreadsheet(ROWS.replace("Ford", "Bridge")));
 
-    assertThat(supplyFile(laterFile)).contains("conflicts");
+    Files.write(operator.getNetworkPath(), laterFile);
+
+    assertRefused(
+        operator.tryRun("network", "update", root.resolve("relays.csv").toString(), "--yes"),
+        "a name that no courier has");
+    supplyFile(laterFile, operator.writeSpreadsheet(ROWS));
     assertThat(readState().listRows()).extracting("name").contains("Ford");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"'', Mill", "'Pass,-3.2,36.6,150', Pass"})
-  void mergeAccountsForAMissedUpdateWithoutASnapshot(String missedRow, String expectedName)
-      throws IOException {
-    byte[] backup = Files.readAllBytes(getStateFile());
-    String spreadsheet = operator.writeSpreadsheet(ROWS + missedRow);
-    operator.run("network", "update", spreadsheet, "--set=night_hour_utc=4");
-    OperatorState state = readState();
-    NetworkFile legacy = NetworkBuilder.startUpdate(state.signingKey(), state.network()).build();
-    Files.write(operator.getNetworkPath(), legacy.encode());
-    operator.run("network", "update", spreadsheet, "--yes");
-    byte[] laterFile = restoreOldCopy(backup);
-    operator.run("network", "update", operator.writeSpreadsheet(ROWS + "Mill,-3.345,36.8,150\n"));
-
-    supplyFile(laterFile);
-
-    assertThat(readState().listRows())
-        .hasSize(state.listRows().size() + (missedRow.isEmpty() ? 1 : 0))
-        .extracting("name")
-        .contains(expectedName);
   }
 
   @Test
   void mergeKeepsARenamingAndARemoval() throws IOException {
-    operator.run("network", "update", operator.writeSpreadsheet(ROWS + "Mill,-3.345,36.8,150\n"));
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS + MILL_ROW));
     TestNode phone = operator.createPhone("phone", "Ford");
     byte[] backup = Files.readAllBytes(getStateFile());
     String spreadsheet = operator.writeSpreadsheet(ROWS.replace("Ford", "Bridge"));
@@ -538,7 +486,7 @@ class DirectoryRestoreTest {
     operator.enrollCourier("bus", "Ford");
     operator.enrollCourier("truck", "Market");
 
-    supplyFile(missedFile);
+    supplyFile(missedFile, spreadsheet, "--remove-missing");
     operator.run("network", "update", "--rotate-key");
 
     OperatorState merged = readState();
@@ -548,21 +496,17 @@ class DirectoryRestoreTest {
   }
 
   @Test
-  void courierThatBothCopiesHaveEnrolledKeepsBothCodesUntilItsRevocation() throws IOException {
+  void courierThatBothCopiesHaveEnrolledKeepsOneCodeAndTheOtherIsNamed() throws IOException {
     byte[] backup = Files.readAllBytes(getStateFile());
     TestNode first = createCourierPhone("bus", "first");
     operator.enrollCourier("truck", "Ford");
     byte[] laterFile = restoreOldCopy(backup);
     TestNode second = createCourierPhone("bus", "second");
 
-    assertThat(supplyFile(laterFile)).doesNotContain("new code", "Removed");
-    operator.enrollCourier("bus", "Ford");
-    operator.run("network", "update", "--rotate-key", "--overlap=0s");
-    assertThat(operator.installUpdate(first)).isEqualTo("enrolled Ford");
-    assertThat(operator.installUpdate(second)).isEqualTo("enrolled Ford");
+    assertThat(supplyFile(laterFile))
+        .contains("the code of bus in file 2 is revoked", "Nodes switch keys");
 
-    operator.run("network", "revoke", "bus");
-    assertThat(operator.installUpdate(first)).isEqualTo("revoked Ford");
+    assertThat(operator.installUpdate(first)).isEqualTo("enrolled Ford");
     assertThat(operator.installUpdate(second)).isEqualTo("revoked Ford");
   }
 
@@ -574,7 +518,7 @@ class DirectoryRestoreTest {
     byte[] laterFile = restoreOldCopy(backup);
     TestNode other = createCourierPhone("bus", "other");
 
-    assertThat(supplyFile(laterFile)).contains("bus: a phone with a code from the old copy needs");
+    assertThat(supplyFile(laterFile)).contains("the code of bus in file 2 is revoked");
     assertThat(operator.installUpdate(other)).isEqualTo("revoked Ford");
   }
 
@@ -629,7 +573,7 @@ class DirectoryRestoreTest {
       operator.enrollCourier("truck" + index, "Market");
     }
 
-    assertThat(supplyFile(missedFile)).containsAnyOf("Removed the courier bus", "Revoked bus");
+    assertThat(supplyFile(missedFile)).containsPattern("the code of bus in file . is revoked");
 
     operator.run("network", "update", "--rotate-key", "--overlap=0s");
     assertThat(operator.installUpdate(seized)).isEqualTo("revoked Ford");
@@ -651,28 +595,12 @@ class DirectoryRestoreTest {
     assertThat(operator.installUpdate(replacement)).isEqualTo("enrolled Ford");
   }
 
-  @Test
-  void outputDescribesEachHolderOfACourierNameOnce() throws IOException {
-    byte[] backup = Files.readAllBytes(getStateFile());
-    operator.enrollCourier("bus", "Market");
-    operator.enrollCourier("truck", "Ford");
-    byte[] laterFile = restoreOldCopy(backup);
-    operator.enrollCourier("bus", "Ford");
-
-    assertThat(supplyFile(laterFile))
-        .contains("bus: a second code also stays valid, with the route Market.")
-        .doesNotContain("bus: route");
-    assertThat(operator.run("network", "update", "--rotate-key")).doesNotContain("bus");
-    assertThat(operator.run("network", "revoke", "bus"))
-        .containsOnlyOnce("Removed the courier bus.");
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void mergeRevokesTheCodeAndRelayOfAVillageThatItRemoves(boolean isMissedFile) throws IOException {
     String rows = ROWS.replace("140", "150");
     byte[] backup = Files.readAllBytes(getStateFile());
-    operator.run("network", "update", operator.writeSpreadsheet(ROWS + "Mill,-3.345,36.8,150\n"));
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS + MILL_ROW));
     TestNode phone = operator.createPhone("phone", "Mill");
     TestNode relay = operator.installRelay("mill");
     operator.run("network", "update", "--set=night_hour_utc=4");
@@ -683,14 +611,14 @@ class DirectoryRestoreTest {
     operator.run("network", "update", "--set=night_hour_utc=5");
     operator.enrollCourier("bus", "Ford");
 
-    assertThat(supplyFile(isMissedFile ? fileWithMill : restoreOldCopy(stateWithMill)))
-        .contains("Removed Mill.", "Revoked the relay of Mill");
+    assertThat(supplyFile(isMissedFile ? fileWithMill : restoreOldCopy(stateWithMill), operator.writeSpreadsheet(rows), "--remove-missing"))
+        .contains("Removed Mill.", "the relay of Mill in file 3 is revoked");
 
     assertThat(operator.readNetwork().isRevoked(holderNumber)).isTrue();
     assertThat(operator.installUpdate(relay)).startsWith("revoked");
-    assertThat(supplyFile(fileWithMill)).doesNotContain("repeats");
+    assertThat(supplyFile(fileWithMill)).doesNotContain("merge");
     assertRefused(operator.tryRun("network", "revoke", "Mill"), "--rotate-key");
-    operator.run("network", "update", operator.writeSpreadsheet(rows + "Mill,-3.345,36.8,150\n"));
+    operator.run("network", "update", operator.writeSpreadsheet(rows + MILL_ROW));
     operator.run("network", "update", "--rotate-key", "--overlap=0s");
     assertThat(operator.installUpdate(phone)).startsWith("revoked");
     operator.run("relay", "provision", "Mill");
@@ -719,7 +647,7 @@ class DirectoryRestoreTest {
 
     assertThat(operator.installUpdate(seized)).isEqualTo("revoked Ford");
     assertThat(operator.installUpdate(replacement)).isEqualTo("enrolled Ford");
-    assertThat(supplyFile(missedFile)).doesNotContain("repeats");
+    assertThat(supplyFile(missedFile)).doesNotContain("merge");
     operator.run("relay", "revoke", "Ford");
     assertThat(operator.installUpdate(replacement)).isEqualTo("revoked Ford");
   }
@@ -768,45 +696,83 @@ class DirectoryRestoreTest {
         .isGreaterThan(missed.getNewestNumber());
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "rm -r net; cp -a backup net",
+        "rsync -a --delete backup/ net",
+        "rm -r net; mkdir net; cp backup/operator.json net",
+        "rm -r net backup/.anchor-* backup/.restore-marker; cp -a backup net"
+      })
+  void restoredDirectoryIssuesNothingUntilItIsConfirmed(String restoreScript) throws Exception {
+    runShell("cp -a net backup");
+    operator.run("network", "revoke", "Ford");
+    runShell(restoreScript);
+    String code = "--out=" + root.resolve("bus.code");
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertRefused(operator.tryRun("network", "revoke", "Market", "--yes"), "'network confirm'");
+      assertRefused(operator.tryRun("network", "update", "--rotate-key"), "'network confirm'");
+      assertRefused(operator.tryRun("network", "enroll", "--all"), "'network confirm'");
+      assertRefused(operator.tryRun("relay", "provision", "--all"), "'network confirm'");
+      assertRefused(
+          operator.tryRun("network", "enroll", "--courier=bus", code, "--route=Ford"),
+          "'network confirm'");
+    }
+    assertThat(operator.readNetwork().getSerialNumber()).isOne();
+
+    assertThat(operator.run("network", "confirm")).contains("Confirmed network file 1");
+    operator.run("network", "revoke", "Market");
+    operator.run("network", "enroll", "--all");
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "OP12: the copy has no evidence of the missed file",
-      withExceptions = AssertionError.class)
-  void copyThatOutnumbersAMissedFileKeepsItsRevocation() throws IOException {
+  void originalDirectoryWithoutAMarkerNeedsNoConfirmation() throws Exception {
+    runShell("rm -r net/.anchor-* net/.restore-marker");
+
+    operator.run("network", "revoke", "Ford");
+
+    assertThat(operator.run("network", "confirm")).contains("needs no confirmation");
+  }
+
+  @Test
+  void copyThatOutnumbersAMissedFileGetsItsRevocationBackFromAPhone() throws Exception {
     TestNode seized = operator.createPhone("seized", "Ford");
+    TestNode phone = operator.createPhone("phone", "Market");
     byte[] backup = Files.readAllBytes(getStateFile());
     operator.run("network", "revoke", "Ford");
-    operator.installUpdate(seized);
-    restoreStateAlone(backup);
+    operator.installUpdate(phone);
+    restoreOldCopy(backup);
     operator.enrollCourier("bus", "Market");
     operator.run("network", "update", "--rotate-key");
 
+    try (Daemon office = operator.getNode().startDaemon();
+        Daemon unused = phone.startDaemon(office)) {
+      TestNode.waitUntil("the missed file", () -> operator.tryRun("network", "health").err().contains("network file 2"));
+    }
+    operator.run("network", "update", "--yes");
+
     assertThat(operator.installUpdate(seized)).isEqualTo("revoked Ford");
+    assertThat(operator.installUpdate(phone)).isEqualTo("enrolled Market");
+    assertThat(operator.tryRun("network", "health").err()).isEmpty();
   }
 
   @ParameterizedTest
-  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void mergeOfARemovalRotatesNoKeys(boolean hasSharedRotation, boolean hasRowConflict)
-      throws IOException {
-    String rows = ROWS + "Mill,-3.345,36.8,150\n";
-    operator.run("network", "update", operator.writeSpreadsheet(rows));
-    operator.enrollCourier("bus", "Mill");
+  @ValueSource(booleans = {false, true})
+  void mergeThatExcludesNoPhoneRotatesNoKeys(boolean hasSharedRotation) throws IOException {
     if (hasSharedRotation) {
       operator.run("network", "update", "--rotate-key", "--overlap=0s");
     }
     byte[] backup = Files.readAllBytes(getStateFile());
     operator.run("network", "revoke", "Ford");
-    String laterRows = hasRowConflict ? rows.replace("140", "145") : rows;
-    operator.run("network", "update", operator.writeSpreadsheet(laterRows));
+    signSettingUpdates(1);
     List<Long> expectedStarts = listKeyGenerationStarts();
     byte[] laterFile = restoreOldCopy(backup);
-    operator.run("network", "update", operator.writeSpreadsheet(ROWS), "--remove-missing");
+    operator.enrollCourier("bus", "Market");
 
-    String notices = supplyFile(laterFile);
+    assertThat(supplyFile(laterFile)).contains("merges").doesNotContain("switch keys");
 
     assertThat(listKeyGenerationStarts()).isEqualTo(expectedStarts);
-    assertThat(notices).contains("repeats").doesNotContain("switch keys");
-    assertThat(notices.contains("Mill: its code was revoked")).isEqualTo(hasRowConflict);
   }
 
   @Test
@@ -821,12 +787,12 @@ class DirectoryRestoreTest {
     supplyFile(missedFile);
 
     assertThat(listKeyGenerationStarts()).isEqualTo(expectedStarts);
-    assertThat(supplyFile(missedFile)).doesNotContain("repeats");
+    assertThat(supplyFile(missedFile)).doesNotContain("merge");
   }
 
   @Test
   void mergeRepeatsTheRotationThatFollowedARemoval() throws IOException {
-    operator.run("network", "update", operator.writeSpreadsheet(ROWS + "Mill,-3.345,36.8,150\n"));
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS + MILL_ROW));
     TestNode phone = operator.createPhone("phone", "Mill");
     byte[] backup = Files.readAllBytes(getStateFile());
     for (int index = 0; index < 3; index++) {
@@ -837,7 +803,7 @@ class DirectoryRestoreTest {
     operator.run("network", "update", operator.writeSpreadsheet(ROWS), "--remove-missing");
     operator.run("network", "update", "--rotate-key");
 
-    assertThat(supplyFile(laterFile)).contains("Nodes switch keys at");
+    assertThat(supplyFile(laterFile, operator.writeSpreadsheet(ROWS), "--remove-missing")).contains("Nodes switch keys at");
 
     assertThat(operator.readNetwork().getKeySchedule().getNewestNumber())
         .isGreaterThan(laterNumber);
@@ -846,7 +812,7 @@ class DirectoryRestoreTest {
 
   @Test
   void revocationOfAVillageThatTheLaterFileHasRemovedKeepsItsRotation() throws IOException {
-    operator.run("network", "update", operator.writeSpreadsheet(ROWS + "Mill,-3.345,36.8,150\n"));
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS + MILL_ROW));
     byte[] backup = Files.readAllBytes(getStateFile());
     operator.run("network", "update", "--rotate-key");
     operator.run("network", "update", "--rotate-key");
@@ -855,7 +821,7 @@ class DirectoryRestoreTest {
     byte[] laterFile = restoreOldCopy(backup);
     operator.run("network", "revoke", "Mill");
 
-    supplyFile(laterFile);
+    supplyFile(laterFile, operator.writeSpreadsheet(ROWS), "--remove-missing");
 
     assertThat(operator.readNetwork().getKeySchedule().getNewestNumber())
         .isGreaterThan(laterNumber);
@@ -876,7 +842,7 @@ class DirectoryRestoreTest {
     long nextHourSeconds = Instant.now().plusSeconds(3600).getEpochSecond();
     KeySchedule merged = operator.readNetwork().getKeySchedule();
     assertThat(merged.getCurrentGeneration(nextHourSeconds).number()).isPositive();
-    assertThat(supplyFile(laterFile)).doesNotContain("repeats");
+    assertThat(supplyFile(laterFile)).doesNotContain("merge");
   }
 
   @Test
@@ -891,7 +857,7 @@ class DirectoryRestoreTest {
       operator.run("network", "update", operator.writeSpreadsheet(rows), "--yes");
     }
 
-    supplyFile(laterFile);
+    supplyFile(laterFile, operator.writeSpreadsheet(moveFord(ROWS).replace("Ford", "Bridge")));
 
     assertThat(operator.installUpdate(relay)).isEqualTo("enrolled Bridge");
     assertThat(operator.installUpdate(replacement)).isEqualTo("enrolled Bridge");
@@ -911,10 +877,8 @@ class DirectoryRestoreTest {
     supplyFile(laterFile);
 
     KeySchedule after = operator.readNetwork().getKeySchedule();
-    long pendingSeconds = before.generations().get(1).startSeconds();
-    assertThat(after.getCurrentGeneration(pendingSeconds - 1).number())
+    assertThat(after.getCurrentGeneration(Instant.now().getEpochSecond()).number())
         .isGreaterThan(before.getNewestNumber());
-    assertThat(after.generations().get(1).startSeconds()).isEqualTo(pendingSeconds);
   }
 
   @Test
@@ -936,11 +900,10 @@ class DirectoryRestoreTest {
   @Test
   void laterFileWithoutASnapshotNeedsTheSpreadsheetAndAConfirmation() throws IOException {
     byte[] backup = Files.readAllBytes(getStateFile());
-    String rows = ROWS + "Mill,-3.345,36.8,150\n";
+    String rows = ROWS + MILL_ROW;
     operator.run("network", "update", operator.writeSpreadsheet(rows));
-    OperatorState state = readState();
-    NetworkFile later = NetworkBuilder.startUpdate(state.signingKey(), state.network()).build();
-    Files.write(operator.getNetworkPath(), later.encode());
+    signWithoutSnapshot();
+    NetworkFile later = operator.readNetwork();
     Files.write(getStateFile(), backup);
 
     assertRefused(operator.tryRun("network", "enroll", "--all"), "cannot catch up");
@@ -995,23 +958,50 @@ class DirectoryRestoreTest {
     return TestNode.create(root, phoneName, "--enrollment", code, "--no-encrypt");
   }
 
-  /** Restores {@code backup}, and returns the network file that this discards. */
+  /** Restores {@code backup} and confirms it wrongly. Returns the file that this discards. */
   private byte[] restoreOldCopy(byte[] backup) throws IOException {
     byte[] file = Files.readAllBytes(operator.getNetworkPath());
     restoreStateAlone(backup);
+    operator.run("network", "confirm");
     return file;
   }
 
-  /** Copies {@code file} to network.dpn, and returns the notices of the next command. */
-  private String supplyFile(byte[] file) throws IOException {
+  /**
+   * Copies {@code file} to network.dpn, and merges it with {@code updateArguments} if the next
+   * command asks for that. Returns the output of both.
+   */
+  private String supplyFile(byte[] file, String... updateArguments) throws IOException {
     Files.write(operator.getNetworkPath(), file);
-    return operator.tryRun("network", "health").err();
+    String notices = operator.tryRun("network", "health").err();
+    if (!notices.contains("run 'network update' to merge")) {
+      return notices;
+    }
+    assertThat(operator.getNetworkPath()).as("signed without a confirmation").hasBinaryContent(file);
+    List<String> arguments = new ArrayList<>(List.of("network", "update", "--yes"));
+    arguments.addAll(List.of(updateArguments));
+    Result merge = operator.tryRun(arguments.toArray(String[]::new));
+    assertThat(merge.exitStatus()).as(merge.err()).isZero();
+    return notices + merge.out() + merge.err();
   }
 
   private void restoreStateAlone(byte[] backup) throws IOException {
     PrivateFiles.deleteTree(operator.getDirectory());
     Files.createDirectory(operator.getDirectory());
     Files.write(getStateFile(), backup);
+  }
+
+  /** Writes the next network.dpn as release 0.3.0 did, without the operator's records. */
+  private void signWithoutSnapshot() throws IOException {
+    OperatorState state = readState();
+    NetworkFile file = NetworkBuilder.startUpdate(state.signingKey(), state.network()).build();
+    Files.write(operator.getNetworkPath(), file.encode());
+  }
+
+  private void runShell(String script) throws Exception {
+    ProcessBuilder shell = new ProcessBuilder("sh", "-ec", "sleep 0.02; " + script);
+    int exitStatus = shell.directory(root.toFile()).start().waitFor();
+    assumeTrue(exitStatus != 127 || "true".equals(System.getenv("CI")), "a tool is not installed");
+    assertThat(exitStatus).as(script).isZero();
   }
 
   private void signSettingUpdates(int updateCount) {

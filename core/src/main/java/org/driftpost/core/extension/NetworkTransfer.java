@@ -1,5 +1,8 @@
 package org.driftpost.core.extension;
 
+import org.driftpost.core.network.MissedNetwork;
+import java.util.HashSet;
+import java.util.Set;
 import static org.bouncycastle.util.Arrays.prepend;
 
 import java.nio.ByteBuffer;
@@ -35,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A relay could mark a phone by giving it a file before all others have it, or recognize it by
  * the file that it has. So phones offer and request under a worker key, which may be of any age,
  * and give a relay only the relay edition. A sealed offer names the sender's site, since a relay
- * could also tunnel it from far away.
+ * could also tunnel it from far away. A {@link MissedNetwork} is offered only in reply to one.
  */
 public final class NetworkTransfer implements Extension.Factory {
   private static final byte OFFER = 1;
@@ -43,17 +46,16 @@ public final class NetworkTransfer implements Extension.Factory {
   private static final byte SYMBOL = 3;
   private static final byte SEALED_OFFER = 4;
   private static final byte SEALED_REQUEST = 5;
+  private static final byte MISSED_OFFER = 6;
+  private static final byte MISSED_REQUEST = 7;
 
   private static final int OFFER_BYTES = 3 * Integer.BYTES;
-  private static final int SEALED_OFFER_BYTES = 2 * Integer.BYTES + OFFER_BYTES;
+  private static final int SEALED_OFFER_BYTES = 3 * Integer.BYTES + OFFER_BYTES;
 
-  /** Decoding time is quadratic, so an offer is ignored if it exceeds both of these limits. */
+  /** A download takes memory, so an offer is ignored if it exceeds both of these limits. */
   private static final int ACCEPTED_LENGTH = 256 * 1024;
 
   private static final int ACCEPTED_GROWTH_FACTOR = 32;
-
-  /** The symbols per request beyond the block count: under 1 request in 256 falls short. */
-  private static final int EXTRA_SYMBOL_COUNT = 8;
 
   /** A further request recovers from a shortfall, or from an earlier peer's false symbols. */
   private static final int MAX_REQUEST_COUNT = 3;
@@ -86,9 +88,12 @@ public final class NetworkTransfer implements Extension.Factory {
   private final Map<FileOffer, FountainCode.Decoder> downloads =
       new LinkedHashMap<>(MAX_DOWNLOAD_COUNT, 1, /* accessOrder= */ true);
 
+  /** The revocation sums of the files that this node has, or has found to add nothing. */
+  private final Set<Integer> knownRevocationSums = new HashSet<>();
+
   /**
    * {@code currentPosition} is null without a valid fix. {@code installer} receives each verified
-   * file that supersedes that of {@code keyring}.
+   * file that supersedes that of {@code keyring}, or its missed one.
    */
   public NetworkTransfer(
       Keyring keyring,
@@ -102,6 +107,15 @@ public final class NetworkTransfer implements Extension.Factory {
     this.currentPosition = currentPosition;
     this.random = random;
     this.installer = installer;
+    knownRevocationSums.add(sumRevocations(network));
+    if (keyring.getMissedNetwork() != null) {
+      knownRevocationSums.add(sumRevocations(keyring.getMissedNetwork()));
+    }
+  }
+
+  /** Holder numbers are random, so their sum identifies the set. */
+  private static int sumRevocations(NetworkFile file) {
+    return file.getRevokedNumbers().stream().mapToInt(Integer::intValue).sum();
   }
 
   @Override
@@ -166,19 +180,25 @@ public final class NetworkTransfer implements Extension.Factory {
   private boolean tryInstall(byte[] file) {
     try {
       NetworkFile update = NetworkFile.decode(file);
-      if (network.isSupersededBy(update)) {
-        installer.accept(update);
-        return true;
+      if (!Arrays.equals(update.getSignerKey(), network.getSignerKey())) {
+        return false;
       }
-      return false;
+      knownRevocationSums.add(sumRevocations(update));
+      if (network.isSupersededBy(update) || isBetterMissedFile(update)) {
+        installer.accept(update);
+      }
+      return true;
     } catch (MalformedDataException | RefusedException e) {
       // An earlier peer may have sent the false symbol, so this encounter continues.
       return false;
     }
   }
 
-  private static int getSymbolsPerRequest(int fileLength) {
-    return FountainCode.getBlockCount(fileLength) + EXTRA_SYMBOL_COUNT;
+  private boolean isBetterMissedFile(NetworkFile file) {
+    NetworkFile kept = keyring.getMissedNetwork();
+    return keyring.getRole() == Role.PHONE
+        && !file.equals(kept)
+        && file.equals(MissedNetwork.selectFile(network, kept, file));
   }
 
   private final class Session implements Extension {
@@ -187,7 +207,7 @@ public final class NetworkTransfer implements Extension.Factory {
     private final ArrayDeque<byte[]> controlRecords = new ArrayDeque<>(2);
     private final @Nullable NetworkFile plainFile;
     private final List<byte[]> catchUpKeys = keyring.getCatchUpKeys(nowSeconds.getAsLong());
-    private boolean offerRepeated;
+    private boolean offerAnswered;
 
     private BitSet[] servedBlocks = {};
     private int servedRequestCount;
@@ -206,7 +226,7 @@ public final class NetworkTransfer implements Extension.Factory {
         controlRecords.add(prepend(FileOffer.encode(plainFile), OFFER));
       }
       if (peerRole == Role.PHONE && !catchUpKeys.isEmpty()) {
-        addSealedOffer(catchUpKeys.get(0));
+        addSealedOffer(catchUpKeys.get(0), SEALED_OFFER, network);
       } else if (peerRole == Role.PHONE
           && keyring.getRole() == Role.PHONE
           && !keyring.isDerivedFromNetworkKey()) {
@@ -215,12 +235,12 @@ public final class NetworkTransfer implements Extension.Factory {
       }
     }
 
-    private void addSealedOffer(byte[] workerKey) {
+    private void addSealedOffer(byte[] workerKey, byte kind, NetworkFile file) {
       Position site = findSite();
       site = site == null ? Objects.requireNonNull(keyring.getHomePosition()) : site;
       ByteBuffer offer = ByteBuffer.allocate(SEALED_OFFER_BYTES);
-      offer.putInt(site.xMetres()).putInt(site.yMetres()).put(FileOffer.encode(network));
-      controlRecords.add(sealRecord(workerKey, SEALED_OFFER, offer.array()));
+      offer.putInt(site.xMetres()).putInt(site.yMetres()).put(FileOffer.encode(file));
+      controlRecords.add(sealRecord(workerKey, kind, offer.putInt(sumRevocations(file)).array()));
     }
 
     private byte[] sealRecord(byte[] workerKey, byte kind, byte[] body) {
@@ -238,7 +258,8 @@ public final class NetworkTransfer implements Extension.Factory {
         return controlRecords.poll();
       }
       pendingSymbolCount--;
-      int seed = (int) random.nextLong();
+      int seed =
+          FountainCode.createSeed((int) random.nextLong(), servedBlocks.length, pendingSymbolCount);
       return ByteBuffer.allocate(1 + Integer.BYTES + FountainCode.BLOCK_BYTES)
           .put(SYMBOL)
           .putInt(seed)
@@ -258,10 +279,10 @@ public final class NetworkTransfer implements Extension.Factory {
       byte kind = record.get();
       // Other kinds are ignored, since a later version may add some.
       if (kind == OFFER && acceptsPlainOffer()) {
-        handleOffer(FileOffer.read(record), new byte[] {REQUEST});
+        handleOffer(FileOffer.read(record), false, new byte[] {REQUEST});
       } else if (kind == REQUEST && plainFile != null) {
         handleRequest(plainFile);
-      } else if (kind == SEALED_OFFER || kind == SEALED_REQUEST) {
+      } else if (kind >= SEALED_OFFER && kind <= MISSED_REQUEST) {
         handleSealed(kind, RecordKind.readBytes(record, record.remaining()));
       } else if (kind == SYMBOL) {
         handleSymbol(record);
@@ -271,39 +292,52 @@ public final class NetworkTransfer implements Extension.Factory {
     private void handleSealed(byte kind, byte[] ciphertext) {
       for (byte[] workerKey : catchUpKeys) {
         byte[] body = Siv.open(deriveKey(workerKey, !initiator), new byte[] {kind}, ciphertext);
-        if (body != null && kind == SEALED_OFFER) {
-          handleSealedOffer(workerKey, ByteBuffer.wrap(body));
-          return;
-        } else if (body != null) {
-          handleRequest(network);
-          return;
+        if (body == null) {
+          continue;
         }
+        NetworkFile requested = kind == MISSED_REQUEST ? keyring.getMissedNetwork() : network;
+        if (kind == SEALED_OFFER || kind == MISSED_OFFER) {
+          handleSealedOffer(workerKey, kind == MISSED_OFFER, ByteBuffer.wrap(body));
+        } else if (requested != null) {
+          handleRequest(requested);
+        }
+        return;
       }
     }
 
-    private void handleSealedOffer(byte[] workerKey, ByteBuffer body) {
+    private void handleSealedOffer(byte[] workerKey, boolean isMissed, ByteBuffer body) {
       if (!isNearby(new Position(body.getInt(), body.getInt()))) {
         return;
       }
       FileOffer offer = FileOffer.read(body);
-      handleOffer(offer, sealRecord(workerKey, SEALED_REQUEST, new byte[0]));
-      // A phone with only a file of release 0.2.0 may lack the key of this side's first offer.
-      if (offer.serialNumber() < network.getSerialNumber()
-          && !Arrays.equals(workerKey, catchUpKeys.get(0))
-          && !offerRepeated) {
-        offerRepeated = true;
-        addSealedOffer(workerKey);
+      boolean hasSameSerial = offer.serialNumber() == network.getSerialNumber();
+      // An earlier file's holder installs this one, and then offers what it lacks as missed.
+      boolean mayAddRevocations =
+          !knownRevocationSums.contains(body.getInt()) && (isMissed || hasSameSerial);
+      byte requestKind = isMissed ? MISSED_REQUEST : SEALED_REQUEST;
+      handleOffer(offer, mayAddRevocations, sealRecord(workerKey, requestKind, new byte[0]));
+      if (isMissed || offerAnswered) {
+        return;
+      }
+      offerAnswered = true;
+      NetworkFile missed = keyring.getMissedNetwork();
+      if (hasSameSerial && missed != null) {
+        addSealedOffer(workerKey, MISSED_OFFER, missed);
+      } else if (offer.serialNumber() < network.getSerialNumber()
+          && !Arrays.equals(workerKey, catchUpKeys.get(0))) {
+        // A stored code of release 0.2.0 may lack the key of this side's first offer.
+        addSealedOffer(workerKey, SEALED_OFFER, network);
       }
     }
 
-    private void handleOffer(FileOffer offer, byte[] request) {
+    private void handleOffer(FileOffer offer, boolean mayAddRevocations, byte[] request) {
       int fileLength = offer.fileLength();
       if (fileLength <= 0 || fileLength > NetworkFile.MAX_BYTES) {
         throw new MalformedDataException("offer of a network file of " + fileLength + " bytes");
       }
       int maxLength =
           Math.max(ACCEPTED_LENGTH, ACCEPTED_GROWTH_FACTOR * network.getEncodedLength());
-      if (network.isOlderThan(offer.serialNumber(), offer.newestGeneration())
+      if ((mayAddRevocations || network.isOlderThan(offer.serialNumber(), offer.newestGeneration()))
           && fileLength <= maxLength
           && sentRequestCount == 0
           && !network.isAdHoc()
@@ -319,7 +353,7 @@ public final class NetworkTransfer implements Extension.Factory {
       if (sentRequestCount < MAX_REQUEST_COUNT) {
         sentRequestCount++;
         controlRecords.add(requestRecord);
-        expectedSymbolCount = getSymbolsPerRequest(fileLength);
+        expectedSymbolCount = FountainCode.getSymbolCount(fileLength);
       }
     }
 
@@ -327,7 +361,7 @@ public final class NetworkTransfer implements Extension.Factory {
       if (servedRequestCount < MAX_REQUEST_COUNT) {
         servedRequestCount++;
         servedBlocks = FountainCode.splitBlocks(file.encode());
-        pendingSymbolCount = getSymbolsPerRequest(file.getEncodedLength());
+        pendingSymbolCount = FountainCode.getSymbolCount(file.getEncodedLength());
       }
     }
 

@@ -1,5 +1,6 @@
 package org.driftpost.core.keys;
 
+import org.driftpost.core.network.MissedNetwork;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -101,6 +102,12 @@ public final class Enroller {
     stageNetwork(update, 0);
   }
 
+  /** Stages {@code file} as the {@link MissedNetwork}. This object's keyring is then outdated. */
+  public void stageMissedFile(NetworkFile file) {
+    requireSpace(MissedNetwork.getRequiredBytes(records, file), "a missed network file");
+    MissedNetwork.stage(records, file);
+  }
+
   /** The file has no replaced generation, so the node keeps those that it may still need. */
   private void stageNetwork(NetworkFile update, int enrollmentBytes) {
     if (update.isRelayEdition() && keyring.getRole() != Role.RELAY) {
@@ -110,8 +117,17 @@ public final class Enroller {
     int keyBytes =
         replacedKeys.stream().mapToInt(keys -> RecordStore.getRecordBytes(keys.length)).sum();
     int fileBytes = StoredNetwork.getRequiredBytes(records, update);
-    requireSpace(enrollmentBytes + keyBytes + fileBytes, "the network file");
+    int requiredBytes = enrollmentBytes + keyBytes + fileBytes;
+    NetworkFile missed =
+        keyring.getRole() == Role.PHONE
+            ? MissedNetwork.selectFile(update, keyring.getMissedNetwork(), keyring.getNetwork())
+            : null;
+    boolean keepsMissed =
+        missed != null
+            && reserveSpace.test(requiredBytes + MissedNetwork.getRequiredBytes(records, missed));
+    requireSpace(requiredBytes, "the network file");
     StoredNetwork.stage(records, update);
+    MissedNetwork.stage(records, keepsMissed ? missed : null);
     records.removeAll(RecordType.REPLACED_KEYS);
     replacedKeys.forEach(keys -> records.tryPut(-1, RecordType.REPLACED_KEYS, keys));
   }

@@ -1,5 +1,6 @@
 package org.driftpost.core.keys;
 
+import org.driftpost.core.network.MissedNetwork;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Keyring {
   private final NetworkFile network;
+  private final @Nullable NetworkFile missedNetwork;
   private final Role role;
   private final byte @Nullable [] instanceKey;
 
@@ -59,6 +61,7 @@ public final class Keyring {
       RecordStore records, NetworkFile network, Role role, @Nullable RandomSource random) {
     instanceKey = random == null ? null : random.nextBytes(KeySet.SECRET_BYTES);
     this.network = network;
+    missedNetwork = MissedNetwork.read(records);
     this.role = role;
     enrollment = records.readSingle(RecordType.ENROLLMENT, Enrollment::decode).orElse(null);
     home = enrollment == null ? null : enrollment.findHome(network);
@@ -91,6 +94,11 @@ public final class Keyring {
 
   public NetworkFile getNetwork() {
     return network;
+  }
+
+  /** Returns the phone's {@link MissedNetwork}, or null. */
+  public @Nullable NetworkFile getMissedNetwork() {
+    return missedNetwork;
   }
 
   /** Returns a random key that only this object has. It is never stored. */

@@ -68,9 +68,9 @@ public record KeySchedule(List<KeyGeneration> generations) {
     return isEmpty() ? new KeySchedule(Collections.singletonList(new KeyGeneration(0, 0))) : this;
   }
 
-  KeySchedule addGeneration(long startSeconds) {
+  KeySchedule addGeneration(long startSeconds, int usedNumber) {
     List<KeyGeneration> extended = new ArrayList<>(addFirstGeneration().generations);
-    extended.add(new KeyGeneration(getNewestNumber() + 1, startSeconds));
+    extended.add(new KeyGeneration(Math.max(getNewestNumber(), usedNumber) + 1, startSeconds));
     return new KeySchedule(extended);
   }
 

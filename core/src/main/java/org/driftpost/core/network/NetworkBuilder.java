@@ -26,6 +26,9 @@ public final class NetworkBuilder {
   public static final int MAX_RELAY_COUNT = 10_000;
   public static final int MAX_POPULATION = 1_000_000_000;
 
+  /** Half of a file's limit is for key generations, so that its keys can always be rotated. */
+  private static final int MAX_BYTES_BESIDE_KEYS = NetworkFile.MAX_BYTES / 2;
+
   private final byte[] signingKey;
   private final SortedMap<String, Double> settings = new TreeMap<>();
   private final SortedSet<Integer> revokedCertificates = new TreeSet<>();
@@ -47,6 +50,7 @@ public final class NetworkBuilder {
   private final List<RelaySite> relays = new ArrayList<>();
   private final List<Integer> relayZones = new ArrayList<>();
   private long population;
+  private int officeZone = -1;
 
   /** Starts a new network. {@code signingKey} is an Ed25519 seed; both keys have 32 bytes. */
   public NetworkBuilder(byte[] signingKey, byte[] networkKey) {
@@ -66,11 +70,13 @@ public final class NetworkBuilder {
 
     NetworkBuilder builder = new NetworkBuilder(signingKey, previous.getNetworkKeys(0).get(0));
     builder.previous = previous;
-    builder.continueZones(previous.getZoneMap());
+    builder.previousMap = previous.getZoneMap();
+    builder.zones.addAll(Zone.createZones(builder.previousMap.getZoneCount()));
     builder.keySection = previous.sections.open(Sections.KEYS).readRemaining();
     builder.keySchedule = previous.getKeySchedule();
     builder.design = previous.getDesign();
     builder.projection = previous.getProjection();
+    builder.officeZone = previous.namedOfficeZone;
     builder.settings.putAll(previous.settings);
     builder.revokedCertificates.addAll(previous.revokedCertificates);
     return builder;
@@ -78,17 +84,12 @@ public final class NetworkBuilder {
 
   /**
    * States that nodes may have {@code file}, which another copy of the operator's directory has
-   * signed for {@code holders}. Its serial number must not exceed that of the previous file.
+   * signed for {@code holders}. Its serial number must not exceed that of the previous file. The
+   * next file keeps its revocations.
    */
   public NetworkBuilder setMergedFile(NetworkFile file, List<KeyHolder> holders) {
     mergedFile = new MergedFile(file, holders);
-    return this;
-  }
-
-  /** Continues the IDs of {@code map}, which has each previous zone ID. Precedes every relay. */
-  public NetworkBuilder continueZones(ZoneMap map) {
-    previousMap = map;
-    zones.addAll(Zone.createZones(map.getZoneCount() - zones.size()));
+    revokedCertificates.addAll(file.revokedCertificates);
     return this;
   }
 
@@ -164,7 +165,7 @@ public final class NetworkBuilder {
 
   /** Sets {@link NetworkFile#getOfficeZone}. */
   public NetworkBuilder setOfficeZone(int zone) {
-    settings.put(NetworkFile.OFFICE_ZONE_SETTING, (double) zone);
+    officeZone = zone;
     return this;
   }
 
@@ -179,7 +180,9 @@ public final class NetworkBuilder {
    * Only the holders given to {@link #addKeyHolder} receive it.
    */
   public NetworkBuilder addKeyGeneration(long startSeconds) {
-    keySchedule = keySchedule.addGeneration(startSeconds);
+    // A node keeps a generation by its number, so none of the merged file's may be used again.
+    int usedNumber = mergedFile == null ? 0 : mergedFile.file().getKeySchedule().getNewestNumber();
+    keySchedule = keySchedule.addGeneration(startSeconds, usedNumber);
     return this;
   }
 
@@ -209,6 +212,11 @@ public final class NetworkBuilder {
     ZoneMap zoneMap = buildZoneMap();
     Sections sections = encodeSections();
     zoneMap.encode(sections);
+    checkLength(
+        sections.encode(new FieldWriter()).toByteArray().length,
+        MAX_BYTES_BESIDE_KEYS,
+        "bytes without its keys",
+        "shorten the villages' names");
     long delaySeconds = Math.round(getSetting(Setting.PRIVACY_DELAY_SECONDS));
     boolean derived = NetworkFile.areKeysDerived(design, delaySeconds);
     Set<Integer> outdatedNumbers =
@@ -240,20 +248,20 @@ public final class NetworkBuilder {
     byte[] encoded =
         NetworkFile.encodeSigned(
             Ed25519.generatePublicKey(signingKey), serialNumber, sections, signature);
-    checkFileLength(encoded.length, schedule);
+    checkLength(
+        encoded.length,
+        NetworkFile.MAX_BYTES,
+        "bytes",
+        "list fewer routes, or rotate the keys with an overlap of 0, which omits the old keys");
     return NetworkFile.decode(encoded);
   }
 
-  private static void checkFileLength(int lengthBytes, KeySchedule schedule) {
-    if (lengthBytes > NetworkFile.MAX_BYTES) {
+  private static void checkLength(int length, int maxLength, String unit, String remedy) {
+    if (length > maxLength) {
       throw new RefusedException(
           String.format(
-              "the network file would have %s bytes, above the limit of %s; shorten the villages' names%s",
-              lengthBytes,
-              NetworkFile.MAX_BYTES,
-              schedule.generations().size() > 1
-                  ? ", or rotate the keys with an overlap of 0, which omits the old keys"
-                  : ""));
+              "the network file would have %s %s, above the limit of %s; %s",
+              length, unit, maxLength, remedy));
     }
   }
 
@@ -288,7 +296,10 @@ public final class NetworkBuilder {
   }
 
   private Sections encodeSections() {
-    Sections sections = new Sections();
+    Sections sections = previous == null ? new Sections() : previous.sections.copyUnknown();
+    if (officeZone >= 0) {
+      sections.put(Sections.OFFICE_ZONE, new FieldWriter().writeUnsigned(officeZone));
+    }
     sections.put(Sections.KEYS, new FieldWriter().writeBytes(keySection));
     sections.put(Sections.DESIGN, new FieldWriter().writeUnsigned(design.ordinal()));
     FieldWriter origin = new FieldWriter().writeSigned(projection.latitudeMicrodegrees());

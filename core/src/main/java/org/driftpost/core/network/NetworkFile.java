@@ -26,13 +26,11 @@ public final class NetworkFile {
   /** A relay's name for its channel to the operator. */
   public static final String OPERATOR_CONTACT = "operator";
 
-  /**
-   * Not a {@link Setting}, since nobody tunes it. Release 0.3.0 passes no new section to relays.
-   */
-  static final String OFFICE_ZONE_SETTING = "office_zone";
+  /** The setting in which a stored file of release 0.4.0 has the office's zone. */
+  private static final String STORED_OFFICE_ZONE_SETTING = "office_zone";
 
   /** Bounds the memory that a file, or its transfer, can take on a node. */
-  public static final int MAX_BYTES = 4 * 1024 * 1024;
+  public static final int MAX_BYTES = 8 * 1024 * 1024;
 
   private static final byte[] MAGIC = "DPNF".getBytes(US_ASCII);
   private static final int VERSION = 1;
@@ -52,6 +50,9 @@ public final class NetworkFile {
    * holders catch up.
    */
   private final List<byte[]> networkKeys;
+
+  /** The zone that the operator has named, which may have been retired since; or -1. */
+  final int namedOfficeZone;
 
   private final long keySwitchSeconds;
   private final Design design;
@@ -114,6 +115,12 @@ public final class NetworkFile {
       revokedCertificates.add(numbers.readUnsigned("certificate number", Integer.MAX_VALUE));
     }
     decodeSettings(sections.open(Sections.SETTINGS));
+    Double storedZone = settings.remove(STORED_OFFICE_ZONE_SETTING);
+    FieldReader office = sections.open(Sections.OFFICE_ZONE);
+    namedOfficeZone =
+        office.hasRemaining()
+            ? office.readUnsigned("office zone", ZoneMap.MAX_ZONE_COUNT)
+            : storedZone == null ? -1 : storedZone.intValue();
     settingValues = Arrays.stream(Setting.values()).mapToDouble(s -> s.resolve(settings)).toArray();
   }
 
@@ -277,7 +284,7 @@ public final class NetworkFile {
 
   /** Returns the zone to which relays send their reports since the office has moved, or -1. */
   public int getOfficeZone() {
-    int zone = settings.getOrDefault(OFFICE_ZONE_SETTING, -1.0).intValue();
+    int zone = namedOfficeZone;
     return zone >= 0 && zone < zoneMap.getZoneCount() ? zoneMap.resolveZone(zone) : -1;
   }
 
@@ -301,5 +308,12 @@ public final class NetworkFile {
 
   public boolean isRevoked(int certificateNumber) {
     return revokedCertificates.contains(certificateNumber);
+  }
+
+  /** Returns how many numbers {@code other} revokes and this file does not; 0 for another signer. */
+  public int countLackingRevocations(NetworkFile other) {
+    return Arrays.equals(signerKey, other.signerKey) && !isAdHoc() && !isPlaceholder()
+        ? (int) other.revokedCertificates.stream().filter(number -> !isRevoked(number)).count()
+        : 0;
   }
 }

@@ -5,7 +5,7 @@ import java.util.TreeMap;
 
 /**
  * The signed part of a network file after its header: tagged sections, of which a reader skips the
- * unknown ones. See docs/protocol/network-file.md.
+ * unknown ones, and an update keeps them. See docs/protocol/network-file.md.
  */
 final class Sections {
   static final int KEYS = 1;
@@ -22,6 +22,12 @@ final class Sections {
   static final int SITE_IDS = 12;
   static final int MOVED_HOMES = 13;
   static final int OPERATOR_RECORD = 14;
+  static final int OFFICE_ZONE = 32;
+
+  /** A phone rebuilds a relay's edition, so the tag alone says whether that has a section. */
+  private static final int FIRST_RELAY_TAG = 32;
+
+  private static final int RELAY_TAG_LIMIT = 64;
 
   private final SortedMap<Integer, byte[]> contents = new TreeMap<>();
 
@@ -54,10 +60,19 @@ final class Sections {
     }
   }
 
+  /** Returns the sections that this release does not write. */
+  Sections copyUnknown() {
+    Sections unknown = new Sections();
+    unknown.contents.putAll(contents.tailMap(OPERATOR_RECORD + 1));
+    unknown.contents.remove(OFFICE_ZONE);
+    return unknown;
+  }
+
   /** Returns the sections of the {@linkplain RelayEditions edition} for {@code generation}. */
   Sections toRelayEdition(KeyGeneration generation) {
     Sections edition = new Sections();
     edition.contents.putAll(contents.headMap(EDITIONS));
+    edition.contents.putAll(contents.subMap(FIRST_RELAY_TAG, RELAY_TAG_LIMIT));
     edition.put(REVOCATIONS, new FieldWriter());
     edition.put(KEY_SCHEDULE, generation.removeRecords().encode(new FieldWriter()));
     edition.put(RELAY_EDITION, new FieldWriter().writeUnsigned(0));

@@ -138,7 +138,7 @@ class NetworkTransferTest {
       for (int homeZone = -1; homeZone <= 3; homeZone++) {
         assertThat(probePhone(file, homeZone, Role.PHONE))
             .singleElement()
-            .satisfies(offer -> assertThat(offer).startsWith(4).hasSize(37));
+            .satisfies(offer -> assertThat(offer).startsWith(4).hasSize(41));
       }
     }
   }

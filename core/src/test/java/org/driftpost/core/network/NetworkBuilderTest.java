@@ -16,40 +16,35 @@ import org.driftpost.core.model.RefusedException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NetworkBuilderTest {
   private static final List<RelaySite> LINE =
       List.of(createSite(0, 0, 150), createSite(1000, 0, 40), createSite(5000, 0, 150));
 
   @Test
-  void fileAboveTheSizeLimitIsRefusedWithTheRemedies() {
-    assertThatThrownBy(() -> createRotationNearTheSizeLimit().build())
+  void networkWithoutSpaceForARotationIsRefusedWithTheRemedy() {
+    assertThatThrownBy(() -> createLargeNetwork(NetworkFile.MAX_BYTES / 2).build())
         .isInstanceOf(RefusedException.class)
-        .hasMessageContainingAll("shorten the villages' names", "overlap of 0");
-
-    assertThat(createRotationNearTheSizeLimit().removeExpiredKeyGenerations(2000).build())
-        .extracting(file -> file.getKeySchedule().getNewestNumber())
-        .isEqualTo(2);
+        .hasMessageContaining("shorten the villages' names");
   }
 
   @Test
-  @ExpectedToFail(withExceptions = RefusedException.class)
-  void rotationWithAnOverlapFitsAnyAcceptedNetwork() {
-    assertThat(createRotationNearTheSizeLimit().build().getKeySchedule().generations()).hasSize(2);
+  void rotationWithAnOverlapFitsTheLargestAcceptedNetwork() {
+    NetworkBuilder builder = createLargeNetwork(NetworkFile.MAX_BYTES / 2 - 1000);
+    builder.addKeyGeneration(1000).removeExpiredKeyGenerations(1000).build();
+
+    assertThat(builder.addKeyGeneration(2000).build().getKeySchedule().generations()).hasSize(2);
   }
 
-  /** The one name stands for those of many villages, and leaves space for one generation. */
-  private static NetworkBuilder createRotationNearTheSizeLimit() {
+  /** The one name stands for those of many villages. */
+  private static NetworkBuilder createLargeNetwork(int nameLength) {
     Position position = new Position(0, 0);
     NetworkBuilder builder =
-        createBuilder(
-            List.of(new RelaySite("x".repeat(NetworkFile.MAX_BYTES - 8000), position, 100)));
-    for (int number = 1; number <= 100; number++) {
+        createBuilder(List.of(new RelaySite("x".repeat(nameLength), position, 100)));
+    for (int number = 1; number <= NetworkBuilder.MAX_RELAY_COUNT; number++) {
       builder.addKeyHolder(new KeyHolder(number, KeyHolder.Kind.VILLAGE, List.of(position)));
     }
-    builder.addKeyGeneration(1000).removeExpiredKeyGenerations(1000).build();
-    return builder.addKeyGeneration(2000);
+    return builder;
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.driftpost.core.network;
 
+import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -88,5 +89,47 @@ class NetworkFileTest {
     Position east = projection.toPosition(-60, -179.9);
     assertThat(east.xMetres()).isCloseTo(11_120, within(2));
     assertThat(projection.toPosition(-59, 179.9)).isEqualTo(new Position(0, 111_195));
+  }
+
+  @Test
+  void updateKeepsUnknownSectionsAndItsEditionOnlyThoseForRelays() {
+    NetworkFile first = createBuilder(createRandomSites(3, 50_000, 1)).build();
+    NetworkFile future =
+        changeSections(
+            first,
+            sections ->
+                List.of(15, 33, 64)
+                    .forEach(tag -> sections.put(tag, new FieldWriter().writeUnsigned(tag))));
+
+    NetworkFile update = NetworkBuilder.startUpdate(SIGNING_KEY, future).build();
+
+    for (int tag : List.of(15, 33, 64)) {
+      assertThat(update.sections.open(tag).readRemaining()).containsExactly(tag);
+      assertThat(update.getRelayEdition(0).sections.open(tag).hasRemaining()).isEqualTo(tag == 33);
+    }
+  }
+
+  @Test
+  void officeZoneOfAStoredFileMovesFromItsSettingToItsSection() {
+    FieldWriter setting = new FieldWriter().writeLengthPrefixed("office_zone".getBytes(UTF_8));
+    setting.writeBytes(ByteBuffer.allocate(Double.BYTES).putDouble(2).array());
+    NetworkFile stored =
+        changeSections(
+            createBuilder(createRandomSites(3, 50_000, 1)).build(),
+            sections -> sections.put(Sections.SETTINGS, setting));
+
+    NetworkFile update = NetworkBuilder.startUpdate(SIGNING_KEY, stored).build();
+
+    assertThat(stored.getOfficeZone()).isEqualTo(2);
+    assertThat(update.getRelayEdition(0).getOfficeZone()).isEqualTo(2);
+    assertThat(update.sections.open(Sections.SETTINGS).hasRemaining()).isFalse();
+  }
+
+  private static NetworkFile changeSections(NetworkFile file, Consumer<Sections> change) {
+    byte[] encoded = file.sections.encode(new FieldWriter()).toByteArray();
+    Sections sections = Sections.decode(new FieldReader("test", encoded));
+    change.accept(sections);
+    byte[] signature = NetworkFile.signContent(SIGNING_KEY, file.getSerialNumber(), sections);
+    return NetworkFile.assemble(file.getSignerKey(), file.getSerialNumber(), sections, signature);
   }
 }

@@ -1,5 +1,6 @@
 package org.driftpost.daemon.api;
 
+import org.driftpost.core.network.NetworkFile;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -56,8 +57,8 @@ record ApiExchange(Request http, Response response, Callback callback, ExchangeE
   private static final int WRITE_BYTES = 16 * 1024;
 
   private static final int MAX_BODY_BYTES = 512 * 1024;
-  // A network file of 4 MiB, in Base64.
-  private static final int MAX_NETWORK_BODY_BYTES = 6 * 1024 * 1024;
+  // A network file in Base64.
+  private static final int MAX_NETWORK_BODY_BYTES = NetworkFile.MAX_BYTES / 2 * 3;
   private static final int MAX_ANONYMOUS_BODY_BYTES = 1024;
   // Parsing a long string takes five times its size, so only one thread does it at a time.
   private static final Object PARSER_LOCK = new Object();

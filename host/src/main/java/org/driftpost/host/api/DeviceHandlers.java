@@ -1,5 +1,6 @@
 package org.driftpost.host.api;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import static org.driftpost.host.api.JsonViews.formatTime;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -96,6 +97,12 @@ record DeviceHandlers(ApiHost host, Node node, Parameters parameters) {
     host.setClockOverride(override);
     node.confirmWallClock();
     return Json.createObject().put("time", formatTime(host.getWallMillis() / 1000));
+  }
+
+  JsonNode getNetwork() {
+    ObjectNode result = Json.createObject().put("file", node.getNetwork().encode());
+    NetworkFile missed = node.getMissedNetwork();
+    return missed == null ? result : result.put("missed_file", missed.encode());
   }
 
   JsonNode updateNetwork() {

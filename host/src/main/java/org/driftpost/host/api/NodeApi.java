@@ -116,7 +116,7 @@ public final class NodeApi {
       case SET_TRIP -> device.setTrip();
       case CLEAR_TRIP -> device.clearTrip();
       case SET_CLOCK -> device.setClock();
-      case GET_NETWORK -> Json.createObject().put("file", node.getNetwork().encode());
+      case GET_NETWORK -> device.getNetwork();
       case UPDATE_NETWORK -> device.updateNetwork();
       case ENROLL_NODE -> device.enrollNode();
       case CREATE_ENROLLMENT_CODE -> device.createEnrollmentCode();

@@ -14,12 +14,13 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Tells a store from a copy of it where files have no birth time, and in a store of release 0.1.0.
+ * Tells a directory from a copy of it: an operator's, a store whose files have no birth time, or a
+ * store of release 0.1.0.
  * The marker records the inode number and status-change time of each anchor, which no copying tool
  * can set. One unchanged anchor is enough: a hard link changes no directory, and neither chmod nor
  * touch changes a symbolic link.
  */
-record ChangeTimeMarker(Path directory) {
+public record ChangeTimeMarker(Path directory) {
   private static final String MARKER_NAME = ".restore-marker";
   private static final String ANCHOR_PREFIX = ".anchor-";
   private static final int VERSION = 1;
@@ -28,7 +29,7 @@ record ChangeTimeMarker(Path directory) {
   private static final String NO_FRACTION = "000000";
 
   /** Returns false if the directory is a copy, or was never marked. */
-  boolean isIntact() throws IOException {
+  public boolean isIntact() throws IOException {
     String marker = new String(PrivateFiles.readIfIntact(directory.resolve(MARKER_NAME)), UTF_8);
     for (Path anchor : listAnchors()) {
       // A snapshot shares the link, whose change time in whole seconds may not show that.
@@ -48,13 +49,20 @@ record ChangeTimeMarker(Path directory) {
 
   /** Marks the directory as the original. An interruption leaves the old marker or the new one. */
   void renew() throws IOException {
+    renew(true);
+  }
+
+  /** Without {@code withLink} the directory can be copied to FAT, but chmod counts as a copy. */
+  public void renew(boolean withLink) throws IOException {
     List<Path> oldAnchors = listAnchors();
     String name = ANCHOR_PREFIX + UUID.randomUUID();
     PrivateFiles.createDirectory(directory.resolve(name));
     List<String> lines = new ArrayList<>(List.of(describeAnchor(directory.resolve(name))));
     try {
       Path link = directory.resolve(name + ".link");
-      lines.add(describeAnchor(Files.createSymbolicLink(link, link.getFileSystem().getPath(name))));
+      if (withLink) {
+        lines.add(describeAnchor(Files.createSymbolicLink(link, link.getFileSystem().getPath(name))));
+      }
     } catch (IOException | UnsupportedOperationException ignored) {
       // Not every file system has symbolic links.
     }
@@ -62,6 +70,13 @@ record ChangeTimeMarker(Path directory) {
     PrivateFiles.replaceFile(directory.resolve(MARKER_NAME), marker);
     for (Path oldAnchor : oldAnchors) {
       Files.delete(oldAnchor);
+    }
+  }
+
+  /** Makes the directory count as a copy, unless it has a marker. */
+  public void markCopyIfAbsent() throws IOException {
+    if (!isPresent()) {
+      PrivateFiles.createFile(directory.resolve(MARKER_NAME), new byte[0]);
     }
   }
 
@@ -73,7 +88,7 @@ record ChangeTimeMarker(Path directory) {
     }
   }
 
-  boolean isPresent() {
+  public boolean isPresent() {
     return Files.exists(directory.resolve(MARKER_NAME));
   }
 

@@ -22,8 +22,7 @@ import org.driftpost.operator.plan.RelayRow;
  * @param previousEntries the previous entry of each relay that is not new, by its new name
  * @param misplacedNames the relays that are revoked, since their certificate is for another zone
  * @param officeChosen whether the operator has named the office
- * @param fromOldBackup whether operator.json is older than the previous file, and could not catch
- *     up
+ * @param mergeRisks what the merge with another copy of the directory changes; usually nothing
  */
 public record NetworkChange(
     OperatorState previous,
@@ -31,7 +30,7 @@ public record NetworkChange(
     Map<String, RelayEntry> previousEntries,
     List<String> misplacedNames,
     boolean officeChosen,
-    boolean fromOldBackup) {
+    List<String> mergeRisks) {
 
   /** Returns one line for each changed setting and relay. */
   public List<String> listChanges() {
@@ -60,6 +59,9 @@ public record NetworkChange(
     Set<String> courierLines = new LinkedHashSet<>();
     previous.couriers().forEach(old -> describeCourier(old, courierLines));
     lines.addAll(courierLines);
+    next.couriers().stream()
+        .filter(courier -> previous.findCourier(courier.name()).isEmpty())
+        .forEach(courier -> lines.add("Added the courier " + courier.name() + "."));
     if (movesOffice()) {
       lines.add("Your node moves to " + next.office() + "; --office names another village.");
     }
@@ -82,7 +84,7 @@ public record NetworkChange(
   }
 
   /** Returns whether the operator's node must move to the office's position. */
-  boolean movesOffice() {
+  private boolean movesOffice() {
     return officeChosen || !previous.getOfficePosition().equals(next.getOfficePosition());
   }
 
@@ -148,11 +150,7 @@ public record NetworkChange(
                   + " without one that release 0.4.0 or later has issued");
     }
     addRowRisks(risks);
-    if (fromOldBackup) {
-      risks.add(
-          "operator.json is older than your node's network file: the next rotation cuts off the"
-              + " villages and couriers that were added or revoked since, so give them new codes");
-    }
+    risks.addAll(mergeRisks);
     return risks;
   }
 
@@ -183,6 +181,11 @@ public record NetworkChange(
                   + " run 'relay provision %1$s', and install the relay again")
               .formatted(name));
     }
+  }
+
+  public boolean rotatesKeys() {
+    return next.network().getKeySchedule().getNewestNumber()
+        > previous.network().getKeySchedule().getNewestNumber();
   }
 
   /** Returns the start of the newest key generation. The file must have one. */

@@ -1,15 +1,18 @@
 package org.driftpost.operator.directory;
 
+import java.util.ArrayList;
+import org.driftpost.host.storage.ChangeTimeMarker;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.driftpost.host.api.Json.createObject;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +52,15 @@ public final class NetworkDirectory implements Closeable {
   private final Consumer<String> noticeListener;
   private OperatorState state;
 
-  /** A later file than that of {@code state}, without the snapshot that catching up needs. */
+  /** Renewed with each change, so that an earlier copy that is put back does not match it. */
+  private final ChangeTimeMarker marker;
+
+  private boolean dryRun;
+
+  /** Whether the directory is a copy that the operator has not confirmed to be up to date. */
+  private boolean unconfirmed;
+
+  /** A file of another copy, which neither builds on {@code state} nor precedes it. */
   private @Nullable NetworkFile unmergedFile;
 
   /** Locks and reads the directory. Call {@link #synchronize} before any other method. */
@@ -67,6 +78,7 @@ public final class NetworkDirectory implements Closeable {
     this.path = path;
     this.noticeListener = noticeListener;
     stateFile = new StateFile(path, null);
+    marker = new ChangeTimeMarker(path);
     try {
       state = stateFile.readState(secretSource);
       node = opener.openNode(state, stateFile.getSecret());
@@ -99,6 +111,7 @@ public final class NetworkDirectory implements Closeable {
   /** Commits a new network. Opening the directory then creates its node and its other files. */
   public static void writeState(Path path, OperatorState state, byte @Nullable [] secret)
       throws IOException {
+    new ChangeTimeMarker(path).renew(false);
     new StateFile(path, secret).writeState(state);
   }
 
@@ -115,29 +128,46 @@ public final class NetworkDirectory implements Closeable {
   }
 
   /**
-   * Catches up with the latest file that the node or network.dpn has, and finishes an interrupted
-   * publication. A {@code dryRun} changes only the state in memory.
+   * Catches up with the files that the node and network.dpn have, and finishes an interrupted
+   * publication. It signs nothing. A {@code dryRun} changes only the state in memory.
    */
   public void synchronize(boolean dryRun) throws IOException {
+    this.dryRun = dryRun;
     NetworkFile installed = node.readNetwork();
-    if (!Arrays.equals(installed.getSignerKey(), state.network().getSignerKey())) {
+    if (!hasOwnSigner(installed)) {
       throw new RefusedException(
           path.resolve(NODE_NAME) + " belongs to another network than " + StateFile.NAME);
     }
+    // Releases up to 0.4.0 wrote no marker.
+    unconfirmed = marker.isPresent() ? !marker.isIntact() : node.isRestored();
+    if (!dryRun && unconfirmed) {
+      marker.markCopyIfAbsent();
+    }
+    OperatorState stored = state;
     NetworkFile written = readWrittenFile();
-    StateMerger missedFileMerger = written == null ? null : createMissedFileMerger(written);
-    NetworkFile latest = written != null && installed.isSupersededBy(written) ? written : installed;
-    if (!latest.isSupersededBy(state.network()) && !state.hasNetwork(latest)) {
-      catchUp(latest, installed, dryRun);
-    } else if (written != null && isForkedFile(written)) {
-      catchUp(written, installed, dryRun);
-    } else if (written != null && missedFileMerger != null) {
-      noticeListener.accept(
-          "another copy had signed network file %s, which is now merged. Repeat any change that this undoes"
-              .formatted(written.getSerialNumber()));
-      commitMerge(repeatChanges(missedFileMerger, "another copy"), dryRun);
-    } else if (!dryRun
-        && !state.needsUpgrade()
+    List<NetworkFile> files =
+        Stream.of(installed, written, node.readMissedNetwork())
+            .filter(file -> file != null && hasOwnSigner(file) && !file.isRelayEdition())
+            .map(Objects::requireNonNull)
+            .sorted(Comparator.comparingInt(NetworkFile::getSerialNumber).reversed())
+            .toList();
+    for (NetworkFile file : files) {
+      if (unmergedFile == null && !state.hasNetwork(file)) {
+        catchUp(file);
+      }
+    }
+    if (dryRun || (unmergedFile != null && state.equals(stored))) {
+      return;
+    } else if (unmergedFile != null) {
+      // Publishing would overwrite network.dpn, which may hold the unmerged file.
+      saveState(state);
+      return;
+    }
+    if (!state.equals(stored)) {
+      OperatorState later = state;
+      state = stored;
+      publishState(later, false);
+    } else if (!state.needsUpgrade()
         && !(state.hasNetwork(installed) && state.hasNetwork(written))) {
       installNetwork(true);
       if (written != null) {
@@ -147,9 +177,11 @@ public final class NetworkDirectory implements Closeable {
                 + ", which an earlier command had signed, on your node");
       }
     }
-    if (!dryRun && unmergedFile == null) {
-      new Provisioner(this).recoverProvisions();
-    }
+    new Provisioner(this).recoverProvisions();
+  }
+
+  private boolean hasOwnSigner(NetworkFile file) {
+    return Arrays.equals(file.getSignerKey(), state.network().getSignerKey());
   }
 
   /** Returns network.dpn, or null if it is missing or damaged, so that it is written again. */
@@ -161,84 +193,52 @@ public final class NetworkDirectory implements Closeable {
     }
   }
 
-  private void catchUp(NetworkFile latest, NetworkFile installed, boolean dryRun)
-      throws IOException {
-    OperatorState later = StateSnapshot.readState(state.signingKey(), latest);
-    if (later == null) {
-      unmergedFile = latest;
+  private void catchUp(NetworkFile file) throws IOException {
+    OperatorState recorded = StateSnapshot.readState(state.signingKey(), file);
+    if (state.buildsOn(recorded == null ? state.withNetwork(file) : recorded)) {
       return;
     }
-    StateMerger merger = new StateMerger(state, later);
+    OperatorState later = recorded == null ? null : recorded.addProvisions(state);
+    if (later == null || !later.buildsOn(state)) {
+      unmergedFile = file;
+      return;
+    }
     noticeListener.accept(
-        "%s was an old copy, and has caught up with network file %s. Repeat any change that this undoes"
-            .formatted(StateFile.NAME, latest.getSerialNumber()));
-    OperatorState merged = merger.getMergedState();
-    // The node refuses a file with the serial number of its own.
-    if (merger.hasLostChanges()
-        || !(later.hasNetwork(installed)
-            || latest.getSerialNumber() > installed.getSerialNumber())) {
-      merged = repeatChanges(merger, "the old copy");
-    } else {
-      merger.listDifferences(merged).forEach(line -> noticeListener.accept("  " + line));
-    }
-    commitMerge(merged, dryRun);
+        "%s was an old copy, and has caught up with network file %s"
+            .formatted(StateFile.NAME, file.getSerialNumber()));
+    StateMerger.listChanges(state, later).forEach(line -> noticeListener.accept("  " + line));
+    state = later;
   }
 
-  /**
-   * Returns whether another copy of this directory has signed {@code file} under the current serial
-   * number.
-   */
-  private boolean isForkedFile(NetworkFile file) {
-    NetworkFile own = state.network();
-    return Arrays.equals(file.getSignerKey(), own.getSignerKey())
-        && !file.isRelayEdition()
-        && file.getSerialNumber() == own.getSerialNumber()
-        && !state.hasNetwork(file);
+  /** Returns what the operator must do before the directory issues anything; usually nothing. */
+  public List<String> listProblems() {
+    List<String> problems = new ArrayList<>();
+    if (unconfirmed) {
+      problems.add(
+          ("%s is a restored copy at network file %s, and its update could undo a later one; let"
+                  + " your node meet a phone, or copy the latest network.dpn into the directory,"
+                  + " and then run 'network confirm'")
+              .formatted(path, state.network().getSerialNumber()));
+    }
+    if (unmergedFile != null) {
+      problems.add(
+          ("another copy of the directory has signed network file %s, from which this one cannot"
+                  + " catch up; run 'network update' to merge the two")
+              .formatted(unmergedFile.getSerialNumber()));
+    }
+    return problems;
   }
 
-  /** Returns null unless {@code file} is an earlier one on which the state does not build. */
-  private @Nullable StateMerger createMissedFileMerger(NetworkFile file) throws IOException {
-    OperatorState earlier =
-        file.isSupersededBy(state.network())
-            ? StateSnapshot.readState(state.signingKey(), file)
-            : null;
-    if (earlier == null) {
-      return null;
-    }
-    StateMerger merger = StateMerger.createForMissedFile(earlier, state);
-    return merger.hasLostChanges() ? merger : null;
+  public boolean hasUnmergedFile() {
+    return unmergedFile != null;
   }
 
-  private OperatorState repeatChanges(StateMerger merger, String signerDescription)
-      throws IOException {
-    Instant now = node.readTime();
-    OperatorState merged = merger.getMergedState();
-    NetworkUpdate update =
-        new NetworkUpdate(merged, merged.readEditionNeededSeconds(), now, false, false);
-    merger.repeatChanges(update, now);
-    NetworkChange change = update.buildChange();
-    merged = change.next();
-    merger.listDifferences(merged).forEach(line -> noticeListener.accept("  " + line));
-    noticeListener.accept(
-        "network file %s repeats the revocations and other changes that %s had signed"
-            .formatted(merged.network().getSerialNumber(), signerDescription));
-    merger.listRepeatedRevocations().forEach(line -> noticeListener.accept("  " + line));
-    change.listRisks().forEach(line -> noticeListener.accept("  " + line));
-    if (merged.network().getKeySchedule().getNewestNumber()
-        != change.previous().network().getKeySchedule().getNewestNumber()) {
-      noticeListener.accept("  Nodes switch keys at " + change.getKeySwitchTime());
-    }
-    return merged;
-  }
-
-  private void commitMerge(OperatorState merged, boolean dryRun) throws IOException {
-    if (dryRun) {
-      state = merged;
-    } else {
-      publishState(
-          merged,
-          state.needsUpgrade() || !state.getOfficePosition().equals(merged.getOfficePosition()));
-    }
+  /** Takes the operator's word that no later file exists. Returns false if none was needed. */
+  public boolean confirmRestore() throws IOException {
+    boolean needed = unconfirmed;
+    marker.renew(false);
+    unconfirmed = false;
+    return needed;
   }
 
   /**
@@ -254,44 +254,42 @@ public final class NetworkDirectory implements Closeable {
         : recorded;
   }
 
-  /** Returns the state from which to issue codes and bundles. Refuses one that is out of date. */
+  /** Returns the state from which to issue codes and bundles. Refuses one that may be outdated. */
   public OperatorState getCurrentState() {
-    if (unmergedFile != null) {
-      throw createOldBackupError(unmergedFile);
+    if (unmergedFile != null || (unconfirmed && !dryRun)) {
+      throw new RefusedException(listProblems().get(0));
     }
     return state;
   }
 
-  static RefusedException createOldBackupError(NetworkFile laterFile) {
-    return new RefusedException(
-        ("%s is older than your node's network file %s, from which it cannot catch up; restore a"
-                + " later backup, or run 'network update' with the current spreadsheet")
-            .formatted(StateFile.NAME, laterFile.getSerialNumber()));
-  }
-
   /**
    * Starts the file that follows the latest one, since two with one serial number would split the
-   * network.
+   * network. Only with {@code mayMerge} can it also follow another copy's file.
    */
-  public NetworkUpdate startUpdate() throws IOException {
-    JsonNode warnings = node.execute(Route.GET_STATUS).path("warnings");
-    if (warnings.findValuesAsText("code").contains("restored")) {
-      noticeListener.accept(
-          "your node was restored from a copy; unless it has met a phone since, this update may undo a later one");
+  public NetworkUpdate startUpdate(boolean mayMerge) throws IOException {
+    if (unconfirmed && dryRun) {
+      noticeListener.accept(listProblems().get(0));
     }
-    OperatorState current = unmergedFile == null ? state : state.withNetwork(unmergedFile);
+    OperatorState own = mayMerge && (dryRun || !unconfirmed) ? state : getCurrentState();
+    own = own.needsUpgrade() ? own.withOffice(findOffice()) : own;
+    StateMerger merger = unmergedFile == null ? null : new StateMerger(own, unmergedFile);
+    OperatorState previous = merger == null ? own : merger.base;
     return new NetworkUpdate(
-        state.needsUpgrade() ? current.withOffice(findOffice()) : current,
-        readEditionNeededSeconds(),
+        previous,
+        previous.equals(own) ? readEditionNeededSeconds() : previous.readEditionNeededSeconds(),
         node.readTime(),
-        unmergedFile != null,
+        merger,
         state.needsUpgrade());
   }
 
-  /** Returns whether an earlier release has left a file from which no old copy can catch up. */
-  public boolean needsSnapshot() throws IOException {
-    return state.readEditionNeededSeconds().isEmpty()
-        && (state.network().getSerialNumber() > 1 || stateFile.wasMigrated());
+  /**
+   * Returns whether an update without changes has a purpose: a merge, or the snapshot that an
+   * earlier release's file lacks.
+   */
+  public boolean needsUpdate() throws IOException {
+    return unmergedFile != null
+        || (state.readEditionNeededSeconds().isEmpty()
+            && (state.network().getSerialNumber() > 1 || stateFile.wasMigrated()));
   }
 
   /** Release 0.1.0 kept the office only as the home zone of the operator's node. */
@@ -308,17 +306,21 @@ public final class NetworkDirectory implements Closeable {
   public boolean upgradeIfNeeded() throws IOException {
     boolean needed = state.needsUpgrade();
     if (needed) {
-      publishChange(startUpdate().buildChange());
+      publishChange(startUpdate(false).buildChange());
     }
     return needed;
   }
 
   /** Commits an update, and installs it on the operator's node, from which it spreads. */
   public void publishChange(NetworkChange change) throws IOException {
-    publishState(change.next(), state.needsUpgrade() || change.movesOffice());
+    publishState(change.next(), change.officeChosen());
   }
 
-  private void publishState(OperatorState next, boolean setPosition) throws IOException {
+  private void publishState(OperatorState next, boolean officeChosen) throws IOException {
+    boolean setPosition =
+        officeChosen
+            || state.needsUpgrade()
+            || !state.getOfficePosition().equals(next.getOfficePosition());
     saveState(next);
     unmergedFile = null;
     try {
@@ -355,6 +357,9 @@ public final class NetworkDirectory implements Closeable {
   }
 
   void saveState(OperatorState newState) throws IOException {
+    if (!unconfirmed) {
+      marker.renew(false);
+    }
     stateFile.writeState(newState);
     state = newState;
   }

@@ -27,8 +27,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the changes of the next network file. Nothing is written until it is published. */
 public final class NetworkUpdate {
+  /** The longest time until nodes switch to new keys, unless the operator gives another. */
+  public static final Duration DEFAULT_OVERLAP = Duration.ofDays(14);
+
   private final OperatorState previous;
-  private final boolean fromOldBackup;
+
+  /** Null unless this update also follows a file of another copy of the directory. */
+  private final @Nullable StateMerger merger;
+
   private final NetworkBuilder builder;
 
   private final Iterator<Integer> holderNumbers;
@@ -41,37 +47,37 @@ public final class NetworkUpdate {
   private final List<Revocation> revocations;
   private final Map<Integer, Long> editionNeededSeconds;
 
-  private UpdateHistory history;
+  private final Set<Long> updateIds;
   private boolean rowsReplaced;
 
   /** Whether the map must be encoded again, though each relay keeps its zone. */
   private boolean mapChanged;
 
   private boolean officeChosen;
-  private boolean mergedFileNamesOfficeZone;
-
-  /** The state of another copy with the same rows, whose zones apply without planning. */
-  private @Nullable OperatorState zoneSource;
 
   /** {@code now} is the time of the operator's node, which {@code clock set} may have corrected. */
   NetworkUpdate(
       OperatorState previous,
       Map<Integer, Long> editionNeededSeconds,
       Instant now,
-      boolean fromOldBackup,
+      @Nullable StateMerger merger,
       boolean upgrade)
       throws IOException {
     this.editionNeededSeconds = editionNeededSeconds;
     revocations = new ArrayList<>(previous.readRevocations());
-    history = previous.readHistory();
+    updateIds = previous.readUpdateIds();
     this.now = now;
     this.previous = previous;
-    this.fromOldBackup = fromOldBackup;
+    this.merger = merger;
     mapChanged = upgrade;
     state = previous.assignMissingNumbers();
     holderNumbers = state.drawHolderNumbers();
     state.relays().forEach(relay -> previousEntries.put(relay.name(), relay));
     builder = NetworkBuilder.startUpdate(previous.signingKey(), previous.network());
+    if (merger != null) {
+      updateIds.addAll(merger.merged.readUpdateIds());
+      builder.setMergedFile(merger.merged.network(), merger.merged.listKeyHolders());
+    }
   }
 
   /** Returns the builder, for changes to the design and the settings. */
@@ -81,11 +87,7 @@ public final class NetworkUpdate {
 
   /** Replaces the spreadsheet. Returns the names of the relays that it lacks, which are removed. */
   public List<String> replaceRows(List<RelayRow> rows) {
-    return replaceRows(rows, RowMatcher.matchRows(state, rows));
-  }
-
-  /** {@code matches} has the current entry of each row that is not new, by the row's name. */
-  List<String> replaceRows(List<RelayRow> rows, Map<String, RelayEntry> matches) {
+    Map<String, RelayEntry> matches = merger == null ? RowMatcher.matchRows(state, rows) : merger.matchRows(state, rows);
     rows.forEach(this::checkNotCourier);
     OperatorState old = state;
     previousEntries.clear();
@@ -102,12 +104,19 @@ public final class NetworkUpdate {
     rowsReplaced = true;
     Set<String> missingNames = new LinkedHashSet<>();
     old.relays().forEach(relay -> missingNames.add(relay.name()));
-    if (fromOldBackup) {
+    if (lacksRecords()) {
       old.network().getVillages().forEach(village -> missingNames.add(village.name()));
       rows.forEach(row -> missingNames.remove(row.name()));
     }
     missingNames.removeAll(newNames.keySet());
+    if (merger != null) {
+      missingNames.addAll(merger.listMissingVillages(state));
+    }
     return List.copyOf(missingNames);
+  }
+
+  private boolean lacksRecords() {
+    return merger != null && merger.lacksRecords();
   }
 
   /** Returns the name of each village that is not new, by its previous name. */
@@ -164,19 +173,6 @@ public final class NetworkUpdate {
     addRevocation(Revocation.create(KeyHolder.Kind.RELAY, relay.name()));
   }
 
-  /** Makes this update follow that of {@code other} too, which another copy has signed. */
-  void addMergedUpdates(OperatorState other) throws IOException {
-    history = history.addMergedUpdates(other.readHistory());
-    builder.setMergedFile(other.network(), other.listKeyHolders());
-    mergedFileNamesOfficeZone |= other.network().getOfficeZone() >= 0;
-  }
-
-  /** Takes the zones of {@code other}, which has the same rows and each previous zone ID. */
-  void keepZones(OperatorState other) {
-    zoneSource = other;
-    builder.continueZones(other.network().getZoneMap());
-  }
-
   void addRevocation(Revocation revocation) {
     // A village's holder number shows whether another copy knows of its last revocation.
     if (revocation.kind() == KeyHolder.Kind.VILLAGE) {
@@ -225,26 +221,13 @@ public final class NetworkUpdate {
     return villages.get(0);
   }
 
-  void replaceCouriers(List<Courier> couriers) {
+  private void replaceCouriers(List<Courier> couriers) {
     mapChanged |= !listGateways(couriers).equals(listGateways(state.couriers()));
     state = state.withCouriers(couriers);
   }
 
   private static List<Courier> listGateways(List<Courier> couriers) {
     return couriers.stream().filter(Courier::gateway).toList();
-  }
-
-  List<RelayEntry> getRelays() {
-    return state.relays();
-  }
-
-  List<Courier> getCouriers() {
-    return state.couriers();
-  }
-
-  /** Replaces holder numbers and provisions. {@code relays} must have the current rows. */
-  void replaceHolders(List<RelayEntry> relays) {
-    state = state.withRelays(relays).assignMissingNumbers();
   }
 
   /** Adds a courier, or changes its route. Each of {@code stops} is a relay name or a zone ID. */
@@ -277,8 +260,8 @@ public final class NetworkUpdate {
 
   /** Signs the file. Call it once. */
   public NetworkChange buildChange() throws IOException {
-    if (fromOldBackup && !rowsReplaced) {
-      throw NetworkDirectory.createOldBackupError(previous.network());
+    if (merger != null) {
+      mergeState(merger);
     }
     addRelays();
     ZoneMap map = builder.buildZoneMap();
@@ -297,17 +280,31 @@ public final class NetworkUpdate {
             state.mapRelays(this::recordRetiredZone),
             editionNeededSeconds,
             revocations,
-            history.addUpdate(previous, state, collectNewNames()),
+            updateIds,
             now);
+    List<String> mergeRisks = merger == null ? List.of() : merger.listRisks(state);
     return new NetworkChange(
-        previous, state, previousEntries, misplacedNames, officeChosen, fromOldBackup);
+        previous, state, previousEntries, misplacedNames, officeChosen, mergeRisks);
+  }
+
+  private void mergeState(StateMerger stateMerger) throws IOException {
+    if (!rowsReplaced) {
+      stateMerger.checkSameRows();
+    }
+    OperatorState merged = stateMerger.mergeHolders(state, this);
+    replaceCouriers(merged.couriers());
+    state = merged;
+    Duration overlap = stateMerger.findRotationOverlap(state, now);
+    if (overlap != null) {
+      rotateKeys(overlap);
+    }
   }
 
   /** Until the office moves, relays have its zone from their invitations, and the file omits it. */
   private void recordOfficeZone(ZoneMap map) {
     int zone = map.findZone(state.getOfficePosition());
     if (officeChosen
-        || mergedFileNamesOfficeZone
+        || (merger != null && merger.merged.network().getOfficeZone() >= 0)
         || previous.network().getOfficeZone() >= 0
         || zone != previous.network().getZoneMap().findZone(previous.getOfficePosition())) {
       builder.setOfficeZone(zone);
@@ -333,13 +330,11 @@ public final class NetworkUpdate {
     Setting minimum = Setting.MIN_ZONE_POPULATION;
     boolean minimumChanged = builder.getSetting(minimum) != previous.network().get(minimum);
     boolean replan = rowsReplaced || minimumChanged;
-    if (!replan && !mapChanged && zoneSource == null) {
+    if (!replan && !mapChanged) {
       return;
     }
 
-    if (zoneSource != null) {
-      state.createLayout().keepZones(builder, zoneSource.network().getZoneMap());
-    } else if (replan) {
+    if (replan) {
       Set<Integer> changedZones = findChangedZones(minimumChanged);
       state.createLayout().planZones(builder, name -> getHistory(name, changedZones));
     } else {
@@ -378,7 +373,7 @@ public final class NetworkUpdate {
     if (old == null) {
       // An old backup lacks villages that the previous file has.
       return previous.network().getVillages().stream()
-          .filter(village -> fromOldBackup && village.name().equals(name))
+          .filter(village -> lacksRecords() && village.name().equals(name))
           .map(village -> new ZoneHistory(village.zone(), ZoneHistory.NONE))
           .findFirst()
           .orElse(ZoneHistory.NEW_RELAY);
@@ -390,9 +385,6 @@ public final class NetworkUpdate {
   }
 
   private RelayEntry recordRetiredZone(RelayEntry relay) {
-    if (zoneSource != null) {
-      return relay.withRetiredZone(zoneSource.getRelay(relay.name()).retiredZone());
-    }
     RelayEntry old = previousEntries.get(relay.name());
     if (old == null || isRetired(state, old.retiredZone())) {
       return relay;

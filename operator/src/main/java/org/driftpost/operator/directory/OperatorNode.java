@@ -36,6 +36,16 @@ public interface OperatorNode extends Closeable {
     return NetworkFile.decode(execute(Route.GET_NETWORK).path("file").binaryValue());
   }
 
+  /** Returns the file with lacking revocations that a phone has returned to the node, or null. */
+  default @Nullable NetworkFile readMissedNetwork() throws IOException {
+    JsonNode file = execute(Route.GET_NETWORK).get("missed_file");
+    return file == null ? null : NetworkFile.decode(file.binaryValue());
+  }
+
+  default boolean isRestored() throws IOException {
+    return execute(Route.GET_STATUS).path("warnings").findValuesAsText("code").contains("restored");
+  }
+
   /** Returns the node's time, which {@code clock set} may have corrected. */
   default Instant readTime() throws IOException {
     return Instant.parse(execute(Route.GET_STATUS).path("time").asText());

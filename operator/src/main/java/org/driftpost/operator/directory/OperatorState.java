@@ -96,9 +96,34 @@ public record OperatorState(
     return snapshot == null ? List.of() : snapshot.revocations();
   }
 
-  UpdateHistory readHistory() throws IOException {
+  Set<Long> readUpdateIds() throws IOException {
     StateSnapshot snapshot = StateSnapshot.readSnapshot(signingKey, network);
-    return snapshot == null ? UpdateHistory.createEmpty(this) : snapshot.history();
+    return new HashSet<>(snapshot == null ? List.of() : snapshot.history().updateIds());
+  }
+
+  /** Returns whether this state has each update, revocation and holder of {@code earlier}. */
+  boolean buildsOn(OperatorState earlier) throws IOException {
+    Set<Integer> numbers = collectHolderNumbers();
+    // A file without a snapshot has no update IDs, which leaves only its effects to compare.
+    return network.getSerialNumber() > earlier.network.getSerialNumber()
+        && readUpdateIds().containsAll(earlier.readUpdateIds())
+        && network.countLackingRevocations(earlier.network) == 0
+        && earlier.collectHolderNumbers().stream()
+            .allMatch(number -> number < 0 || numbers.contains(number) || network.isRevoked(number));
+  }
+
+  /** Returns this state with the provisions of {@code earlier}, since a provision signs no file. */
+  OperatorState addProvisions(OperatorState earlier) {
+    Map<String, RelayEntry> entries = RowMatcher.matchVillages(earlier, this);
+    return mapRelays(
+        relay -> {
+          RelayEntry old = entries.get(relay.name());
+          return old == null
+                  || relay.hasProvision()
+                  || network.isRevoked(old.provision().certificateNumber())
+              ? relay
+              : relay.withProvision(old.provision());
+        });
   }
 
   public List<RelayRow> listRows() {

@@ -35,7 +35,7 @@ public final class Provisioner {
   public Provisioner(NetworkDirectory directory) {
     this.directory = directory;
     Set<String> usedStems = new HashSet<>();
-    for (RelayEntry relay : directory.getCurrentState().relays()) {
+    for (RelayEntry relay : directory.getState().relays()) {
       String base = toFileStem(relay.name());
       String stem = base;
       for (int suffix = 2; !usedStems.add(stem); suffix++) {
@@ -149,7 +149,7 @@ public final class Provisioner {
 
   /** Writes each village's code, and returns the files by village name. */
   public Map<String, Path> writeAllCodes(Path outputDirectory) throws IOException {
-    OperatorState state = directory.getState();
+    OperatorState state = directory.getCurrentState();
     PrivateFiles.createDirectory(outputDirectory);
     Map<String, Path> files = new LinkedHashMap<>();
     for (RelayEntry relay : state.relays()) {

@@ -4,411 +4,264 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.KeyHolder.Kind;
 import org.driftpost.core.network.KeySchedule;
-import org.driftpost.operator.plan.NameList;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.operator.directory.RelayEntry.Provision;
 import org.driftpost.operator.plan.RelayRow;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges the state of an old backup with that of a later network file. The later state wins, but
- * the backup's provisions stay, and so do the changes that it has signed without knowing of that
- * file.
+ * Merges two copies of the operator's state, each of which has signed without knowing of the other.
+ * The revocations of both stay, and so does each holder that neither contradicts. The operator
+ * decides the rows, and the file with the higher serial number has the settings.
  */
 final class StateMerger {
-  private static final String NEW_CODE_NOTICE =
-      ": a phone with a code from the old copy needs a new code.";
+  /** A copy's state, the revocations that only it has, and its entry for each merged village. */
+  private record Side(
+      OperatorState state, List<Revocation> newRevocations, Map<String, RelayEntry> entries) {
+    boolean hasRevoked(Kind kind, String mergedName) {
+      RelayEntry entry = entries.get(mergedName);
+      String name = kind == Kind.COURIER || entry == null ? mergedName : entry.name();
+      return newRevocations.stream()
+          .anyMatch(each -> each.kind() == kind && RelayRow.isSameName(each.name(), name));
+    }
+  }
 
   private final OperatorState own;
-  private final OperatorState later;
-  private final PlanMerger planMerger;
-  private final Set<Integer> laterNumbers;
+  private final OperatorState other;
+  private final boolean otherHasRecords;
 
-  /** The revocations that only {@code later} has. */
-  private final List<Revocation> missedRevocations;
+  /** The state whose file has the higher serial number, from which the update starts. */
+  final OperatorState base;
 
-  /** The entry in {@code own} of each village of {@code later}, by its later name. */
-  private final Map<String, RelayEntry> ownEntries;
+  final OperatorState merged;
 
-  /** The later name of each village, by its name in {@code own}. */
-  private final Map<String, String> laterNames = new HashMap<>();
-
-  /** The revocations that only the backup has, with the later names. */
-  private final List<Revocation> lostRevocations;
-
-  /** The revocations of {@code later} that take precedence, with the later names. */
-  private final List<Revocation> overridingRevocations;
-
-  StateMerger(OperatorState own, OperatorState later) throws IOException {
-    this(own, later, List.of());
-  }
-
-  private StateMerger(OperatorState own, OperatorState later, List<Revocation> overriding)
-      throws IOException {
+  StateMerger(OperatorState own, NetworkFile otherFile) throws IOException {
+    OperatorState recorded = StateSnapshot.readState(own.signingKey(), otherFile);
     this.own = own;
-    this.later = later;
-    planMerger = new PlanMerger(own, later);
-    laterNumbers = later.collectHolderNumbers();
-    ownEntries = RowMatcher.matchVillages(own, later);
-    ownEntries.forEach((name, old) -> laterNames.put(old.name(), name));
-    missedRevocations = listUnknownRevocations(later, own);
-    lostRevocations =
-        listUnknownRevocations(own, later).stream()
-            .filter(revocation -> !isReplacementKnownLater(revocation))
-            .map(revocation -> revocation.renameVillage(laterNames))
-            .toList();
-    overridingRevocations =
-        overriding.stream().map(revocation -> revocation.renameVillage(laterNames)).toList();
+    otherHasRecords = recorded != null;
+    other = Objects.requireNonNullElseGet(recorded, () -> own.withNetwork(otherFile));
+    base = own.network().getSerialNumber() > otherFile.getSerialNumber() ? own : other;
+    merged = base.equals(own) ? other : own;
   }
 
-  /**
-   * Merges a missed file that has a lower serial number than {@code current}. If both have revoked
-   * one name, {@code current} keeps its holder, and that of {@code missed} is revoked.
-   */
-  static StateMerger createForMissedFile(OperatorState missed, OperatorState current)
-      throws IOException {
-    return new StateMerger(missed, current, new StateMerger(current, missed).lostRevocations);
+  /** Returns whether the update starts from a file whose villages the records may lack. */
+  boolean lacksRecords() {
+    return !otherHasRecords && base.equals(other);
   }
 
-  /** Returns the revocations of {@code state} that {@code other} lacks. */
-  private static List<Revocation> listUnknownRevocations(OperatorState state, OperatorState other)
-      throws IOException {
-    Set<Integer> otherIds =
-        other.readRevocations().stream().map(Revocation::id).collect(Collectors.toSet());
-    return state.readRevocations().stream().filter(each -> !otherIds.contains(each.id())).toList();
-  }
-
-  /** A state lists only the last revocation of each village, so its ID can be gone. */
-  private boolean isReplacementKnownLater(Revocation revocation) {
-    return revocation.kind() == Kind.VILLAGE
-        && own.findRelay(revocation.name())
-            .filter(village -> isUnknownLater(village.villageHolder()))
-            .isEmpty();
-  }
-
-  /** Returns the later state, with the provisions that only the backup has. */
-  OperatorState getMergedState() {
-    return later.mapRelays(relay -> relay.hasProvision() ? relay : restoreProvision(relay));
-  }
-
-  /** Returns one line for each difference between the backup and {@code merged}. */
-  List<String> listDifferences(OperatorState merged) {
-    if (own.needsUpgrade()) {
-      return List.of();
+  /** Refuses an update without a spreadsheet, unless both copies have the same rows. */
+  void checkSameRows() {
+    if (lacksRecords() || !Set.copyOf(own.listRows()).equals(Set.copyOf(other.listRows()))) {
+      throw new RefusedException(
+          "network file %s %s; give the spreadsheet that applies from now on"
+              .formatted(
+                  other.network().getSerialNumber(),
+                  otherHasRecords
+                      ? "differs from this directory (" + String.join(" ", listChanges(own, other)) + ")"
+                      : "has no records from which to catch up"));
     }
-    Map<String, RelayEntry> entries = RowMatcher.matchVillages(own, merged);
-    List<String> lines =
-        new ArrayList<>(
-            new NetworkChange(own, merged, entries, List.of(), false, false).listChanges());
-    for (Courier courier : merged.couriers()) {
-      Courier old = own.findCourier(courier.name()).orElse(null);
-      if (old == null) {
-        lines.add("Added the courier " + courier.name() + ".");
-      } else if (!merged.collectHolderNumbers().contains(old.holderNumber())) {
-        if (isUnknownLater(old.holderNumber())) {
-          lines.add(courier.name() + NEW_CODE_NOTICE);
-        }
-      } else if (!own.collectHolderNumbers().contains(courier.holderNumber())) {
-        lines.add(
-            "%s: a second code also stays valid, with the route %s."
-                .formatted(courier.name(), NameList.formatNames(courier.stops())));
-      }
-    }
-    for (RelayEntry village : merged.relays()) {
-      RelayEntry old = entries.get(village.name());
-      if (old != null
-          && old.villageHolder() != village.villageHolder()
-          && isUnknownLater(old.villageHolder())) {
-        lines.add(village.name() + NEW_CODE_NOTICE);
-      } else if (old == null && !laterNumbers.contains(village.villageHolder())) {
-        lines.add(village.name() + ": its code was revoked, so its phones need a new one.");
-      }
-    }
-    for (RelayEntry village : listRemovedVillages()) {
-      if (isUnknownLater(village.provision().certificateNumber())) {
-        lines.add("Revoked the relay of " + village.name() + ", which is no longer listed.");
-      }
-    }
-    if (planMerger.hasRowConflict()) {
-      lines.add(
-          "The spreadsheet of network file %s conflicts with that of file %s, which applies. To repeat its changes, run 'network update' with a spreadsheet that has those of both; a village that this adds again needs a new code and a new bundle."
-              .formatted(own.network().getSerialNumber(), later.network().getSerialNumber()));
-    }
-    return lines;
   }
 
-  List<String> listRepeatedRevocations() {
-    return lostRevocations.stream()
-        .filter(lost -> isRevokedByName(lost.kind(), lost.name()))
-        .map(
-            lost ->
-                "Revoked "
-                    + (lost.kind() == Kind.RELAY ? "the relay of " : "")
-                    + lost.name()
-                    + " again.")
-        .distinct()
+  /** As {@link RowMatcher#matchRows}, but a row may describe a village as either copy has it. */
+  Map<String, RelayEntry> matchRows(OperatorState start, List<RelayRow> rows) {
+    Map<String, RelayEntry> matches = RowMatcher.matchRows(start, rows);
+    Map<String, RelayEntry> entriesByMergedName = RowMatcher.matchVillages(start, merged);
+    RowMatcher.matchRows(merged, rows)
+        .forEach(
+            (name, mergedEntry) -> {
+              RelayEntry entry = entriesByMergedName.get(mergedEntry.name());
+              if (entry != null && !matches.containsKey(name) && !matches.containsValue(entry)) {
+                matches.put(name, entry);
+              }
+            });
+    return matches;
+  }
+
+  /** Returns the villages of the merged copy that {@code next} lacks, and nobody has removed. */
+  List<String> listMissingVillages(OperatorState next) {
+    Set<RelayEntry> kept = Set.copyOf(RowMatcher.matchVillages(merged, next).values());
+    return merged.relays().stream()
+        .filter(village -> !kept.contains(village) && isValid(village.villageHolder()))
+        .map(RelayEntry::name)
         .toList();
   }
 
-  /**
-   * Returns whether the backup has signed a change that must be repeated, or superseded: relays may
-   * have the edition of a change that the merge discards.
-   */
-  boolean hasLostChanges() {
-    return hasLostRevocations()
-        || !listRemovedNumbers().isEmpty()
-        || hasLostRotation()
-        || !mergeCouriers(later.couriers(), laterNames).equals(later.couriers())
-        || planMerger.hasUnknownUpdates();
-  }
-
-  private boolean hasLostRevocations() {
-    return !lostRevocations.isEmpty()
-        || !later.network().getRevokedNumbers().containsAll(own.network().getRevokedNumbers());
-  }
-
-  /** Adds the lost changes to {@code update}, which starts from {@link #getMergedState}. */
-  void repeatChanges(NetworkUpdate update, Instant now) throws IOException {
-    own.network().getRevokedNumbers().forEach(update.getBuilder()::revokeCertificate);
-    listOverriddenHolders().forEach(update.getBuilder()::revokeCertificate);
-    listDiscardedReplacements().forEach(update.getBuilder()::revokeCertificate);
-    listRemovedNumbers().forEach(update.getBuilder()::revokeCertificate);
-    lostRevocations.forEach(update::addRevocation);
-    update.replaceHolders(getMergedState().relays().stream().map(this::repeatRevocations).toList());
-    Map<String, RelayEntry> entries = RowMatcher.matchVillages(own, planMerger.getRowSource());
-    Map<String, String> mergedNames = new HashMap<>();
-    entries.forEach((name, old) -> mergedNames.put(old.name(), name));
-    planMerger.repeatChanges(update, mergedNames);
-    update.replaceHolders(
-        update.getRelays().stream()
-            .map(relay -> restoreAddedVillage(relay, entries.get(relay.name())))
-            .toList());
-    update.replaceCouriers(mergeCouriers(update.getCouriers(), mergedNames));
-    if (hasLostRotation()) {
-      long remainingSeconds = getNewestGeneration(own).startSeconds() - now.getEpochSecond();
-      // A generation with the number and start of one of the backup's would have its keys.
-      int skippedCount =
-          Math.max(
-              0,
-              own.network().getKeySchedule().getNewestNumber()
-                  - later.network().getKeySchedule().getNewestNumber());
-      Duration overlap = Duration.ofSeconds(Math.max(0, remainingSeconds));
-      boolean switchFirst = remainingSeconds > 0 && hasLostKeySwitch(now);
-      for (int index = 0; index <= skippedCount; index++) {
-        update.rotateKeys(switchFirst ? Duration.ZERO : overlap);
-      }
-      if (switchFirst) {
-        update.rotateKeys(overlap);
+  /** Returns {@code next}, which has the merged rows, with the merged holders. */
+  OperatorState mergeHolders(OperatorState next, NetworkUpdate update) throws IOException {
+    List<Side> sides = List.of(createSide(own, other, next), createSide(other, own, next));
+    OperatorState result =
+        next.mapRelays(relay -> mergeVillage(relay, sides))
+            .withCouriers(mergeCouriers(next, sides))
+            .assignMissingNumbers();
+    Set<Integer> dropped = new HashSet<>(merged.collectHolderNumbers());
+    Side otherSide = sides.get(1);
+    for (RelayEntry relay : next.relays()) {
+      RelayEntry entry = otherSide.entries.get(relay.name());
+      if (entry != null
+          && !entry.hasProvision()
+          && sides.stream().allMatch(side -> side.hasRevoked(Kind.RELAY, relay.name()))) {
+        // A provision signs no file, so the other copy may have issued this replacement.
+        dropped.add(
+            other.deriveCertificateNumber(
+                entry, other.readRevocations(), other.collectHolderNumbers()));
       }
     }
-  }
-
-  /** Returns whether the backup has already switched keys at a time that {@code later} lacks. */
-  private boolean hasLostKeySwitch(Instant now) {
-    KeySchedule ownSchedule = own.network().getKeySchedule().addFirstGeneration();
-    KeyGeneration current = ownSchedule.getCurrentGeneration(now.getEpochSecond());
-    long startSeconds = current.startSeconds();
-    List<KeyGeneration> generations =
-        later.network().getKeySchedule().addFirstGeneration().generations();
-    // A file of release 0.3.0 has no history, which leaves only the times to compare.
-    return planMerger.isUnknownLater(UpdateHistory.getItemName(current))
-        || (startSeconds > generations.get(0).startSeconds()
-            && generations.stream().noneMatch(each -> each.startSeconds() == startSeconds));
-  }
-
-  /**
-   * Returns the holder numbers that only {@code own} has, and that {@code later} revokes by name.
-   */
-  private List<Integer> listOverriddenHolders() {
-    List<Integer> numbers = new ArrayList<>();
-    ownEntries.forEach(
-        (name, old) -> {
-          if (containsRevocation(overridingRevocations, Kind.VILLAGE, name)) {
-            numbers.add(old.villageHolder());
-          }
-        });
-    own.couriers().stream()
-        .filter(courier -> containsRevocation(overridingRevocations, Kind.COURIER, courier.name()))
-        .forEach(courier -> numbers.add(courier.holderNumber()));
-    return numbers.stream().filter(this::isUnknownLater).toList();
-  }
-
-  /**
-   * Returns the certificate number of the discarded replacement of each relay that both copies have
-   * revoked. A provision signs no file, so that number may have to be derived.
-   */
-  private List<Integer> listDiscardedReplacements() throws IOException {
-    List<Integer> numbers = new ArrayList<>();
-    for (RelayEntry relay : later.relays()) {
-      RelayEntry old = ownEntries.get(relay.name());
-      if (old != null
-          && containsRevocation(lostRevocations, Kind.RELAY, relay.name())
-          && containsRevocation(missedRevocations, Kind.RELAY, relay.name())) {
-        numbers.add(
-            isRevokedByName(Kind.RELAY, relay.name())
-                ? findCertificateNumber(later, relay)
-                : findCertificateNumber(own, old));
-      }
-    }
-    return numbers;
-  }
-
-  private static int findCertificateNumber(OperatorState state, RelayEntry relay)
-      throws IOException {
-    return relay.hasProvision()
-        ? relay.provision().certificateNumber()
-        : state.deriveCertificateNumber(
-            relay, state.readRevocations(), state.collectHolderNumbers());
-  }
-
-  /** Returns the villages of {@code own} that the merged state lacks. */
-  private List<RelayEntry> listRemovedVillages() {
-    Set<RelayEntry> kept =
-        Set.copyOf(RowMatcher.matchVillages(own, planMerger.getRowSource()).values());
-    return own.relays().stream().filter(village -> !kept.contains(village)).toList();
-  }
-
-  /** Returns the valid numbers of removed villages and their relays, which no command can name. */
-  private List<Integer> listRemovedNumbers() {
-    return listRemovedVillages().stream()
-        .flatMap(old -> Stream.of(old.villageHolder(), old.provision().certificateNumber()))
-        .filter(this::isUnknownLater)
-        .toList();
-  }
-
-  private RelayEntry repeatRevocations(RelayEntry relay) {
-    RelayEntry result = relay;
-    if (hasLostRelayRevocation(relay)) {
-      result = restoreProvision(relay.withProvision(RelayEntry.Provision.NONE));
-    }
-    if (hasLostRevocation(relay)) {
-      RelayEntry old = ownEntries.get(relay.name());
-      int ownHolder = old == null ? -1 : old.villageHolder();
-      result = result.withVillageHolder(isUnknownLater(ownHolder) ? ownHolder : -1);
-    }
+    dropped.removeAll(result.collectHolderNumbers());
+    dropped.stream().filter(number -> number >= 0).forEach(update.getBuilder()::revokeCertificate);
+    Side mergedSide = sides.get(merged.equals(own) ? 0 : 1);
+    Map<String, String> newNames = NetworkUpdate.collectNewNames(mergedSide.entries);
+    mergedSide.newRevocations.forEach(each -> update.addRevocation(each.renameVillage(newNames)));
     return result;
   }
 
-  /** A village that only the backup has keeps its code and its relay. */
-  private RelayEntry restoreAddedVillage(RelayEntry relay, @Nullable RelayEntry old) {
-    return old == null || laterNames.containsKey(old.name()) || !isUnknownLater(old.villageHolder())
-        ? relay
-        : relay.withVillageHolder(old.villageHolder()).withProvision(old.provision());
+  private static Side createSide(OperatorState state, OperatorState opposite, OperatorState next)
+      throws IOException {
+    List<Integer> knownIds = opposite.readRevocations().stream().map(Revocation::id).toList();
+    return new Side(
+        state,
+        state.readRevocations().stream().filter(each -> !knownIds.contains(each.id())).toList(),
+        RowMatcher.matchVillages(state, next));
   }
 
-  private RelayEntry restoreProvision(RelayEntry relay) {
-    RelayEntry old = ownEntries.get(relay.name());
-    return old != null
-            && isUnknownLater(old.provision().certificateNumber())
-            && !containsRevocation(overridingRevocations, Kind.RELAY, relay.name())
-        ? relay.withProvision(old.provision())
-        : relay;
+  private RelayEntry mergeVillage(RelayEntry relay, List<Side> sides) {
+    Function<Kind, Stream<RelayEntry>> listEntries =
+        kind ->
+            listEligibleSides(sides, side -> side.hasRevoked(kind, relay.name()))
+                .map(side -> side.entries.get(relay.name()))
+                .filter(Objects::nonNull);
+    Stream<Integer> holders = listEntries.apply(Kind.VILLAGE).map(RelayEntry::villageHolder);
+    Stream<Provision> provisions = listEntries.apply(Kind.RELAY).map(RelayEntry::provision);
+    return relay
+        .withVillageHolder(holders.filter(this::isValid).findFirst().orElse(-1))
+        .withProvision(
+            provisions
+                .filter(provision -> isValid(provision.certificateNumber()))
+                .findFirst()
+                .orElse(Provision.NONE));
   }
 
-  /** The later state may have replaced the revoked code too, by one that the backup never knew. */
-  private boolean hasLostRevocation(RelayEntry village) {
-    return own.network().isRevoked(village.villageHolder())
-        || isRevokedByName(Kind.VILLAGE, village.name());
-  }
-
-  private boolean hasLostRelayRevocation(RelayEntry relay) {
-    RelayEntry old = ownEntries.get(relay.name());
-    return own.network().isRevoked(relay.provision().certificateNumber())
-        || (old != null
-            && !old.provision().equals(relay.provision())
-            && isRevokedByName(Kind.RELAY, relay.name()));
-  }
-
-  private boolean isRevokedByName(Kind kind, String laterName) {
-    return containsRevocation(lostRevocations, kind, laterName)
-        && !containsRevocation(overridingRevocations, kind, laterName);
-  }
-
-  private static boolean containsRevocation(List<Revocation> revocations, Kind kind, String name) {
-    return revocations.stream()
-        .anyMatch(
-            revocation ->
-                revocation.kind() == kind && RelayRow.isSameName(revocation.name(), name));
-  }
-
-  private boolean hasLostRotation() {
-    KeyGeneration ownNewest = getNewestGeneration(own);
-    KeyGeneration laterNewest = getNewestGeneration(later);
-    String item = UpdateHistory.getItemName(ownNewest);
-    // Removing a row also revokes holder numbers, but rotates no key.
-    if (ownNewest.number() == 0) {
-      return false;
-    }
-    if (planMerger.isUnknownLater(item)
-        || lostRevocations.stream().anyMatch(lost -> lost.kind() != Kind.RELAY)) {
-      return true;
-    }
-    // A rotation by release 0.3.0 is in no history, which leaves only its effects to compare.
-    return ownNewest.number() > laterNewest.number()
-        || (ownNewest.number() == laterNewest.number()
-            && ownNewest.startSeconds() != laterNewest.startSeconds())
-        || (planMerger.mayBeUnknownLater(item)
-            && (!listOverriddenHolders().isEmpty()
-                || later.relays().stream().anyMatch(this::hasLostRevocation)
-                || later.couriers().stream().anyMatch(this::isRevokedByBackup)));
-  }
-
-  /** {@code villageNames} maps the backup's names to those that {@code laterCouriers} use. */
-  private List<Courier> mergeCouriers(
-      List<Courier> laterCouriers, Map<String, String> villageNames) {
-    List<Courier> couriers = new ArrayList<>(laterCouriers);
-    couriers.removeIf(this::isRevokedByBackup);
-    for (Courier courier : NetworkUpdate.renameStops(own.couriers(), villageNames)) {
-      if (isUnknownLater(courier.holderNumber())
-          && !containsRevocation(overridingRevocations, Kind.COURIER, courier.name())
-          && !hasRevokedDuplicate(courier)
-          && !isRevokedOnlyLater(courier.name())
-          && later.findRelay(courier.name()).isEmpty()) {
-        couriers.add(courier);
-      } else if (planMerger.isChangedOnlyByOwn(UpdateHistory.getItemName(courier))) {
-        couriers.replaceAll(old -> old.holderNumber() == courier.holderNumber() ? courier : old);
+  private List<Courier> mergeCouriers(OperatorState next, List<Side> sides) {
+    List<Courier> couriers = new ArrayList<>();
+    for (Courier courier : Stream.concat(base.couriers().stream(), merged.couriers().stream()).toList()) {
+      String name = courier.name();
+      if (couriers.stream().noneMatch(each -> RelayRow.isSameName(each.name(), name))
+          && (base.findCourier(name).isPresent() || next.findRelay(name).isEmpty())) {
+        listEligibleSides(sides, side -> side.hasRevoked(Kind.COURIER, name))
+            .map(side -> listValidCouriers(side, name))
+            .filter(holders -> !holders.isEmpty())
+            .findFirst()
+            .ifPresent(couriers::addAll);
       }
     }
     return couriers;
   }
 
+  private List<Courier> listValidCouriers(Side side, String name) {
+    return NetworkUpdate.renameStops(
+            side.state.couriers(), NetworkUpdate.collectNewNames(side.entries))
+        .stream()
+        .filter(each -> RelayRow.isSameName(each.name(), name) && isValid(each.holderNumber()))
+        .toList();
+  }
+
   /**
-   * Returns whether the backup's holder may be the phone that {@code later} has revoked. If the
-   * backup has revoked that name too, its holder is the replacement.
+   * Returns the copies whose holder of one name may stay, in order of preference. A revocation
+   * names a device, so it also ends a code of that name which only the other copy has issued. If
+   * both have revoked, this directory's replacement stays.
    */
-  private boolean isRevokedOnlyLater(String courierName) {
-    return containsRevocation(missedRevocations, Kind.COURIER, courierName)
-        && !containsRevocation(lostRevocations, Kind.COURIER, courierName);
+  private Stream<Side> listEligibleSides(List<Side> sides, Predicate<Side> hasRevoked) {
+    return sides.stream().anyMatch(hasRevoked)
+        ? sides.stream().filter(hasRevoked).limit(1)
+        : base.equals(own) ? sides.stream() : Stream.of(sides.get(1), sides.get(0));
   }
 
-  /** A revocation applies to all holders of a name, including those that {@code later} lacks. */
-  private boolean hasRevokedDuplicate(Courier courier) {
-    return own.couriers().stream()
-        .filter(other -> RelayRow.isSameName(other.name(), courier.name()))
-        .anyMatch(other -> later.network().isRevoked(other.holderNumber()));
+  private boolean isValid(int number) {
+    return number >= 0 && !own.network().isRevoked(number) && !other.network().isRevoked(number);
   }
 
-  private boolean isRevokedByBackup(Courier courier) {
-    return own.network().isRevoked(courier.holderNumber())
-        || (isRevokedByName(Kind.COURIER, courier.name())
-            && own.couriers().stream()
-                .noneMatch(old -> old.holderNumber() == courier.holderNumber()));
+  /**
+   * Returns the overlap of the rotation that keeps the promise of the merged copy's, and excludes
+   * the phones that {@code next} drops; or null if none is needed.
+   */
+  @Nullable Duration findRotationOverlap(OperatorState next, Instant now) {
+    KeySchedule baseSchedule = base.network().getKeySchedule().addFirstGeneration();
+    long baseStartSeconds = baseSchedule.getCurrentGeneration(now.getEpochSecond()).startSeconds();
+    boolean excludesPhone =
+        Stream.concat(base.listKeyHolders().stream(), merged.listKeyHolders().stream())
+            .filter(holder -> holder.kind() != Kind.RELAY && !base.network().isRevoked(holder.number()))
+            .map(holder -> holder.number())
+            .anyMatch(Predicate.not(next.collectHolderNumbers()::contains));
+    for (KeyGeneration generation : merged.network().getKeySchedule().generations()) {
+      long startSeconds = generation.startSeconds();
+      if (generation.number() > 0
+          && baseSchedule.generations().stream().noneMatch(each -> isSame(each, generation))
+          && (excludesPhone || startSeconds > baseStartSeconds)) {
+        return Duration.ofSeconds(Math.max(0, startSeconds - now.getEpochSecond()));
+      }
+    }
+    return excludesPhone ? NetworkUpdate.DEFAULT_OVERLAP : null;
   }
 
-  private boolean isUnknownLater(int number) {
-    return number >= 0 && !laterNumbers.contains(number) && !later.network().isRevoked(number);
+  private static boolean isSame(KeyGeneration first, KeyGeneration second) {
+    return first.number() == second.number() && first.startSeconds() == second.startSeconds();
   }
 
-  private static KeyGeneration getNewestGeneration(OperatorState state) {
-    KeySchedule schedule = state.network().getKeySchedule().addFirstGeneration();
-    List<KeyGeneration> generations = schedule.generations();
-    return generations.get(generations.size() - 1);
+  /** Returns what the operator must know before signing {@code next}. */
+  List<String> listRisks(OperatorState next) {
+    List<String> risks = new ArrayList<>();
+    risks.add(
+        "this merges network file %s, which another copy of the directory has signed"
+            .formatted(other.network().getSerialNumber()));
+    if (lacksRecords()) {
+      risks.add(
+          "that file has no records: the next rotation cuts off the villages and couriers that it"
+              + " has added or revoked, so give them new codes");
+    } else {
+      String prefix = "compared with file " + merged.network().getSerialNumber() + ": ";
+      listChanges(merged, next).forEach(line -> risks.add(prefix + line));
+    }
+    Stream.concat(listLostHolders(own, next), listLostHolders(other, next))
+        .distinct()
+        .forEach(risks::add);
+    return risks;
+  }
+
+  private static Stream<String> listLostHolders(OperatorState copy, OperatorState next) {
+    Set<Integer> kept = next.collectHolderNumbers();
+    Predicate<Integer> isLost = number -> number >= 0 && !kept.contains(number);
+    List<String> holders = new ArrayList<>();
+    for (RelayEntry relay : copy.relays()) {
+      if (isLost.test(relay.villageHolder())) {
+        holders.add("the code of " + relay.name());
+      }
+      if (isLost.test(relay.provision().certificateNumber())) {
+        holders.add("the relay of " + relay.name());
+      }
+    }
+    copy.couriers().stream()
+        .filter(courier -> isLost.test(courier.holderNumber()))
+        .forEach(courier -> holders.add("the code of " + courier.name()));
+    return holders.stream()
+        .map(holder -> holder + " in file " + copy.network().getSerialNumber() + " is revoked");
+  }
+
+  /** Returns one line for each difference. A state of release 0.1.0 has too little to compare. */
+  static List<String> listChanges(OperatorState from, OperatorState to) {
+    return from.needsUpgrade()
+        ? List.of()
+        : new NetworkChange(from, to, RowMatcher.matchVillages(from, to), List.of(), false, List.of())
+            .listChanges();
   }
 }

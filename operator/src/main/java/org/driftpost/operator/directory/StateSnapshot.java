@@ -1,5 +1,8 @@
 package org.driftpost.operator.directory;
 
+import java.security.SecureRandom;
+import java.util.Set;
+import java.util.stream.Stream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,21 +26,34 @@ record StateSnapshot(
     int version,
     Map<Integer, Long> editionNeededSeconds,
     List<Revocation> revocations,
-    UpdateHistory history,
+    History history,
     String office,
     List<RelayEntry> relays,
     List<Courier> couriers) {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+
+  /**
+   * The updates that a file builds on. Serial numbers cannot show that, since two copies of the
+   * directory can each use the same ones.
+   *
+   * @param updateIds each is a serial number above 32 random bits
+   */
+  record History(List<Long> updateIds) {}
 
   /** Returns {@code state} with its snapshot in its network file. */
   static OperatorState attachSnapshot(
       OperatorState state,
       Map<Integer, Long> previousNeededSeconds,
       List<Revocation> revocations,
-      UpdateHistory history,
+      Set<Long> earlierUpdateIds,
       Instant now)
       throws IOException {
     Map<Integer, Long> neededSeconds = addEditions(previousNeededSeconds, state.network(), now);
+    long updateId =
+        (long) state.network().getSerialNumber() << Integer.SIZE
+            | Integer.toUnsignedLong(new SecureRandom().nextInt());
+    History history =
+        new History(Stream.concat(earlierUpdateIds.stream(), Stream.of(updateId)).sorted().toList());
     byte[] json =
         JsonFiles.encodeCompactly(
             new StateSnapshot(
