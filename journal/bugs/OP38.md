@@ -12,3 +12,5 @@ the state lacks (extended by [OP40](OP40.md) and [OP41](OP41.md)); the state the
 **Cost.** The operator must copy the missed file to network.dpn. Nodes neither transfer nor install a file that is not later, so without that step the missed revocation is still undone ([OP12](OP12.md)).
 
 **Test.** `DirectoryRestoreTest.missedFileIsMergedThoughItsSerialNumberIsNotHigher`
+
+**Outcome in 0.5.0.** Fixed: phones with equal serial numbers [compare their revocations](../operator-restore.md), and return the missed file. Test: `MissedRevocationTest`.

@@ -24,6 +24,7 @@ def create_network(plan, directory, jar, design, settings):
         )  # fmt: skip
     # Nodes enroll from the original directory, so that they start with the first keys.
     rotated = shutil.copytree(network, directory / "rotated-network")
+    run_command(jar, "network", "confirm", "--network-dir", rotated)
     for number in range(1, plan.rotation_count + 1):
         # The earlier files switch keys on arrival. The last one's switch may still be pending.
         overlap_seconds = plan.fault_seconds if number == plan.rotation_count else 0

@@ -1,11 +1,11 @@
 package org.driftpost.cli.operator;
 
-import org.driftpost.host.storage.ChangeTimeMarker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.driftpost.cli.node.SecretOptions;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.host.storage.ChangeTimeMarker;
 import org.driftpost.host.storage.SecretSource;
 import org.driftpost.operator.directory.NetworkDirectory;
 import org.driftpost.operator.directory.OperatorNode;

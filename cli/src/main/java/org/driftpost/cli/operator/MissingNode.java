@@ -1,6 +1,5 @@
 package org.driftpost.cli.operator;
 
-import org.jspecify.annotations.Nullable;
 import static org.driftpost.host.api.Json.createObject;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +8,7 @@ import java.time.Instant;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.host.api.Route;
 import org.driftpost.operator.directory.OperatorNode;
+import org.jspecify.annotations.Nullable;
 
 /** Answers a dry run as the node would that a real run creates with {@code network}. */
 record MissingNode(NetworkFile network) implements OperatorNode {

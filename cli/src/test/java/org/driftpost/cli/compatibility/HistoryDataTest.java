@@ -196,6 +196,7 @@ class HistoryDataTest {
     int serialNumber = gateway.getStatus().networkSerialNumber();
 
     Path operator = root.resolve("operator");
+    runOperatorCommand("network", "confirm", "--network-dir=" + operator);
     runOperatorCommand("network", "update", "--set=max_resends=3", "--network-dir=" + operator);
     gateway.updateNetwork(NetworkFile.decode(Files.readAllBytes(operator.resolve("network.dpn"))));
 

@@ -120,6 +120,7 @@ class StoredDataTest {
     assertThat(runOperatorCommand("network", "health", directory, passphrase))
         .contains("Market", "Ford")
         .doesNotContain("unprovisioned");
+    runOperatorCommand("network", "confirm", directory, passphrase);
     runOperatorCommand("network", "update", "--set=max_resends=3", directory, passphrase);
 
     try (FixtureNode relay = FixtureNode.openCopy(root, "relay")) {

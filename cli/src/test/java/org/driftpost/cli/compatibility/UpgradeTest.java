@@ -43,6 +43,7 @@ class UpgradeTest {
 
   @Test
   void enrollmentKeepsContactsAndMessagesAndDeliversAPendingSend() throws IOException {
+    runOperatorCommand("network", "confirm", directoryOption);
     runOperatorCommand("network", "enroll", "--all", directoryOption);
     try (FixtureNode first = FixtureNode.openCopy(root, "plain-phone");
         FixtureNode second = FixtureNode.openCopy(root, "encrypted-phone")) {
@@ -76,6 +77,7 @@ class UpgradeTest {
 
   @Test
   void rotationReachesAnOldRelayWithoutACode() throws IOException {
+    runOperatorCommand("network", "confirm", directoryOption);
     runOperatorCommand("network", "update", "--rotate-key", "--overlap=1h", directoryOption);
 
     try (FixtureNode relay = FixtureNode.openCopy(root, "relay")) {
@@ -89,6 +91,7 @@ class UpgradeTest {
   @ParameterizedTest
   @EnumSource(names = {"ENROLL_NODE", "SET_POSITION"})
   void repeatedCommandEnrollsTheOperatorsNodeAfterAFailure(Route failingRoute) throws IOException {
+    runOperatorCommand("network", "confirm", directoryOption);
     TestNode node = new TestNode(root.resolve("operator/node"));
     NodeClient client = new NodeClient(DataDirectory.find(node.directory()), SecretSource.NONE);
     OperatorNode failingNode =

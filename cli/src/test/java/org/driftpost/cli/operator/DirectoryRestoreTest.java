@@ -1,27 +1,27 @@
 package org.driftpost.cli.operator;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import java.util.ArrayList;
-import org.driftpost.cli.node.TestNode.Result;
-import org.driftpost.daemon.Daemon;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.cli.operator.TestOperator.ROWS;
 import static org.driftpost.cli.operator.TestOperator.assertRefused;
 import static org.driftpost.cli.operator.TestOperator.readEnrollment;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.cli.node.TestNode;
+import org.driftpost.cli.node.TestNode.Result;
 import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.KeySchedule;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.network.Village;
+import org.driftpost.daemon.Daemon;
 import org.driftpost.daemon.api.NodeClient;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.Backup;
@@ -352,7 +352,8 @@ class DirectoryRestoreTest {
     operator.run("network", "revoke", "Ford");
     Files.write(operator.getNetworkPath(), laterFile);
 
-    assertRefused(operator.tryRun("network", "update", "--yes"), "renamed from Ford. Removed Mill.");
+    assertRefused(
+        operator.tryRun("network", "update", "--yes"), "renamed from Ford. Removed Mill.");
     assertRefused(
         operator.tryRun("network", "update", "--yes", operator.writeSpreadsheet(renamedRows)),
         "(Mill)");
@@ -611,7 +612,11 @@ class DirectoryRestoreTest {
     operator.run("network", "update", "--set=night_hour_utc=5");
     operator.enrollCourier("bus", "Ford");
 
-    assertThat(supplyFile(isMissedFile ? fileWithMill : restoreOldCopy(stateWithMill), operator.writeSpreadsheet(rows), "--remove-missing"))
+    assertThat(
+            supplyFile(
+                isMissedFile ? fileWithMill : restoreOldCopy(stateWithMill),
+                operator.writeSpreadsheet(rows),
+                "--remove-missing"))
         .contains("Removed Mill.", "the relay of Mill in file 3 is revoked");
 
     assertThat(operator.readNetwork().isRevoked(holderNumber)).isTrue();
@@ -748,7 +753,9 @@ class DirectoryRestoreTest {
 
     try (Daemon office = operator.getNode().startDaemon();
         Daemon unused = phone.startDaemon(office)) {
-      TestNode.waitUntil("the missed file", () -> operator.tryRun("network", "health").err().contains("network file 2"));
+      TestNode.waitUntil(
+          "the missed file",
+          () -> operator.tryRun("network", "health").err().contains("network file 2"));
     }
     operator.run("network", "update", "--yes");
 
@@ -803,7 +810,8 @@ class DirectoryRestoreTest {
     operator.run("network", "update", operator.writeSpreadsheet(ROWS), "--remove-missing");
     operator.run("network", "update", "--rotate-key");
 
-    assertThat(supplyFile(laterFile, operator.writeSpreadsheet(ROWS), "--remove-missing")).contains("Nodes switch keys at");
+    assertThat(supplyFile(laterFile, operator.writeSpreadsheet(ROWS), "--remove-missing"))
+        .contains("Nodes switch keys at");
 
     assertThat(operator.readNetwork().getKeySchedule().getNewestNumber())
         .isGreaterThan(laterNumber);
@@ -976,7 +984,9 @@ class DirectoryRestoreTest {
     if (!notices.contains("run 'network update' to merge")) {
       return notices;
     }
-    assertThat(operator.getNetworkPath()).as("signed without a confirmation").hasBinaryContent(file);
+    assertThat(operator.getNetworkPath())
+        .as("signed without a confirmation")
+        .hasBinaryContent(file);
     List<String> arguments = new ArrayList<>(List.of("network", "update", "--yes"));
     arguments.addAll(List.of(updateArguments));
     Result merge = operator.tryRun(arguments.toArray(String[]::new));

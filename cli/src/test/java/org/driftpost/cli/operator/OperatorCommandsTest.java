@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
 import org.driftpost.cli.demo.DaemonProcess;
 import org.driftpost.cli.node.TestNode;
 import org.driftpost.cli.node.TestNode.Result;
+import org.driftpost.core.link.Link;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.network.Village;
@@ -103,6 +104,12 @@ class OperatorCommandsTest {
     operator.run("network", "update", "--set=protocol_version=4");
     assertThat(operator.getNode().runJson("status").get(0).findValuesAsText("code"))
         .contains("software_outdated");
+  }
+
+  @Test
+  void newNetworkNamesTheProtocolVersionOfItsRelease() throws IOException {
+    assertThat(operator.readNetwork().getInt(Setting.PROTOCOL_VERSION))
+        .isEqualTo(Link.PROTOCOL_VERSION);
   }
 
   @Test

@@ -8,9 +8,9 @@ import org.driftpost.core.crypto.Sha256;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A random linear fountain code over GF(2). A symbol is the XOR of the blocks that its seed
- * selects from one chunk. Any n + k symbols of a chunk of n blocks decode it with probability above 1 - 2^-k,
- * whoever sent them, so a receiver never has to say which parts it has.
+ * A random linear fountain code over GF(2). A symbol is the XOR of the blocks that its seed selects
+ * from one chunk. Any n + k symbols of a chunk of n blocks decode it with probability above 1 -
+ * 2^-k, whoever sent them, so a receiver never has to say which parts it has.
  */
 final class FountainCode {
   /** With its record header, a symbol fits one LoRa frame. */
@@ -37,7 +37,8 @@ final class FountainCode {
   static int getSymbolCount(int fileLength) {
     int blockCount = getBlockCount(fileLength);
     int chunkCount = getChunkCount(blockCount);
-    int extraCount = EXTRA_SYMBOL_COUNT + Integer.SIZE - Integer.numberOfLeadingZeros(chunkCount - 1);
+    int extraCount =
+        EXTRA_SYMBOL_COUNT + Integer.SIZE - Integer.numberOfLeadingZeros(chunkCount - 1);
     return chunkCount * (getChunkBlockCount(blockCount, 0) + extraCount);
   }
 

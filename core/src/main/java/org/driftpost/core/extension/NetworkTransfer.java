@@ -1,18 +1,17 @@
 package org.driftpost.core.extension;
 
-import org.driftpost.core.network.MissedNetwork;
-import java.util.HashSet;
-import java.util.Set;
 import static org.bouncycastle.util.Arrays.prepend;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -26,6 +25,7 @@ import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.network.MissedNetwork;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.platform.RandomSource;

@@ -1,6 +1,5 @@
 package org.driftpost.core.keys;
 
-import org.driftpost.core.network.MissedNetwork;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +14,7 @@ import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.FieldReader;
+import org.driftpost.core.network.MissedNetwork;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.StoredNetwork;
 import org.driftpost.core.platform.RandomSource;

@@ -1,6 +1,5 @@
 package org.driftpost.core.keys;
 
-import org.driftpost.core.network.MissedNetwork;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -26,6 +25,7 @@ import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.KeySchedule;
 import org.driftpost.core.network.KeySet;
+import org.driftpost.core.network.MissedNetwork;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.network.Village;

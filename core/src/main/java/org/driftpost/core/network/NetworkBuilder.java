@@ -169,6 +169,13 @@ public final class NetworkBuilder {
     return this;
   }
 
+  /** Raises {@code protocol_version}, so that a device of an earlier release warns its owner. */
+  public NetworkBuilder requireProtocolVersion(int version) {
+    return getSetting(Setting.PROTOCOL_VERSION) < version
+        ? set(Setting.PROTOCOL_VERSION, version)
+        : this;
+  }
+
   public NetworkBuilder set(Setting setting, double value) {
     setting.checkValue(value);
     settings.put(setting.getName(), value);

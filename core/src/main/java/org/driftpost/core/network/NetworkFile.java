@@ -310,7 +310,9 @@ public final class NetworkFile {
     return revokedCertificates.contains(certificateNumber);
   }
 
-  /** Returns how many numbers {@code other} revokes and this file does not; 0 for another signer. */
+  /**
+   * Returns how many numbers {@code other} revokes and this file does not; 0 for another signer.
+   */
   public int countLackingRevocations(NetworkFile other) {
     return Arrays.equals(signerKey, other.signerKey) && !isAdHoc() && !isPlaceholder()
         ? (int) other.revokedCertificates.stream().filter(number -> !isRevoked(number)).count()

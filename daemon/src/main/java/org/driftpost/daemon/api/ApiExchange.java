@@ -1,6 +1,5 @@
 package org.driftpost.daemon.api;
 
-import org.driftpost.core.network.NetworkFile;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -19,6 +18,7 @@ import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.driftpost.core.network.NetworkFile;
 import org.driftpost.host.api.ApiError;
 import org.driftpost.host.api.ApiRequest;
 import org.driftpost.host.api.Json;

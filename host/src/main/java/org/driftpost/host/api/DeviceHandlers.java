@@ -1,9 +1,9 @@
 package org.driftpost.host.api;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static org.driftpost.host.api.JsonViews.formatTime;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Instant;
 import org.driftpost.core.Node;

@@ -15,10 +15,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Tells a directory from a copy of it: an operator's, a store whose files have no birth time, or a
- * store of release 0.1.0.
- * The marker records the inode number and status-change time of each anchor, which no copying tool
- * can set. One unchanged anchor is enough: a hard link changes no directory, and neither chmod nor
- * touch changes a symbolic link.
+ * store of release 0.1.0. The marker records the inode number and status-change time of each
+ * anchor, which no copying tool can set. One unchanged anchor is enough: a hard link changes no
+ * directory, and neither chmod nor touch changes a symbolic link.
  */
 public record ChangeTimeMarker(Path directory) {
   private static final String MARKER_NAME = ".restore-marker";
@@ -61,7 +60,8 @@ public record ChangeTimeMarker(Path directory) {
     try {
       Path link = directory.resolve(name + ".link");
       if (withLink) {
-        lines.add(describeAnchor(Files.createSymbolicLink(link, link.getFileSystem().getPath(name))));
+        lines.add(
+            describeAnchor(Files.createSymbolicLink(link, link.getFileSystem().getPath(name))));
       }
     } catch (IOException | UnsupportedOperationException ignored) {
       // Not every file system has symbolic links.

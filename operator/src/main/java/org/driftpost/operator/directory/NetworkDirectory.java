@@ -1,10 +1,5 @@
 package org.driftpost.operator.directory;
 
-import java.util.ArrayList;
-import org.driftpost.host.storage.ChangeTimeMarker;
-import java.util.Comparator;
-import java.util.Objects;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.driftpost.host.api.Json.createObject;
 
@@ -13,12 +8,17 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.link.Link;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkBuilder;
@@ -26,6 +26,7 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Projection;
 import org.driftpost.core.network.Setting;
 import org.driftpost.host.api.Route;
+import org.driftpost.host.storage.ChangeTimeMarker;
 import org.driftpost.host.storage.DirectoryLock;
 import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.host.storage.SecretSource;
@@ -96,6 +97,7 @@ public final class NetworkDirectory implements Closeable {
     NetworkBuilder builder =
         new NetworkBuilder(signingKey, generateKey())
             .setProjection(projection)
+            .requireProtocolVersion(Link.PROTOCOL_VERSION)
             .set(Setting.NIGHT_HOUR_UTC, RelayLayout.getNightHourUtc(projection));
     configurer.accept(builder);
     new RelayLayout(rows, projection).planZones(builder);

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.driftpost.core.link.Link;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.KeyHolder;
@@ -73,7 +74,9 @@ public final class NetworkUpdate {
     state = previous.assignMissingNumbers();
     holderNumbers = state.drawHolderNumbers();
     state.relays().forEach(relay -> previousEntries.put(relay.name(), relay));
-    builder = NetworkBuilder.startUpdate(previous.signingKey(), previous.network());
+    builder =
+        NetworkBuilder.startUpdate(previous.signingKey(), previous.network())
+            .requireProtocolVersion(Link.PROTOCOL_VERSION);
     if (merger != null) {
       updateIds.addAll(merger.merged.readUpdateIds());
       builder.setMergedFile(merger.merged.network(), merger.merged.listKeyHolders());
@@ -87,7 +90,8 @@ public final class NetworkUpdate {
 
   /** Replaces the spreadsheet. Returns the names of the relays that it lacks, which are removed. */
   public List<String> replaceRows(List<RelayRow> rows) {
-    Map<String, RelayEntry> matches = merger == null ? RowMatcher.matchRows(state, rows) : merger.matchRows(state, rows);
+    Map<String, RelayEntry> matches =
+        merger == null ? RowMatcher.matchRows(state, rows) : merger.matchRows(state, rows);
     rows.forEach(this::checkNotCourier);
     OperatorState old = state;
     previousEntries.clear();

@@ -109,7 +109,8 @@ public record OperatorState(
         && readUpdateIds().containsAll(earlier.readUpdateIds())
         && network.countLackingRevocations(earlier.network) == 0
         && earlier.collectHolderNumbers().stream()
-            .allMatch(number -> number < 0 || numbers.contains(number) || network.isRevoked(number));
+            .allMatch(
+                number -> number < 0 || numbers.contains(number) || network.isRevoked(number));
   }
 
   /** Returns this state with the provisions of {@code earlier}, since a provision signs no file. */

@@ -69,7 +69,9 @@ final class StateMerger {
               .formatted(
                   other.network().getSerialNumber(),
                   otherHasRecords
-                      ? "differs from this directory (" + String.join(" ", listChanges(own, other)) + ")"
+                      ? "differs from this directory ("
+                          + String.join(" ", listChanges(own, other))
+                          + ")"
                       : "has no records from which to catch up"));
     }
   }
@@ -154,7 +156,8 @@ final class StateMerger {
 
   private List<Courier> mergeCouriers(OperatorState next, List<Side> sides) {
     List<Courier> couriers = new ArrayList<>();
-    for (Courier courier : Stream.concat(base.couriers().stream(), merged.couriers().stream()).toList()) {
+    for (Courier courier :
+        Stream.concat(base.couriers().stream(), merged.couriers().stream()).toList()) {
       String name = courier.name();
       if (couriers.stream().noneMatch(each -> RelayRow.isSameName(each.name(), name))
           && (base.findCourier(name).isPresent() || next.findRelay(name).isEmpty())) {
@@ -200,7 +203,8 @@ final class StateMerger {
     long baseStartSeconds = baseSchedule.getCurrentGeneration(now.getEpochSecond()).startSeconds();
     boolean excludesPhone =
         Stream.concat(base.listKeyHolders().stream(), merged.listKeyHolders().stream())
-            .filter(holder -> holder.kind() != Kind.RELAY && !base.network().isRevoked(holder.number()))
+            .filter(
+                holder -> holder.kind() != Kind.RELAY && !base.network().isRevoked(holder.number()))
             .map(holder -> holder.number())
             .anyMatch(Predicate.not(next.collectHolderNumbers()::contains));
     for (KeyGeneration generation : merged.network().getKeySchedule().generations()) {
@@ -261,7 +265,8 @@ final class StateMerger {
   static List<String> listChanges(OperatorState from, OperatorState to) {
     return from.needsUpgrade()
         ? List.of()
-        : new NetworkChange(from, to, RowMatcher.matchVillages(from, to), List.of(), false, List.of())
+        : new NetworkChange(
+                from, to, RowMatcher.matchVillages(from, to), List.of(), false, List.of())
             .listChanges();
   }
 }

@@ -1,15 +1,15 @@
 package org.driftpost.operator.directory;
 
-import java.security.SecureRandom;
-import java.util.Set;
-import java.util.stream.Stream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 import org.driftpost.core.network.KeyGeneration;
@@ -53,7 +53,8 @@ record StateSnapshot(
         (long) state.network().getSerialNumber() << Integer.SIZE
             | Integer.toUnsignedLong(new SecureRandom().nextInt());
     History history =
-        new History(Stream.concat(earlierUpdateIds.stream(), Stream.of(updateId)).sorted().toList());
+        new History(
+            Stream.concat(earlierUpdateIds.stream(), Stream.of(updateId)).sorted().toList());
     byte[] json =
         JsonFiles.encodeCompactly(
             new StateSnapshot(
