@@ -23,6 +23,9 @@ public final class BluezInterfaces {
 
     @DBusMemberName("StartDiscovery")
     void startDiscovery();
+
+    @DBusMemberName("StopDiscovery")
+    void stopDiscovery();
   }
 
   @DBusInterfaceName(DEVICE)

@@ -37,6 +37,7 @@ public final class BluezRadio extends ThreadedRadio {
   private final Runnable wakeUp;
   private volatile @Nullable DBusConnection bus;
   private @Nullable BluezAdvertisement advertisement;
+  private @Nullable BluezDiscovery discovery;
   private @Nullable BluetoothAddress localAddress;
   private @Nullable L2capSocket listener;
   private boolean resetPending;
@@ -94,9 +95,18 @@ public final class BluezRadio extends ThreadedRadio {
       }
       adapter.Set(BluezInterfaces.ADAPTER, "Powered", true);
       listenOn(BluetoothAddress.fromProperties(adapter.GetAll(BluezInterfaces.ADAPTER)));
-      new BluezScanner(connection, path, this::addScanReport).start();
       BluezAdvertisement exported =
           new BluezAdvertisement(new Advertisement(Advertisement.COMMON_PSM, token), wakeUp);
+      discovery =
+          new BluezDiscovery(
+              new BluezScanner(connection, path, this::addScanReport).start(),
+              error -> {
+                // A call on an earlier connection to the bus fails when that is closed.
+                if (connection.equals(bus)) {
+                  log.logWarning("cannot scan on Bluetooth adapter " + adapterName + ": " + error);
+                  exported.release();
+                }
+              });
       connection.exportObject(exported);
       // A BlueZ that crashes cannot release the advertisement itself.
       connection.addSigHandler(
@@ -112,6 +122,13 @@ public final class BluezRadio extends ThreadedRadio {
       advertisement = exported;
     } catch (DBusException | DBusExecutionException | IOException e) {
       log.logWarning("cannot use Bluetooth adapter " + adapterName + ": " + e.getMessage());
+    }
+  }
+
+  @Override
+  public void setDialing(boolean dialing) {
+    if (discovery != null) {
+      discovery.setPaused(dialing);
     }
   }
 
@@ -138,7 +155,11 @@ public final class BluezRadio extends ThreadedRadio {
     BluetoothAddress address = (BluetoothAddress) peer.address();
     BluetoothAddress local = requireNonNull(localAddress);
     int psm = peer.advertisement().psm();
-    return openChannel(L2capSocket.openClient(local, address, psm, this::disconnectDevice));
+    // A connect that began before the pause would end the discovery itself, and make the pause
+    // fail.
+    Runnable awaitPause = discovery == null ? () -> {} : discovery.getLastCall()::join;
+    return openChannel(
+        L2capSocket.openClient(local, address, psm, awaitPause, this::disconnectDevice));
   }
 
   @Override
@@ -183,10 +204,12 @@ public final class BluezRadio extends ThreadedRadio {
 
   /** BlueZ ends the discovery and the advertisement of a client that leaves the bus. */
   private void disconnectBus() {
-    if (bus != null) {
-      bus.disconnect();
-    }
+    DBusConnection connection = bus;
     bus = null;
+    if (connection != null) {
+      connection.disconnect();
+    }
+    discovery = null;
     advertisement = null;
   }
 }

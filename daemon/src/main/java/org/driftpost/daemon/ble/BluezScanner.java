@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 record BluezScanner(DBusConnection bus, String adapterPath, Consumer<ScanReport> consumer) {
 
-  void start() throws DBusException {
+  /** Starts the discovery, and returns the adapter that runs it. */
+  BluezInterfaces.Adapter start() throws DBusException {
     bus.addSigHandler(
         ObjectManager.InterfacesAdded.class,
         signal ->
@@ -32,13 +33,15 @@ record BluezScanner(DBusConnection bus, String adapterPath, Consumer<ScanReport>
     BluezInterfaces.Adapter adapter =
         bus.getRemoteObject(BluezInterfaces.BUS_NAME, adapterPath, BluezInterfaces.Adapter.class);
     // A UUID filter would not match service data. The empty pattern admits the advertisements of
-    // phones that are connectable but not discoverable.
+    // phones that are connectable but not discoverable. DuplicateData repeats each report that
+    // BlueZ gets, but the controller's own duplicate filter stays on.
     adapter.setDiscoveryFilter(
         Map.of(
             "Transport", new Variant<>("le"),
             "DuplicateData", new Variant<>(true),
             "Pattern", new Variant<>("")));
     adapter.startDiscovery();
+    return adapter;
   }
 
   private void handleProperties(String devicePath, Map<String, Variant<?>> changes) {

@@ -40,8 +40,12 @@ final class L2capSocket implements ThreadedChannel.BlockingSocket {
 
   private final int descriptor;
 
+  /** {@code preparation} runs on the connecting thread, before the connect. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Dial(byte[] address, Runnable preparation) {}
+
   /** Null unless this side has to connect. */
-  private final byte @Nullable [] dialedAddress;
+  private final @Nullable Dial dial;
 
   private final Runnable closeListener;
 
@@ -50,9 +54,9 @@ final class L2capSocket implements ThreadedChannel.BlockingSocket {
 
   private boolean closed;
 
-  private L2capSocket(int descriptor, byte @Nullable [] dialedAddress, Runnable closeListener) {
+  private L2capSocket(int descriptor, @Nullable Dial dial, Runnable closeListener) {
     this.descriptor = descriptor;
-    this.dialedAddress = dialedAddress;
+    this.dial = dial;
     this.closeListener = closeListener;
   }
 
@@ -63,16 +67,22 @@ final class L2capSocket implements ThreadedChannel.BlockingSocket {
     return socket;
   }
 
-  /** Returns a socket whose {@link #connect} reaches {@code peer}. */
+  /**
+   * Returns a socket whose {@link #connect} runs {@code preparation}, and then reaches {@code
+   * peer}.
+   */
   static L2capSocket openClient(
       BluetoothAddress local,
       BluetoothAddress peer,
       int psm,
+      Runnable preparation,
       Consumer<BluetoothAddress> closeListener)
       throws IOException {
     L2capSocket socket =
         new L2capSocket(
-            openDescriptor(), peer.toSocketAddress(psm), () -> closeListener.accept(peer));
+            openDescriptor(),
+            new Dial(peer.toSocketAddress(psm), preparation),
+            () -> closeListener.accept(peer));
     socket.bind(local.toSocketAddress(0));
     return socket;
   }
@@ -91,8 +101,9 @@ final class L2capSocket implements ThreadedChannel.BlockingSocket {
 
   @Override
   public void connect() throws IOException {
-    byte[] address = dialedAddress;
-    if (address != null) {
+    if (dial != null) {
+      dial.preparation.run();
+      byte[] address = dial.address;
       callOrClose(() -> LIBC.connect(descriptor, address, address.length));
     }
   }

@@ -30,6 +30,13 @@ public interface BleRadio extends Closeable {
    */
   default void resumeAdvertising(int remainingMillis) {}
 
+  /**
+   * Pauses the scan for other peers during a dial, if it would delay the connect. Linux connects
+   * only at a peer's next scan report, and its discovery reports each peer once in 10.24 s. The
+   * transport repeats the current value. A restart ends the pause.
+   */
+  default void setDialing(boolean dialing) {}
+
   /** Returns false if the last restart failed, or the radio has stopped since. */
   boolean isRunning();
 

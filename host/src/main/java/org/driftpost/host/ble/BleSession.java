@@ -11,12 +11,16 @@ final class BleSession {
   /** Bounds the connect, and then the handshake. A working connect takes about 2 s. */
   static final long SETUP_TIMEOUT_MILLIS = 8000;
 
+  /** A daemon hears no other peer while it dials, and Linux gives its controller no longer. */
+  static final long DAEMON_CONNECT_TIMEOUT_MILLIS = 4000;
+
   /** Longer than the delay of a round after a change, and shorter than that of one without. */
   private static final long IDLE_TIMEOUT_MILLIS = 1250;
 
   private final BleChannel channel;
   private final PeerTable.@Nullable Entry dialedPeer;
   private final Supplier<LinkProperties> dialedLink;
+  private final long connectTimeoutMillis;
   private final FrameDecoder decoder = new FrameDecoder();
   private final byte[] frameBuffer = new byte[BleProfile.LINK.mtuBytes()];
   private @Nullable Encounter encounter;
@@ -34,7 +38,9 @@ final class BleSession {
       BleChannel channel,
       PeerTable.@Nullable Entry dialedPeer,
       Supplier<LinkProperties> dialedLink,
+      long connectTimeoutMillis,
       long nowMillis) {
+    this.connectTimeoutMillis = connectTimeoutMillis;
     this.dialedLink = dialedLink;
     this.channel = channel;
     this.dialedPeer = dialedPeer;
@@ -70,7 +76,7 @@ final class BleSession {
     }
     boolean usable = receiveFrames(node, nowMillis) && state != BleChannel.State.CLOSED;
     long deadlineMillis = Long.MAX_VALUE;
-    long closeMillis = phaseStartMillis + SETUP_TIMEOUT_MILLIS;
+    long closeMillis = phaseStartMillis + (connected ? SETUP_TIMEOUT_MILLIS : connectTimeoutMillis);
     Encounter current = encounter;
     if (usable && current != null) {
       transmitFrames(current, nowMillis);

@@ -97,7 +97,9 @@ public final class BleTransport implements Transport {
     }
     acceptChannels(nowMillis);
     long deadlineMillis = pollSessions(node, nowMillis);
-    return Math.min(Math.min(deadlineMillis, dialPeer(node, nowMillis)), getRestartMillis());
+    deadlineMillis = Math.min(deadlineMillis, dialPeer(node, nowMillis));
+    radio.setDialing(isDialing());
+    return Math.min(deadlineMillis, getRestartMillis());
   }
 
   @Override
@@ -156,7 +158,7 @@ public final class BleTransport implements Transport {
     BleChannel channel;
     while ((channel = radio.pollAcceptedChannel()) != null) {
       if (sessions.size() < MAX_CHANNEL_COUNT || tryEndOldestSession(nowMillis)) {
-        sessions.add(new BleSession(channel, null, () -> BleProfile.LINK, nowMillis));
+        sessions.add(createSession(channel, null, nowMillis));
       } else {
         channel.close();
       }
@@ -202,7 +204,7 @@ public final class BleTransport implements Transport {
   /** Dials at most one peer, and returns the time at which to try again. */
   private long dialPeer(Node node, long nowMillis) {
     // A controller makes one connection attempt at a time.
-    if (!sessions.stream().allMatch(BleSession::isConnected)) {
+    if (isDialing()) {
       return Long.MAX_VALUE;
     }
     PeerTable.Entry peer = selectPeer(node, nowMillis);
@@ -215,9 +217,10 @@ public final class BleTransport implements Transport {
       return Long.MAX_VALUE;
     }
     policy.chargeDial(peer, nowMillis);
+    radio.setDialing(true);
     try {
       BleChannel channel = radio.connect(peer.startAttempt(nowMillis));
-      sessions.add(new BleSession(channel, peer, () -> selectLink(peer), nowMillis));
+      sessions.add(createSession(channel, peer, nowMillis));
     } catch (IOException e) {
       peer.handleSessionEnd(false, nowMillis);
       countOutcome(/* connected= */ false);
@@ -225,8 +228,23 @@ public final class BleTransport implements Transport {
     return nowMillis;
   }
 
-  private LinkProperties selectLink(PeerTable.Entry peer) {
-    return relay
+  private boolean isDialing() {
+    return !sessions.stream().allMatch(BleSession::isConnected);
+  }
+
+  /** {@code dialedPeer} is null if the peer opened {@code channel}. */
+  private BleSession createSession(
+      BleChannel channel, PeerTable.@Nullable Entry dialedPeer, long nowMillis) {
+    long timeoutMillis =
+        radio.isScanningContinuously()
+            ? BleSession.DAEMON_CONNECT_TIMEOUT_MILLIS
+            : BleSession.SETUP_TIMEOUT_MILLIS;
+    return new BleSession(
+        channel, dialedPeer, () -> selectLink(dialedPeer), timeoutMillis, nowMillis);
+  }
+
+  private LinkProperties selectLink(PeerTable.@Nullable Entry peer) {
+    return relay && peer != null
         ? policy.selectRelayLink(peer, peers.countActivePeers(lastPollMillis))
         : BleProfile.LINK;
   }

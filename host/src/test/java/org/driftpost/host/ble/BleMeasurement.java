@@ -24,10 +24,13 @@ class BleMeasurement {
       long[] millis = new long[TRIAL_COUNT];
       for (int seed = 0; seed < TRIAL_COUNT; seed++) {
         try (BleTestBed bed = new BleTestBed(directory, seed)) {
-          Device phone = bed.addDevice(Role.PHONE, 0);
           bed.addDevice(role, 0).setActive(role == Role.PHONE && seed % 2 == 0);
+          // The phone arrives at any phase of the other's scan.
+          bed.runFor(bed.air.random.nextInt(20_000));
+          long startMillis = bed.air.getMonotonicMillis();
+          Device phone = bed.addDevice(Role.PHONE, 0);
           bed.runUntil(() -> phone.getEncounterCount() > 0, 10 * MINUTE_MILLIS);
-          millis[seed] = bed.air.getMonotonicMillis();
+          millis[seed] = bed.air.getMonotonicMillis() - startMillis;
         }
       }
       printQuantiles("active phone to " + role, millis);

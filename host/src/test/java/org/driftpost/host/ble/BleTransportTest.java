@@ -162,6 +162,7 @@ class BleTransportTest {
     bed.runFor(1000);
     ScanReport report = peer.pollScanReport();
 
+    peer.setDialing(true);
     BleChannel silent = peer.connect(report);
     assertThat(bed.runUntil(silent::isWritable, 3000)).isTrue();
     BleChannel malformed = peer.connect(report);
@@ -247,6 +248,16 @@ class BleTransportTest {
   @Test
   void relayReachesPassingTeamOfTen() throws IOException {
     assertThat(bed.measureReachedShare(10, 10, 30_000)).isGreaterThanOrEqualTo(0.9);
+  }
+
+  @Test
+  void relayConfigurationHasTheSimulatedSupervisionTimeout() {
+    assertThat(Path.of("../docs/examples/bluetooth.conf"))
+        .content()
+        .containsPattern(
+            "\\[LE][^\\[]*\\nConnectionSupervisionTimeout = "
+                + SimulatedConnection.SUPERVISION_TIMEOUT_MILLIS / 10
+                + "\\n");
   }
 
   @Test

@@ -8,7 +8,13 @@ import org.driftpost.host.ble.BleChannel.State;
 final class SimulatedConnection {
   private static final int MIN_CONNECT_MILLIS = 1000;
   private static final int MAX_CONNECT_MILLIS = 2000;
-  private static final int SUPERVISION_TIMEOUT_MILLIS = 5000;
+
+  /** The peer's next advertisement, and then the channel's setup. */
+  private static final int MIN_CONNECT_AFTER_REPORT_MILLIS = 400;
+
+  /** Android's default, which docs/examples/bluetooth.conf gives a relay too. */
+  static final int SUPERVISION_TIMEOUT_MILLIS = 5000;
+
   private static final int SEND_BUFFER_BYTES = 4096;
 
   /** Shared by both directions of all of a radio's channels. */
@@ -21,6 +27,7 @@ final class SimulatedConnection {
   private final Endpoint responderEndpoint = new Endpoint();
   private SimulatedRadio responder;
   private State state = State.CONNECTING;
+  private boolean awaitingReport;
   private long connectMillis;
   private long lastInRangeMillis;
 
@@ -28,6 +35,7 @@ final class SimulatedConnection {
     this.air = air;
     this.initiator = initiator;
     this.peerAddress = peerAddress;
+    awaitingReport = initiator.isScanningContinuously();
     connectMillis =
         air.getMonotonicMillis() + air.random.nextInt(MIN_CONNECT_MILLIS, MAX_CONNECT_MILLIS);
   }
@@ -38,6 +46,18 @@ final class SimulatedConnection {
 
   boolean isPendingOn(SimulatedRadio radio) {
     return state == State.CONNECTING && radio == initiator;
+  }
+
+  boolean isAwaitingReport(Object address) {
+    return awaitingReport && peerAddress.equals(address);
+  }
+
+  /** Returns the time at which the channel opens. */
+  long startConnect() {
+    awaitingReport = false;
+    connectMillis =
+        Math.max(connectMillis, air.getMonotonicMillis() + MIN_CONNECT_AFTER_REPORT_MILLIS);
+    return connectMillis;
   }
 
   boolean isOpenOn(SimulatedRadio radio) {
@@ -55,7 +75,7 @@ final class SimulatedConnection {
 
   void advanceStep() {
     long nowMillis = air.getMonotonicMillis();
-    if (state == State.CONNECTING && nowMillis >= connectMillis) {
+    if (state == State.CONNECTING && !awaitingReport && nowMillis >= connectMillis) {
       finishConnect();
     } else if (state == State.OPEN && initiator.isInRange(responder)) {
       lastInRangeMillis = nowMillis;

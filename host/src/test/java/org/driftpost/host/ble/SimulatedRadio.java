@@ -39,6 +39,7 @@ public final class SimulatedRadio implements BleRadio {
   private final boolean scanningContinuously;
   private final Queue<ScanReport> reports = new ArrayDeque<>();
   private final Queue<BleChannel> acceptedChannels = new ArrayDeque<>();
+  private final SimulatedDiscovery discovery;
   private int site;
   private boolean started;
 
@@ -57,6 +58,7 @@ public final class SimulatedRadio implements BleRadio {
     this.site = site;
     this.scanningContinuously = scanningContinuously;
     this.wakeUp = wakeUp;
+    discovery = new SimulatedDiscovery(air, this);
   }
 
   public void moveTo(int newSite) {
@@ -79,6 +81,7 @@ public final class SimulatedRadio implements BleRadio {
       addressEndMillis = 0;
       resumeAdvertising(durationMillis);
       nextAdvertisementMillis = 0;
+      discovery.restart();
       scanStartMillis = air.getMonotonicMillis() - air.random.nextInt(SCAN_PERIOD_MILLIS);
     }
   }
@@ -89,6 +92,13 @@ public final class SimulatedRadio implements BleRadio {
       interrupted = false;
       advertisingEndMillis =
           batteryExempt ? Long.MAX_VALUE : air.getMonotonicMillis() + remainingMillis;
+    }
+  }
+
+  @Override
+  public void setDialing(boolean dialing) {
+    synchronized (air) {
+      discovery.setRunning(!dialing);
     }
   }
 
@@ -198,7 +208,8 @@ public final class SimulatedRadio implements BleRadio {
             % (active ? ACTIVE_SCAN_PERIOD_MILLIS : SCAN_PERIOD_MILLIS);
     int windowMillis = active ? ACTIVE_SCAN_WINDOW_MILLIS : SCAN_WINDOW_MILLIS;
     if ((scanningContinuously || phaseMillis < windowMillis)
-        && air.random.nextDouble() >= ADVERTISEMENT_LOSS_SHARE) {
+        && air.random.nextDouble() >= ADVERTISEMENT_LOSS_SHARE
+        && (!scanningContinuously || discovery.handleAdvertisement(report.address()))) {
       reports.add(report);
       wakeUp.run();
     }
