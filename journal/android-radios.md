@@ -18,6 +18,7 @@ The dial budget, the advertisement's duration and discovery have changed since: 
 | Battery in a crowd | A token bucket of dials | Each rotation makes 49 neighbours look new. With the bucket, a phone is awake for 15%, 12% and 12% of the time among 2, 10 and 50. |
 | Relays' Wi-Fi | Off by default | The MAC address is stable for each SSID. One SSID for each relay does not help, since a relay can broadcast any name. |
 | Recognizing a relay's Wi-Fi | Its DHCP domain | Reading the SSID needs the location permission in the background. |
+| A scan filter that the firmware mismatches | An active phone passes 256 copies of its filter, which exceeds any chip's slots, so Android matches in software (`ScanManager.shouldUseAllPassFilter`). It uses the chip's filter when it rests, and for 10 tokens after that has found a peer | No filter: the scan stops with the screen. A second filter on the scan response: BlueZ 5.66 cannot send one, and it is firmware again. Software only after a token without results: a new phone is deaf for its enrollment. Trust for good: another app's scan lets results pass a faulty filter. Whether any chip has this fault is unknown; the battery cost, a wake-up for each foreign advertisement, is unmeasured. |
 
 A relay scans continuously, so it dials: the median to an encounter is 2.0 s, against 6.6 s between phones.
 

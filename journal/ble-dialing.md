@@ -54,3 +54,24 @@ Resuming the advertisement after each connection restored 97%, but only with an 
 | Divided by all passing phones, and cut at 5 s while others wait | 93-97% |
 
 Uploads precede the stream, so the cut loses only blocks that the team's other phones get.
+
+## Linux's discovery
+
+**Problem (PL30).** The simulated relay heard every advertisement, and connected at once. Linux 6.1 enables the controller's duplicate filter in discovery (`hci_active_scan_sync`), and starts a connect only at the peer's next report
+(`check_pending_le_conn`), so a dial waited for the next cycle of 10.24 s. `SimulatedDiscovery` now models that.
+
+| Option | Ten phones that pass in 30 s: share that uploads |
+|---|---|
+| 0.4.0 | 32% (26-37%) |
+| Pause the discovery during a dial. The kernel then scans for that peer alone, and the next discovery starts with an empty filter | 94.5% (89-100%) |
+| **Also end a daemon's connect at 4 s instead of 8 s** | 98.7% (97-100%) |
+| An advertisement monitor, which turns the filter off | Not built: BlueZ 5.66 has it only with `--experimental` |
+| Restart the discovery after each connect call | Not built: it races with the blocking call, and with the kernel's own stop |
+
+Figures are the mean and range of 12 seeds with 10 passes each. The pause alone failed the test's 90% at its seed, with 85%: a relay hears nobody while it dials, so each hanging connect cost 8 of the 30 s.
+Linux gives the controller's attempt 4 s too. A real connect that needs over 4 s in all now fails, and is retried.
+
+The median time to an encounter is 1.95 s, so the replay's 2.0 s stands. **The replay's figures do not change; 0.4.0's had assumed a relay that did not exist.**
+
+With Debian's kernel and BlueZ on virtual controllers, `tools/relay-hardware` checks in the HCI trace that a dial stops the discovery and scans passively. Those controllers have no duplicate filter, so the times remain modelled.
+Not modelled: while a peer that dialed the relay is connected, Linux starts no connect on most controllers.

@@ -6,4 +6,4 @@
 - **Fix:** Every dialog, and the buttons of a conversation's notice, ignore taps for 500 ms after they appear, by the event's own timestamp. So does a menu whose items have moved, and the app's wipe screen.
   Ignoring every second tap near the first was rejected: it also breaks two quick taps on Back.
 - **Cost:** A deliberate tap in that half second must be repeated.
-- **Test:** `DoubleTapTest`
+- **Test:** `DoubleTapTest`, `SettingsTest.wipeDestroysKeysBeforeAndroidClearsData`

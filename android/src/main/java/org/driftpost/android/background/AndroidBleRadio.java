@@ -4,7 +4,6 @@ import android.bluetooth.BluetoothAdapter;
 import android.bluetooth.BluetoothDevice;
 import android.bluetooth.BluetoothManager;
 import android.bluetooth.BluetoothServerSocket;
-import android.bluetooth.BluetoothSocket;
 import android.bluetooth.le.AdvertiseData;
 import android.bluetooth.le.AdvertisingSet;
 import android.bluetooth.le.AdvertisingSetCallback;
@@ -23,11 +22,11 @@ import android.os.ParcelUuid;
 import java.io.IOException;
 import java.util.List;
 import org.driftpost.android.Requirement;
+import org.driftpost.android.compat.Api28;
 import org.driftpost.android.compat.Api29;
 import org.driftpost.android.compat.Api34;
 import org.driftpost.host.ble.Advertisement;
 import org.driftpost.host.ble.BleChannel;
-import org.driftpost.host.ble.ThreadedChannel;
 import org.driftpost.host.ble.ThreadedRadio;
 import org.jspecify.annotations.Nullable;
 
@@ -43,15 +42,19 @@ public final class AndroidBleRadio extends ThreadedRadio {
   private final Context context;
   private final BluetoothAdapter adapter;
   private final Runnable wakeUp;
+  private final ScanFilters scanFilters = new ScanFilters();
+  private final AdvertisingProbe probe;
   private @Nullable BluetoothServerSocket listener;
   private @Nullable Thread acceptThread;
   private @Nullable Scan scan;
   private @Nullable Advertising advertising;
+  private boolean awaitingProbe;
 
   public AndroidBleRadio(Context context, Runnable wakeUp) {
     super(wakeUp);
     this.context = context;
     this.wakeUp = wakeUp;
+    probe = new AdvertisingProbe(wakeUp);
     adapter = context.getSystemService(BluetoothManager.class).getAdapter();
   }
 
@@ -90,6 +93,9 @@ public final class AndroidBleRadio extends ThreadedRadio {
       BluetoothLeAdvertiser advertiser = adapter.getBluetoothLeAdvertiser();
       if (advertiser != null && hasAddressPerAdvertisement()) {
         advertising = startAdvertising(advertiser, new Advertisement(psm, token), durationMillis);
+      } else if (advertiser != null) {
+        awaitingProbe = true;
+        probe.startAttempt(advertiser);
       }
       scan = startScan(scanner, Advertisement.isActive(token));
     } catch (IOException | SecurityException | IllegalStateException e) {
@@ -113,7 +119,11 @@ public final class AndroidBleRadio extends ThreadedRadio {
 
   @Override
   public boolean isRunning() {
-    return scan != null && !scan.failed && acceptThread != null && acceptThread.isAlive();
+    if (scan == null || scan.failed || acceptThread == null || !acceptThread.isAlive()) {
+      return false;
+    }
+    // A restart starts what has become possible since the last one.
+    return (scan.permitted || !mayReceiveScanResults()) && !(awaitingProbe && probe.hasSucceeded());
   }
 
   @Override
@@ -124,7 +134,8 @@ public final class AndroidBleRadio extends ThreadedRadio {
   @Override
   public BleChannel connect(ScanReport peer) throws IOException {
     BluetoothDevice device = (BluetoothDevice) peer.address();
-    return openChannel(new Socket(Api29.createL2capSocket(device, peer.advertisement().psm())));
+    return openChannel(
+        new AndroidBleSocket(context, Api29.createL2capSocket(device, peer.advertisement().psm())));
   }
 
   @Override
@@ -152,7 +163,7 @@ public final class AndroidBleRadio extends ThreadedRadio {
     }
     BluetoothServerSocket opened = socket;
     listener = opened;
-    acceptThread = startAccepting(() -> new Socket(opened.accept()));
+    acceptThread = startAccepting(() -> new AndroidBleSocket(context, opened.accept()));
     return opened;
   }
 
@@ -171,7 +182,8 @@ public final class AndroidBleRadio extends ThreadedRadio {
   private boolean hasAddressPerAdvertisement() {
     return Build.VERSION.SDK_INT < Build.VERSION_CODES.TIRAMISU
         || adapter.isMultipleAdvertisementSupported()
-        || adapter.isLeExtendedAdvertisingSupported();
+        || adapter.isLeExtendedAdvertisingSupported()
+        || probe.hasSucceeded();
   }
 
   /** Each new advertising set gets a new random address. */
@@ -205,17 +217,18 @@ public final class AndroidBleRadio extends ThreadedRadio {
     return callback;
   }
 
-  /** A scan without a filter would stop when the screen goes off. */
   private Scan startScan(BluetoothLeScanner scanner, boolean active) {
-    ScanFilter filter =
-        new ScanFilter.Builder()
-            .setServiceData(SERVICE_UUID, new byte[] {Advertisement.VERSION})
-            .build();
     int mode = active ? ScanSettings.SCAN_MODE_BALANCED : ScanSettings.SCAN_MODE_LOW_POWER;
     ScanSettings settings = new ScanSettings.Builder().setScanMode(mode).build();
-    Scan callback = new Scan(scanner);
-    scanner.startScan(List.of(filter), settings, callback);
+    Scan callback = new Scan(scanner, scanFilters.selectFilters(active), mayReceiveScanResults());
+    scanner.startScan(callback.filters, settings, callback);
     return callback;
+  }
+
+  /** Android 10 and 11 check this when a scan starts, and otherwise give it no result or error. */
+  private boolean mayReceiveScanResults() {
+    return Build.VERSION.SDK_INT >= Build.VERSION_CODES.S
+        || (Requirement.LOCATION.isMet(context) && Api28.isLocationEnabled(context));
   }
 
   private void stopScanAndAdvertising() {
@@ -231,14 +244,19 @@ public final class AndroidBleRadio extends ThreadedRadio {
     }
     advertising = null;
     scan = null;
+    awaitingProbe = false;
   }
 
   private final class Scan extends ScanCallback {
     final BluetoothLeScanner scanner;
+    final List<ScanFilter> filters;
+    final boolean permitted;
     volatile boolean failed;
 
-    Scan(BluetoothLeScanner scanner) {
+    Scan(BluetoothLeScanner scanner, List<ScanFilter> filters, boolean permitted) {
       this.scanner = scanner;
+      this.filters = filters;
+      this.permitted = permitted;
     }
 
     @Override
@@ -247,6 +265,7 @@ public final class AndroidBleRadio extends ThreadedRadio {
       Advertisement content =
           record == null ? null : Advertisement.tryDecode(record.getServiceData(SERVICE_UUID));
       if (content != null) {
+        scanFilters.handleResult(filters);
         addScanReport(new ScanReport(result.getDevice(), content, result.getRssi()));
       }
     }
@@ -284,34 +303,6 @@ public final class AndroidBleRadio extends ThreadedRadio {
       if (stopped) {
         wakeUp.run();
       }
-    }
-  }
-
-  private record Socket(BluetoothSocket socket) implements ThreadedChannel.BlockingSocket {
-    @Override
-    public void connect() throws IOException {
-      try {
-        if (!socket.isConnected()) {
-          socket.connect();
-        }
-      } catch (SecurityException e) {
-        throw new IOException("the Bluetooth permission is missing", e);
-      }
-    }
-
-    @Override
-    public int read(byte[] buffer) throws IOException {
-      return socket.getInputStream().read(buffer);
-    }
-
-    @Override
-    public void write(byte[] bytes) throws IOException {
-      socket.getOutputStream().write(bytes);
-    }
-
-    @Override
-    public void close() throws IOException {
-      socket.close();
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.storage.Backup;
@@ -93,15 +94,28 @@ public final class NodeController {
   }
 
   public CompletableFuture<?> restoreNode(Callable<InputStream> backupSource, String passphrase) {
-    byte[] secret = PhoneNode.encodePassphrase(passphrase);
     return execute(
         () -> {
-          try (InputStream input = backupSource.call()) {
-            Backup backup = Backup.read(input, "the file", () -> secret);
-            PhoneNode.restore(directory, wrapper, clock, backup);
+          Backup backup;
+          try {
+            backup = readBackup(backupSource, passphrase);
+          } catch (RefusedException e) {
+            // The page trims a new passphrase, but a backup of another origin may have the spaces.
+            if (passphrase.trim().equals(passphrase)) {
+              throw e;
+            }
+            backup = readBackup(backupSource, passphrase.trim());
           }
+          PhoneNode.restore(directory, wrapper, clock, backup);
           return openNode();
         });
+  }
+
+  private static Backup readBackup(Callable<InputStream> source, String passphrase)
+      throws Exception {
+    try (InputStream input = source.call()) {
+      return Backup.read(input, "the file", () -> PhoneNode.encodePassphrase(passphrase));
+    }
   }
 
   /** Overwrites the store's key files. It runs on the calling thread, and waits for no task. */

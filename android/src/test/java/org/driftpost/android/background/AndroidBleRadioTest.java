@@ -6,7 +6,11 @@ import static org.robolectric.Shadows.shadowOf;
 
 import android.Manifest.permission;
 import android.bluetooth.BluetoothAdapter;
+import android.bluetooth.BluetoothDevice;
+import android.bluetooth.BluetoothGatt;
 import android.bluetooth.BluetoothManager;
+import android.bluetooth.BluetoothProfile;
+import android.bluetooth.BluetoothSocket;
 import android.bluetooth.le.AdvertiseData;
 import android.bluetooth.le.AdvertisingSet;
 import android.bluetooth.le.AdvertisingSetCallback;
@@ -14,10 +18,13 @@ import android.bluetooth.le.AdvertisingSetParameters;
 import android.bluetooth.le.BluetoothLeAdvertiser;
 import android.bluetooth.le.PeriodicAdvertisingParameters;
 import android.bluetooth.le.ScanCallback;
+import android.bluetooth.le.ScanFilter;
 import android.bluetooth.le.ScanRecord;
 import android.bluetooth.le.ScanResult;
 import android.bluetooth.le.ScanSettings;
 import android.content.pm.PackageManager;
+import android.location.LocationManager;
+import android.os.Build;
 import android.os.Looper;
 import android.os.PowerManager;
 import java.io.IOException;
@@ -40,14 +47,19 @@ import org.robolectric.annotation.Config;
 import org.robolectric.annotation.Implementation;
 import org.robolectric.annotation.Implements;
 import org.robolectric.shadow.api.Shadow;
+import org.robolectric.shadows.ShadowBluetoothGatt;
 import org.robolectric.shadows.ShadowBluetoothLeAdvertiser;
 import org.robolectric.shadows.ShadowBluetoothLeScanner;
+import org.robolectric.shadows.ShadowBluetoothSocket;
+import org.robolectric.shadows.ShadowLocationManager;
+import org.robolectric.util.ReflectionHelpers;
 
 /** The calls into Android's Bluetooth API, as far as Robolectric's shadows follow them. */
 @RunWith(RobolectricTestRunner.class)
 @Config(sdk = 35)
 public class AndroidBleRadioTest {
   private static final int DURATION_MILLIS = 300_000;
+  private static final long ACTIVE_TOKEN = 1L << 62;
 
   private final Semaphore wakeUps = new Semaphore(0);
   private final BluetoothAdapter adapter =
@@ -70,6 +82,7 @@ public class AndroidBleRadioTest {
 
   @After
   public void closeRadio() throws IOException {
+    setSdkVersion(Build.VERSION_CODES.VANILLA_ICE_CREAM);
     radio.close();
   }
 
@@ -88,17 +101,168 @@ public class AndroidBleRadioTest {
   }
 
   @Test
+  @Config(shadows = LimitedAdvertiser.class)
   public void controllerWithASingleAdvertisementOnlyScansAndDials() {
-    shadowOf(adapter).setIsMultipleAdvertisementSupported(false);
-    shadowOf(adapter).setIsLeExtendedAdvertisingSupported(false);
+    limitAdvertisingInstances(1);
+
+    for (int token = 3; token < 10; token++) {
+      radio.restart(token, DURATION_MILLIS);
+
+      assertThat(LimitedAdvertiser.RUNNING_SETS).isEmpty();
+      assertThat(radio.isAdvertising()).isFalse();
+      assertThat(radio.isRunning()).isTrue();
+    }
+    assertThat(LimitedAdvertiser.tokenCount).isZero();
+  }
+
+  @Test
+  @Config(shadows = LimitedAdvertiser.class)
+  public void controllerWithTwoInstancesAdvertisesAfterItsProbe() {
+    limitAdvertisingInstances(2);
 
     radio.restart(3, DURATION_MILLIS);
-    shadowOf(Looper.getMainLooper()).idle();
+    assertThat(radio.isRunning()).as("a restart is due").isFalse();
+    radio.restart(4, DURATION_MILLIS);
 
-    ShadowBluetoothLeAdvertiser advertiser = Shadow.extract(adapter.getBluetoothLeAdvertiser());
-    assertThat(advertiser.getAdvertisingSetRequestCount()).isZero();
-    assertThat(radio.isAdvertising()).isFalse();
+    assertThat(LimitedAdvertiser.RUNNING_SETS).hasSize(1);
+    assertThat(LimitedAdvertiser.tokenCount).isOne();
+    assertThat(radio.isAdvertising()).isTrue();
     assertThat(radio.isRunning()).isTrue();
+  }
+
+  private void limitAdvertisingInstances(int instanceCount) {
+    shadowOf(adapter).setIsMultipleAdvertisementSupported(false);
+    shadowOf(adapter).setIsLeExtendedAdvertisingSupported(false);
+    LimitedAdvertiser.instanceCount = instanceCount;
+    LimitedAdvertiser.tokenCount = 0;
+    LimitedAdvertiser.RUNNING_SETS.clear();
+  }
+
+  /** Refuses a set beyond the controller's instances, as Android's stack does. */
+  @Implements(BluetoothLeAdvertiser.class)
+  public static class LimitedAdvertiser extends ShadowBluetoothLeAdvertiser {
+    static final List<AdvertisingSetCallback> RUNNING_SETS = new ArrayList<>();
+    static int instanceCount;
+    static int tokenCount;
+
+    @Implementation
+    protected void startAdvertisingSet(
+        AdvertisingSetParameters parameters,
+        AdvertiseData data,
+        AdvertiseData scanResponse,
+        PeriodicAdvertisingParameters periodicParameters,
+        AdvertiseData periodicData,
+        int duration,
+        int maxEventCount,
+        AdvertisingSetCallback callback) {
+      if (RUNNING_SETS.size() >= instanceCount) {
+        callback.onAdvertisingSetStarted(
+            null, 0, AdvertisingSetCallback.ADVERTISE_FAILED_TOO_MANY_ADVERTISERS);
+        return;
+      }
+      RUNNING_SETS.add(callback);
+      tokenCount += data == null ? 0 : 1;
+      callback.onAdvertisingSetStarted(
+          Shadow.newInstanceOf(AdvertisingSet.class), 0, AdvertisingSetCallback.ADVERTISE_SUCCESS);
+    }
+
+    @Implementation
+    protected void stopAdvertisingSet(AdvertisingSetCallback callback) {
+      RUNNING_SETS.remove(callback);
+    }
+  }
+
+  @Test
+  public void scanThatStartedWithoutTheLocationIsRestartedOnceItHasIt() {
+    setSdkVersion(Build.VERSION_CODES.R);
+    radio.restart(2, DURATION_MILLIS);
+    ShadowLocationManager location =
+        shadowOf(getApplication().getSystemService(LocationManager.class));
+    location.setLocationEnabled(true);
+    assertThat(radio.isRunning()).isTrue();
+    shadowOf(getApplication())
+        .grantPermissions(permission.ACCESS_FINE_LOCATION, permission.ACCESS_COARSE_LOCATION);
+    assertThat(radio.isRunning()).isFalse();
+
+    location.setLocationEnabled(false);
+    radio.restart(3, DURATION_MILLIS);
+    assertThat(radio.isRunning()).isTrue();
+    location.setLocationEnabled(true);
+    assertThat(radio.isRunning()).isFalse();
+
+    radio.restart(4, DURATION_MILLIS);
+    assertThat(radio.isRunning()).isTrue();
+  }
+
+  @Test
+  public void activeScanBypassesTheControllersFilterUnlessThatRecentlyFoundAPeer() {
+    radio.restart(ACTIVE_TOKEN, DURATION_MILLIS);
+    assertThat(getScanFilters())
+        .hasSizeGreaterThan(255)
+        .allMatch(filter -> filter.matches(createScanResult(7)));
+    getScanCallback().onScanResult(0, createScanResult(7));
+    radio.restart(ACTIVE_TOKEN, DURATION_MILLIS);
+    assertThat(getScanFilters()).hasSizeGreaterThan(255);
+
+    radio.restart(3, DURATION_MILLIS);
+    assertThat(getScanFilters()).hasSize(1);
+    getScanCallback().onScanResult(0, createScanResult(7));
+    for (int scanCount = 0; scanCount < ScanFilters.TRUSTED_SCAN_COUNT; scanCount++) {
+      radio.restart(ACTIVE_TOKEN, DURATION_MILLIS);
+      assertThat(getScanFilters()).hasSize(1);
+    }
+
+    radio.restart(ACTIVE_TOKEN, DURATION_MILLIS);
+    assertThat(getScanFilters()).hasSizeGreaterThan(255);
+  }
+
+  @Test
+  @Config(shadows = {GattRecorder.class, DeviceSocket.class})
+  public void channelRequestsLongPacketsOnlyWhereNoGattCacheCanMarkThePhone() throws IOException {
+    assertThat(recordGattCalls()).isEmpty();
+    setSdkVersion(Build.VERSION_CODES.R);
+    assertThat(recordGattCalls()).containsExactly("MTU 247", "close");
+  }
+
+  private List<String> recordGattCalls() throws IOException {
+    BluetoothDevice device = createScanResult(7).getDevice();
+    DeviceSocket.device = device;
+    GattRecorder.CALLS.clear();
+    AndroidBleSocket socket =
+        new AndroidBleSocket(getApplication(), Shadow.newInstanceOf(BluetoothSocket.class));
+
+    socket.connect();
+    shadowOf(device)
+        .simulateGattConnectionChange(BluetoothGatt.GATT_SUCCESS, BluetoothProfile.STATE_CONNECTED);
+    socket.close();
+    return GattRecorder.CALLS;
+  }
+
+  @Implements(BluetoothSocket.class)
+  public static class DeviceSocket extends ShadowBluetoothSocket {
+    static BluetoothDevice device;
+
+    @Implementation
+    protected BluetoothDevice getRemoteDevice() {
+      return device;
+    }
+  }
+
+  @Implements(BluetoothGatt.class)
+  public static class GattRecorder extends ShadowBluetoothGatt {
+    static final List<String> CALLS = new ArrayList<>();
+
+    @Override
+    @Implementation
+    protected boolean requestMtu(int mtuBytes) {
+      return CALLS.add("MTU " + mtuBytes);
+    }
+
+    @Override
+    @Implementation
+    protected void close() {
+      CALLS.add("close");
+    }
   }
 
   @Test
@@ -130,7 +294,7 @@ public class AndroidBleRadioTest {
   @Test
   public void activeTokenScansMore() {
     assertThat(getScanMode()).isEqualTo(ScanSettings.SCAN_MODE_LOW_POWER);
-    radio.restart(1L << 62, DURATION_MILLIS);
+    radio.restart(ACTIVE_TOKEN, DURATION_MILLIS);
     assertThat(getScanMode()).isEqualTo(ScanSettings.SCAN_MODE_BALANCED);
   }
 
@@ -187,6 +351,15 @@ public class AndroidBleRadioTest {
 
   private ShadowBluetoothLeScanner getScanner() {
     return shadowOf(adapter.getBluetoothLeScanner());
+  }
+
+  /** The framework's classes stay those of the configured version. */
+  private static void setSdkVersion(int version) {
+    ReflectionHelpers.setStaticField(Build.VERSION.class, "SDK_INT", version);
+  }
+
+  private List<ScanFilter> getScanFilters() {
+    return getScanner().getActiveScans().get(0).scanFilters();
   }
 
   private int getScanMode() {

@@ -1,6 +1,7 @@
 package org.driftpost.android.ui;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.driftpost.android.PhoneRule.getApplication;
 import static org.robolectric.Shadows.shadowOf;
 
@@ -16,6 +17,7 @@ import android.net.Uri;
 import android.net.wifi.WifiManager;
 import android.net.wifi.WifiNetworkSuggestion;
 import android.os.Build;
+import android.os.Looper;
 import android.os.ParcelFileDescriptor;
 import android.os.PowerManager;
 import android.provider.OpenableColumns;
@@ -25,6 +27,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.ZipInputStream;
@@ -94,7 +97,13 @@ public class SettingsTest {
   @Test
   public void wipeDestroysKeysBeforeAndroidClearsData() {
     assertThat(FakeKeystore.KEYS).hasSize(1);
-    Screens.tapButton(phone.openScreen(WipeActivity.class).get(), R.string.wipe_confirm);
+    WipeActivity screen = phone.openScreen(WipeActivity.class).get();
+    shadowOf(Looper.getMainLooper()).idleFor(Duration.ofMillis(150));
+    assertThatThrownBy(() -> Screens.tapButton(screen, R.string.wipe_confirm))
+        .as("the second tap of a double tap")
+        .hasMessageStartingWith("no button");
+    shadowOf(Looper.getMainLooper()).idleFor(Duration.ofMillis(500));
+    Screens.tapButton(screen, R.string.wipe_confirm);
 
     assertThat(FakeKeystore.KEYS).isEmpty();
     assertThat(

@@ -54,6 +54,13 @@ public class SetupActivityTest {
   }
 
   @Test
+  public void spaceThatTheKeyboardAppendsDoesNotFailTheRestore() throws IOException {
+    restoreSlowly(PASSPHRASE + " ", () -> {});
+
+    assertThat(phone.getService()).isNotNull();
+  }
+
+  @Test
   public void recreatedScreenShowsTheFailure() throws IOException {
     restoreSlowly("wrong", setup::recreate);
 
