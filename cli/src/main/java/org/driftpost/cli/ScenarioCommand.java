@@ -59,6 +59,11 @@ final class ScenarioCommand {
       } catch (RefusedException e) {
         throw new ParameterException(getCommandLine(), "--scale: " + e.getMessage(), e);
       }
+      if (profile.roundScale(scale) != scale) {
+        printDiagnostic(
+            "warning: %s has whole areas of 2,000 phones, so --scale %s becomes %s"
+                .formatted(profile, scale, profile.roundScale(scale)));
+      }
       profile.generate(outputDirectory, scale, seed);
       printLine("Wrote " + profile + " to " + outputDirectory);
       return 0;

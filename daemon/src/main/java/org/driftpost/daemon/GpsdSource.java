@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.nio.channels.UnsupportedAddressTypeException;
+import java.util.List;
 import java.util.Map;
 import org.driftpost.core.Node;
 import org.driftpost.core.model.MalformedDataException;
@@ -32,6 +33,10 @@ public final class GpsdSource implements Transport {
   private static final int MAX_LINE_BYTES = 32 * 1024;
   private static final int MODE_2D_FIX = 2;
   private static final int STATUS_SIMULATED = 8;
+  // The estimated horizontal errors in metres: in all, in longitude and in latitude.
+  private static final List<String> ERROR_FIELDS = List.of("eph", "epx", "epy");
+  // As in the app.
+  private static final int MAX_ERROR_METRES = 200;
   private static final long RECONNECT_MILLIS = 2000;
 
   private final EventLoop loop;
@@ -126,14 +131,22 @@ public final class GpsdSource implements Transport {
           && report.path("status").asInt() != STATUS_SIMULATED
           && report.path("lat").isNumber()
           && report.path("lon").isNumber()) {
-        handleFix(node, report.path("lat").asDouble(), report.path("lon").asDouble());
+        handleFix(node, report);
       }
     } catch (IOException | MalformedDataException e) {
       loop.getLog().logWarning("ignored a malformed report from gpsd");
     }
   }
 
-  private void handleFix(Node node, double latitude, double longitude) {
+  private void handleFix(Node node, JsonNode report) {
+    // A wrong zone can erase the carried envelopes. Not every receiver states an error.
+    if (ERROR_FIELDS.stream().anyMatch(field -> report.path(field).asDouble() > MAX_ERROR_METRES)) {
+      loop.getLog()
+          .logWarning("ignored a fix from gpsd whose error exceeds " + MAX_ERROR_METRES + " m");
+      return;
+    }
+    double latitude = report.path("lat").asDouble();
+    double longitude = report.path("lon").asDouble();
     NetworkFile network = node.getNetwork();
     Position position = network.getProjection().toPosition(latitude, longitude);
     // A receiver without a solution may report exactly 0, 0 as a fix.

@@ -60,11 +60,16 @@ class GpsdSourceTest {
           "{\"class\":\"TPV\",\"mode\":3,\"lat\":0,\"lon\":0}\r\n",
           "{\"class\":\"TPV\",\"mode\":3,\"lat\":1,\"lon\":-36}\r\n");
       waitForZone(phone, east);
-      serveReports(gpsd, "{\"class\":\"TPV\",\"mode\":3,\"lat\":0.01,\"lon\":-0.01}\r\n");
+      String westFix = "{\"class\":\"TPV\",\"mode\":3,\"lat\":0.01,\"lon\":-0.01,\"%s\":%s}\r\n";
+      for (String field : new String[] {"eph", "epx", "epy"}) {
+        serveReports(gpsd, westFix.formatted(field, 9500));
+        waitForZone(phone, east);
+      }
+      serveReports(gpsd, westFix.formatted("eph", 200));
       waitForZone(phone, 1 - east);
 
       assertThat(phone.log().toString())
-          .contains("malformed report", "far from every relay")
+          .contains("malformed report", "far from every relay", "error exceeds 200 m")
           .doesNotContain("987.6", "0.98");
     }
   }

@@ -29,8 +29,12 @@ abstract class OperatorSupport extends CommandSupport {
         workerCount,
         network.getEncodedLength());
     int listedCount = layout.getListedRoutes().size();
-    int addedCount = layout.connectSites().size() - listedCount;
-    printFormatted("Routes:          %s listed, %s added from positions", listedCount, addedCount);
+    long closedCount = layout.listShownRoutes().stream().filter(layout::isClosed).count();
+    printFormatted(
+        "Routes:          %s listed, %s added from positions%s",
+        listedCount,
+        layout.listShownRoutes().size() - listedCount - closedCount,
+        closedCount > 0 ? ", " + closedCount + " closed" : "");
     int minimum = network.getInt(Setting.MIN_ZONE_POPULATION);
     if (workerCount < minimum) {
       printWarning(

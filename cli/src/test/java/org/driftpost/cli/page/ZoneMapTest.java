@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.driftpost.cli.node.TestNode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Rectangle;
@@ -72,6 +73,45 @@ class ZoneMapTest {
     browser.findElement(By.id("search")).sendKeys(name);
 
     assertThat(browser.findElement(By.cssSelector(".label.selected")).getText()).startsWith(name);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "Lodz; Łódź",
+        "n'djili; N’Djili",
+        "St. Mary’s; St. Mary's",
+        "for; Ford Bridge",
+        "bri; Ford Bridge"
+      })
+  void searchFindsTheExpectedVillageAndShowsIt(
+      String query, String expectedName, @TempDir Path root) throws IOException {
+    String rows =
+        """
+        name,latitude,longitude,workers
+        Stafford,0,0,900
+        Cambridge,0.1,0,800
+        Ford Bridge,0,0.1,100
+        Łódź,0,0.2,100
+        N’Djili,0.1,0.1,100
+        St. Mary's,0.1,0.2,100
+        """;
+    Path spreadsheet = Files.writeString(root.resolve("relays.csv"), rows);
+    TestNode.execute("network", "create", spreadsheet.toString(), "--out=" + root.resolve("net"));
+    browser.get(root.resolve("net/zones.html").toUri().toString());
+    browser.executeScript(
+        "document.querySelector('h1').style.marginTop = '100vh'; document.getElementById('search').scrollIntoView(false)");
+
+    browser.findElement(By.id("search")).sendKeys(query);
+
+    WebElement label = browser.findElement(By.cssSelector(".label.selected"));
+    assertThat(label.getText()).startsWith(expectedName);
+    assertThat(
+            browser.executeScript(
+                "return arguments[0].getBoundingClientRect().bottom < innerHeight", label))
+        .isEqualTo(true);
   }
 
   /** Returns the number of visible labels. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -14,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.driftpost.cli.Main;
+import org.driftpost.cli.node.TestNode;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -146,6 +148,91 @@ class NetworkForecastCommandTest {
     assertThat(report.at("/delivery_by_village/3/offered").asInt(-1)).isZero();
     assertThat(report.path("assumptions").toString()).contains("and 0% beyond it");
     assertThat(output.toString()).contains("Cut off from the rest of the network: Pass.");
+  }
+
+  @Test
+  void summaryNamesAVillageThatTheChangesCutOff() throws IOException {
+    String rows = Files.readString(directory.resolve("relays.csv"));
+    Path variant =
+        Files.writeString(directory.resolve("variant.csv"), rows.replace("Ford (1)", "Ford (0)"));
+
+    assertThat(runForecast("--daily-messages=2", "--relays=" + variant)).isZero();
+
+    assertThat(output.toString())
+        .contains("Your changes cut off: <Ridge>.")
+        .doesNotContain("No village");
+  }
+
+  @Test
+  void closedRouteIsBlamedAndNoRoadThatIsNotListed() throws IOException {
+    Path spreadsheet = directory.resolve("relays.csv");
+    Files.writeString(spreadsheet, Files.readString(spreadsheet).replace("Ford (1)", "Market (0)"));
+    execute(
+        "network",
+        "update",
+        "" + spreadsheet,
+        "--yes",
+        "--network-dir=" + directory.resolve("net"));
+
+    assertThat(runForecast("--daily-messages=4")).isZero();
+
+    assertThat(output.toString())
+        .contains(
+            "1 listed, 0 added from positions, 1 closed",
+            "The closed route <Ridge> – Market holds");
+    assertThat(directory.resolve("out/report.html"))
+        .content()
+        .contains("<td>closed")
+        .doesNotContain("not listed");
+  }
+
+  @Test
+  void interruptedForecastLeavesNoScenario() throws Exception {
+    File out = directory.resolve("out").toFile();
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "network",
+                "forecast",
+                "--network-dir=" + directory.resolve("net"),
+                "--out=" + out,
+                "--threads=1",
+                "--daily-messages=1000")
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("log").toFile())
+            .start();
+    try {
+      TestNode.waitUntil(
+          "a scenario",
+          () ->
+              out.exists()
+                  && Stream.of(out.listFiles())
+                      .anyMatch(file -> new File(file, "scenario.toml").exists()));
+    } finally {
+      process.destroy();
+      process.waitFor();
+    }
+
+    assertThat(out).isEmptyDirectory();
+  }
+
+  @Test
+  void mapShowsEnrolledGateways() {
+    String networkOption = "--network-dir=" + directory.resolve("net");
+    execute(
+        "network",
+        "enroll",
+        "--courier=mast",
+        "--gateway",
+        networkOption,
+        "--out=" + directory.resolve("mast.code"),
+        "--route",
+        "Ford");
+
+    assertThat(directory.resolve("net/zones.html")).content().contains("Gateway at Ford");
   }
 
   private int runForecast(String... options) {

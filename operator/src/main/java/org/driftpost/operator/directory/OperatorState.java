@@ -112,7 +112,7 @@ public record OperatorState(
   }
 
   public RelayLayout createLayout() {
-    return new RelayLayout(listRows(), network.getProjection());
+    return new RelayLayout(listRows(), network.getProjection(), couriers);
   }
 
   /** Returns the relay called {@code name}, in any letter case. */

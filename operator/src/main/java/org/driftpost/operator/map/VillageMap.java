@@ -52,6 +52,8 @@ public final class VillageMap {
   private final List<Site> sites;
   private final List<SiteRoute> routes;
   private final Set<SiteRoute> closedRoutes = new HashSet<>();
+  private final List<List<Integer>> courierStops;
+  private final List<Integer> gatewaySites;
   private final @Nullable ZoneMap zones;
   private final StringBuilder legend = new StringBuilder();
   private final StringBuilder svg = new StringBuilder();
@@ -61,6 +63,8 @@ public final class VillageMap {
   public VillageMap(List<Site> sites) {
     this.sites = new ArrayList<>(sites);
     routes = List.of();
+    courierStops = List.of();
+    gatewaySites = List.of();
     zones = null;
   }
 
@@ -72,7 +76,9 @@ public final class VillageMap {
       Position position = zones == null ? exact : zones.findSitePosition(exact);
       sites.add(new Site(row.name(), position, row.workers(), "", ""));
     }
-    routes = layout.connectSites();
+    routes = layout.listShownRoutes();
+    courierStops = layout.getCourierStops();
+    gatewaySites = layout.listGatewayRelays();
     routes.stream().filter(layout::isClosed).forEach(closedRoutes::add);
     this.zones = zones;
   }
@@ -91,6 +97,15 @@ public final class VillageMap {
 
   /** Draws the map with north up. Call it once. */
   public String renderHtml() {
+    if (!closedRoutes.isEmpty()) {
+      addLegend("route closed", "closed route");
+    }
+    if (!courierStops.isEmpty()) {
+      addLegend("courier", "courier's route");
+    }
+    if (!gatewaySites.isEmpty()) {
+      addLegend("gateway", "gateway");
+    }
     return readResource("map.html")
         .formatted(readResource("map.css"), legend, drawSvg(), readResource("map.js"));
   }
@@ -104,7 +119,9 @@ public final class VillageMap {
     if (zones != null) {
       drawAreas(computeAreas(zones));
     }
+    drawCouriers();
     drawRoutes();
+    drawGateways();
     drawSites();
     return svg.append("</svg>").toString();
   }
@@ -157,10 +174,11 @@ public final class VillageMap {
       Site start = sites.get(route.first());
       Site end = sites.get(route.second());
       boolean added = route.dailyTrips() == 0;
-      String addedLabel = closedRoutes.contains(route) ? "closed" : "added from positions";
+      boolean closed = closedRoutes.contains(route);
+      String addedLabel = closed ? "closed" : "added from positions";
       append(
           "<path class='route%s' stroke-width='%.1f' d='M%s%s'><title>%s to %s: %s</title></path>\n",
-          added ? " added" : "",
+          closed ? " closed" : added ? " added" : "",
           1
               + (MAX_ROUTE_PIXELS - 1)
                   * Math.sqrt(Math.max(0.0, route.dailyTrips() - 1) / Math.max(1, maxTrips)),
@@ -169,6 +187,23 @@ public final class VillageMap {
           escape(start.name()),
           escape(end.name()),
           added ? addedLabel : route.dailyTrips() + " trips a day");
+    }
+  }
+
+  private void drawCouriers() {
+    for (List<Integer> stops : courierStops) {
+      svg.append("<path class='courier' d='M");
+      stops.forEach(stop -> svg.append(formatPoint(toCoordinate(sites.get(stop)))));
+      List<String> names = stops.stream().map(stop -> sites.get(stop).name()).toList();
+      append("'><title>Courier: %s</title></path>\n", escape(String.join(", ", names)));
+    }
+  }
+
+  private void drawGateways() {
+    for (int index : gatewaySites) {
+      append(
+          "<g class='gateway' transform='translate(%s)'><rect x='-9' y='-9' width='18' height='18'/><title>Gateway at %s</title></g>\n",
+          formatPoint(toCoordinate(sites.get(index))), escape(sites.get(index).name()));
     }
   }
 

@@ -49,7 +49,7 @@ public final class ZonePage {
       villages.markVillage(layout.getName(relay), "weak", dailyTrips + " trips a day");
     }
     List<List<String>> cutOffRows = new ArrayList<>(List.of(List.of("Village", "Workers")));
-    for (int relay : layout.findCutOffRelays(List.of())) {
+    for (int relay : layout.findCutOffRelays()) {
       cutOffRows.add(List.of(layout.getName(relay), "" + layout.getRows().get(relay).workers()));
       villages.markVillage(layout.getName(relay), "weak", "cut off");
     }
@@ -69,7 +69,7 @@ public final class ZonePage {
   private void addWeakRoutes() {
     List<List<String>> rows =
         new ArrayList<>(List.of(List.of("From", "To", "Trips a day", "Length, km")));
-    List<SiteRoute> routes = new ArrayList<>(layout.connectSites());
+    List<SiteRoute> routes = new ArrayList<>(layout.listShownRoutes());
     routes.removeIf(
         route -> findZone(route.first()) == findZone(route.second()) && !layout.hasListedRoutes());
     routes.sort(

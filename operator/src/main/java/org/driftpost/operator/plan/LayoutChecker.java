@@ -3,9 +3,11 @@ package org.driftpost.operator.plan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -41,13 +43,15 @@ public final class LayoutChecker {
     return dailyTrips[index];
   }
 
-  /** Returns the indexes of the relays that few trips reach, the weakest first. */
+  /** Returns the indexes of the relays that few trips and no courier reach, the weakest first. */
   public List<Integer> findWeakRelays() {
     List<SiteRoute> routes = layout.getListedRoutes();
     // Where no row states trips, each route counts as one, and only a dead end is weak.
     int minimum = routes.stream().anyMatch(route -> route.dailyTrips() > 1) ? MIN_DAILY_TRIPS : 2;
+    Set<Integer> servedRelays = new HashSet<>();
+    layout.listCourierLinks().forEach(servedRelays::addAll);
     return IntStream.range(0, routes.isEmpty() ? 0 : dailyTrips.length)
-        .filter(index -> dailyTrips[index] < minimum)
+        .filter(index -> dailyTrips[index] < minimum && !servedRelays.contains(index))
         .boxed()
         .sorted(Comparator.comparingLong(index -> dailyTrips[index]))
         .toList();
@@ -55,9 +59,10 @@ public final class LayoutChecker {
 
   public List<String> listWarnings() {
     List<String> warnings = listOutliers();
+    DisjointSets parts = layout.findConnectedParts();
     List<String> gaps =
         layout.connectSites().stream()
-            .filter(route -> route.dailyTrips() == 0 && layout.hasListedRoutes())
+            .filter(route -> parts.findRoot(route.first()) != parts.findRoot(route.second()))
             .map(route -> layout.getName(route.first()) + " - " + layout.getName(route.second()))
             .toList();
     if (!gaps.isEmpty()) {

@@ -4,12 +4,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.Projection;
@@ -24,10 +26,18 @@ public final class RelayLayout {
   private final List<RelayRow> rows;
   private final List<Position> positions;
   private final List<SiteRoute> listedRoutes = new ArrayList<>();
-  private final Set<SiteRoute> closedRoutes = new HashSet<>();
+  private final Set<SiteRoute> closedRoutes = new LinkedHashSet<>();
+  private final List<List<Integer>> courierStops = new ArrayList<>();
+  private final Set<Integer> gatewayRelays = new LinkedHashSet<>();
   private @Nullable List<SiteRoute> allRoutes;
 
   public RelayLayout(List<RelayRow> rows, Projection projection) {
+    this(rows, projection, List.of());
+  }
+
+  /** A stop of {@code couriers} that is not among {@code rows} is skipped. */
+  public RelayLayout(
+      List<RelayRow> rows, Projection projection, List<? extends CourierRoute> couriers) {
     this.rows = rows;
     positions = rows.stream().map(row -> row.project(projection)).toList();
     Map<String, Integer> indexByName = new HashMap<>();
@@ -45,6 +55,26 @@ public final class RelayLayout {
         } else if (reverseTrips == null || (reverseTrips > 0 && index < other)) {
           listedRoutes.add(new SiteRoute(index, other, trips));
         }
+      }
+    }
+    addCouriers(couriers);
+  }
+
+  private void addCouriers(List<? extends CourierRoute> couriers) {
+    Map<String, Integer> indexByKey = new HashMap<>();
+    for (int index = 0; index < rows.size() && !couriers.isEmpty(); index++) {
+      indexByKey.put(RelayRow.toNameKey(getName(index)), index);
+    }
+    for (CourierRoute courier : couriers) {
+      List<Integer> stops =
+          courier.stops().stream()
+              .map(stop -> indexByKey.get(RelayRow.toNameKey(stop)))
+              .filter(Objects::nonNull)
+              .toList();
+      if (courier.gateway()) {
+        stops.stream().findFirst().ifPresent(gatewayRelays::add);
+      } else {
+        courierStops.add(stops);
       }
     }
   }
@@ -92,7 +122,18 @@ public final class RelayLayout {
     return listedRoutes;
   }
 
-  /** Returns the listed routes, then with 0 trips those that the planner adds from positions. */
+  /** Returns the relays on each courier's route, in its order. */
+  public List<List<Integer>> getCourierStops() {
+    return courierStops;
+  }
+
+  public List<Integer> listGatewayRelays() {
+    return List.copyOf(gatewayRelays);
+  }
+
+  /**
+   * Returns the listed routes, then with 0 trips the closed or added ones that join their parts.
+   */
   public List<SiteRoute> connectSites() {
     if (allRoutes == null) {
       allRoutes = SiteGraph.connectSites(positions, listedRoutes, closedRoutes);
@@ -100,26 +141,40 @@ public final class RelayLayout {
     return allRoutes;
   }
 
+  /** Returns the routes of {@link #connectSites}, and the other closed ones. */
+  public List<SiteRoute> listShownRoutes() {
+    return Stream.concat(connectSites().stream(), closedRoutes.stream()).distinct().toList();
+  }
+
   /** Returns whether the spreadsheet has routes. If so, nobody travels on an added one. */
   public boolean hasListedRoutes() {
     return !listedRoutes.isEmpty() || !closedRoutes.isEmpty();
   }
 
-  /** Returns whether {@code route}, one of {@link #connectSites}, is closed in the spreadsheet. */
+  /** Returns whether {@code route} is closed in the spreadsheet. */
   public boolean isClosed(SiteRoute route) {
     return closedRoutes.contains(route);
   }
 
-  /**
-   * Returns the relays outside the connected part with the most workers.
-   *
-   * @param links lists of relays that are connected in addition to the listed routes
-   */
-  public List<Integer> findCutOffRelays(List<List<Integer>> links) {
+  /** Returns the sets of relays that a courier, or the gateways, connect with each other. */
+  List<List<Integer>> listCourierLinks() {
+    return Stream.concat(courierStops.stream(), Stream.of(listGatewayRelays()))
+        .filter(link -> Set.copyOf(link).size() > 1)
+        .toList();
+  }
+
+  /** Returns the parts that open routes, couriers and gateways connect. */
+  DisjointSets findConnectedParts() {
     DisjointSets parts = new DisjointSets(rows.size());
     (hasListedRoutes() ? listedRoutes : connectSites())
         .forEach(route -> parts.join(route.first(), route.second()));
-    links.forEach(link -> link.forEach(relay -> parts.join(relay, link.get(0))));
+    listCourierLinks().forEach(link -> link.forEach(relay -> parts.join(relay, link.get(0))));
+    return parts;
+  }
+
+  /** Returns the relays outside the connected part with the most workers. */
+  public List<Integer> findCutOffRelays() {
+    DisjointSets parts = findConnectedParts();
     long[] workerCounts = new long[rows.size()];
     List<Integer> relays = IntStream.range(0, rows.size()).boxed().toList();
     relays.forEach(relay -> workerCounts[parts.findRoot(relay)] += rows.get(relay).workers());

@@ -19,8 +19,8 @@ final class SiteGraph {
 
   /**
    * Returns a connected graph: the Gabriel graph of the sites if there are no {@code routes}, else
-   * the routes and the shortest edges that join their components. It has one of {@code
-   * closedRoutes}, each with its lower index first, only if nothing else joins two components.
+   * the routes and the shortest edges that join their components. Those are {@code closedRoutes}
+   * where possible, since a road that is in the spreadsheet is the gap that the operator knows.
    */
   static List<SiteRoute> connectSites(
       List<Position> sites, List<SiteRoute> routes, Set<SiteRoute> closedRoutes) {
@@ -32,8 +32,9 @@ final class SiteGraph {
     List<SiteRoute> edges = new ArrayList<>(routes);
     if (components.getSetCount() > 1) {
       List<SiteRoute> candidates = findGabrielEdges(sites);
+      candidates.addAll(closedRoutes);
       candidates.sort(
-          Comparator.<SiteRoute, Boolean>comparing(closedRoutes::contains)
+          Comparator.<SiteRoute, Boolean>comparing(route -> !closedRoutes.contains(route))
               .thenComparingLong(route -> getSquaredLength(sites, route)));
       for (SiteRoute candidate : candidates) {
         if (components.join(candidate.first(), candidate.second())) {

@@ -2,6 +2,7 @@
 // Leaves room for the labels' outline.
 const LABEL_GAP_PIXELS = 3;
 const SELECTION_METRES_PER_PIXEL = 40;
+const LETTER_EQUIVALENTS = { ß: 'ss', æ: 'ae', œ: 'oe', ø: 'o', ł: 'l', đ: 'd', ð: 'd', ħ: 'h', ı: 'i' };
 const svg = document.querySelector('#frame svg');
 const search = document.getElementById('search');
 const { width: mapWidth, height: mapHeight } = svg.viewBox.baseVal;
@@ -86,20 +87,42 @@ function toNameKey(text) {
   return text.normalize('NFKD').toLowerCase().trim();
 }
 
+/** Removes accents and apostrophes, and replaces the letters that have no decomposition. */
 function toSearchKey(text) {
-  return toNameKey(text).replace(/[\u0300-\u036f]/g, '');
+  return toNameKey(text.replace(/['‘’ʼʻ`´]/g, '')).replace(/[\u0300-\u036f]/g, '')
+    .replace(/[^a-z]/g, letter => LETTER_EQUIVALENTS[letter] || letter);
+}
+
+/** Prefers the whole name, then its start, then a word's start. Within each, the same accents win. */
+function findSite(query) {
+  const matchers = [
+    (name, text) => name === text,
+    (name, text) => name.startsWith(text),
+    (name, text) => name.includes(` ${text}`) || name.includes(`-${text}`),
+    (name, text) => name.includes(text),
+  ];
+  for (const isMatch of matchers) {
+    for (const toKey of [toNameKey, toSearchKey]) {
+      const text = toKey(query);
+      const site = sites.find(candidate => isMatch(toKey(candidate.name), text));
+      if (site) {
+        return site;
+      }
+    }
+  }
+  return null;
 }
 
 function searchSites() {
   const key = toSearchKey(search.value);
-  const name = toNameKey(search.value);
-  const site = sites.find(candidate => toNameKey(candidate.name) === name)
-    || sites.find(candidate => toSearchKey(candidate.name) === key)
-    || sites.find(candidate => toNameKey(candidate.name).includes(name))
-    || sites.find(candidate => toSearchKey(candidate.name).includes(key));
+  const site = findSite(search.value);
   document.getElementById('message').textContent = site ? '' : 'No village has this name.';
   if (key && site) {
     selectSite(site);
+    // The result is at the map's center, which can be below the window's edge.
+    if (svg.getBoundingClientRect().bottom > innerHeight) {
+      document.getElementById('controls').scrollIntoView();
+    }
   } else {
     selectedSite = null;
     showAll();

@@ -120,7 +120,7 @@ public record Assumptions(
     return new MapSpec(
         villages,
         routes,
-        deployment.listCourierStops(),
+        layout.getCourierStops(),
         (int) Math.ceil(dailyMessages * Math.max(1, layout.countWorkers()) * phoneShare),
         scaleStorage(phoneStorageBytes, deployment),
         scaleStorage(RELAY_STORAGE_BYTES, deployment));

@@ -1,6 +1,5 @@
 package org.driftpost.replay.forecast;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -38,34 +37,22 @@ public record Deployment(
     layout =
         new RelayLayout(
             layout.getRows().stream().sorted(Comparator.comparing(RelayRow::name)).toList(),
-            network.getProjection());
+            network.getProjection(),
+            couriers);
     for (Courier courier : couriers) {
       for (String stop : courier.stops()) {
-        findVillage(layout, stop);
+        checkVillage(layout, stop);
       }
     }
   }
 
-  List<List<Integer>> listCourierStops() {
-    return couriers.stream()
-        .filter(courier -> !courier.gateway())
-        .map(courier -> courier.stops().stream().map(stop -> findVillage(layout, stop)).toList())
-        .toList();
-  }
-
   public List<Integer> listGatewayVillages() {
-    return couriers.stream()
-        .filter(Courier::gateway)
-        .map(courier -> findVillage(layout, courier.stops().get(0)))
-        .distinct()
-        .toList();
+    return layout.listGatewayRelays();
   }
 
   /** Returns the villages that neither routes, couriers nor gateways join to most workers. */
   List<String> listCutOffVillages() {
-    List<List<Integer>> links = new ArrayList<>(listCourierStops());
-    links.add(listGatewayVillages());
-    return layout.findCutOffRelays(links).stream().map(layout::getName).toList();
+    return layout.findCutOffRelays().stream().map(layout::getName).toList();
   }
 
   /** Returns the network file that {@code network create} would plan, with the replay's keys. */
@@ -83,12 +70,9 @@ public record Deployment(
     return builder.build();
   }
 
-  private static int findVillage(RelayLayout layout, String name) {
-    for (int index = 0; index < layout.getRows().size(); index++) {
-      if (RelayRow.isSameName(layout.getName(index), name)) {
-        return index;
-      }
+  private static void checkVillage(RelayLayout layout, String name) {
+    if (layout.getRows().stream().noneMatch(row -> RelayRow.isSameName(row.name(), name))) {
+      throw new RefusedException("the network has no village called " + TableReader.quote(name));
     }
-    throw new RefusedException("the network has no village called " + TableReader.quote(name));
   }
 }

@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.replay.engine.EncounterHook;
 import org.driftpost.replay.engine.LocalReplay;
 import org.driftpost.replay.engine.ProgressListener;
@@ -63,6 +62,7 @@ public final class Forecast {
       PooledRuns variant = runReplicates(changed);
       ObjectNode whatIf = variant.toJson().set("gain", variant.computeGains(expected));
       changes.forEach(whatIf.putArray("changes")::add);
+      changed.listCutOffVillages().forEach(whatIf.putArray("cut_off_villages")::add);
       report.set("what_if", whatIf);
     }
     assumptions
@@ -84,8 +84,8 @@ public final class Forecast {
   ObjectNode runReplay(Deployment deployment, Assumptions assumed, double tripFactor, int runIndex)
       throws IOException, InterruptedException {
     long seed = assumed.seed() * Estimate.RUN_COUNT + runIndex;
-    Path directory = Files.createTempDirectory(outputDirectory, "scenario");
-    try {
+    try (TemporaryDirectory temporary = new TemporaryDirectory(outputDirectory, "scenario")) {
+      Path directory = temporary.getPath();
       MapGenerator.generate(assumed.createMap(deployment, tripFactor), seed, directory);
       Scenario generated = Scenario.load(directory);
       int firstRelay = generated.getNodeCount() - deployment.layout().getRows().size();
@@ -115,8 +115,6 @@ public final class Forecast {
       run.set("delivery_by_village", villages);
       return run.set(
           "routes", RouteLosses.estimate(deployment.layout(), scenario, firstRelay, result));
-    } finally {
-      PrivateFiles.deleteTree(directory);
     }
   }
 }

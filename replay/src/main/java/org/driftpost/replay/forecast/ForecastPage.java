@@ -6,6 +6,7 @@ import static org.driftpost.replay.report.Figures.formatCount;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -56,8 +57,7 @@ public final class ForecastPage {
   public static List<String> listSentences(JsonNode report) {
     List<String> sentences = new ArrayList<>();
     sentences.add(describeCases(report));
-    List<String> cutOffNames =
-        report.path("cut_off_villages").valueStream().map(JsonNode::asText).toList();
+    List<String> cutOffNames = listCutOffNames(report);
     if (!cutOffNames.isEmpty()) {
       sentences.add(
           "Cut off from the rest of the network: " + NameList.formatNames(cutOffNames) + ".");
@@ -68,20 +68,17 @@ public final class ForecastPage {
         worse.add(village.path("village").asText() + " " + formatShare(village, TTL_KEY));
       }
     }
-    int unnamedCount = Math.max(0, worse.size() - NAMED_VILLAGE_COUNT);
-    String names = String.join(", ", worse.subList(0, worse.size() - unnamedCount));
-    String ending = unnamedCount > 0 ? ", and " + unnamedCount + " more." : ".";
     if (!worse.isEmpty()) {
-      sentences.add("Served clearly worse than the network: " + names + ending);
+      sentences.add("Served clearly worse than the network: " + formatFirstVillages(worse));
     } else if (cutOffNames.isEmpty()) {
-      sentences.add("No village is served worse than the network by more than chance explains.");
+      sentences.add(
+          (report.has("what_if") ? "Without your changes, no" : "No")
+              + " village is served worse than the network by more than chance explains.");
     }
     String lossInterval = "/" + RouteLosses.LOSS_KEY + "_interval/";
     if (report.at("/routes/0" + lossInterval + 0).asDouble()
         > report.at("/routes/1" + lossInterval + 1).asDouble()) {
-      sentences.add(
-          "The route %s holds the most messages back."
-              .formatted(formatRoute(report.at("/routes/0"))));
+      sentences.add(describeWorstRoute(report.at("/routes/0")));
     }
     if (report.has("what_if")) {
       JsonNode gain = report.at("/what_if/gain/all");
@@ -94,10 +91,65 @@ public final class ForecastPage {
           "With your changes (%s), %s could arrive: a difference of %s points"
                   .formatted(changes, share, formatPoints(gain, TTL_KEY))
               + (significant ? "." : ", which may be chance."));
+      sentences.addAll(describeHarmedVillages(report));
     }
     if (report.path("promise_violations").asLong() > 0) {
       sentences.add(
           "The software made errors in this simulation; report.json lists them under violations.");
+    }
+    return sentences;
+  }
+
+  private static List<String> listCutOffNames(JsonNode run) {
+    return run.path("cut_off_villages").valueStream().map(JsonNode::asText).toList();
+  }
+
+  private static String formatFirstVillages(List<String> villages) {
+    int unnamedCount = Math.max(0, villages.size() - NAMED_VILLAGE_COUNT);
+    return String.join(", ", villages.subList(0, villages.size() - unnamedCount))
+        + (unnamedCount > 0 ? ", and " + unnamedCount + " more." : ".");
+  }
+
+  private static String describeWorstRoute(JsonNode route) {
+    String subject = "The route %s";
+    if (route.path("closed").asBoolean()) {
+      subject = "The closed route %s";
+    } else if (route.path("daily_trips").asDouble() == 0) {
+      subject = "The gap %s, which no listed route crosses,";
+    }
+    return subject.formatted(formatRoute(route)) + " holds the most messages back.";
+  }
+
+  /** A small village can lose most of its messages while the network's share hardly moves. */
+  private static List<String> describeHarmedVillages(JsonNode report) {
+    List<String> sentences = new ArrayList<>();
+    List<String> cutOffNames = new ArrayList<>(listCutOffNames(report.path("what_if")));
+    cutOffNames.removeAll(listCutOffNames(report));
+    if (!cutOffNames.isEmpty()) {
+      sentences.add("Your changes cut off: " + NameList.formatNames(cutOffNames) + ".");
+    }
+    Map<String, JsonNode> currentByName = new HashMap<>();
+    report
+        .path("delivery_by_village")
+        .forEach(row -> currentByName.put(row.path("village").asText(), row));
+    List<String> worse = new ArrayList<>();
+    for (JsonNode changed : report.at("/what_if/delivery_by_village")) {
+      String name = changed.path("village").asText();
+      JsonNode current = currentByName.get(name);
+      String interval = "/" + TTL_KEY + "_interval/";
+      if (current != null
+          && changed.at(interval + 1).asDouble(1) < current.at(interval + 0).asDouble(0)) {
+        worse.add(
+            "%s from %s to %s"
+                .formatted(
+                    name,
+                    Figures.formatPercent(current.path(TTL_KEY)),
+                    Figures.formatPercent(changed.path(TTL_KEY))));
+      }
+    }
+    if (!worse.isEmpty()) {
+      sentences.add(
+          "With your changes, these villages clearly fall: " + formatFirstVillages(worse));
     }
     return sentences;
   }
@@ -164,7 +216,10 @@ public final class ForecastPage {
     List<List<String>> rows = new ArrayList<>();
     for (JsonNode route : report.path("routes").valueStream().limit(LISTED_ROUTE_COUNT).toList()) {
       String note = route.path("listed").asBoolean() ? "" : " (not listed)";
-      String trips = formatCount(route.path("daily_trips")) + note;
+      String trips =
+          route.path("closed").asBoolean()
+              ? "closed"
+              : formatCount(route.path("daily_trips")) + note;
       rows.add(List.of(formatRoute(route), trips, formatPoints(route, RouteLosses.LOSS_KEY)));
     }
     page.addWideSection(

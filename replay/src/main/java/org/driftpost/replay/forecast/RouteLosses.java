@@ -82,6 +82,7 @@ final class RouteLosses {
           .put("to", layout.getName(route.second()))
           .put("daily_trips", Assumptions.getDailyTrips(layout, route))
           .put("listed", route.dailyTrips() > 0)
+          .put("closed", layout.isClosed(route))
           .put("offered", offeredCount)
           .put(LOSS_KEY, lostCount / offeredCount);
     }

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.driftpost.operator.map.VillageMap;
 
-/** Colors the villages of a map by the share of their incoming messages that arrive. */
+/** Colors the villages of a map by the share of their messages that arrive. */
 public final class DeliveryColors {
   private record Band(double minShare, String styleClass, String label) {}
 
@@ -18,8 +18,8 @@ public final class DeliveryColors {
 
   private DeliveryColors() {}
 
-  /** Renders {@code map} with the entries of {@code delivery_by_village}. */
-  public static String renderMap(VillageMap map, JsonNode villages) {
+  /** Renders {@code map} with entries like those of {@code delivery_by_village}. */
+  public static String renderMap(VillageMap map, Iterable<JsonNode> villages) {
     BANDS.forEach(band -> map.addLegend(band.styleClass, band.label));
     for (JsonNode village : villages) {
       JsonNode share = village.path("within_ttl");

@@ -26,6 +26,7 @@ final class DeliveryFigures {
   private final DelayDistribution.ByRange ranges = new DelayDistribution.ByRange();
   private final Map<Integer, DelayDistribution> areas = new TreeMap<>();
   private final Map<Integer, DelayDistribution> villages = new TreeMap<>();
+  private final Map<Integer, DelayDistribution> senderVillages = new TreeMap<>();
   private final Map<Whereabouts.Circumstance, DelayDistribution> circumstances = new TreeMap<>();
   private final Whereabouts whereabouts;
   private final DelayDistribution manyChannels = new DelayDistribution();
@@ -58,10 +59,8 @@ final class DeliveryFigures {
     ranges.add(scenario.getRange(message.sender(), message.recipient()), delaySeconds);
     addDelay(areas, scenario.getNode(message.recipient()).area(), delaySeconds);
     addDelay(circumstances, whereabouts.classify(message), delaySeconds);
-    int village = scenario.getNearestRelay(message.recipient());
-    if (village >= 0) {
-      addDelay(villages, village, delaySeconds);
-    }
+    addVillageDelay(villages, message.recipient(), delaySeconds);
+    addVillageDelay(senderVillages, message.sender(), delaySeconds);
     if (scenario.getContacts(message.recipient()).length >= MANY_CHANNELS) {
       manyChannels.add(delaySeconds);
     }
@@ -74,6 +73,13 @@ final class DeliveryFigures {
       if (cause != null) {
         causeCounts[cause.ordinal()]++;
       }
+    }
+  }
+
+  private void addVillageDelay(Map<Integer, DelayDistribution> groups, int node, int delaySeconds) {
+    int village = scenario.getNearestRelay(node);
+    if (village >= 0) {
+      addDelay(groups, village, delaySeconds);
     }
   }
 
@@ -91,7 +97,8 @@ final class DeliveryFigures {
         .ifPresent(area -> delivery.set("worst_area", area));
     delivery.set("many_channels", manyChannels.toJson(ttlSeconds));
     delivery.set("urgent", urgentDelays.toJson(ttlSeconds));
-    addVillages(report.putArray("delivery_by_village"), ttlSeconds);
+    addVillages(report.putArray("delivery_by_village"), villages, ttlSeconds);
+    addVillages(report.putArray("delivery_by_sender_village"), senderVillages, ttlSeconds);
     ObjectNode groups = report.putObject("delivery_by_circumstance");
     for (Map.Entry<Whereabouts.Circumstance, DelayDistribution> entry : circumstances.entrySet()) {
       ObjectNode group = entry.getValue().toShares(ttlSeconds);
@@ -118,10 +125,11 @@ final class DeliveryFigures {
   }
 
   /** A village is the homes nearest to one relay. The worst comes first. */
-  private void addVillages(ArrayNode target, int ttlSeconds) {
+  private void addVillages(
+      ArrayNode target, Map<Integer, DelayDistribution> groups, int ttlSeconds) {
     int[] phoneCounts = scenario.countPhonesByRelay();
     List<ObjectNode> rows = new ArrayList<>();
-    for (Map.Entry<Integer, DelayDistribution> village : villages.entrySet()) {
+    for (Map.Entry<Integer, DelayDistribution> village : groups.entrySet()) {
       int relay = village.getKey();
       ObjectNode row = target.objectNode().put("village", scenario.getVillageName(relay));
       row.put("relay", relay).put("area", scenario.getNode(relay).area());

@@ -10,8 +10,13 @@ import static org.driftpost.replay.report.Figures.toPlainLabel;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.DoubleFunction;
 import org.driftpost.core.model.Position;
 import org.driftpost.operator.map.HtmlPage;
@@ -66,11 +71,17 @@ final class HtmlReport {
     JsonNode far = report.at("/delivery/other_area/within_ttl");
     String worst =
         "The worst served village, {village}, received {within_ttl:percent} of its messages";
+    JsonNode sender = report.at("/delivery_by_sender_village/0");
+    String senderClause =
+        sender.path("within_ttl").asDouble(1) < village.path("within_ttl").asDouble()
+            ? fillTemplate(
+                sender, ". Of those written in {village}, only {within_ttl:percent} arrived")
+            : "";
     String ending =
         ". In the whole network, "
             + formatPercent(far)
             + " of the messages between districts arrived.";
-    return fillTemplate(village, worst) + (far.isNumber() ? ending : ".");
+    return fillTemplate(village, worst) + senderClause + (far.isNumber() ? ending : ".");
   }
 
   private String describeCost() {
@@ -98,7 +109,16 @@ final class HtmlReport {
   }
 
   private void addVillages() {
-    JsonNode villages = report.path("delivery_by_village");
+    Map<Integer, JsonNode> incomingByRelay = indexByRelay(report.path("delivery_by_village"));
+    Map<Integer, JsonNode> outgoingByRelay =
+        indexByRelay(report.path("delivery_by_sender_village"));
+    List<JsonNode> villages = new ArrayList<>(incomingByRelay.values());
+    villages.addAll(outgoingByRelay.values());
+    villages.sort(Comparator.comparingDouble(village -> village.path("within_ttl").asDouble()));
+    // Each village keeps its worse direction.
+    Set<Integer> listedRelays = new HashSet<>();
+    villages =
+        villages.stream().filter(row -> listedRelays.add(row.path("relay").asInt())).toList();
     if (villages.isEmpty()) {
       return;
     }
@@ -108,19 +128,43 @@ final class HtmlReport {
       String name = village.path("village").asText();
       Position position = new Position(village.path("x_m").asInt(), village.path("y_m").asInt());
       sites.add(new VillageMap.Site(name, position, village.path("phones").asInt(), "", ""));
-      rows.add(fillRow(name, village, "{phones:count}", "{offered:count}", IN_DAY, IN_LIFETIME));
+      List<String> row = new ArrayList<>(fillRow(name, village, "{phones:count}"));
+      for (Map<Integer, JsonNode> direction : List.of(incomingByRelay, outgoingByRelay)) {
+        JsonNode group = direction.get(village.path("relay").asInt());
+        for (String template : List.of("{offered:count}", IN_DAY, IN_LIFETIME)) {
+          row.add(group == null ? "-" : fillTemplate(group, template));
+        }
+      }
+      rows.add(row);
     }
     page.addWideSection(
         "Map",
-        "The share of each village's incoming messages that arrived in " + lifetime + ".",
+        "The share that arrived in "
+            + lifetime
+            + ", of each village's incoming or outgoing messages, whichever is lower.",
         DeliveryColors.renderMap(new VillageMap(sites), villages));
-    page.addSection(
+    String inLifetime = "In " + lifetime;
+    page.addWideSection(
         "Villages, worst first",
         "A village is the homes nearest to one relay.",
         HtmlPage.createLongTable(
-            List.of("Village", "Phones", "Messages", "In a day", "In " + lifetime),
+            List.of(
+                "Village",
+                "Phones",
+                "Incoming",
+                "In a day",
+                inLifetime,
+                "Outgoing",
+                "In a day",
+                inLifetime),
             rows,
             VISIBLE_VILLAGE_COUNT));
+  }
+
+  private static Map<Integer, JsonNode> indexByRelay(JsonNode villages) {
+    Map<Integer, JsonNode> rowsByRelay = new TreeMap<>();
+    villages.forEach(row -> rowsByRelay.put(row.path("relay").asInt(), row));
+    return rowsByRelay;
   }
 
   private void addRanges() {

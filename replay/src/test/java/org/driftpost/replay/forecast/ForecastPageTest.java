@@ -21,6 +21,30 @@ class ForecastPageTest {
             "99% (", "higher only by chance; plan with the first figure", "lower only by chance");
   }
 
+  @Test
+  void villageIsNamedIfTheChangesLowerItBeyondBothIntervals() {
+    putVillage("", "Camp", 0.95);
+    putVillage("", "Ford", 0.9);
+    putVillage("/what_if", "Camp", 0.27);
+    putVillage("/what_if", "Ford", 0.85);
+    putVillage("/what_if", "Bridge", 0.5);
+
+    assertThat(ForecastPage.listSentences(report))
+        .contains("With your changes, these villages clearly fall: Camp from 95% to 27%.")
+        .noneMatch(sentence -> sentence.startsWith("No village"));
+  }
+
+  private void putVillage(String casePointer, String name, double share) {
+    report
+        .withArray(casePointer + "/delivery_by_village")
+        .addObject()
+        .put("village", name)
+        .put("within_ttl", share)
+        .putArray("within_ttl_interval")
+        .add(share - 0.05)
+        .add(share + 0.05);
+  }
+
   private void putShare(String casePointer, double share) {
     report
         .withObject(casePointer + "/delivery/all")

@@ -115,6 +115,29 @@ class ReportWriterTest {
         .doesNotContain("<late>", "http");
   }
 
+  @Test
+  void villageThatOnlySendsAndLosesEverythingIsShownFirst() throws IOException {
+    Scenario scenario =
+        ScenarioFiles.create(
+            directory,
+            "messages.csv",
+            "time_s,sender,recipient,size_bytes\n100,0,2,10\n200,3,0,10\n300,1,0,10\n");
+    ReplayResult result =
+        new ReplayResult(
+            IntStream.range(0, scenario.getNodeCount()).mapToObj(NodeLog::new).toList());
+    result.setOutcome(0, 900);
+    result.setOutcome(2, 900);
+
+    ReportWriter.write(scenario, result, Map.of(), directory.resolve("report"));
+
+    assertThat(directory.resolve("report/report.html"))
+        .content()
+        .contains(
+            "Of those written in relay 6, only 0% arrived",
+            "<title>relay 6: 1 workers, 0%",
+            "<th>In 72 hours<tr><td>relay 6<td>1<td>-<td>-<td>-<td>1<td>0%<td>0%");
+  }
+
   private static void logStored(NodeLog log, long address, Position position, int timeSeconds) {
     log.get(Table.ENVELOPE_STORED)
         .add(address, NodeLog.pack(position.xMetres(), position.yMetres()), timeSeconds);

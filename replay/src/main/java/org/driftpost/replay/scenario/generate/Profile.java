@@ -29,6 +29,7 @@ public enum Profile {
   SURVEY;
 
   private static final double MAX_SCALE = 30;
+  private static final int FULL_AREA_COUNT = 20;
 
   static final int HOUR_SECONDS = 3_600;
   static final int DAY_SECONDS = 86_400;
@@ -53,6 +54,15 @@ public enum Profile {
     }
   }
 
+  /** Returns the scale that {@link #generate} writes: most profiles have only whole areas. */
+  public double roundScale(double scale) {
+    return isHighlands() ? scale : (double) countAreas(scale) / FULL_AREA_COUNT;
+  }
+
+  private static int countAreas(double scale) {
+    return Math.max(1, (int) Math.round(FULL_AREA_COUNT * scale));
+  }
+
   private boolean isHighlands() {
     return compareTo(HIGHLANDS) >= 0;
   }
@@ -64,7 +74,7 @@ public enum Profile {
       HighlandsProfile.valueOf(name()).generate(scale, seed, outputDirectory);
       return;
     }
-    int areaCount = Math.max(1, (int) Math.round(20 * scale));
+    int areaCount = countAreas(scale);
     Sampler random = new Sampler(new Random(seed));
     try (ScenarioWriter out = new ScenarioWriter(outputDirectory)) {
       switch (this) {

@@ -28,6 +28,7 @@ import org.driftpost.replay.scenario.LinkType;
 final class RecordedTrace {
   static final int SOCIOPATTERNS_INTERVAL_SECONDS = 20;
   private static final int MAX_DAYS = 1_000;
+  private static final int MAX_DEVICES_PER_TIME = 10;
   private static final Pattern INTEGER = Pattern.compile("0*(\\d+)(?:[.,]0{1,2})?");
 
   /**
@@ -83,6 +84,28 @@ final class RecordedTrace {
           file
               + ": no contact between two devices in format %s (%s)"
                   .formatted(format, format.layout));
+    }
+    if (format != TraceFormat.ONE && !reader.hasHeader()) {
+      checkColumnOrder(file, format);
+    }
+  }
+
+  /** Times in a device's column would make each row a new device, and the devices the few times. */
+  private void checkColumnOrder(Path file, TraceFormat format) {
+    int idCount = idsBySpelling.size();
+    int minTimeCount = idCount / MAX_DEVICES_PER_TIME;
+    long timeCount =
+        intervals.values().stream()
+            .flatMap(List::stream)
+            .map(Interval::end)
+            .distinct()
+            .limit(minTimeCount)
+            .count();
+    if (timeCount < minTimeCount
+        && idsBySpelling.keySet().stream().filter(TraceRowReader::isTime).count() > idCount / 2) {
+      throw new MalformedDataException(
+          "%s: as '%s', the rows have %s devices but only %s times, so the columns may be in another order; add a header that names them in the file's order, with the words: %s"
+              .formatted(file, format.layout, idCount, timeCount, format.getExampleHeader()));
     }
   }
 

@@ -129,6 +129,10 @@ final class TraceRowReader {
     }
   }
 
+  boolean hasHeader() {
+    return !header.isEmpty();
+  }
+
   String getText(int column) {
     int index = fieldIndexes[column];
     if (index >= fields.size() || fields.get(index).isEmpty()) {
@@ -352,7 +356,7 @@ final class TraceRowReader {
     return !isTime(line.get(0)) && line.stream().filter(TraceRowReader::isTime).count() < 2;
   }
 
-  private static boolean isTime(String field) {
+  static boolean isTime(String field) {
     return DIGIT.matcher(field).lookingAt() || NUMBER.matcher(field).matches();
   }
 

@@ -10,6 +10,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.replay.scenario.EncounterRow;
@@ -189,6 +191,25 @@ class TraceImporterTest {
     Scenario scenario = importTrace(TraceFormat.SOCIOPATTERNS, "1 7 30~2 7 30~576 30 200");
 
     assertThat(scenario.getSettings().durationSeconds()).isEqualTo(2 * 86_400);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SOCIOPATTERNS, '%1$s %2$s %3$s', i j t",
+    "INTERVALS, '%3$s %4$s %1$s %2$s', start end a b"
+  })
+  void timesInADevicesColumnNeedAHeader(TraceFormat format, String rowFormat, String header)
+      throws IOException {
+    String rows =
+        IntStream.range(0, 2000)
+            .mapToObj(
+                row ->
+                    rowFormat.formatted(row % 15, 15 + row % 13, 1000 + 40 * row, 1020 + 40 * row))
+            .collect(Collectors.joining("~"));
+
+    assertThatThrownBy(() -> importTrace(format, rows))
+        .hasMessageContaining("another order; add a header");
+    assertThat(importTrace(format, header + "~" + rows).getNodeCount()).isEqualTo(28);
   }
 
   @Test

@@ -1,0 +1,42 @@
+package org.driftpost.replay.forecast;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.driftpost.host.storage.PrivateFiles;
+
+/** A directory that is deleted when it is closed, or when a signal ends the process. */
+final class TemporaryDirectory implements Closeable {
+  private final Path path;
+  private final Thread shutdownHook = new Thread(this::deleteAtShutdown);
+
+  TemporaryDirectory(Path parent, String prefix) throws IOException {
+    path = Files.createTempDirectory(parent, prefix);
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    } catch (IllegalStateException shuttingDown) {
+      // The hook deletes the directory.
+      return;
+    }
+    PrivateFiles.deleteTree(path);
+  }
+
+  private void deleteAtShutdown() {
+    try {
+      // The other threads still run, and can add no file under the old name.
+      PrivateFiles.deleteTree(Files.move(path, path.resolveSibling(path.getFileName() + ".old")));
+    } catch (IOException ignored) {
+      // The process is ending, and the directory holds only generated data.
+    }
+  }
+}
