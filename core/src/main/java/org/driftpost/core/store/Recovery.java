@@ -3,11 +3,11 @@ package org.driftpost.core.store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.driftpost.core.model.StorageException;
-import org.driftpost.core.platform.CopyWatermarks;
 import org.driftpost.core.platform.Storage;
 import org.driftpost.core.platform.Watermark;
 
@@ -40,13 +40,14 @@ final class Recovery {
   /** Returns the segments in {@code storage}, oldest first. Other files are ignored. */
   static List<Segment> listSegments(Storage storage) throws IOException {
     List<Segment> found = new ArrayList<>();
+    Set<Long> sequences = new HashSet<>();
     for (String name : storage.listFiles()) {
       Segment segment = Segment.parseName(name);
       if (segment == null) {
         continue;
       }
       Segment first = found.isEmpty() ? segment : found.get(0);
-      if (segment.salt != first.salt || segment.capacityBytes != first.capacityBytes) {
+      if (segment.salt != first.salt || !sequences.add(segment.sequence)) {
         throw new StorageException(
             "Files " + first.name + " and " + name + " belong to different stores", null);
       }
@@ -63,10 +64,6 @@ final class Recovery {
 
   /** Recovers the log. Returns false, and changes no file, if the log has no commit. */
   boolean recoverLog() throws IOException {
-    if (!segments.storage.readCopyWatermarks().equals(CopyWatermarks.NONE)) {
-      new MergedCopies(segments).keepOneState();
-      segments.storage.discardCopyWatermarks();
-    }
     if (!discardUncommittedTail()) {
       return false;
     }
@@ -75,7 +72,7 @@ final class Recovery {
       replaySegment(segment);
     }
     indexStale =
-        headDurable && hasRevivedSegments() && new MergedCopies(segments).tryKeepNewestState();
+        headDurable && hasRevivedSegments() && new LogStates(segments).tryDeleteRevivedSegments();
     if (indexStale) {
       return true;
     }
@@ -102,7 +99,7 @@ final class Recovery {
     return true;
   }
 
-  /** Returns whether segments of a second copy were deleted, so that recovery must be repeated. */
+  /** Returns whether revived segments were deleted, so that recovery must be repeated. */
   boolean isIndexStale() {
     return indexStale;
   }
@@ -153,7 +150,12 @@ final class Recovery {
         return true;
       }
     }
-    return false;
+    // One bad block can hold every marker of a new log. Its watermark proves the commit.
+    return watermark.commitEnd() > 0 && hasValidEntry(segments.getHead());
+  }
+
+  private boolean hasValidEntry(Segment segment) throws IOException {
+    return scanSegment(segment, segment.sizeBytes).moveToNext();
   }
 
   /**
