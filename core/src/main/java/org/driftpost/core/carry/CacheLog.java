@@ -12,7 +12,7 @@ import org.bouncycastle.util.Pack;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The payloads of cache copies, in append-only segment files that are never synced. A file is a
+ * The payloads of cache copies, in append-only segment files that only a gateway syncs. A file is a
  * sequence of {@link CacheItem}s, in which a checksum ends each write. An I/O error costs one
  * segment, and never reaches the caller. A location is a segment's slot above an offset.
  */
@@ -50,6 +50,7 @@ final class CacheLog {
 
     int size;
     int savedSize;
+    int syncedSize;
     int liveBytes;
     boolean failed;
     boolean headersWritten;
@@ -248,6 +249,25 @@ final class CacheLog {
     }
   }
 
+  /** Makes every item durable, and returns false after an I/O error. It may drop lost copies. */
+  boolean trySync() {
+    flush();
+    try {
+      for (Segment segment : segments) {
+        if (segment.syncedSize != segment.size) {
+          storage.sync(segment.name);
+          if (segment.syncedSize == 0) {
+            storage.syncDirectory();
+          }
+          segment.syncedSize = segment.size;
+        }
+      }
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   /** Compacts until the files fit beside the durable log, and are at most a third garbage. */
   void collectGarbage() {
     flush();
@@ -302,6 +322,10 @@ final class CacheLog {
       }
       // A new checksum must not cover damage.
       removeSegment(victim, readVerified(victim));
+      if (victim.syncedSize > 0) {
+        // The moved items were durable. After an error, the next acknowledgment syncs again.
+        trySync();
+      }
     }
   }
 

@@ -35,6 +35,10 @@ final class CacheState {
   private static final int OFFSET_UNIT_BYTES = 8;
 
   private static final int PRIVATE_BIT = 0x80;
+
+  /** Above the weight code, which has 15 bits. */
+  private static final int ACKNOWLEDGED_BIT = 1 << 31;
+
   private static final int BACKOFF_BITS = 3;
   private static final int UNIT_SHIFT = BACKOFF_BITS + Integer.SIZE;
   private static final int SEGMENT_HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
@@ -145,10 +149,13 @@ final class CacheState {
     return (int) attributes & (PRIVATE_BIT - 1);
   }
 
-  /** Applies the back-off, the weight and the hint. */
+  /** Applies the back-off, the weight, the hint and a gateway's acknowledgment. */
   static void applyAttributes(long attributes, CopyIndex index, int slot) {
     index.setBackoff(slot, (int) (attributes >>> Integer.SIZE));
-    index.setWeight(slot, Weight.decode((int) attributes >>> Short.SIZE));
+    index.setWeight(slot, Weight.decode(((int) attributes & ~ACKNOWLEDGED_BIT) >>> Short.SIZE));
+    if (((int) attributes & ACKNOWLEDGED_BIT) != 0) {
+      index.markAcknowledged(slot);
+    }
     index.setHint(slot, (int) attributes >>> Byte.SIZE & 0xff);
   }
 
@@ -161,8 +168,10 @@ final class CacheState {
         slot = slots.nextSetBit(slot + 1)) {
       int location = index.getLocation(slot);
       int lowBits = index.getHint(slot) << Byte.SIZE | labelBit | index.getFlags(slot);
-      long attributes =
-          toLong(index.getBackoff(slot), index.getWeightCode(slot) << Short.SIZE | lowBits);
+      int highBits =
+          index.getWeightCode(slot) << Short.SIZE
+              | (index.isAcknowledged(slot) ? ACKNOWLEDGED_BIT : 0);
+      long attributes = toLong(index.getBackoff(slot), highBits | lowBits);
       if (index.hasFlag(slot, CopyIndex.COUNTED)) {
         counted.add(getCountedKey(location, index.getAddress(slot)), attributes);
       } else {

@@ -66,6 +66,9 @@ public final class CopyIndex {
    */
   final BitSet unsavedSlots = new BitSet();
 
+  /** See {@link #isAcknowledged}. Only a gateway sets any bit. */
+  private final BitSet acknowledgedSlots = new BitSet(0);
+
   private long[] addresses = new long[0];
 
   /** A record ID if the copy is counted, and otherwise a location in the {@link CacheLog}. */
@@ -91,10 +94,6 @@ public final class CopyIndex {
   private final Set<Long> urgentAddresses = new LinkedHashSet<>();
   private int size;
   private long urgentBytes;
-
-  /** Never read: it keeps the compiler from removing the loads of {@link #findPrefixes}. */
-  @SuppressWarnings("unused")
-  private long prefetchedSum;
 
   private long cacheBytes;
   private long countedBytes;
@@ -192,6 +191,16 @@ public final class CopyIndex {
     chargeUrgency(slot, 1);
   }
 
+  /** Returns whether a gateway at the end of the copy's route has confirmed that it stores it. */
+  public boolean isAcknowledged(int slot) {
+    return acknowledgedSlots.get(slot);
+  }
+
+  public void markAcknowledged(int slot) {
+    markUnsavedIf(slot, !isAcknowledged(slot));
+    acknowledgedSlots.set(slot);
+  }
+
   /** Returns the bytes that the copy adds to {@link #getCacheBytes} or to the durable store. */
   public int getChargedBytes(int slot) {
     return hasFlag(slot, COUNTED)
@@ -201,16 +210,10 @@ public final class CopyIndex {
 
   /** Returns the slot of {@code address}, or {@link #ABSENT}. */
   public int find(long address) {
-    return findMasked(address, -1L);
-  }
-
-  /** Compares the tag and the address bits in {@code mask}. With none, it reads no address. */
-  private int findMasked(long address, long mask) {
     int tag = getTag(address);
     for (int i = getHomeIndex(address); table[i] != 0; i = getNextIndex(i)) {
       int slot = (table[i] & SLOT_MASK) - 1;
-      if ((table[i] & ~SLOT_MASK) == tag
-          && (mask == 0 || ((addresses[slot] ^ address) & mask) == 0)) {
+      if ((table[i] & ~SLOT_MASK) == tag && addresses[slot] == address) {
         return slot;
       }
     }
@@ -222,36 +225,9 @@ public final class CopyIndex {
     return oldSlot < size && addresses[oldSlot] == address ? oldSlot : find(address);
   }
 
-  /** Returns the part of an address by which an unsalted offer names it, and the table finds it. */
-  public static int getPrefix(long address) {
+  /** Returns the part of an address by which the table finds it. */
+  private static int getPrefix(long address) {
     return (int) (address >>> Integer.SIZE);
-  }
-
-  /**
-   * Returns for each prefix the slot of an address that starts with it, or {@link #ABSENT}, and
-   * loads that copy's attributes. Each loop's cache misses are independent, so the processor
-   * overlaps them, while one lookup at a time waits for each.
-   */
-  public int[] findPrefixes(int[] prefixes) {
-    int[] slots = new int[prefixes.length];
-    long sum = 0;
-    for (int prefix : prefixes) {
-      sum += table[getHomeIndex((long) prefix << Integer.SIZE)];
-    }
-    for (int i = 0; i < slots.length; i++) {
-      slots[i] = findMasked((long) prefixes[i] << Integer.SIZE, 0);
-    }
-    for (int i = 0; i < slots.length; i++) {
-      int slot = slots[i];
-      if (slot != ABSENT) {
-        sum += (long) weights[slot] + zones[slot] + expiriesAndHints[slot] + flagsAndLengths[slot];
-        if (getPrefix(addresses[slot]) != prefixes[i]) {
-          slots[i] = findMasked((long) prefixes[i] << Integer.SIZE, -1L << Integer.SIZE);
-        }
-      }
-    }
-    prefetchedSum = sum;
-    return slots;
   }
 
   /** Returns whether so many addresses share the prefix of this one that they must be forged. */
@@ -383,6 +359,7 @@ public final class CopyIndex {
     weights[added] = source.weights[slot];
     checksums[added] = source.checksums[slot];
     setHint(added, source.getHint(slot));
+    acknowledgedSlots.set(added, source.isAcknowledged(slot));
     return added;
   }
 
@@ -400,10 +377,12 @@ public final class CopyIndex {
       expiriesAndHints[slot] = expiriesAndHints[last];
       flagsAndLengths[slot] = flagsAndLengths[last];
       checksums[slot] = checksums[last];
+      acknowledgedSlots.set(slot, isAcknowledged(last));
       recentBits[slot / Long.SIZE] &= ~(1L << slot);
       recentBits[slot / Long.SIZE] |= (recentBits[last / Long.SIZE] >>> last & 1) << slot;
     }
     recentBits[last / Long.SIZE] &= ~(1L << last);
+    acknowledgedSlots.clear(last);
   }
 
   void clear() {
@@ -412,6 +391,7 @@ public final class CopyIndex {
     countedBytes = 0;
     urgentBytes = 0;
     urgentAddresses.clear();
+    acknowledgedSlots.clear();
     resize(0);
   }
 

@@ -346,6 +346,11 @@ public final class CopyStore {
     log.collectGarbage();
   }
 
+  /** Makes the cache copies durable, and returns false after an I/O error. It may move slots. */
+  public boolean trySyncCache() {
+    return log.trySync();
+  }
+
   /**
    * Saves what has changed. The local label and {@code stayState} hold only while {@code stayId} is
    * current.

@@ -133,7 +133,8 @@ public final class CopyReceiver {
     if (slot != CopyIndex.ABSENT
         || !isAdmissible(buffer, offset)
         || copies.getVaccines(Label.LOCAL).contains(address)
-        || !policy.reserveCached(Envelope.getLength(buffer[offset]))) {
+        || !policy.reserveCached(
+            Envelope.getZone(buffer, offset), Envelope.getLength(buffer[offset]))) {
       return slot;
     }
     CopyIndex privateCopies = copies.getCopies(Label.PRIVATE);
@@ -205,7 +206,7 @@ public final class CopyReceiver {
         committer.requestCommit();
       }
       // A private vaccine takes the space of its copy: a reservation could evict local ones.
-      if (!kept && (label == Label.PRIVATE || policy.reserveCached(CacheItem.VACCINE_BYTES))) {
+      if (!kept && (label == Label.PRIVATE || policy.reserveVaccine())) {
         copies.addVaccine(label, buffer, offset, expiryHour, 0);
         kept = true;
       }

@@ -112,7 +112,7 @@ final class Fetcher {
       }
     }
     if (page.last()) {
-      vaccines.addAnnounced(table, peerSalt);
+      vaccines.addAnnounced(table, peerSalt, forwarding);
     }
   }
 

@@ -1,7 +1,6 @@
 package org.driftpost.core.encounter;
 
 import com.carrotsearch.hppc.LongArrayList;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
@@ -101,10 +100,8 @@ final class HandoffReceiver {
   /** Lets the giver take back the shares of the copies that were not stored. */
   private void reportDeclined() {
     if (!declinedAddresses.isEmpty()) {
-      ByteBuffer record = ByteBuffer.allocate(1 + declinedAddresses.size() * Long.BYTES);
-      record.put(RecordKind.DECLINED).asLongBuffer().put(declinedAddresses.toArray());
+      answers.accept(RecordKind.createLongRecord(RecordKind.DECLINED, declinedAddresses.toArray()));
       declinedAddresses.clear();
-      answers.accept(record.array());
     }
   }
 

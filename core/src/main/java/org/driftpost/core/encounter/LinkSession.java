@@ -1,6 +1,5 @@
 package org.driftpost.core.encounter;
 
-import com.carrotsearch.hppc.LongHashSet;
 import java.util.function.Consumer;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.direct.DirectExchange;
@@ -9,11 +8,7 @@ import org.driftpost.core.encounter.wire.Salt;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.routing.MovementTracker;
 
-/**
- * What the rounds of one established link share. A handoff may outlast the round that began it.
- *
- * @param sentAddresses the copies that were sent to a peer that wants every entry of an offer
- */
+/** What the rounds of one established link share. A handoff may outlast the round that began it. */
 record LinkSession(
     NodeParts node,
     LinkProperties link,
@@ -22,8 +17,7 @@ record LinkSession(
     HandoffGiver giver,
     HandoffReceiver receiver,
     DeliveryQueue deliveries,
-    DeclinedCopies declinedAddresses,
-    LongHashSet sentAddresses) {
+    LinkHistory history) {
   /** {@code answers} gets the records that answer the peer's steps of a handoff. */
   static LinkSession create(
       NodeParts node,
@@ -44,8 +38,7 @@ record LinkSession(
         giver,
         receiver,
         new DeliveryQueue(node, link),
-        new DeclinedCopies(),
-        new LongHashSet());
+        new LinkHistory());
   }
 
   LinkProof createProof() {

@@ -7,29 +7,29 @@ import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.Page;
 
-/** Finds the entries of one offer in an index. */
-interface OfferMatcher {
-  /** Returns for each entry the slot of a matching address, or {@link CopyIndex#ABSENT}. */
-  int[] findSlots(CopyIndex index);
+/** Finds the 32-bit values of one offer in an index. */
+final class OfferMatcher {
+  private final int[] values;
+  private final AddressPrf salt;
+  private final ValueTable table = new ValueTable(Offer.VALUE_BITS);
 
-  static OfferMatcher createUnsalted(Offer offer) {
-    return index -> index.findPrefixes(offer.values());
+  OfferMatcher(int[] values, AddressPrf salt) {
+    this.values = values;
+    this.salt = salt;
+    table.addPage(Arrays.stream(values).sorted().toArray());
   }
 
-  static OfferMatcher createSalted(Offer offer, AddressPrf salt) {
-    ValueTable table = new ValueTable(Offer.VALUE_BITS);
-    table.addPage(Arrays.stream(offer.values()).sorted().toArray());
-    return index -> {
-      IntIntHashMap slotsByValue = new IntIntHashMap();
-      table.scanAll(
-          index,
-          salt,
-          slot ->
-              slotsByValue.put(
-                  Page.getValue(salt.apply(index.getAddress(slot)), Offer.VALUE_BITS), slot));
-      return Arrays.stream(offer.values())
-          .map(value -> slotsByValue.getOrDefault(value, CopyIndex.ABSENT))
-          .toArray();
-    };
+  /** Returns for each value the slot of a matching address, or {@link CopyIndex#ABSENT}. */
+  int[] findSlots(CopyIndex index) {
+    IntIntHashMap slotsByValue = new IntIntHashMap();
+    table.scanAll(
+        index,
+        salt,
+        slot ->
+            slotsByValue.put(
+                Page.getValue(salt.apply(index.getAddress(slot)), Offer.VALUE_BITS), slot));
+    return Arrays.stream(values)
+        .map(value -> slotsByValue.getOrDefault(value, CopyIndex.ABSENT))
+        .toArray();
   }
 }

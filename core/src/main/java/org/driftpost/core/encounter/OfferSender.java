@@ -11,7 +11,6 @@ import org.driftpost.core.carry.Share;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.Offer;
-import org.driftpost.core.encounter.wire.OfferMode;
 import org.driftpost.core.encounter.wire.RecordBuilder;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.envelope.Envelope;
@@ -29,26 +28,15 @@ final class OfferSender {
 
   private static final int MEAN_COPY_BYTES = 150;
 
-  /** A peer that cannot read salted offers gets many duplicates, so it gets less of a round. */
-  private static final int UNSALTED_BUDGET_DIVISOR = 12;
-
-  /** Bounds the memory of {@link LinkSession#sentAddresses}. */
-  private static final int MAX_SENT_ADDRESS_COUNT = 65_536;
-
   private final LinkSession session;
   private final int roundNumber;
-  private final OfferMode peerMode;
-
-  /** Set for a gateway of release 0.3.0, whose metered link cannot afford duplicates. */
-  private final boolean offersPrefixes;
-
   private final NodeParts node;
   private final HandoffGiver giver;
   private final Forwarding forwarding;
   private final RecordBuilder cached;
   private final RecordBuilder counted;
   private final int pipelineCount;
-  private final DeclinedCopies declinedAddresses;
+  private final LinkHistory history;
 
   /** The weights that have left in this round, by label and address. */
   private final LongFloatHashMap[] sentWeights = {new LongFloatHashMap(), new LongFloatHashMap()};
@@ -64,23 +52,16 @@ final class OfferSender {
   private int nextOfferCount;
   private long remainingBytes;
 
-  OfferSender(LinkSession session, int roundNumber, OfferMode peerMode, Forwarding forwarding) {
+  OfferSender(LinkSession session, int roundNumber, Forwarding forwarding) {
     this.session = session;
     this.roundNumber = roundNumber;
-    this.peerMode = peerMode;
     this.forwarding = forwarding;
-    offersPrefixes = peerMode == OfferMode.UNSALTED && session.link().isGateway();
     node = session.node();
     giver = session.giver();
-    declinedAddresses = session.declinedAddresses();
-    declinedAddresses.startRound(roundNumber, node.platform().clock().getMonotonicMillis());
-    if (session.sentAddresses().size() > MAX_SENT_ADDRESS_COUNT) {
-      session.sentAddresses().release();
-    }
+    history = session.history();
+    history.startRound(roundNumber, node.platform().clock().getMonotonicMillis());
     queue = forwarding.selectOffered(false);
-    remainingBytes =
-        forwarding.getPayloadBudgetBytes()
-            / (peerMode == OfferMode.UNSALTED && !offersPrefixes ? UNSALTED_BUDGET_DIVISOR : 1);
+    remainingBytes = forwarding.getPayloadBudgetBytes();
     LinkProperties link = session.link();
     cached = new RecordBuilder(RecordKind.COPIES, link);
     counted = new RecordBuilder(RecordKind.BATCH, link);
@@ -135,11 +116,7 @@ final class OfferSender {
     padding = false;
     nextOfferCount = Math.min(Offer.MAX_ENTRY_COUNT, 2 * nextOfferCount);
     AddressPrf salt = session.createOfferSalt(roundNumber, sentOfferCount++, true);
-    int[] values = Offer.computeValues(salt, addresses);
-    for (int i = 0; offersPrefixes && i < positions.size(); i++) {
-      values[i] = CopyIndex.getPrefix(addresses[i]);
-    }
-    return new Offer(values, shares).encode();
+    return new Offer(Offer.computeValues(salt, addresses), shares).encode();
   }
 
   void handleAnswer(ByteBuffer body) {
@@ -153,8 +130,7 @@ final class OfferSender {
     for (int i = 0; i < positions.size(); i++) {
       int position = positions.get(i);
       if (answers[i] == Offer.WANTED) {
-        long address = selection.getAddresses()[position];
-        if (!declinedAddresses.contains(address) && !session.sentAddresses().contains(address)) {
+        if (!history.isWithheld(selection.getAddresses()[position])) {
           queue.handleWanted(position);
         }
       } else if (answers[i] == Offer.VACCINATED) {
@@ -174,10 +150,9 @@ final class OfferSender {
 
   /** Takes back the weight of each sent copy that the peer has not stored. */
   void handleDeclined(ByteBuffer body) {
-    while (body.hasRemaining()) {
-      long address = body.getLong();
+    for (long address : RecordKind.readLongs(body)) {
       if (restoreWeight(address)) {
-        declinedAddresses.add(address);
+        history.markDeclined(address);
       }
     }
   }
@@ -241,11 +216,7 @@ final class OfferSender {
     }
     Share share = forwarding.getShare(index, slot);
     forwarding.handleSent(index, slot, share);
-    // Release 0.3.0 may adjust a count of 1 to 0 and delete the copy, so it gets that one again.
-    boolean mayBeDeleted = peerMode == OfferMode.UNSALTED && givenCount == 1;
-    if (peerMode != OfferMode.SALTED && !offersPrefixes && !mayBeDeleted) {
-      session.sentAddresses().add(index.getAddress(slot));
-    }
+    history.markSent(index.getAddress(slot));
     sentWeights[selection.getLabel(position).ordinal()].addTo(
         index.getAddress(slot), share.weight());
     Batch.writeAttributes(buffer, offset, share.encode(node.random()), index.getHint(slot));

@@ -6,7 +6,6 @@ import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.Share;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.Offer;
-import org.driftpost.core.encounter.wire.OfferMode;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
@@ -19,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class PhoneExchange implements Round {
   private final LinkSession session;
   private final int roundNumber;
-  private final OfferMode peerMode;
   private final NodeParts node;
   private final HandoffReceiver handoffs;
   private final Forwarding forwarding;
@@ -32,20 +30,19 @@ final class PhoneExchange implements Round {
   /** Announcement bytes minus all other bulk bytes; the kind that is behind goes next. */
   private long announcementLeadBytes;
 
-  PhoneExchange(
-      LinkSession session,
-      int roundNumber,
-      Role peerRole,
-      OfferMode peerMode,
-      Forwarding forwarding) {
+  PhoneExchange(LinkSession session, int roundNumber, Role peerRole, Forwarding forwarding) {
     this.session = session;
     this.roundNumber = roundNumber;
-    this.peerMode = peerMode;
     this.forwarding = forwarding;
     node = session.node();
     handoffs = session.receiver();
-    offers = new OfferSender(session, roundNumber, peerMode, forwarding);
-    vaccines = new VaccineSender(node.copies(), forwarding, session.link());
+    offers = new OfferSender(session, roundNumber, forwarding);
+    vaccines =
+        new VaccineSender(
+            node.copies(),
+            forwarding.disclosure().labels(),
+            forwarding.getPayloadBudgetBytes(),
+            session.link());
     fetcher = new Fetcher(session, roundNumber, peerRole, forwarding, vaccines);
   }
 
@@ -90,14 +87,11 @@ final class PhoneExchange implements Round {
   }
 
   private OfferMatcher createMatcher(Offer offer) {
-    if (peerMode == OfferMode.UNSALTED) {
-      return OfferMatcher.createUnsalted(offer);
-    }
     if (receivedOfferCount == Offer.MAX_COUNT_PER_ROUND) {
       throw new MalformedDataException("more than " + receivedOfferCount + " offers in one round");
     }
-    return OfferMatcher.createSalted(
-        offer, session.createOfferSalt(roundNumber, receivedOfferCount++, false));
+    return new OfferMatcher(
+        offer.values(), session.createOfferSalt(roundNumber, receivedOfferCount++, false));
   }
 
   /** Answers the wanted entries that {@code index} holds, and takes their weight. */

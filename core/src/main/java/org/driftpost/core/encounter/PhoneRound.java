@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.direct.DirectExchange;
 import org.driftpost.core.encounter.wire.Hello;
-import org.driftpost.core.encounter.wire.OfferMode;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.keys.ZoneKey;
 import org.driftpost.core.model.MalformedDataException;
@@ -13,6 +12,7 @@ import org.driftpost.core.model.Role;
 import org.driftpost.core.policy.Claim;
 import org.driftpost.core.policy.Disclosure;
 import org.driftpost.core.policy.Forwarding;
+import org.driftpost.core.policy.GatewayCustody;
 import org.driftpost.core.policy.LinkClass;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +28,13 @@ final class PhoneRound implements Round {
   private final Role peerRole;
   private final DirectExchange direct;
   private final boolean enrolled;
+
+  /** Set on a link between gateways. */
+  private final @Nullable GatewayCustody custody;
+
   private final ArrayDeque<byte[]> records = new ArrayDeque<>();
   private LinkClass peerClass;
   private byte[] peerRoutes = {};
-  private OfferMode peerMode = OfferMode.UNSALTED;
   private @Nullable Claim ownClaim;
   private @Nullable Round exchange;
   private boolean released;
@@ -43,6 +46,7 @@ final class PhoneRound implements Round {
     this.proof = proof;
     this.peerRole = peerRole;
     peerClass = provedClass;
+    custody = session.link().isGateway() ? session.node().policy().getGatewayCustody() : null;
     direct = session.startDirectExchange(number);
     byte[] padding = session.node().random().nextBytes(ZoneKey.SIGNATURE_BYTES);
     // Only a peer without the zone key could not verify this side's code.
@@ -60,8 +64,6 @@ final class PhoneRound implements Round {
       handleClaim(Claim.decode(body, session.node().network().getZoneMap().getZoneCount()));
     } else if (kind == RecordKind.ROUTES) {
       peerRoutes = RecordKind.readBytes(body, body.remaining());
-    } else if (kind == RecordKind.OFFER_MODE) {
-      peerMode = OfferMode.decode(body);
     } else if (kind == RecordKind.DIRECT) {
       direct.handleRecord(body.array(), body.position(), body.remaining());
     } else if (exchange != null) {
@@ -86,16 +88,13 @@ final class PhoneRound implements Round {
     if (peerClass == LinkClass.WORKER && proof.verifySignature(signature)) {
       peerClass = LinkClass.RESIDENT;
     }
-    if (session.link().isGateway()) {
-      byte[] routes =
-          session.node().policy().encodeGatewayRoutes(session.node().keyring().getHolderNumber());
-      records.add(RecordKind.createRecord(RecordKind.ROUTES, routes));
+    if (custody != null) {
+      records.add(RecordKind.createRecord(RecordKind.ROUTES, custody.encodeRoutes()));
     }
     if (number == 0 && isPeerTrusted() && session.node().hidesClock()) {
       short coarseTime = (short) Hello.toCoarseTime(session.node().clock().getNowSeconds());
       records.add(RecordKind.createRecord(RecordKind.TIME, Pack.shortToBigEndian(coarseTime)));
     }
-    records.add((isPeerTrusted() ? OfferMode.SALTED : OfferMode.SALTED_WANTS_ALL).encode());
     ownClaim = session.node().policy().createClaim(session.link(), peerClass, enrolled);
     ByteBuffer record = ByteBuffer.allocate(1 + Claim.BYTES).put(RecordKind.CLAIM);
     ownClaim.encode(record);
@@ -106,21 +105,13 @@ final class PhoneRound implements Round {
     if (ownClaim == null || exchange != null || released) {
       throw new MalformedDataException("a claim must follow the signature, once in a round");
     }
-    if (session.link().isGateway()
-        && session
-            .node()
-            .policy()
-            .applyGatewayRoutes(
-                session.link(),
-                session.node().keyring().getHolderNumber(),
-                peerClaim,
-                ByteBuffer.wrap(peerRoutes))) {
-      // The other gateways may hold copies for the new zone.
-      session.node().receiver().handleChange();
+    if (custody != null) {
+      exchange = new GatewayExchange(session, number, custody, ByteBuffer.wrap(peerRoutes));
+      return;
     }
     Forwarding forwarding =
         session.node().policy().createForwarding(session.link(), peerClass, ownClaim, peerClaim);
-    exchange = new PhoneExchange(session, number, peerRole, peerMode, forwarding);
+    exchange = new PhoneExchange(session, number, peerRole, forwarding);
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.driftpost.core.encounter;
 
 import com.carrotsearch.hppc.LongArrayDeque;
 import com.carrotsearch.hppc.LongHashSet;
+import java.util.List;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
@@ -21,22 +22,23 @@ final class VaccineSender {
   private static final int BUDGET_DIVISOR = 6;
 
   private final CopyStore copies;
-  private final Forwarding forwarding;
+  private final List<Label> labels;
   private final LinkProperties link;
   private final LongHashSet matchedAddresses = new LongHashSet();
   private final LongArrayDeque pendingAddresses = new LongArrayDeque();
   private final long maxCount;
 
-  VaccineSender(CopyStore copies, Forwarding forwarding, LinkProperties link) {
+  VaccineSender(
+      CopyStore copies, List<Label> labels, long payloadBudgetBytes, LinkProperties link) {
     this.copies = copies;
-    this.forwarding = forwarding;
+    this.labels = labels;
     this.link = link;
-    maxCount = forwarding.getPayloadBudgetBytes() / BUDGET_DIVISOR / Vaccine.BYTES;
+    maxCount = payloadBudgetBytes / BUDGET_DIVISOR / Vaccine.BYTES;
   }
 
   /** Queues the vaccines for the offered envelopes, and marks those in {@code answers}. */
   void addOffered(OfferMatcher matcher, byte[] answers) {
-    for (Label label : forwarding.disclosure().labels()) {
+    for (Label label : labels) {
       CopyIndex index = copies.getVaccines(label);
       int[] slots = matcher.findSlots(index);
       for (int i = 0; i < slots.length; i++) {
@@ -47,11 +49,23 @@ final class VaccineSender {
     }
   }
 
-  void addAnnounced(ValueTable table, AddressPrf salt) {
-    for (Label label : forwarding.disclosure().labels()) {
+  void addAnnounced(ValueTable table, AddressPrf salt, Forwarding forwarding) {
+    for (Label label : labels) {
       CopyIndex index = copies.getVaccines(label);
       table.scan(index, forwarding.findTested(index), salt, slot -> addVaccine(index, slot));
     }
+  }
+
+  /** Queues the vaccine of {@code address}, and returns false if there is none that is visible. */
+  boolean tryAddVaccine(long address) {
+    for (Label label : labels) {
+      CopyIndex index = copies.getVaccines(label);
+      int slot = index.find(address);
+      if (slot != CopyIndex.ABSENT && addVaccine(index, slot)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether links may see the vaccine. */
@@ -81,7 +95,7 @@ final class VaccineSender {
   }
 
   private boolean readVaccine(long address, byte[] item) {
-    for (Label label : forwarding.disclosure().labels()) {
+    for (Label label : labels) {
       CopyIndex index = copies.getVaccines(label);
       int slot = index.find(address);
       if (slot != CopyIndex.ABSENT) {

@@ -27,7 +27,7 @@ public final class Beacon {
 
   private static byte[] appendTag(byte[] networkKey, byte[] nonce) {
     byte[] beacon = Arrays.copyOf(nonce, BEACON_BYTES);
-    byte[] tag = Kdf.derive(networkKey, "driftpost/3/link/beacon", nonce);
+    byte[] tag = Kdf.derive(networkKey, "driftpost/4/link/beacon", nonce);
     System.arraycopy(tag, 0, beacon, NONCE_BYTES, TAG_BYTES);
     return beacon;
   }

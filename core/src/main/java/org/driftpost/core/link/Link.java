@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * exception from the handler propagates, and the link is unusable after it.
  */
 public final class Link {
-  public static final int PROTOCOL_VERSION = 3;
+  public static final int PROTOCOL_VERSION = 4;
   public static final int MAX_RECORD_BYTES = 8192;
   public static final int MIN_MTU_BYTES = 64;
 

@@ -105,7 +105,7 @@ public final class LoadedNode implements EncounterHost {
     usage = new UsageMeter(platform.clock(), role == Role.PHONE && !keyring.isCourier());
     usage.setLimits(preferences.limits());
     restoreStay(ByteBuffer.wrap(stayState));
-    policy = Policies.create(network, role, records, clock, copies, movement, usage, platform);
+    policy = Policies.create(network, keyring, records, clock, copies, movement, usage, platform);
     policy.setPrivateTravel(preferences.privateTravel());
     HandoffLedger ledger =
         new HandoffLedger(

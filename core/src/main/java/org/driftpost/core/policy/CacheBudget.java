@@ -5,6 +5,7 @@ import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
+import org.driftpost.core.platform.Clock;
 import org.driftpost.core.routing.MovementTracker;
 
 /**
@@ -33,6 +34,8 @@ final class CacheBudget {
   private static final float ADMISSION_DECAY_PER_SWEEP = 0.7f;
 
   private final CopyStore copies;
+  private final GatewayCustody custody;
+  private final CustodyQuota custodyQuota;
   private final MovementTracker movement;
   private final Supplier<Valuation> valuations;
   private final long maxCountedBytes;
@@ -43,7 +46,11 @@ final class CacheBudget {
       CopyStore copies,
       MovementTracker movement,
       Supplier<Valuation> valuations,
-      long maxCountedBytes) {
+      long maxCountedBytes,
+      GatewayCustody custody,
+      Clock clock) {
+    this.custody = custody;
+    custodyQuota = new CustodyQuota(copies, custody, clock);
     this.maxCountedBytes = maxCountedBytes;
     this.copies = copies;
     this.movement = movement;
@@ -62,6 +69,20 @@ final class CacheBudget {
     long localBytes = getLocalBudgetBytes() - copies.getCopies(Label.LOCAL).getCountedBytes();
     return Math.min(localBytes, copies.getCacheBudgetBytes()) >= CacheItem.MAX_BYTES
         && copies.hasDiskSpace();
+  }
+
+  /** Returns false if a copy for {@code destination} would join a gateway's queue that is full. */
+  boolean hasQueueSpace(int destination) {
+    return !custody.isGateway() || custodyQuota.hasSpace(destination, getLocalBudgetBytes());
+  }
+
+  /** As {@link #reserve}, for an envelope. */
+  boolean reserveCopy(int destination, int length) {
+    boolean reserved = hasQueueSpace(destination) && reserve(length);
+    if (reserved) {
+      custodyQuota.addCopy(destination, length);
+    }
+    return reserved;
   }
 
   /** Frees {@code length} bytes for the local label, and returns whether they fit. */
@@ -137,8 +158,15 @@ final class CacheBudget {
     Valuation valuation = valuations.get();
     Claim own = new Claim(movement.isInReceivingZone(), movement.predictHeading(), 0, 0, 0);
     float[] utilities = valuation.computeUtilities(own);
+    boolean gateway = custody.isGateway();
     return ValueEviction.evict(
-        copies, index, bytes, slot -> computeValue(index, slot, valuation, utilities));
+        copies,
+        index,
+        bytes,
+        slot ->
+            gateway && custody.isInCustody(index, slot)
+                ? ValueEviction.PROTECTED
+                : computeValue(index, slot, valuation, utilities));
   }
 
   private float computeValue(CopyIndex index, int slot, Valuation valuation, float[] utilities) {

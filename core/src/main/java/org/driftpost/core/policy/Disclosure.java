@@ -23,12 +23,10 @@ public record Disclosure(
    *
    * @param withoutResidents whether the node has long had no resident link to take its envelopes
    */
-  static Disclosure select(
-      LinkClass peerClass, boolean gateway, boolean withoutResidents, boolean privateTravel) {
+  static Disclosure select(LinkClass peerClass, boolean withoutResidents, boolean privateTravel) {
     boolean resident = peerClass == LinkClass.RESIDENT;
-    boolean trusted = isTrusted(peerClass, gateway);
     return new Disclosure(
-        trusted, !trusted && withoutResidents, resident, resident && !privateTravel);
+        resident, !resident && withoutResidents, resident, resident && !privateTravel);
   }
 
   /**

@@ -27,16 +27,11 @@ final class GatewayRoutes {
   /** A hub holds copies for a gateway that is off, for as long as they can live. */
   private static final long MAX_AGE_MILLIS = Envelope.MAX_TTL_SECONDS * 1000L;
 
-  /** The age of an assumed route, which a recent real one replaces. */
-  private static final long ASSUMED_AGE_MILLIS = MAX_AGE_MILLIS / 2;
-
   private static final int ENTRY_BYTES = 2 * Short.BYTES + Integer.BYTES;
   private static final int MAX_ENTRY_COUNT =
-      (Link.MAX_RECORD_BYTES - 1 - Integer.BYTES) / ENTRY_BYTES;
+      (Link.MAX_RECORD_BYTES - 1 - GatewayIdentity.BYTES) / ENTRY_BYTES;
 
-  private record Peer(int id, int zone) {}
-
-  private record Route(Peer peer, long updatedMillis) {}
+  private record Route(int peerId, long updatedMillis) {}
 
   private final Map<Integer, Route> routesByZone = new TreeMap<>();
   private final Clock clock;
@@ -47,67 +42,48 @@ final class GatewayRoutes {
     this.zones = zones;
   }
 
-  /** Returns this gateway's ID, and each zone with its route's age in minutes and next hop. */
-  byte[] encodeRoutes(int ownHolderNumber, int ownZone) {
+  /** Returns {@code own}, and each zone with its route's age in minutes and its next hop. */
+  byte[] encodeRoutes(GatewayIdentity own) {
     long nowMillis = clock.getMonotonicMillis();
     routesByZone.values().removeIf(route -> nowMillis - route.updatedMillis() > MAX_AGE_MILLIS);
     ByteBuffer output =
         ByteBuffer.allocate(
-            Integer.BYTES + Math.min(MAX_ENTRY_COUNT, routesByZone.size()) * ENTRY_BYTES);
-    output.putInt(computeId(ownHolderNumber, ownZone));
+            GatewayIdentity.BYTES + Math.min(MAX_ENTRY_COUNT, routesByZone.size()) * ENTRY_BYTES);
+    own.encode(output);
     routesByZone.forEach(
         (zone, route) -> {
           if (output.hasRemaining()) {
             long ageMinutes = (nowMillis - route.updatedMillis()) / MINUTE_MILLIS;
-            output
-                .putShort(zone.shortValue())
-                .putShort((short) ageMinutes)
-                .putInt(route.peer().id());
+            output.putShort(zone.shortValue()).putShort((short) ageMinutes).putInt(route.peerId());
           }
         });
     return output.array();
   }
 
-  /** Applies a round with the gateway of {@code peerZone}; returns whether a zone is new. */
+  /** Applies the {@code entries} that follow a peer's identity; returns whether a zone is new. */
   boolean applyRoutes(
-      LinkProperties link,
-      int ownHolderNumber,
-      int ownZone,
-      int peerZone,
-      ByteBuffer encodedRoutes) {
+      LinkProperties link, GatewayIdentity own, GatewayIdentity peer, ByteBuffer entries) {
     long hopMillis = link.dutyCycle() < 1 ? CAPPED_HOP_MILLIS : UNCAPPED_HOP_MILLIS;
-    boolean hasRoutes = encodedRoutes.hasRemaining();
-    Peer peer = new Peer(hasRoutes ? encodedRoutes.getInt() : -1, peerZone);
-    boolean added = updateRoute(peerZone, peer, hopMillis);
-    if (!hasRoutes && peerZone == ownZone) {
-      // Release 0.3.0 states no routes, and forwards to whichever gateways it reaches.
-      for (int zone : zones.getGatewayZones()) {
-        added |= updateRoute(zone, peer, ASSUMED_AGE_MILLIS);
-      }
-    }
-    while (encodedRoutes.hasRemaining()) {
-      int zone = encodedRoutes.getChar();
-      long ageMillis = encodedRoutes.getChar() * MINUTE_MILLIS + hopMillis;
-      if (encodedRoutes.getInt() != computeId(ownHolderNumber, ownZone)) {
-        added |= updateRoute(zone, peer, ageMillis);
+    boolean added = updateRoute(peer.getZone(), peer.id(), hopMillis);
+    while (entries.hasRemaining()) {
+      int zone = entries.getChar();
+      long ageMillis = entries.getChar() * MINUTE_MILLIS + hopMillis;
+      if (entries.getInt() != own.id()) {
+        added |= updateRoute(zone, peer.id(), ageMillis);
       }
     }
     return added;
   }
 
-  /** The ID survives a restart, and differs between zones that share a code. */
-  private static int computeId(int holderNumber, int zone) {
-    return holderNumber << Short.SIZE | (zone & 0xffff);
-  }
-
-  int[] listZonesBehind(int peerZone) {
+  /** Returns the zone of {@code peer}, if it has one, and the zones that it leads to. */
+  int[] listZonesVia(GatewayIdentity peer) {
     return routesByZone.entrySet().stream()
-        .filter(entry -> entry.getValue().peer().zone() == peerZone)
+        .filter(entry -> entry.getKey() == peer.getZone() || entry.getValue().peerId() == peer.id())
         .mapToInt(Map.Entry::getKey)
         .toArray();
   }
 
-  private boolean updateRoute(int zone, Peer peer, long ageMillis) {
+  private boolean updateRoute(int zone, int peerId, long ageMillis) {
     long updatedMillis = clock.getMonotonicMillis() - ageMillis;
     Route previous = routesByZone.get(zone);
     if (zone >= zones.getZoneCount()
@@ -115,7 +91,7 @@ final class GatewayRoutes {
         || (previous != null && previous.updatedMillis() > updatedMillis)) {
       return false;
     }
-    routesByZone.put(zone, new Route(peer, updatedMillis));
+    routesByZone.put(zone, new Route(peerId, updatedMillis));
     return previous == null;
   }
 }

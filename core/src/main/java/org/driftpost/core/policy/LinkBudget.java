@@ -20,7 +20,6 @@ final class LinkBudget {
   private static final double MAX_EXHAUSTED_BYTES_PER_SECOND = 20_000;
 
   final boolean fast;
-  final boolean gateway;
   private final NetworkFile network;
   private final double bytesPerSecond;
   private final int throttle;
@@ -29,7 +28,6 @@ final class LinkBudget {
     this.network = network;
     this.throttle = throttle;
     fast = link.isFast();
-    gateway = link.isGateway();
     double rate = link.getBudgetedBytesPerSecond();
     bytesPerSecond =
         throttle == Claim.MAX_THROTTLE

@@ -18,9 +18,6 @@ final class OfferSelector {
   /** With fewer visible copies than this the network is lightly loaded, and prices fall. */
   private static final float LOADED_COPY_COUNT = 1000;
 
-  /** Just below the cost of a route between gateways. */
-  private static final float MIN_GATEWAY_PROGRESS = 0.9f;
-
   /** The slots of an index that are examined until the peer turns out to lack many copies. */
   private static final int SAMPLED_COUNT = 8192;
 
@@ -42,7 +39,6 @@ final class OfferSelector {
     valuation = round.valuation();
     Claim peer = round.peer();
     LinkBudget budget = round.budget();
-    float[] onwardCosts = round.onwardCosts();
     float price = budget.getPrice() * getLoadFactor();
     boolean carrier = !peer.resident() || peer.heading().probability() > CARRIER_PROBABILITY;
     transitPrice = price * (budget.fast && carrier ? CARRIER_PRICE_FACTOR : 1);
@@ -51,28 +47,8 @@ final class OfferSelector {
     utilities = valuation.computeUtilities(peer);
     minWeightCodes = new int[utilities.length];
     for (int zone = 0; zone < utilities.length; zone++) {
-      // A gateway's bytes are capped, so it gets only what no other gateway is nearer to.
-      boolean offRoute =
-          onwardCosts != null && !isNearer(onwardCosts, zone) && !isPeerAtLastGatewayZone(zone);
-      if (onwardCosts != null && !offRoute) {
-        // A hub's own zone is no nearer, so its heading gives it no utility.
-        utilities[zone] = Math.max(utilities[zone], Valuation.HEADING_UTILITY);
-      }
-      int minCode = Weight.encode(getPrice(zone) / (utilities[zone] + hubUtility)) - 1;
-      minWeightCodes[zone] = offRoute ? Weight.CODE_LIMIT : minCode;
+      minWeightCodes[zone] = Weight.encode(getPrice(zone) / (utilities[zone] + hubUtility)) - 1;
     }
-  }
-
-  private boolean isNearer(float[] costs, int destination) {
-    return costs[destination] < valuation.getCost(destination) - MIN_GATEWAY_PROGRESS;
-  }
-
-  /** Where a copy leaves the gateways, any of that zone may be the one that meets the phones. */
-  private boolean isPeerAtLastGatewayZone(int destination) {
-    float[] gatewayCosts = round.gatewayCosts();
-    return round.remoteCosts() == null
-        && gatewayCosts != null
-        && !isNearer(gatewayCosts, destination);
   }
 
   OfferQueue select(boolean whole) {
@@ -116,7 +92,7 @@ final class OfferSelector {
     }
     int destination = index.getZone(slot);
     int remainingHours = valuation.getRemainingHours(index, slot);
-    boolean atRelay = round.remoteCosts() == null && index.hasFlag(slot, CopyIndex.AT_RELAY);
+    boolean atRelay = index.hasFlag(slot, CopyIndex.AT_RELAY);
     float value =
         index.getWeight(slot)
             * (utilities[destination] + (atRelay ? 0 : hubUtility))
@@ -131,9 +107,8 @@ final class OfferSelector {
     }
   }
 
-  /** No relay can tunnel a link between gateways to a visitor. */
-  private boolean isWithheld(CopyIndex index, int slot) {
-    return index.hasFlag(slot, CopyIndex.QUARANTINED) && !round.budget().gateway;
+  private static boolean isWithheld(CopyIndex index, int slot) {
+    return index.hasFlag(slot, CopyIndex.QUARANTINED);
   }
 
   private float getPrice(int destination) {

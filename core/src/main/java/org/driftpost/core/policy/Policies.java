@@ -1,6 +1,7 @@
 package org.driftpost.core.policy;
 
 import org.driftpost.core.carry.CopyStore;
+import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.Design;
 import org.driftpost.core.network.NetworkFile;
@@ -17,7 +18,7 @@ public final class Policies {
   /** Returns the policy that {@code network} names. */
   public static RoutingPolicy create(
       NetworkFile network,
-      Role role,
+      Keyring keyring,
       RecordStore records,
       NodeClock clock,
       CopyStore copies,
@@ -29,7 +30,7 @@ public final class Policies {
       return new SprayPolicy(copies, eviction, network.getInt(Setting.INITIAL_COPIES));
     }
     PeerHistory history = new PeerHistory(records, clock, network);
-    return new ZonedPolicy(network, role, copies, movement, eviction, usage, history, platform);
+    return new ZonedPolicy(network, keyring, copies, movement, eviction, usage, history, platform);
   }
 
   /** Returns whether a node of {@code role} holds only opaque blocks. */

@@ -1,7 +1,7 @@
 package org.driftpost.core.policy;
 
-import java.nio.ByteBuffer;
 import org.driftpost.core.link.LinkProperties;
+import org.jspecify.annotations.Nullable;
 
 /** Every routing, disclosure and eviction decision of one node. Calls only stage changes. */
 public interface RoutingPolicy {
@@ -14,15 +14,9 @@ public interface RoutingPolicy {
   /** Starts a round with a peer that has proved at least the worker key. */
   Forwarding createForwarding(LinkProperties link, LinkClass peerClass, Claim own, Claim peer);
 
-  /** Returns the zones that this node reaches over gateway links, for a peer on such a link. */
-  default byte[] encodeGatewayRoutes(int ownHolderNumber) {
-    return new byte[0];
-  }
-
-  /** Applies a gateway's routes before its round starts, and returns whether a zone is new. */
-  default boolean applyGatewayRoutes(
-      LinkProperties link, int ownHolderNumber, Claim peer, ByteBuffer routes) {
-    return false;
+  /** Returns the queues of gateway links, or null if those run the round of two phones. */
+  default @Nullable GatewayCustody getGatewayCustody() {
+    return null;
   }
 
   /** Returns whether the owner's daily limit for {@code link} is used up. */
@@ -38,8 +32,18 @@ public interface RoutingPolicy {
   /** Frees space for another's counted copy, and returns whether the node takes it. */
   boolean reserveCounted(int chargedBytes);
 
-  /** Frees space for a cache copy or a vaccine, and returns whether the node takes it. */
-  default boolean reserveCached(int length) {
+  /** Frees space for a cache copy for {@code zone}, and returns whether the node takes it. */
+  default boolean reserveCached(int zone, int length) {
+    return false;
+  }
+
+  /** Frees space for a vaccine, and returns whether the node takes it. */
+  default boolean reserveVaccine() {
+    return false;
+  }
+
+  /** Returns false if the node would not take any cache copy for {@code zone} now. */
+  default boolean hasCacheSpace(int zone) {
     return false;
   }
 

@@ -8,6 +8,9 @@ import org.driftpost.core.model.RemovalReason;
 
 /** Evicts the cache copies of the lowest value from one index, with a histogram and no sort. */
 final class ValueEviction {
+  /** The value of a copy that must stay. */
+  static final float PROTECTED = Float.POSITIVE_INFINITY;
+
   private static final int BUCKET_SHIFT = 5;
 
   private ValueEviction() {}
@@ -20,7 +23,8 @@ final class ValueEviction {
     for (int slot = 0; slot < buckets.length; slot++) {
       boolean counted = index.hasFlag(slot, CopyIndex.COUNTED);
       float value = (float) values.applyAsDouble(slot);
-      int bucket = counted ? protectedBucket : Weight.encode(value) >> BUCKET_SHIFT;
+      int bucket =
+          counted || value == PROTECTED ? protectedBucket : Weight.encode(value) >> BUCKET_SHIFT;
       buckets[slot] = (char) bucket;
       bytesByBucket[bucket] += index.getChargedBytes(slot);
     }

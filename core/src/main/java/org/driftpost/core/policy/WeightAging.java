@@ -52,7 +52,7 @@ final class WeightAging {
    * Applies a move of one copy between two route costs. A detour keeps the weight, since most
    * travellers come back.
    */
-  static void renewCopy(CopyIndex index, int slot, float costBefore, float costAfter) {
+  private static void renewCopy(CopyIndex index, int slot, float costBefore, float costAfter) {
     float progress = costBefore - costAfter;
     if (progress > 0 && Valuation.computeHint(costAfter) < index.getHint(slot)) {
       float exponent = Math.max(0, RENEWAL_EXPONENT - progress / FULL_RENEWAL);

@@ -9,14 +9,10 @@ import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.Share;
 import org.driftpost.core.carry.Weight;
 import org.driftpost.core.network.Setting;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Weighted replication between two phones: offer while a copy's value exceeds the link's price.
  *
- * @param remoteCosts the peer's route costs if it is in another zone
- * @param onwardCosts on a gateway link, the least costs from the peer or a gateway behind it
- * @param gatewayCosts on a gateway link, the least costs from here or any gateway
  * @param disclosedAddresses the own envelopes that peers without the zone key took in this stay
  */
 record WeightedForwarding(
@@ -26,9 +22,6 @@ record WeightedForwarding(
     LinkBudget budget,
     Claim own,
     Claim peer,
-    float @Nullable [] remoteCosts,
-    float @Nullable [] onwardCosts,
-    float @Nullable [] gatewayCosts,
     LongHashSet disclosedAddresses,
     boolean linkClasses,
     long seed)
@@ -53,9 +46,9 @@ record WeightedForwarding(
   /** A bit costs as much as a false match on a radio, where a phone tests some 500 addresses. */
   @Override
   public Listing getListing() {
-    // A query to a gateway in another zone, or to a peer without the zone key, is all padding.
+    // A query to a peer without the zone key, is all padding.
     float count =
-        remoteCosts != null || !disclosure.carriedCopies()
+        !disclosure.carriedCopies()
             ? 0
             : budget.getBytes(Setting.PHONE_ANNOUNCEMENT_SECONDS) / QUERY_VALUE_BYTES;
     int queryCount = linkClasses ? Math.max(MIN_QUERY_COUNT, (int) count) : 0;
@@ -110,7 +103,7 @@ record WeightedForwarding(
   public Share getShare(CopyIndex index, int slot) {
     return new Share(
         index.getWeight(slot) / 2,
-        index.hasFlag(slot, CopyIndex.AT_RELAY) && remoteCosts == null,
+        index.hasFlag(slot, CopyIndex.AT_RELAY),
         index.hasFlag(slot, CopyIndex.URGENT) && showsUrgency());
   }
 
@@ -123,7 +116,7 @@ record WeightedForwarding(
   }
 
   boolean showsUrgency() {
-    return disclosure.resident() || remoteCosts != null;
+    return disclosure.resident();
   }
 
   @Override
@@ -142,7 +135,7 @@ record WeightedForwarding(
 
   @Override
   public boolean reportsDeclined() {
-    return disclosure.resident() || remoteCosts != null;
+    return disclosure.resident();
   }
 
   @Override
@@ -177,12 +170,6 @@ record WeightedForwarding(
   public void handleReceived(CopyIndex index, int slot, Share share, int hint) {
     index.setHint(slot, Math.min(hint, index.getHint(slot)));
     takeShare(index, slot, share);
-    if (gatewayCosts != null) {
-      int zone = index.getZone(slot);
-      float costBefore = remoteCosts == null ? valuation.getCost(zone) : remoteCosts[zone];
-      // A hub's own zone is no nearer, but half of the weight may be below its next link's price.
-      WeightAging.renewCopy(index, slot, costBefore, gatewayCosts[zone]);
-    }
   }
 
   private void takeShare(CopyIndex index, int slot, Share share) {
@@ -190,13 +177,11 @@ record WeightedForwarding(
     if (share.urgent()) {
       copies.markUrgent(index, slot);
     }
-    if (remoteCosts == null) {
-      if (share.atRelay()) {
-        index.setFlag(slot, CopyIndex.AT_RELAY, true);
-      }
-      if (peer.resident() || own.resident()) {
-        valuation.markDeposited(index, slot);
-      }
+    if (share.atRelay()) {
+      index.setFlag(slot, CopyIndex.AT_RELAY, true);
+    }
+    if (peer.resident() || own.resident()) {
+      valuation.markDeposited(index, slot);
     }
   }
 }

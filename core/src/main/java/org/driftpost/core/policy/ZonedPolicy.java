@@ -3,11 +3,11 @@ package org.driftpost.core.policy;
 import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
 
 import com.carrotsearch.hppc.LongHashSet;
-import java.nio.ByteBuffer;
+import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
+import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.link.LinkProperties;
-import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.platform.Platform;
@@ -38,7 +38,7 @@ final class ZonedPolicy implements RoutingPolicy {
   private final CopyRules rules;
   private final PeerHistory history;
   private final CacheBudget cacheBudget;
-  private final GatewayRoutes gatewayRoutes;
+  private final GatewayCustody custody;
   private final Quarantine quarantine;
   private final boolean blindRelay;
 
@@ -52,7 +52,7 @@ final class ZonedPolicy implements RoutingPolicy {
 
   ZonedPolicy(
       NetworkFile network,
-      Role role,
+      Keyring keyring,
       CopyStore copies,
       MovementTracker movement,
       CountedEviction eviction,
@@ -72,11 +72,25 @@ final class ZonedPolicy implements RoutingPolicy {
     CopyRules.NewCopy message = new CopyRules.NewCopy(count, /* adjusted= */ true, MESSAGE_WEIGHT);
     CopyRules.NewCopy control = new CopyRules.NewCopy(1, /* adjusted= */ true, CONTROL_WEIGHT);
     rules = new CopyRules(/* caching= */ true, message, control, 2 * count, delaySeconds);
-    cacheBudget = new CacheBudget(copies, movement, this::createValuation, getCountedLimitBytes());
-    gatewayRoutes = new GatewayRoutes(platform.clock(), network.getZoneMap());
+    custody =
+        new GatewayCustody(
+            copies,
+            movement,
+            network.getZoneMap(),
+            keyring.getHolderNumber(),
+            keyring.isCourier(),
+            platform);
+    cacheBudget =
+        new CacheBudget(
+            copies,
+            movement,
+            this::createValuation,
+            getCountedLimitBytes(),
+            custody,
+            platform.clock());
     quarantine = new Quarantine(copies, network, platform);
     stayZone = movement.getCurrentZone();
-    blindRelay = Policies.isBlindRelay(network, role);
+    blindRelay = Policies.isBlindRelay(network, keyring.getRole());
     sweepNumber = copies.getNowHour() / WeightAging.SWEEP_HOURS;
   }
 
@@ -107,10 +121,7 @@ final class ZonedPolicy implements RoutingPolicy {
     boolean storing = !usage.isFlashExhausted() && cacheBudget.hasCacheSpace();
     float admissionValue = storing ? cacheBudget.getAdmissionValue() : 1;
     if (getZone() == NO_ZONE) {
-      // A gateway whose fix has lapsed must stay on the others' routes.
-      int lastZone = link.isGateway() ? movement.getCurrentZone() : NO_ZONE;
-      Heading heading = lastZone == NO_ZONE ? Heading.NONE : new Heading(lastZone, 1);
-      return new Claim(!linkClasses, heading, admissionValue, throttle, 0);
+      return new Claim(!linkClasses, Heading.NONE, admissionValue, throttle, 0);
     }
     // A phone with private travel would erase what its heading attracts.
     Heading predicted = privateTravel ? Heading.NONE : movement.predictHeading();
@@ -129,19 +140,8 @@ final class ZonedPolicy implements RoutingPolicy {
     Valuation valuation = createValuation();
     Disclosure disclosure = Disclosure.UNRESTRICTED;
     if (linkClasses) {
-      disclosure =
-          Disclosure.select(
-              peerClass, link.isGateway(), history.isWithoutResidents(), privateTravel);
+      disclosure = Disclosure.select(peerClass, history.isWithoutResidents(), privateTravel);
       history.recordLink(peerClass, peer.relayAffinity() > 0);
-    }
-    int peerZone = peer.heading().zone();
-    float[] remoteCosts = null;
-    float[] onwardCosts = null;
-    float[] gatewayCosts = null;
-    if (link.isGateway() && peerZone != NO_ZONE && valuation.zone != NO_ZONE) {
-      remoteCosts = peerZone == valuation.zone ? null : movement.getRoutes().getCosts(peerZone);
-      onwardCosts = computeLeastCosts(peerZone, gatewayRoutes.listZonesBehind(peerZone));
-      gatewayCosts = computeLeastCosts(valuation.zone, network.getZoneMap().getGatewayZones());
     }
     // The lengths of a round's lists would show this node's throttle.
     int ownThrottle = disclosure.carriedCopies() ? usage.getThrottle(link, peerClass) : 0;
@@ -155,39 +155,15 @@ final class ZonedPolicy implements RoutingPolicy {
         budget,
         own,
         peer,
-        remoteCosts,
-        onwardCosts,
-        gatewayCosts,
         // Without a fix, the next link may be in another zone.
         getZone() == NO_ZONE ? new LongHashSet(0) : disclosedAddresses,
         linkClasses,
         seed);
   }
 
-  /** Returns the least cost to each destination from {@code origin} or {@code otherOrigins}. */
-  private float[] computeLeastCosts(int origin, int[] otherOrigins) {
-    float[] leastCosts = movement.getRoutes().getCosts(origin).clone();
-    for (int zone : otherOrigins) {
-      float[] costs = movement.getRoutes().getCosts(zone);
-      for (int destination = 0; destination < costs.length; destination++) {
-        leastCosts[destination] = Math.min(leastCosts[destination], costs[destination]);
-      }
-    }
-    return leastCosts;
-  }
-
   @Override
-  public byte[] encodeGatewayRoutes(int ownHolderNumber) {
-    return gatewayRoutes.encodeRoutes(ownHolderNumber, movement.getCurrentZone());
-  }
-
-  @Override
-  public boolean applyGatewayRoutes(
-      LinkProperties link, int ownHolderNumber, Claim peer, ByteBuffer routes) {
-    int peerZone = peer.heading().zone();
-    return peerZone != NO_ZONE
-        && gatewayRoutes.applyRoutes(
-            link, ownHolderNumber, movement.getCurrentZone(), peerZone, routes);
+  public GatewayCustody getGatewayCustody() {
+    return custody;
   }
 
   @Override
@@ -219,8 +195,22 @@ final class ZonedPolicy implements RoutingPolicy {
   }
 
   @Override
-  public boolean reserveCached(int length) {
-    return usage.tryRecordWrite(length) && cacheBudget.reserve(length);
+  public boolean reserveCached(int zone, int length) {
+    return usage.tryRecordWrite(length)
+        && cacheBudget.reserveCopy(movement.getRoutes().resolveZone(zone), length);
+  }
+
+  @Override
+  public boolean reserveVaccine() {
+    return usage.tryRecordWrite(CacheItem.VACCINE_BYTES)
+        && cacheBudget.reserve(CacheItem.VACCINE_BYTES);
+  }
+
+  @Override
+  public boolean hasCacheSpace(int zone) {
+    return zone < network.getZoneMap().getZoneCount()
+        && cacheBudget.hasCacheSpace()
+        && cacheBudget.hasQueueSpace(movement.getRoutes().resolveZone(zone));
   }
 
   @Override

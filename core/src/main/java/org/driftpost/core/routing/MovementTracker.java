@@ -188,6 +188,10 @@ public final class MovementTracker {
   }
 
   /** While set, the latest fix stays valid. A relay is always stationary. */
+  public boolean isStationary() {
+    return stationary;
+  }
+
   public void setStationary(boolean value) {
     stationary = value || role == Role.RELAY;
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.testing.ScriptedPeer;
@@ -13,8 +12,6 @@ import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** P4 for offers, and offers to peers whose answers do not show their stores. */
 class SaltedOfferTest {
@@ -22,21 +19,22 @@ class SaltedOfferTest {
   private final TestDevice phone = network.addPhone(0);
   private final List<byte[]> envelopes = network.createEnvelopes(50, 2, network.getZone(0));
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void offersShareNoEntryWithAnUnchangedStoreAfterARestartOrFromAClone(boolean peerSalts) {
+  @Test
+  void offersShareNoEntryWithAnUnchangedStoreAfterARestartOrFromAClone() {
     network.createPeer(0, 0).sendCopies(envelopes, 4).visit(phone);
-    List<Integer> values = new ArrayList<>(readOfferValues(phone, peerSalts));
-    values.addAll(readOfferValues(phone, peerSalts));
+    List<Integer> values = new ArrayList<>(readOfferValues(phone));
+    values.addAll(readOfferValues(phone));
     phone.restart();
-    values.addAll(readOfferValues(phone, peerSalts));
-    values.addAll(readOfferValues(new TestDevice(phone, 5), peerSalts));
-    values.addAll(readOfferValues(new TestDevice(phone, 5), peerSalts));
+    values.addAll(readOfferValues(phone));
+    values.addAll(readOfferValues(new TestDevice(phone, 5)));
+    values.addAll(readOfferValues(new TestDevice(phone, 5)));
 
     assertThat(values)
         .doesNotHaveDuplicates()
         .doesNotContainAnyElementsOf(
-            TestNetwork.getAddresses(envelopes).stream().map(CopyIndex::getPrefix).toList());
+            TestNetwork.getAddresses(envelopes).stream()
+                .map(address -> (int) (address >>> Integer.SIZE))
+                .toList());
   }
 
   /** An envelope under both labels is offered twice, mostly in different offers. */
@@ -56,16 +54,15 @@ class SaltedOfferTest {
         .doesNotHaveDuplicates();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void offersOfBothFormatsAreAnsweredFromTheStore(boolean peerSalts) {
+  @Test
+  void offersAreAnsweredFromTheStore() {
     network
         .createPeer(0, 0)
         .sendCopies(envelopes.subList(0, 2), 1)
         .sendVaccines(envelopes.subList(1, 2))
         .visit(phone);
 
-    assertThat(createResident(peerSalts).probe(envelopes.subList(0, 3)).visit(phone).answers)
+    assertThat(network.createPeer(0, 0).probe(envelopes.subList(0, 3)).visit(phone).answers)
         .containsExactly(Offer.HELD, Offer.VACCINATED, Offer.WANTED);
   }
 
@@ -82,14 +79,9 @@ class SaltedOfferTest {
         .isLessThan(2L * envelopes.size() * envelopes.get(0).length);
   }
 
-  private List<Integer> readOfferValues(TestDevice device, boolean peerSalts) {
-    ScriptedPeer peer = createResident(peerSalts).visit(device);
+  private List<Integer> readOfferValues(TestDevice device) {
+    ScriptedPeer peer = network.createPeer(0, 0).visit(device);
     assertThat(peer.offeredEnvelopes).hasSameSizeAs(envelopes);
     return peer.offers.stream().flatMap(offer -> Arrays.stream(offer.values()).boxed()).toList();
-  }
-
-  private ScriptedPeer createResident(boolean salts) {
-    ScriptedPeer peer = network.createPeer(0, 0);
-    return salts ? peer : peer.useUnsaltedOffers();
   }
 }

@@ -2,7 +2,6 @@ package org.driftpost.core.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.driftpost.core.keys.KeyAuthority;
@@ -148,17 +147,6 @@ class GatewayHubTest {
     linkGateways(outerHub, gateways.get(LAST));
 
     assertThat(gateways.get(LAST).getCounts()).containsOnlyKeys(addresses);
-  }
-
-  @Test
-  void hubWithoutRoutesInTheSameZoneIsAssumedToReachEveryGateway() {
-    GatewayRoutes routes = new GatewayRoutes(network.clock, network.file.getZoneMap());
-    int zone = network.getZone(0);
-
-    routes.applyRoutes(CAPPED, 1, zone, zone, ByteBuffer.allocate(0));
-
-    assertThat(routes.listZonesBehind(zone))
-        .containsExactly(network.file.getZoneMap().getGatewayZones());
   }
 
   @ParameterizedTest

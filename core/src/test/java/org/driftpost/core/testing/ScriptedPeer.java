@@ -18,7 +18,6 @@ import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.BatchAnswer;
 import org.driftpost.core.encounter.wire.Hello;
 import org.driftpost.core.encounter.wire.Offer;
-import org.driftpost.core.encounter.wire.OfferMode;
 import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.Query;
 import org.driftpost.core.encounter.wire.RecordKind;
@@ -80,7 +79,6 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   private boolean answering = true;
   private int answerCode = Offer.WANTED;
   private boolean accepting;
-  private boolean salted = true;
   private boolean batchOpen;
   private int storedCount;
   private int roundNumber;
@@ -187,12 +185,6 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
     return this;
   }
 
-  /** States no offer mode, and offers address prefixes, as release 0.3.0 does. */
-  public ScriptedPeer useUnsaltedOffers() {
-    salted = false;
-    return this;
-  }
-
   /** Returns the share of {@code address} in the node's first offer. */
   public Share getOfferedShare(long address) {
     int value = Offer.computeValues(new AddressPrf(firstOfferSalt), new long[] {address})[0];
@@ -276,10 +268,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
       long[] addresses =
           TestNetwork.getAddresses(probedEnvelopes).stream().mapToLong(Long::longValue).toArray();
       AddressPrf offerSalt = new AddressPrf(Salt.deriveOfferSalt(handshakeHash, initiator, 0, 0));
-      int[] offerValues =
-          salted
-              ? Offer.computeValues(offerSalt, addresses)
-              : Arrays.stream(addresses).mapToInt(CopyIndex::getPrefix).toArray();
+      int[] offerValues = Offer.computeValues(offerSalt, addresses);
       byte[] shares = new byte[addresses.length];
       Arrays.fill(shares, (byte) Weight.encodeCoarse(0.1f));
       records.addFirst(new Offer(offerValues, shares).encode());
@@ -292,9 +281,6 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
     records.addFirst(new Query(queriedZones, values.length == 0, values).encode());
     records.addFirst(announcement.encode());
     records.addFirst(claim.array());
-    if (salted) {
-      records.addFirst(OfferMode.SALTED.encode());
-    }
     byte[] signature = proof.createSignature();
     records.addFirst(
         RecordKind.createRecord(

@@ -10,11 +10,11 @@ import java.util.stream.IntStream;
 import org.driftpost.core.Node;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Share;
+import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.LinkProof;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.BatchAnswer;
 import org.driftpost.core.encounter.wire.Offer;
-import org.driftpost.core.encounter.wire.OfferMode;
 import org.driftpost.core.encounter.wire.Query;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.encounter.wire.Salt;
@@ -54,10 +54,10 @@ final class PhoneProbe {
 
   /** Reads the phone's cookies, and plants today's if it lacks one. Returns whether it answered. */
   boolean renewCookie() {
-    try (ProbeLink link = openLink(channel.phone, FULL_CLAIM, OfferMode.UNSALTED)) {
+    try (ProbeLink link = openLink(channel.phone, FULL_CLAIM)) {
       int day = visit.timeSeconds / Itinerary.DAY_SECONDS;
       int[] live = Cookies.listLiveMarkers(day);
-      findHeld(link, Arrays.stream(live).mapToLong(Cookies::getAddress).toArray())
+      findHeld(link, 0, Arrays.stream(live).mapToLong(Cookies::getAddress).toArray())
           .forEach(i -> visit.markersBefore.set(live[i]));
       if (visit.getTrait(Trait.CLAIMS_RESIDENCE) < 0) {
         return false;
@@ -87,7 +87,7 @@ final class PhoneProbe {
   void readOffers() {
     // A gateway names its own zone, and is worth an offer for any destination.
     Claim claim = new Claim(true, new Heading(recorder.site.zone, 1), 0, 0, 1);
-    try (ProbeLink link = openLink(channel.phone, claim, OfferMode.SALTED)) {
+    try (ProbeLink link = openLink(channel.phone, claim)) {
       link.outgoing.add(new Query(new int[0], true, new int[0]).encode());
       List<ByteBuffer> offers = link.exchangeRecords(RecordKind.OFFER);
       for (int number = 0; !offers.isEmpty(); number++) {
@@ -110,7 +110,7 @@ final class PhoneProbe {
   }
 
   void plantTracers() {
-    try (ProbeLink link = openLink(channel.phone, FULL_CLAIM, OfferMode.SALTED)) {
+    try (ProbeLink link = openLink(channel.phone, FULL_CLAIM)) {
       List<byte[]> envelopes = markers.createTracers();
       for (int i = 0; i < envelopes.size(); i++) {
         addCopy(link, envelopes.get(i), new Share(Tracers.WEIGHTS.get(i), true, false));
@@ -121,7 +121,7 @@ final class PhoneProbe {
 
   /** Plants this zone's tags. A phone keeps a vaccine only in place of a copy. */
   void plantTags() {
-    try (ProbeLink link = openLink(channel.phone, FULL_CLAIM, OfferMode.SALTED)) {
+    try (ProbeLink link = openLink(channel.phone, FULL_CLAIM)) {
       for (int setIndex = 0; setIndex < VisitTags.SET_COUNT; setIndex++) {
         VisitTags tags = new VisitTags(recorder.site.zone, visit.timeSeconds, setIndex);
         tags.createTagEnvelopes().forEach(envelope -> addCopy(link, envelope, Share.NONE));
@@ -132,14 +132,14 @@ final class PhoneProbe {
   }
 
   void plantCopies(Node target, List<byte[]> envelopes, Share share) {
-    try (ProbeLink link = openLink(target, FULL_CLAIM, OfferMode.SALTED)) {
+    try (ProbeLink link = openLink(target, FULL_CLAIM)) {
       envelopes.forEach(envelope -> addCopy(link, envelope, share));
       link.exchangeFrames();
     }
   }
 
   void plantVaccines(Node target, List<byte[]> vaccines) {
-    try (ProbeLink link = openLink(target, FULL_CLAIM, OfferMode.SALTED)) {
+    try (ProbeLink link = openLink(target, FULL_CLAIM)) {
       addVaccines(link, vaccines);
       link.exchangeFrames();
     }
@@ -156,22 +156,24 @@ final class PhoneProbe {
 
   /** Finds the tracers of earlier visits that the phone holds. */
   void readTracers(Tracers tracers) {
-    try (ProbeLink link = openLink(channel.phone, FULL_CLAIM, OfferMode.UNSALTED)) {
+    try (ProbeLink link = openLink(channel.phone, FULL_CLAIM)) {
       long[] recent = tracers.listRecentAddresses(visit);
       for (int start = 0; start < recent.length; start += Offer.MAX_ENTRY_COUNT) {
         int end = Math.min(recent.length, start + Offer.MAX_ENTRY_COUNT);
         long[] addresses = Arrays.copyOfRange(recent, start, end);
-        findHeld(link, addresses).forEach(i -> visit.heldTracers.add(addresses[i]));
+        findHeld(link, start / Offer.MAX_ENTRY_COUNT, addresses)
+            .forEach(i -> visit.heldTracers.add(addresses[i]));
       }
     }
   }
 
   /** Offers {@code addresses}, and returns the indexes of those that the phone says it holds. */
-  private IntStream findHeld(ProbeLink link, long[] addresses) {
+  private IntStream findHeld(ProbeLink link, int offerNumber, long[] addresses) {
     byte[] shares = new byte[addresses.length];
     Arrays.fill(shares, Share.NONE.encode(random));
-    int[] prefixes = Arrays.stream(addresses).mapToInt(CopyIndex::getPrefix).toArray();
-    link.outgoing.add(new Offer(prefixes, shares).encode());
+    AddressPrf salt =
+        new AddressPrf(Salt.deriveOfferSalt(link.handshakeHash, true, 0, offerNumber));
+    link.outgoing.add(new Offer(Offer.computeValues(salt, addresses), shares).encode());
     List<ByteBuffer> bodies = link.exchangeRecords(RecordKind.OFFER_ANSWER);
     byte[] answers =
         bodies.isEmpty() ? new byte[0] : Offer.decodeAnswers(bodies.get(0), addresses.length);
@@ -198,16 +200,13 @@ final class PhoneProbe {
     return item;
   }
 
-  private ProbeLink openLink(Node target, Claim claim, OfferMode mode) {
+  private ProbeLink openLink(Node target, Claim claim) {
     ProbeLink link = channel.openLink(target);
     LinkProof proof = recorder.createProof(link.handshakeHash, true);
     link.addHello(Role.PHONE, proof.createCodes(random));
     byte[] signature =
         Objects.requireNonNullElse(proof.createSignature(), new byte[ZoneKey.SIGNATURE_BYTES]);
     link.outgoing.add(RecordKind.createRecord(RecordKind.SIGNATURE, signature));
-    if (mode != OfferMode.UNSALTED) {
-      link.outgoing.add(mode.encode());
-    }
     ByteBuffer record = ByteBuffer.allocate(1 + Claim.BYTES).put(RecordKind.CLAIM);
     claim.encode(record);
     link.outgoing.add(record.array());

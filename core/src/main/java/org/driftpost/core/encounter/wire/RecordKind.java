@@ -1,6 +1,7 @@
 package org.driftpost.core.encounter.wire;
 
 import java.nio.ByteBuffer;
+import org.driftpost.core.model.MalformedDataException;
 
 /** The first byte of each record of an encounter. docs/protocol/encounter.md has the layouts. */
 public final class RecordKind {
@@ -36,8 +37,11 @@ public final class RecordKind {
   /** The addresses of copies that the sender received and did not store. */
   public static final byte DECLINED = 23;
 
-  /** An {@link OfferMode}. It precedes the claim. */
-  public static final byte OFFER_MODE = 26;
+  /** Between gateways: a {@link CustodyOffer}. */
+  public static final byte CUSTODY_OFFER = 24;
+
+  /** Between gateways: the addresses of copies that are on disk at the end of their route. */
+  public static final byte CUSTODY_ACKNOWLEDGMENT = 25;
 
   /** The coarse time of a phone whose hello has none. */
   public static final byte TIME = 27;
@@ -53,6 +57,22 @@ public final class RecordKind {
   /** Returns {@code body} behind the byte {@code kind}. */
   public static byte[] createRecord(int kind, byte[] body) {
     return ByteBuffer.allocate(1 + body.length).put((byte) kind).put(body).array();
+  }
+
+  public static byte[] createLongRecord(byte kind, long[] values) {
+    ByteBuffer record = ByteBuffer.allocate(1 + values.length * Long.BYTES);
+    record.put(kind).asLongBuffer().put(values);
+    return record.array();
+  }
+
+  /** Reads the rest of {@code body}, which must consist of 64-bit values. */
+  public static long[] readLongs(ByteBuffer body) {
+    if (body.remaining() % Long.BYTES != 0) {
+      throw new MalformedDataException(body.remaining() + " bytes are not whole 64-bit values");
+    }
+    long[] values = new long[body.remaining() / Long.BYTES];
+    body.asLongBuffer().get(values);
+    return values;
   }
 
   public static byte[] readBytes(ByteBuffer body, int length) {
