@@ -9,11 +9,10 @@ from primitives import Reader, compute_prf, compute_sha256, decode_integer, enco
 HELLO, CLAIM, PAGE, REQUEST, REPLY, BATCH, ACKNOWLEDGMENT, CONFIRMATION, DIRECT = range(1, 10)
 OFFER, ANSWER, COPIES, VACCINES, END = range(10, 15)
 DECLINED = 23
-OFFER_MODE = 26
 SIGNATURE = 32
 TRANSFER = 64
 # The first byte of a phone's hello.
-PHONE = 0x30
+PHONE = 0x40
 ENVELOPE_BYTES_BY_CLASS = [45, 82, 108, 135, 167, 207, 265, 340]
 HEADER_BYTES = 13
 FIRST_ENVELOPE_BYTE = 0x18
@@ -104,7 +103,6 @@ class Encounter:
                 self._start_round()
             self.send_record(SIGNATURE, bytes(64))
         elif kind == SIGNATURE:
-            self.send_record(OFFER_MODE, b"\0")
             self.send_record(CLAIM, self._claim)
         elif kind == CLAIM:
             self._send_announcement()

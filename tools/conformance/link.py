@@ -19,12 +19,12 @@ HANDSHAKE_TIMEOUT_SECONDS = 30
 REQUEST_ACKNOWLEDGMENT = 0x80
 BITMAP_BYTES_BY_CODE = [0, 1, 2, 4]
 CLOSE_PLAINTEXT = b"\xc0"
-VERSION = b"\3"
+VERSION = b"\4"
 
 
 def create_beacon(network_key, nonce=None):
     nonce = nonce or os.urandom(8)
-    return nonce + derive_key(network_key, "driftpost/3/link/beacon", nonce)[:8]
+    return nonce + derive_key(network_key, "driftpost/4/link/beacon", nonce)[:8]
 
 
 def mask_handshake(network_key, message):

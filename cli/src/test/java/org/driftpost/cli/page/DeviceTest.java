@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.driftpost.cli.node.TestNode;
+import org.driftpost.core.link.Link;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
@@ -127,7 +128,9 @@ class DeviceTest extends PageFixture {
   void newerProtocolVersionAsksForAnUpdate() throws Exception {
     TestPhone nurse = startEnrolledPhone("Nurse");
     NetworkFile update =
-        NetworkBuilder.startUpdate(SIGNING_KEY, NETWORK).set(Setting.PROTOCOL_VERSION, 4).build();
+        NetworkBuilder.startUpdate(SIGNING_KEY, NETWORK)
+            .set(Setting.PROTOCOL_VERSION, Link.PROTOCOL_VERSION + 1)
+            .build();
     nurse.run(node -> node.updateNetwork(update));
 
     page.open(nurse);

@@ -57,6 +57,9 @@ public final class CopyIndex {
   private static final int MIN_SPARE_COUNT = 16;
   private static final int MAX_SHARED_PREFIX_COUNT = 4;
 
+  /** Above what a relay's stream gives a copy, so few copies of a large store are this heavy. */
+  private static final int HEAVY_WEIGHT_CODE = Weight.encode(0.6f);
+
   /** Secret and odd, so that a peer cannot choose addresses that collide in the table. */
   private final long tableMultiplier;
 
@@ -244,16 +247,17 @@ public final class CopyIndex {
 
   /**
    * Returns the slots of the copies that are heavier than their zone's entry of the array. Of a
-   * larger index it examines only a window of {@code maxCount} slots, which {@code seed} selects,
-   * and at most as many recent ones.
+   * larger index it examines only a cyclic window of {@code maxCount} slots, which {@code seed}
+   * selects, and at most as many recent ones.
    */
   public IntArrayList findHeavier(int[] weightCodesByZone, int maxCount, long seed) {
     int count = Math.min(size, maxCount);
-    int start = count == size ? 0 : (int) ((seed >>> 1) % (size - count + 1));
+    int start = count == size ? 0 : (int) ((seed >>> 1) % size);
     IntArrayList slots = new IntArrayList(count + 1);
     int[] buffer = slots.buffer;
     int foundCount = 0;
-    for (int slot = start; slot < start + count; slot++) {
+    for (int position = start; position < start + count; position++) {
+      int slot = position < size ? position : position - size;
       buffer[foundCount] = slot;
       foundCount += (weightCodesByZone[zones[slot]] - weights[slot]) >>> (Integer.SIZE - 1);
     }
@@ -262,7 +266,7 @@ public final class CopyIndex {
     for (int word = recentBits.length - 1; word >= 0 && remainingCount > 0; word--) {
       for (long bits = recentBits[word]; bits != 0; bits &= bits - 1, remainingCount--) {
         int slot = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        if ((slot < start || slot >= start + count)
+        if ((slot < start ? slot + size : slot) >= start + count
             && weights[slot] > weightCodesByZone[zones[slot]]) {
           slots.add(slot);
         }
@@ -287,13 +291,17 @@ public final class CopyIndex {
     return (recentBits[slot / Long.SIZE] >>> slot & 1) != 0;
   }
 
-  /** Forgets a random eighth of the recent copies of others. */
+  /**
+   * Forgets a random eighth of the recent copies of others. One that is still heavy stays, since
+   * the rounds so far have not passed it on.
+   */
   public void ageRecent(long seed) {
     for (int word = 0; word < recentBits.length; word++) {
       long hash = BitMixer.mix64(seed + word);
       long bits = recentBits[word] & hash & Long.rotateLeft(hash, 21) & Long.rotateLeft(hash, 42);
       for (; bits != 0; bits &= bits - 1) {
-        if (!hasFlag(word * Long.SIZE + Long.numberOfTrailingZeros(bits), AUTHORED)) {
+        int slot = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+        if (!hasFlag(slot, AUTHORED) && weights[slot] < HEAVY_WEIGHT_CODE) {
           recentBits[word] ^= Long.lowestOneBit(bits);
         }
       }

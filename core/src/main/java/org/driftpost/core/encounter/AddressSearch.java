@@ -4,9 +4,11 @@ import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.Query;
+import org.driftpost.core.encounter.wire.Query.Announcement;
 import org.driftpost.core.encounter.wire.Request;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Role;
@@ -14,22 +16,31 @@ import org.driftpost.core.policy.Disclosure;
 
 /** The recipient's side of a round: turns its expected addresses into a query, or into requests. */
 final class AddressSearch {
-  /** Bounds the work that following a chain of matches can cause. */
+  /** Bounds the work that following a chain of matches can cause a node with few addresses. */
   private static final int MAX_FOLLOWING_TESTS = 4096;
 
   /** In an announcement with a smaller margin, too many addresses match by chance. */
   private static final int MIN_MARGIN_BITS = 8;
 
+  /** The addresses of about 200 channels. With more, a query omits some channels' next one. */
+  private static final int MAX_QUERIED_ADDRESS_COUNT = 5 * Query.MAX_VALUE_COUNT;
+
+  /** A pass over the addresses waits for one new announced entry for this many of them. */
+  private static final int ADDRESSES_PER_NEW_ENTRY = 64;
+
+  private final LinkSession session;
   private final NodeParts node;
   private final Role peerRole;
   private final LongArrayList addresses = new LongArrayList();
   private final LongArrayList hashes = new LongArrayList();
   private final BitSet matchedAddresses = new BitSet();
   private int maxTestCount;
+  private int testedEntryCount;
 
-  AddressSearch(NodeParts node, Role peerRole) {
-    this.node = node;
+  AddressSearch(LinkSession session, Role peerRole) {
+    this.session = session;
     this.peerRole = peerRole;
+    node = session.node();
   }
 
   /** The likeliest addresses are in every query, and the others take turns in its last quarter. */
@@ -38,7 +49,13 @@ final class AddressSearch {
     LongArrayList expected = new LongArrayList();
     if (disclosure.queries()) {
       node.endpoint().collectReceivingZones(zones);
+    }
+    if (disclosure.queries() || (disclosure.resident() && session.link().isFast())) {
       node.endpoint().collectExpectedAddresses(Role.RELAY, expected);
+    }
+    Announcement announcement = selectAnnouncement(disclosure, expected);
+    if (!disclosure.queries()) {
+      expected.clear();
     }
     long[] inputs = Arrays.copyOf(expected.buffer, Math.min(maxCount, Query.MAX_VALUE_COUNT));
     long seed = node.random().nextLong();
@@ -53,25 +70,49 @@ final class AddressSearch {
     salt.apply(inputs, 0, inputs.length, inputs, 0);
     int[] values = new int[inputs.length];
     Arrays.setAll(values, i -> Page.getValue(inputs[i], Query.VALUE_BITS));
-    return new Query(zones.toArray(), disclosure.resident() && !disclosure.queries(), values);
+    return new Query(zones.toArray(), announcement, values);
   }
 
-  /** Returns the request for the latest page: all matches, and a decoy half the time. */
-  Request createRequest(ValueTable table, Page page, AddressPrf salt, boolean withDecoy) {
+  /** On a slow link, so many addresses would match an announcement by chance too often. */
+  private Announcement selectAnnouncement(Disclosure disclosure, LongArrayList expected) {
+    if (expected.size() > MAX_QUERIED_ADDRESS_COUNT
+        && session.link().isFast()
+        && session
+            .history()
+            .tryRequestWholeAnnouncement(node.platform().clock().getMonotonicMillis())) {
+      addresses.add(expected.buffer, 0, expected.size());
+      return Announcement.WHOLE;
+    }
+    return disclosure.resident() && !disclosure.queries()
+        ? Announcement.BUDGETED
+        : Announcement.NONE;
+  }
+
+  /** Returns the requests after the latest page: the new matches, and a decoy half the time. */
+  List<Request> createRequests(ValueTable table, Page page, AddressPrf salt, boolean withDecoy) {
     if (maxTestCount == 0) {
-      node.endpoint().collectExpectedAddresses(peerRole, addresses);
-      maxTestCount = addresses.size() + MAX_FOLLOWING_TESTS;
+      if (addresses.isEmpty()) {
+        node.endpoint().collectExpectedAddresses(peerRole, addresses);
+      }
+      maxTestCount = addresses.size() + Math.max(MAX_FOLLOWING_TESTS, addresses.size() / 2);
       node.counters().add(Counter.ANNOUNCEMENTS_TESTED, 1);
     }
+    if (!page.last()
+        && (table.getSize() - testedEntryCount) * ADDRESSES_PER_NEW_ENTRY < addresses.size()) {
+      return List.of();
+    }
+    testedEntryCount = table.getSize();
     LongArrayList entries = findMatches(table, salt);
-    entries.resize(Math.min(entries.size(), Request.MAX_ENTRY_COUNT - 1));
+    if (!session.link().isFast()) {
+      entries.resize(Math.min(entries.size(), Request.MAX_ENTRY_COUNT - 1));
+    }
     int[] values = page.values();
     if (withDecoy && values.length > 0 && node.random().nextInt(2) == 0) {
       int decoy = values[values.length - 1 - node.random().nextInt(values.length)];
       entries.add(Request.toEntry((table.getSize() - 1) / Page.ENTRY_COUNT, decoy));
     }
     // Sorted, so that the order does not tell matches from decoys.
-    return new Request(Arrays.stream(entries.toArray()).sorted().distinct().toArray());
+    return Request.split(Arrays.stream(entries.toArray()).sorted().distinct().toArray());
   }
 
   /** Returns the request entry of each new match. */

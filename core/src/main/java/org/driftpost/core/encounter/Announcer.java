@@ -1,9 +1,9 @@
 package org.driftpost.core.encounter;
 
 import java.util.Arrays;
-import java.util.function.ObjLongConsumer;
-import org.driftpost.core.carry.CopyIndex;
+import java.util.BitSet;
 import org.driftpost.core.crypto.AddressPrf;
+import org.driftpost.core.encounter.Fetcher.Reply;
 import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.Request;
 import org.driftpost.core.policy.Selection;
@@ -17,6 +17,10 @@ final class Announcer {
   private final AddressPrf salt;
   private final int valueBits;
   private final int[] values;
+
+  /** The positions that were requested, and whose replies have not left. */
+  private final BitSet requestedPositions = new BitSet();
+
   private int sentCount;
   private boolean complete;
 
@@ -48,18 +52,27 @@ final class Announcer {
     return new Page(complete, valueBits, pageValues).encode();
   }
 
-  /** Passes the index and the address of each requested copy to {@code replies}. */
-  void handleRequest(Request request, ObjLongConsumer<CopyIndex> replies) {
+  void handleRequest(Request request) {
     for (long entry : request.entries()) {
       int start = Request.getPageIndex(entry) * Page.ENTRY_COUNT;
       int end = Math.min(Math.min(sentCount, selection.getSize()), start + Page.ENTRY_COUNT);
       int replyCount = 0;
       for (int position = start; position < end && replyCount < MAX_REPLIES_PER_ENTRY; position++) {
         if (values[position] == Request.getValue(entry)) {
-          replies.accept(selection.getIndex(position), selection.getAddresses()[position]);
+          requestedPositions.set(position);
           replyCount++;
         }
       }
     }
+  }
+
+  /** Returns the next requested copy, the best first, or null. */
+  @Nullable Reply pollReply() {
+    int position = requestedPositions.nextSetBit(0);
+    if (position < 0) {
+      return null;
+    }
+    requestedPositions.clear(position);
+    return new Reply(selection.getIndex(position), selection.getAddresses()[position]);
   }
 }

@@ -1,6 +1,7 @@
 package org.driftpost.core.encounter;
 
 import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongHashSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import org.driftpost.core.carry.CopyIndex;
@@ -17,25 +18,32 @@ import org.jspecify.annotations.Nullable;
 
 /** Both sides of how recipients find their envelopes in a round: by queries, or announcements. */
 final class Fetcher {
-  private static final int MAX_REPLY_COUNT = 1024;
+  private static final int MAX_QUERY_REPLY_COUNT = 1024;
 
   /** A copy that the peer's request or query has matched. The holder keeps it. */
-  private record Reply(CopyIndex index, long address) {}
+  record Reply(CopyIndex index, long address) {}
 
   private final NodeParts node;
   private final boolean firstRound;
+  private final boolean fastLink;
   private final AddressPrf ownSalt;
   private final AddressPrf peerSalt;
   private final Forwarding forwarding;
   private final AddressSearch search;
   private final VaccineSender vaccines;
   private final ArrayDeque<Reply> replies = new ArrayDeque<>();
+
+  /** The matches of the peer's query, which its requests may name again. */
+  private final LongHashSet queriedAddresses = new LongHashSet();
+
   private final ArrayDeque<byte[]> requests = new ArrayDeque<>();
   private @Nullable Announcer announcer;
   private byte @Nullable [] query;
   private boolean queryReceived;
   private @Nullable ValueTable announcedValues;
   private boolean lastPageReceived;
+  private boolean wholeRequested;
+  private boolean awaitsRequests;
 
   Fetcher(
       LinkSession session,
@@ -47,22 +55,26 @@ final class Fetcher {
     this.vaccines = vaccines;
     node = session.node();
     firstRound = roundNumber == 0;
+    fastLink = session.link().isFast();
     ownSalt = session.createSalt(roundNumber, true);
     peerSalt = session.createSalt(roundNumber, false);
-    search = new AddressSearch(node, peerRole);
+    search = new AddressSearch(session, peerRole);
     int queryCount = forwarding.getListing().queryCount();
     if (queryCount > 0) {
-      query = search.createQuery(forwarding.disclosure(), queryCount, ownSalt).encode();
+      Query ownQuery = search.createQuery(forwarding.disclosure(), queryCount, ownSalt);
+      wholeRequested = ownQuery.announcement() == Query.Announcement.WHOLE;
+      query = ownQuery.encode();
     } else {
-      startAnnouncement();
+      startAnnouncement(false);
     }
   }
 
-  private void startAnnouncement() {
+  private void startAnnouncement(boolean whole) {
     Forwarding.Listing listing = forwarding.getListing();
     int paddedCount = firstRound && listing.isPadded() ? listing.announcedCount() : 0;
     announcer =
-        new Announcer(forwarding.selectAnnounced(), ownSalt, paddedCount, listing.marginBits());
+        new Announcer(
+            forwarding.selectAnnounced(whole), ownSalt, paddedCount, listing.marginBits());
   }
 
   void handleRecord(byte kind, ByteBuffer body) {
@@ -71,7 +83,9 @@ final class Fetcher {
     } else if (kind == RecordKind.PAGE) {
       handlePage(Page.decode(body));
     } else if (kind == RecordKind.REQUEST && announcer != null) {
-      announcer.handleRequest(Request.decode(body), this::addReply);
+      Request request = Request.decode(body);
+      announcer.handleRequest(request);
+      awaitsRequests &= request.entries().length > 0;
     }
   }
 
@@ -80,9 +94,11 @@ final class Fetcher {
       throw new MalformedDataException("second query in one round");
     }
     queryReceived = true;
-    if (query.announcementWanted() && announcer == null) {
-      startAnnouncement();
-    } else if (query.zones().length > 0) {
+    if (query.announcement() != Query.Announcement.NONE && announcer == null) {
+      awaitsRequests = query.announcement() == Query.Announcement.WHOLE && fastLink;
+      startAnnouncement(awaitsRequests);
+    }
+    if (query.zones().length > 0) {
       ValueTable table = new ValueTable(Query.VALUE_BITS);
       table.addPage(query.values());
       for (Label label : forwarding.disclosure().labels()) {
@@ -106,10 +122,12 @@ final class Fetcher {
     table.addPage(page.values());
     if (forwarding.disclosure().resident()) {
       boolean withDecoy = forwarding.getListing().isPadded();
-      Request request = search.createRequest(table, page, peerSalt, withDecoy);
-      if (request.entries().length > 0) {
-        requests.add(request.encode());
-      }
+      search
+          .createRequests(table, page, peerSalt, withDecoy)
+          .forEach(request -> requests.add(request.encode()));
+    }
+    if (page.last() && wholeRequested) {
+      requests.add(Request.LAST.encode());
     }
     if (page.last()) {
       vaccines.addAnnounced(table, peerSalt, forwarding);
@@ -117,8 +135,9 @@ final class Fetcher {
   }
 
   private void addReply(CopyIndex index, long address) {
-    if (replies.size() < MAX_REPLY_COUNT) {
+    if (replies.size() < MAX_QUERY_REPLY_COUNT) {
       replies.add(new Reply(index, address));
+      queriedAddresses.add(address);
     }
   }
 
@@ -131,14 +150,29 @@ final class Fetcher {
   /** Returns the next request or reply. */
   byte @Nullable [] pollUrgent() {
     byte[] record = requests.poll();
-    while (record == null && !replies.isEmpty()) {
-      Reply reply = replies.remove();
+    for (Reply reply; record == null && (reply = pollReply()) != null; ) {
       int slot = reply.index.find(reply.address);
       if (slot != CopyIndex.ABSENT) {
         record = node.createCopyRecord(RecordKind.REPLY, reply.index, slot);
       }
     }
     return record;
+  }
+
+  private @Nullable Reply pollReply() {
+    if (!replies.isEmpty() || announcer == null) {
+      return replies.poll();
+    }
+    Reply reply;
+    do {
+      reply = announcer.pollReply();
+    } while (reply != null && queriedAddresses.contains(reply.address));
+    return reply;
+  }
+
+  /** The next round does not repeat a whole announcement, so it must wait for the last request. */
+  boolean isComplete() {
+    return !awaitsRequests;
   }
 
   byte @Nullable [] pollPage() {

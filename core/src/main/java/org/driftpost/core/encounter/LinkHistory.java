@@ -14,11 +14,15 @@ final class LinkHistory {
 
   private static final int MAX_SENT_COUNT = 65_536;
 
+  /** A whole announcement can take seconds, and the copies that arrive in between are offered. */
+  private static final long WHOLE_ANNOUNCEMENT_INTERVAL_MILLIS = 15 * 60_000;
+
   /** A peer that hides its store wants every entry of every offer. */
   private final LongHashSet sentAddresses = new LongHashSet();
 
   private final LongHashSet declinedAddresses = new LongHashSet();
   private long firstDeclineMillis;
+  private long wholeAnnouncementMillis = Long.MIN_VALUE;
   private @Nullable GatewayPeerState gatewayPeer;
 
   void startRound(int roundNumber, long nowMillis) {
@@ -45,6 +49,15 @@ final class LinkHistory {
   /** Returns whether the copy stays here although the peer wants it. */
   boolean isWithheld(long address) {
     return sentAddresses.contains(address) || declinedAddresses.contains(address);
+  }
+
+  /** Returns whether this side may ask for a whole announcement now, and if so records that. */
+  boolean tryRequestWholeAnnouncement(long nowMillis) {
+    boolean due = nowMillis >= wholeAnnouncementMillis;
+    if (due) {
+      wholeAnnouncementMillis = nowMillis + WHOLE_ANNOUNCEMENT_INTERVAL_MILLIS;
+    }
+    return due;
   }
 
   @Nullable GatewayPeerState getGatewayPeer() {

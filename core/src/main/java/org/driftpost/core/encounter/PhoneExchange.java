@@ -198,6 +198,6 @@ final class PhoneExchange implements Round {
 
   @Override
   public boolean isComplete() {
-    return offers.isComplete();
+    return offers.isComplete() && fetcher.isComplete();
   }
 }

@@ -24,8 +24,11 @@ public interface Forwarding {
 
   Listing getListing();
 
-  /** Returns the envelopes to announce, for their recipients and for the peer's vaccines. */
-  Selection selectAnnounced();
+  /**
+   * Returns the envelopes to announce, for their recipients and for the peer's vaccines. Unless
+   * {@code whole}, the link's budget limits them.
+   */
+  Selection selectAnnounced(boolean whole);
 
   /** Returns the slots to test against a query for {@code zones}, or with none an announcement. */
   default IntArrayList findTested(CopyIndex index, int... zones) {

@@ -48,7 +48,7 @@ record SprayPolicy(CopyStore copies, CountedEviction eviction, int initialCount)
   }
 
   @Override
-  public Selection selectAnnounced() {
+  public Selection selectAnnounced(boolean whole) {
     Selection.Builder builder = new Selection.Builder(copies);
     collectNewestFirst(0, builder::add);
     return builder.build(Integer.MAX_VALUE);

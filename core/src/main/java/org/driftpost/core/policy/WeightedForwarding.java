@@ -63,16 +63,36 @@ record WeightedForwarding(
   }
 
   @Override
-  public Selection selectAnnounced() {
+  public Selection selectAnnounced(boolean whole) {
     Selection.Builder builder = new Selection.Builder(copies);
     for (Label label : disclosure.labels()) {
-      builder.addJittered(copies.getCopies(label), findTested(copies.getCopies(label)), seed);
+      CopyIndex index = copies.getCopies(label);
+      IntArrayList slots =
+          whole
+              ? index.findHeavier(createZoneFilter(), Integer.MAX_VALUE, seed)
+              : findTested(index);
+      builder.addJittered(index, slots, seed);
     }
-    return builder.build(getAnnouncedCount());
+    return builder.build(whole ? Integer.MAX_VALUE : getAnnouncedCount());
   }
 
   @Override
   public IntArrayList findTested(CopyIndex index, int... zones) {
+    IntArrayList slots = index.findHeavier(createZoneFilter(zones), LISTED_WINDOW_COUNT, seed);
+    if (slots.size() <= MAX_TESTED_COUNT) {
+      return slots;
+    }
+    // A cyclic run, so that every copy has the same chance.
+    IntArrayList tested = new IntArrayList(MAX_TESTED_COUNT);
+    int start = (int) ((seed >>> Integer.SIZE) % slots.size());
+    for (int i = 0; i < MAX_TESTED_COUNT; i++) {
+      tested.add(slots.get((start + i) % slots.size()));
+    }
+    return tested;
+  }
+
+  /** Returns the weight codes that every copy for {@code zones}, or else this zone, exceeds. */
+  private int[] createZoneFilter(int... zones) {
     int[] minWeightCodes = new int[valuation.getZoneCount()];
     Arrays.setAll(
         minWeightCodes,
@@ -80,13 +100,7 @@ record WeightedForwarding(
     Arrays.stream(zones)
         .filter(zone -> zone < minWeightCodes.length)
         .forEach(zone -> minWeightCodes[valuation.resolveZone(zone)] = -1);
-    IntArrayList slots = index.findHeavier(minWeightCodes, LISTED_WINDOW_COUNT, seed);
-    int excessCount = slots.size() - MAX_TESTED_COUNT;
-    if (excessCount > 0) {
-      int start = (int) ((seed >>> 1) % MAX_TESTED_COUNT);
-      slots.removeRange(start, start + excessCount);
-    }
-    return slots;
+    return minWeightCodes;
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.driftpost.core.encounter.relay.BlockCipher;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.keys.EnrollmentStatus.State;
+import org.driftpost.core.link.Link;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.KeyHolder;
@@ -182,12 +183,14 @@ class KeyRotationTest {
   void changedSettingReachesARelayAndNoPhoneInstallsItsEdition() {
     TestDevice relay = createDevice(file, Role.RELAY);
     TestDevice phone = createDevice(VILLAGE);
-    publishRotation(startUpdate().set(Setting.PROTOCOL_VERSION, 4), DAY_SECONDS);
+    publishRotation(
+        startUpdate().set(Setting.PROTOCOL_VERSION, Link.PROTOCOL_VERSION + 1), DAY_SECONDS);
     TestDevice current = createDevice(VILLAGE);
 
     network.meet(current, relay);
 
-    assertThat(relay.node.getNetwork().getInt(Setting.PROTOCOL_VERSION)).isEqualTo(4);
+    assertThat(relay.node.getNetwork().getInt(Setting.PROTOCOL_VERSION))
+        .isEqualTo(Link.PROTOCOL_VERSION + 1);
     assertThatThrownBy(() -> phone.node.updateNetwork(relay.node.getNetwork()))
         .hasMessageContaining("relay's edition");
     assertThat(phone.node.getStatus().enrollment().softwareOutdated()).isFalse();

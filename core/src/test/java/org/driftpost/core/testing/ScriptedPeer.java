@@ -278,7 +278,12 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
         queriedAddresses.stream()
             .mapToInt(address -> Page.getValue(salt.apply(address), Query.VALUE_BITS))
             .toArray();
-    records.addFirst(new Query(queriedZones, values.length == 0, values).encode());
+    records.addFirst(
+        new Query(
+                queriedZones,
+                values.length == 0 ? Query.Announcement.BUDGETED : Query.Announcement.NONE,
+                values)
+            .encode());
     records.addFirst(announcement.encode());
     records.addFirst(claim.array());
     byte[] signature = proof.createSignature();

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.driftpost.core.platform.Clock;
@@ -21,6 +22,8 @@ final class DataBudget {
       Pattern.compile("(1 -?\\d{1,12} \\d{1,18}( \\d{1,18})?\n){1,9}");
   static final long HOUR_MILLIS = TimeUnit.HOURS.toMillis(1);
   private static final int HOURS_PER_DAY = 24;
+  private static final long MINUTE_MILLIS = TimeUnit.MINUTES.toMillis(1);
+  private static final long DAY_MILLIS = TimeUnit.DAYS.toMillis(1);
   private static final int WRITES_PER_CAP = 100;
 
   /** What a connection may take after a pause begins: its first bytes, and the peer's window. */
@@ -45,11 +48,17 @@ final class DataBudget {
   /** The days that the clock showed before the current one, in that order. */
   private final LinkedHashMap<Long, Long> earlierBytesByDay = new LinkedHashMap<>();
 
+  /** This process's usage in the last day, by minute of the monotonic clock. */
+  private final TreeMap<Long, Long> bytesByMinute = new TreeMap<>();
+
   private long day;
   private long usedBytes;
 
   /** The part of {@link #usedBytes} with which the clock entered this day. */
   private long inheritedBytes;
+
+  /** The part of {@link #usedBytes} that belongs to this day only if the last step was right. */
+  private long provisionalBytes;
 
   private long storedBytes;
   private int peakConnectionCount = 1;
@@ -107,7 +116,10 @@ final class DataBudget {
   /** Counts one read or write, with an estimate of its packets' headers. */
   void addTransfer(int payloadBytes) {
     updateDay();
-    usedBytes += payloadBytes + (payloadBytes / SEGMENT_BYTES + 1L) * SEGMENT_OVERHEAD_BYTES;
+    long bytes = payloadBytes + (payloadBytes / SEGMENT_BYTES + 1L) * SEGMENT_OVERHEAD_BYTES;
+    usedBytes += bytes;
+    bytesByMinute.merge(getMinute(0), bytes, Long::sum);
+    bytesByMinute.headMap(getMinute(DAY_MILLIS)).clear();
     storeAhead();
   }
 
@@ -129,13 +141,14 @@ final class DataBudget {
   }
 
   private long getToday() {
-    return Math.floorDiv(clock.getWallMillis(), HOURS_PER_DAY * HOUR_MILLIS);
+    return Math.floorDiv(clock.getWallMillis(), DAY_MILLIS);
   }
 
   /**
    * Continues with today's usage. After a step of the clock the date that it left may have been
    * wrong, so the bytes transferred under it also count for today and for the later recorded days.
-   * If the date goes back, the whole usage carries over.
+   * If the date goes back, the whole usage carries over. A step to an unused day may be a
+   * correction, so that day starts with what was transferred since its midnight by the new time.
    */
   private void updateDay() {
     long today = getToday();
@@ -151,16 +164,28 @@ final class DataBudget {
         (recordedDay, total) ->
             total + (recordedDay > day || recordedDay == today ? addedBytes : 0));
     Long recordedBytes = earlierBytesByDay.remove(today);
-    long carriedBytes = today < day ? usedBytes : 0;
-    earlierBytesByDay.put(day, usedBytes);
+    long carriedBytes = today < day ? usedBytes - provisionalBytes : 0;
+    earlierBytesByDay.put(day, today < day ? carriedBytes : usedBytes);
+    provisionalBytes =
+        stepped && today > day && recordedBytes == null ? sumBytesSinceMidnight() : 0;
     if (earlierBytesByDay.size() >= MAX_DAY_COUNT) {
       earlierBytesByDay.remove(earlierBytesByDay.keySet().iterator().next());
     }
     day = today;
-    usedBytes = Math.max(carriedBytes, recordedBytes == null ? 0 : recordedBytes);
+    usedBytes = Math.max(carriedBytes, recordedBytes == null ? provisionalBytes : recordedBytes);
     inheritedBytes = usedBytes;
     storedBytes = 0;
     peakConnectionCount = 1;
+  }
+
+  private long sumBytesSinceMidnight() {
+    long firstMinute = getMinute(Math.floorMod(clock.getWallMillis(), DAY_MILLIS));
+    return bytesByMinute.tailMap(firstMinute).values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Returns the minute of the monotonic clock {@code ageMillis} ago. */
+  private long getMinute(long ageMillis) {
+    return Math.floorDiv(clock.getMonotonicMillis() - ageMillis, MINUTE_MILLIS);
   }
 
   /** Returns whether the file has more than the usage, after a write if that is due. */

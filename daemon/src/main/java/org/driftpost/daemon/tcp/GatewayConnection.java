@@ -184,11 +184,13 @@ final class GatewayConnection implements Closeable {
     input.compact();
   }
 
-  private void handleFrame(Node node, byte[] received) {
+  private void handleFrame(Node node, byte[] received) throws IOException {
     boolean first = !authenticated;
+    if (first && received.length < Long.BYTES) {
+      throw new EOFException("the first frame has " + received.length + " bytes, and so no cap");
+    }
     authenticated = true;
-    // Release 0.3.0 states no cap.
-    if (first && received.length >= Long.BYTES) {
+    if (first) {
       peerCapBytes = ByteBuffer.wrap(received).getLong();
     }
     if (encounter != null) {

@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.driftpost.core.platform.Clock;
+import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.udp.HostLookup;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class GatewayPeer {
 
   private final InetSocketAddress address;
   private final Clock clock;
+  private final DaemonLog log;
   private final HostLookup lookup;
   private @Nullable GatewayConnection connection;
   private long retryMillis = Long.MIN_VALUE;
@@ -32,10 +34,12 @@ final class GatewayPeer {
   private long failureHour;
 
   /** {@code dailyBytes} is this peer's part of the daily cap. */
-  GatewayPeer(InetSocketAddress address, long dailyBytes, Clock clock, Runnable wakeUp) {
+  GatewayPeer(
+      InetSocketAddress address, long dailyBytes, Clock clock, DaemonLog log, Runnable wakeUp) {
     long dailyAttemptCount = Math.max(1, dailyBytes / RETRY_CAP_DIVISOR / CONNECTION_BYTES);
     maxRetryMillis = Math.max(MAX_RETRY_MILLIS, TimeUnit.DAYS.toMillis(1) / dailyAttemptCount);
     this.clock = clock;
+    this.log = log;
     this.address = address;
     lookup = new HostLookup(address.getHostString(), wakeUp);
   }
@@ -57,6 +61,10 @@ final class GatewayPeer {
       return null;
     }
     if (hosts.length == 0) {
+      log.logWarning(
+          "the host name "
+              + address.getHostString()
+              + " of a gateway peer does not resolve; retrying");
       handleAttempt(null, nowMillis);
       return null;
     }

@@ -42,7 +42,9 @@ public final class GatewayTransport implements Transport {
     long peerBytes = settings.getCapBytes() / Math.max(1, settings.peers().size());
     peers =
         settings.peers().stream()
-            .map(peer -> new GatewayPeer(peer, peerBytes, loop.getClock(), loop::wakeUp))
+            .map(
+                peer ->
+                    new GatewayPeer(peer, peerBytes, loop.getClock(), loop.getLog(), loop::wakeUp))
             .toList();
     InetSocketAddress listenAddress = settings.listenAddress();
     listener = listenAddress == null ? null : openListener(loop, listenAddress);

@@ -124,7 +124,6 @@ class DataBudgetTest implements Clock {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void correctedBootDateChargesTodayWhatWasUsedSinceTheStart() throws IOException {
     DataBudget budget = openBudget();
     budget.addTransfer(5_000_000);
@@ -137,19 +136,30 @@ class DataBudgetTest implements Clock {
     assertThat(budget.getUsedBytes()).isEqualTo(1104);
   }
 
-  @ParameterizedTest(name = "step reverted: {0}")
-  @ValueSource(booleans = {false, true})
-  void clockStepOverMidnightChargesTheNextDayNothing(boolean reverted) throws IOException {
+  @Test
+  void clockStepOverMidnightChargesTheNextDayOnlyTheBytesSinceItsMidnight() throws IOException {
+    wallMillis += 20 * HOUR_MILLIS;
+    DataBudget budget = openBudget();
+    budget.addTransfer(5_000_000);
+    wallMillis += 2 * HOUR_MILLIS;
+    budget.addTransfer(1000);
+
+    stepClockHours(3);
+
+    assertThat(budget.getUsedBytes()).isEqualTo(1104);
+    assertThat(budget.isExhausted()).isFalse();
+  }
+
+  @Test
+  void revertedClockStepOverMidnightChargesTheNextDayNothing() throws IOException {
     wallMillis += 22 * HOUR_MILLIS;
     DataBudget budget = openBudget();
     budget.addTransfer(5_000_000);
 
     stepClockHours(3);
-    assertThat(budget.isExhausted()).isFalse();
-    if (reverted) {
-      stepClockHours(-3);
-      assertThat(budget.getUsedBytes()).isGreaterThan(5_000_000);
-    }
+    assertThat(budget.getUsedBytes()).isGreaterThan(5_000_000);
+    stepClockHours(-3);
+    assertThat(budget.getUsedBytes()).isGreaterThan(5_000_000);
     wallMillis += 5 * HOUR_MILLIS;
 
     assertThat(budget.getUsedBytes()).isZero();

@@ -46,8 +46,24 @@ final class BlockLog {
 
   private static final int SEGMENTS_PER_BUDGET = 64;
 
-  /** A phone uploads its best first, so each position ranks like this many blocks of age. */
+  /**
+   * A phone uploads its best first, so within a tier each position ranks like this many blocks of
+   * age.
+   */
   private static final int POSITION_AGE = 2;
+
+  /**
+   * The first position in an upload of each tier but the first. A busy period has separate files
+   * for each tier, so that it can drop the ends of its uploads, which are padding or the least
+   * valuable copies, and keep every visitor's first blocks. A period also streams by tier.
+   */
+  private static final int[] TIER_START_POSITIONS = {2, 8, 32};
+
+  /** In a rank, the tier is above every sequence number. */
+  private static final int TIER_SHIFT = 48;
+
+  /** A period is busy from this fraction of the space. Tiers would multiply the others' files. */
+  private static final int BUSY_PERIOD_DIVISOR = 16;
 
   private static final Segment UNSTORED_SEGMENT = new Segment(new Period(0, 0), 0);
 
@@ -70,7 +86,7 @@ final class BlockLog {
       this.index = index;
       this.linkNumber = linkNumber;
       this.segment = segment;
-      rank = (long) position * POSITION_AGE - sequence;
+      rank = ((long) getTier(position) << TIER_SHIFT) + (long) position * POSITION_AGE - sequence;
       slot = segment.entries.size();
     }
 
@@ -114,6 +130,9 @@ final class BlockLog {
     final List<Entry> entries = new ArrayList<>();
     int blockCount;
 
+    /** The lowest tier of its blocks. */
+    int tier = TIER_START_POSITIONS.length;
+
     /** Where the blocks of a converted file lie, which are stored without their padding. */
     int @Nullable [] wrappedOffsets;
 
@@ -134,7 +153,10 @@ final class BlockLog {
   private final List<Period> periods = new ArrayList<>();
 
   private final ArrayDeque<Segment> droppedSegments = new ArrayDeque<>();
-  private @Nullable Segment head;
+
+  /** By tier, the segment that takes the next block. */
+  private final @Nullable Segment[] heads = new Segment[TIER_START_POSITIONS.length + 1];
+
   private long nextSegmentNumber;
   private long lastSequence;
   private int blockCount;
@@ -261,7 +283,7 @@ final class BlockLog {
     }
     addEntry(segment, 0, new byte[INDEX_BYTES], 0);
     dropBlocks(segment);
-    head = null;
+    Arrays.fill(heads, null);
   }
 
   /**
@@ -301,22 +323,24 @@ final class BlockLog {
       return null;
     }
     int periodNumber = getPeriodNumber();
-    Segment segment = head;
+    int tier = isPeriodBusy(periodNumber, limitBytes) ? getTier(position) : 0;
+    Segment segment = heads[tier];
     if (segment == null
         || segment.period.number != periodNumber
+        || segment.period != periods.get(periods.size() - 1)
         || (long) segment.blockCount * BLOCK_BYTES >= limitBytes / SEGMENTS_PER_BUDGET) {
       segment = addSegment(periodNumber);
     }
     byte[] index = Arrays.copyOf(upload, INDEX_BYTES);
     ByteBuffer record = ByteBuffer.allocate(INDEX_RECORD_BYTES);
     record.putInt(periodNumber).put((byte) position).put(index);
-    head = segment;
+    heads[tier] = segment;
     try {
       storage.append(segment.blockFile, upload, INDEX_BYTES, BLOCK_BYTES);
       storage.append(segment.indexFile, record.array(), 0, INDEX_RECORD_BYTES);
     } catch (IOException e) {
       // The files may end with a partial write, which only a further append would misalign.
-      head = null;
+      heads[tier] = null;
       if (segment.entries.isEmpty()) {
         removeSegment(segment);
       }
@@ -325,6 +349,17 @@ final class BlockLog {
     changeBlockCount(segment, 1);
     node.counters().add(Counter.ENVELOPES_STORED, BlockFormat.ENTRY_COUNT);
     return addEntry(segment, position, index, linkNumber);
+  }
+
+  private boolean isPeriodBusy(int periodNumber, long limitBytes) {
+    Period period = periods.isEmpty() ? null : periods.get(periods.size() - 1);
+    return period != null
+        && period.number == periodNumber
+        && (long) period.blockCount * BLOCK_BYTES > limitBytes / BUSY_PERIOD_DIVISOR;
+  }
+
+  private static int getTier(int position) {
+    return (int) Arrays.stream(TIER_START_POSITIONS).filter(start -> position >= start).count();
   }
 
   /** Copies the block of {@code entry} to {@code target}, and returns whether it still exists. */
@@ -386,7 +421,11 @@ final class BlockLog {
         victim = period;
       }
     }
-    return victim.segments.stream().filter(segment -> segment.blockCount > 0).findFirst().get();
+    // The oldest segment of the highest tier.
+    return victim.segments.stream()
+        .filter(segment -> segment.blockCount > 0)
+        .reduce((best, segment) -> segment.tier > best.tier ? segment : best)
+        .get();
   }
 
   private Segment addSegment(int periodNumber) {
@@ -405,6 +444,7 @@ final class BlockLog {
   private Entry addEntry(Segment segment, int position, byte[] index, long linkNumber) {
     Entry entry = new Entry(++lastSequence, position, index, linkNumber, segment);
     segment.entries.add(entry);
+    segment.tier = Math.min(segment.tier, getTier(position));
     segment.period.entries.add(entry);
     segment.period.snapshot = null;
     segment.period.lastSequence = lastSequence;
@@ -419,7 +459,7 @@ final class BlockLog {
   }
 
   private void dropBlocks(Segment segment) {
-    head = segment == head ? null : head;
+    Arrays.setAll(heads, tier -> heads[tier] == segment ? null : heads[tier]);
     storage.tryDelete(segment.blockFile);
     changeBlockCount(segment, -segment.blockCount);
     omittedBytes -= segment.omittedBytes;

@@ -102,8 +102,8 @@ final class PhoneEnd implements RelaySession {
   }
 
   /**
-   * Returns the site ID that encrypts, and then those of phones with another network file or with
-   * release 0.3.0. A network with one zone needs no fix, so its phones all use the ID 0.
+   * Returns the site ID that encrypts, and then those of phones with another network file. A
+   * network with one zone needs no fix, so its phones all use the ID 0.
    */
   private int[] listSiteIds() {
     ZoneMap zones = node.network().getZoneMap();

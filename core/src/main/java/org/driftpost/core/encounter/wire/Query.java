@@ -8,10 +8,29 @@ import org.driftpost.core.filter.RicePage;
  * Asks the peer for the sender's own envelopes. Its length does not depend on its content.
  *
  * @param zones where the sender's contacts address it
- * @param announcementWanted whether the sender asks for an announcement instead
+ * @param announcement what the sender asks for besides the matches
  * @param values the salted values of the addresses that it expects, and random ones
  */
-public record Query(int[] zones, boolean announcementWanted, int[] values) {
+public record Query(int[] zones, Announcement announcement, int[] values) {
+  public enum Announcement {
+    NONE(0),
+    /** As much as the link's budget allows, for a phone that discloses no address. */
+    BUDGETED(1),
+    /** Every copy for this zone, for a node that expects too many addresses for a query. */
+    WHOLE(2);
+
+    private final byte code;
+
+    Announcement(int code) {
+      this.code = (byte) code;
+    }
+
+    /** An unknown code counts as {@link #BUDGETED}. */
+    private static Announcement decode(byte code) {
+      return code == NONE.code ? NONE : code == WHOLE.code ? WHOLE : BUDGETED;
+    }
+  }
+
   public static final int MAX_ZONE_COUNT = 4;
   public static final int MAX_VALUE_COUNT = RicePage.MAX_VALUES;
 
@@ -23,7 +42,7 @@ public record Query(int[] zones, boolean announcementWanted, int[] values) {
   public byte[] encode() {
     byte[] page = RicePage.encode(values, VALUE_BITS);
     ByteBuffer record = ByteBuffer.allocate(2 + MAX_ZONE_COUNT * Short.BYTES + page.length);
-    record.put(RecordKind.QUERY).put((byte) (announcementWanted ? 1 : 0));
+    record.put(RecordKind.QUERY).put(announcement.code);
     for (int i = 0; i < MAX_ZONE_COUNT; i++) {
       record.putShort((short) (i < zones.length ? zones[i] : NO_ZONE));
     }
@@ -32,10 +51,10 @@ public record Query(int[] zones, boolean announcementWanted, int[] values) {
 
   /** Decodes what follows the kind byte. */
   public static Query decode(ByteBuffer body) {
-    boolean announcementWanted = body.get() != 0;
+    Announcement announcement = Announcement.decode(body.get());
     int[] zones = new int[MAX_ZONE_COUNT];
     Arrays.setAll(zones, i -> body.getShort() & NO_ZONE);
     int[] namedZones = Arrays.stream(zones).filter(zone -> zone != NO_ZONE).toArray();
-    return new Query(namedZones, announcementWanted, RicePage.decode(body, VALUE_BITS));
+    return new Query(namedZones, announcement, RicePage.decode(body, VALUE_BITS));
   }
 }

@@ -1,11 +1,18 @@
 package org.driftpost.core.encounter.wire;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.driftpost.core.model.MalformedDataException;
 
 /** Asks for entries of an announcement. An entry is its page index (high half) and its value. */
 public record Request(long[] entries) {
   public static final int MAX_ENTRY_COUNT = 256;
+
+  /** Follows the other requests for a whole announcement. */
+  public static final Request LAST = new Request(new long[0]);
+
   private static final int ENTRY_BYTES = 1 + Integer.BYTES;
 
   public static long toEntry(int pageIndex, int value) {
@@ -18,6 +25,16 @@ public record Request(long[] entries) {
 
   public static int getValue(long entry) {
     return (int) entry;
+  }
+
+  /** Returns the fewest requests that have {@code entries}, in their order. */
+  public static List<Request> split(long[] entries) {
+    List<Request> requests = new ArrayList<>();
+    for (int start = 0; start < entries.length; start += MAX_ENTRY_COUNT) {
+      int end = Math.min(entries.length, start + MAX_ENTRY_COUNT);
+      requests.add(new Request(Arrays.copyOfRange(entries, start, end)));
+    }
+    return requests;
   }
 
   public byte[] encode() {

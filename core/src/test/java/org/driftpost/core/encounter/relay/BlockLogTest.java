@@ -20,7 +20,6 @@ import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A relay's log under floods, disk faults and age. */
 class BlockLogTest {
@@ -62,11 +61,39 @@ class BlockLogTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void uploadOfOverAQuarterOfAFullLogKeepsItsFirstBlocks() {
     relayMessageThroughFullLog(1_000_000);
 
     assertThat(phone.receiveTexts()).hasSize(1);
+  }
+
+  @ParameterizedTest(name = "log full before: {0}")
+  @ValueSource(booleans = {false, true})
+  void paddingOfManySimultaneousVisitorsDisplacesNoneOfTheirMessages(boolean fullBefore) {
+    TestDevice defaultRelay = network.addRelay(0);
+    for (int hour = 0; fullBefore && hour < 30; hour++) {
+      network.meet(network.addPhone(0), defaultRelay);
+      network.clock.advanceSeconds(3600);
+    }
+    for (int i = 0; i < 64; i++) {
+      TestDevice visitor = network.addPhone(0);
+      TestDevice author = network.addPhone(0);
+      network.connect(author, "author" + i, phone, "recipient");
+      for (int message = 0; message < 10; message++) {
+        author.send("recipient", "message " + message);
+      }
+      network.meet(author, visitor);
+      // Each visitor leaves after its upload, and so has no other's messages to upload again.
+      TestLink link = new TestLink(visitor, defaultRelay, TestLink.WIFI);
+      while (visitor.node.getCounters().get(Counter.WRAPPED_BYTES) < 120 * 2168 && link.step()) {}
+      link.close();
+    }
+    defaultRelay.restartAfterProcessKill();
+
+    network.meet(phone, defaultRelay);
+
+    assertThat(defaultRelay.storage.getPeakBytes()).isLessThanOrEqualTo(8_000_000);
+    assertThat(phone.receiveTexts()).hasSize(640);
   }
 
   @ParameterizedTest

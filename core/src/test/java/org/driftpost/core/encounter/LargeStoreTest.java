@@ -1,0 +1,74 @@
+package org.driftpost.core.encounter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.testing.TestDevice;
+import org.driftpost.core.testing.TestNetwork;
+import org.junit.jupiter.api.Test;
+
+/** A phone with more copies than one round examines. */
+class LargeStoreTest {
+  private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+  private final TestDevice carrier =
+      network.addDevice(Role.PHONE, 0, 40_000_000, NodeListener.NONE);
+
+  @Test
+  void newestCopiesAreOfferedAfterManyRoundsThatDidNotTakeThem() {
+    depositCopies(30_000, 0.00001f);
+    List<Long> addresses = depositCopies(20, 1);
+    runIdleRounds();
+
+    assertThat(network.createPeer(0, 0).visit(carrier).getOfferedAddresses())
+        .containsAll(addresses);
+  }
+
+  @Test
+  void samplesReachTheLightCopiesInTheLastSlots() {
+    depositCopies(16_000, 0.00001f);
+    List<Long> addresses = depositCopies(20, 0.25f);
+    runIdleRounds();
+    TestDevice resident = network.addPhone(0);
+
+    for (int visit = 0; visit < 12; visit++) {
+      network.meet(carrier, resident);
+    }
+
+    assertThat(resident.getCounts().keySet()).containsAll(addresses);
+  }
+
+  @Test
+  void queriesReachTheCopiesInTheMiddleOfTheStore() {
+    depositCopies(30_000, 0.00001f);
+    List<byte[]> envelopes = network.createEnvelopes(5, 0, network.getZone(0));
+    network.createPeer(0, 0).ignoreOffers().sendCopies(envelopes, 0.00001f).visit(carrier);
+    depositCopies(30_000, 0.00001f);
+
+    int replyCount = 0;
+    for (int visit = 0; visit < 12; visit++) {
+      replyCount +=
+          network
+              .createPeer(0, 0)
+              .query(envelopes, network.getZone(0))
+              .visit(carrier)
+              .replies
+              .size();
+    }
+
+    assertThat(replyCount).isGreaterThanOrEqualTo(envelopes.size());
+  }
+
+  private void runIdleRounds() {
+    for (int round = 0; round < 40; round++) {
+      network.createPeer(0, 0).ignoreOffers().visit(carrier);
+    }
+  }
+
+  private List<Long> depositCopies(int count, float weight) {
+    List<byte[]> envelopes = network.createEnvelopes(count, 0, network.getZone(0));
+    network.createPeer(0, 0).ignoreOffers().sendCopies(envelopes, weight).visit(carrier);
+    return TestNetwork.getAddresses(envelopes);
+  }
+}
