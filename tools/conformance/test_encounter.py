@@ -1,6 +1,7 @@
 """Links, announcements, requests and handoffs."""
 
 import random
+from unittest import mock
 
 from encounter import ANSWER, CLAIM, DECLINED, HELLO, OFFER, PHONE, STAY, Encounter, get_coarse_time
 from filters import encode_rice_page
@@ -31,6 +32,11 @@ class AdHocLinkTest(DaemonTestCase):
         self.assertEqual(hello[:2], bytes([PHONE, 0]))
         self.assertAlmostEqual(decode_integer(hello[2:4]), get_coarse_time(), delta=1)
         self.assertEqual(encounter.receive_record(CLAIM), STAY)
+
+    def test_handshake_of_an_earlier_version_gets_no_answer(self):
+        with mock.patch.multiple("link", VERSION=b"\3", HANDSHAKE_TIMEOUT_SECONDS=2):
+            self.assertRaises(TimeoutError, self.start_encounter)
+        self.start_encounter().receive_record(CLAIM)
 
     def test_records_survive_loss_and_the_wraparound_of_all_numbers(self):
         generator = random.Random(1)

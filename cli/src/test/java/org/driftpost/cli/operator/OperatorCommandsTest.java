@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
 import org.driftpost.cli.demo.DaemonProcess;
 import org.driftpost.cli.node.TestNode;
 import org.driftpost.cli.node.TestNode.Result;
+import org.driftpost.core.link.Link;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.network.Village;
@@ -100,7 +101,7 @@ class OperatorCommandsTest {
 
   @Test
   void laterProtocolVersionIsAWarning() throws IOException {
-    operator.run("network", "update", "--set=protocol_version=4");
+    operator.run("network", "update", "--set=protocol_version=" + (Link.PROTOCOL_VERSION + 1));
     assertThat(operator.getNode().runJson("status").get(0).findValuesAsText("code"))
         .contains("software_outdated");
   }

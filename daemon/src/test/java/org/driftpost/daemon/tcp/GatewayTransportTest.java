@@ -9,6 +9,7 @@ import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -48,12 +49,12 @@ class GatewayTransportTest {
           new GatewayCipher(KEY, nonce, peer.getInputStream().readNBytes(32), true);
       DataOutputStream output = new DataOutputStream(peer.getOutputStream());
       output.write(nonce);
-      writeFrame(output, cipher, 0);
+      writeFrame(output, cipher, ByteBuffer.allocate(Long.BYTES).putLong(Long.MAX_VALUE).array());
       pollUntil(transport, () -> transport.getGauges().get("gateway_connections") == 1);
 
       int frameCount = 16;
       for (int i = 0; i < frameCount; i++) {
-        writeFrame(output, cipher, GatewaySettings.MTU_BYTES);
+        writeFrame(output, cipher, new byte[GatewaySettings.MTU_BYTES]);
       }
       peer.shutdownOutput();
       pollUntil(transport, () -> transport.getGauges().get("gateway_connections") == 0);
@@ -131,9 +132,9 @@ class GatewayTransportTest {
     }
   }
 
-  private static void writeFrame(DataOutputStream output, GatewayCipher cipher, int length)
+  private static void writeFrame(DataOutputStream output, GatewayCipher cipher, byte[] frame)
       throws IOException {
-    byte[] sealed = cipher.encrypt(new byte[length], length);
+    byte[] sealed = cipher.encrypt(frame, frame.length);
     output.writeShort(sealed.length);
     output.write(sealed);
   }

@@ -33,8 +33,7 @@ class LongRelayLinkTest {
 
   @Test
   void laterRoundsStreamEachRemainingBlockOnce() {
-    ScriptedUploader.upload(network, 0, relay, network.sealMessages(phone, 1, 1));
-    uploadOtherBlocks(2400);
+    uploadBehindOtherBlocks(network.sealMessages(phone, 1, 1), 2400);
     int blockCount = relay.node.getStatus().envelopeCount() / BlockFormat.ENTRY_COUNT;
     long initialBytes = getStreamedBytes();
 
@@ -50,8 +49,7 @@ class LongRelayLinkTest {
   void holderUploadsAgainWhatTheFirstRoundDoesNotStream() {
     List<byte[]> envelopes = network.createEnvelopes(1, 2, 0);
     network.createPeer(0, 0).sendCopies(envelopes, 4).visit(phone);
-    ScriptedUploader.upload(network, 0, relay, envelopes);
-    uploadOtherBlocks(2400);
+    uploadBehindOtherBlocks(envelopes, 2400);
     log.clear();
 
     new TestLink(phone, relay, UDP).runAndClose(Integer.MAX_VALUE);
@@ -139,8 +137,7 @@ class LongRelayLinkTest {
 
   @Test
   void bleLinkGetsTheRemainingBlocksOnlyAfterFiveMinutes() {
-    ScriptedUploader.upload(network, 0, relay, network.sealMessages(phone, 1, 1));
-    uploadOtherBlocks(480);
+    uploadBehindOtherBlocks(network.sealMessages(phone, 1, 1), 480);
 
     TestLink link = new TestLink(phone, relay, BLE).runFor(290, false);
     assertThat(phone.receiveTexts()).isEmpty();
@@ -152,8 +149,7 @@ class LongRelayLinkTest {
   /** A BLE host closes a link after its first round. */
   @Test
   void repeatedBleVisitsReachOlderBlocks() {
-    ScriptedUploader.upload(network, 0, relay, network.sealMessages(phone, 1, 1));
-    uploadOtherBlocks(480);
+    uploadBehindOtherBlocks(network.sealMessages(phone, 1, 1), 480);
 
     for (int visit = 0; visit < 4; visit++) {
       new TestLink(phone, relay, BLE).runAndClose(Integer.MAX_VALUE);
@@ -172,7 +168,6 @@ class LongRelayLinkTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void radioLinkFetchesBlocksBehindAVisitorsPaddingWithinAnHour() {
     uploadMessagesOverWifi(42);
     network.meet(network.addPhone(0), relay);
@@ -276,11 +271,11 @@ class LongRelayLinkTest {
     link.runFor(400, false);
     assertThat(log.listIndexedEnvelopes(network.createCipher(0))).isEmpty();
 
-    for (int i = 0; i < 6; i++) {
-      ScriptedUploader.upload(network, 0, smallRelay, network.createEnvelopes(600, 7, 0));
-      link.runFor(5, false);
+    // Only other uploads' first blocks displace the author's.
+    for (int i = 0; i < 220; i++) {
+      ScriptedUploader.upload(network, 0, smallRelay, network.createEnvelopes(12, 7, 0));
+      link.runFor(1, false);
     }
-    log.clear();
     link.runFor(400, false);
 
     assertThat(log.listIndexedEnvelopes(network.createCipher(0))).contains(envelope);
@@ -318,6 +313,15 @@ class LongRelayLinkTest {
     byte[] colliding = envelope.clone();
     colliding[1 + BlockFormat.ENTRY_BYTES] ^= 1;
     return colliding;
+  }
+
+  /** Puts {@code envelopes} last in the stream: at the end of the oldest upload. */
+  private void uploadBehindOtherBlocks(List<byte[]> envelopes, int otherBlockCount) {
+    int leadingCount = 119;
+    List<byte[]> upload = network.createEnvelopes(6 * leadingCount, 7, 0);
+    upload.addAll(envelopes);
+    ScriptedUploader.upload(network, 0, relay, upload);
+    uploadOtherBlocks(otherBlockCount - leadingCount);
   }
 
   /** A block has space for 6 envelopes of the largest size. */
