@@ -7,5 +7,7 @@
   A listed copy also replaces padding ([CA29](CA29.md)), and an entry of the same upload excludes only its own address.
 - **Cost:** None. A carried copy with a false match, 0.36% at a full relay, still waits if other copies fill the upload, and a slow link cannot request it. That lasts until the other block leaves the stream.
   Only the stream could show the phone that a match is false, and it follows the upload.
+- **Rejected for 0.5.0,** whose new wire format would allow both: a salt, and 4-byte entries. A stored index never changes, so under any salt a false match lasts as long as its block, and a salt for each block
+  makes a phone hash its store once for each. Wider entries would make such matches 256 times rarer, and put a fifth fewer indexes on each page; that was not measured.
 - **Test:** `LongRelayLinkTest.unsentEnvelopeIsUploadedAlthoughTheRelayListsItsAddressPrefix` and `carriedEnvelopeReachesItsRecipientDespiteAPrefixCollision`;
   `heaviestCopyOfAFullUploadIsUploadedDespiteAPrefixCollision` is expected to fail.
