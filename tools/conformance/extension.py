@@ -7,7 +7,7 @@ import time
 from primitives import encode_integer
 
 HELLO, TRANSFER, ENROLLMENT = 1, 64, 65
-PHONE_OF_VERSION_3 = 0x30
+PHONE_OF_VERSION_4 = 0x40
 PROOF_BYTES = 32
 TIMEOUT_SECONDS = 30
 
@@ -18,7 +18,7 @@ class ExtensionPeer:
         self._unread = collections.defaultdict(list)  # Kind -> record bodies.
         coarse_time = encode_integer(int(time.time()) // (6 * 3600) % 65536, 2)
         proof = os.urandom(PROOF_BYTES)
-        self.send_record(HELLO, bytes([PHONE_OF_VERSION_3 | is_relay, 0]), coarse_time, proof)
+        self.send_record(HELLO, bytes([PHONE_OF_VERSION_4 | is_relay, 0]), coarse_time, proof)
 
     def send_record(self, kind, *parts):
         self.link.send_record(encode_integer(kind) + b"".join(parts))
