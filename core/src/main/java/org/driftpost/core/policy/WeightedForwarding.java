@@ -46,7 +46,7 @@ record WeightedForwarding(
   /** A bit costs as much as a false match on a radio, where a phone tests some 500 addresses. */
   @Override
   public Listing getListing() {
-    // A query to a peer without the zone key, is all padding.
+    // A query to a peer without the zone key is all padding.
     float count =
         !disclosure.carriedCopies()
             ? 0

@@ -1,7 +1,6 @@
 package org.driftpost.core.store;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.Objects;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
@@ -49,12 +48,10 @@ final class SegmentLog {
   /** Returns the log in {@code storage}, or null if it holds no commit. */
   static @Nullable SegmentLog recover(Storage storage) throws IOException {
     SegmentRewriter.finishRewrites(storage);
-    List<Segment> found = Recovery.listSegments(storage);
-    if (found.isEmpty()) {
+    SegmentTable segments = SegmentTable.read(storage);
+    if (segments.getAll().isEmpty()) {
       return null;
     }
-    SegmentTable segments = new SegmentTable(storage, found.get(0).capacityBytes);
-    found.forEach(segments::add);
     Recovery recovery = new Recovery(segments);
     if (!recovery.recoverLog()) {
       return null;
@@ -63,6 +60,10 @@ final class SegmentLog {
       SegmentLog remaining = Objects.requireNonNull(recover(storage));
       remaining.compactor.rollbackPending = true;
       return remaining;
+    }
+    if (segments.getHead().capacityBytes != segments.budget.capacityBytes) {
+      // The discarded tail held the start of a higher capacity.
+      return recover(storage);
     }
     segments.index.trimToSize();
     SegmentLog log = new SegmentLog(segments, recovery.getDamagedRegionCount());
@@ -92,6 +93,19 @@ final class SegmentLog {
     }
     compactor.rollbackPending = false;
     committedSincePreparation = true;
+  }
+
+  /** Commits a head segment with that capacity. The log must then be reopened. */
+  void raiseCapacity(long capacityBytes) {
+    try {
+      compactor.makeSpace(LogWriter.TRAILER_BYTES, 0);
+      writer.beginCommit(0);
+      writer.startSegment(capacityBytes);
+      writer.endCommit(0, compactor.rollbackPending);
+    } catch (IOException e) {
+      throw recordFailure(e);
+    }
+    failure = new StorageException("The store has a new capacity, and must be reopened", null);
   }
 
   /** Does nothing twice between two commits, so an idle store writes nothing. */
