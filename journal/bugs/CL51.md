@@ -8,3 +8,5 @@
   The phone now uses 18 s in its first hour, against 17 s beside an idle phone. The script still fails: the contact's visits add to that, and the fourth finds the phone above 4/5 of its limit.
 - **Test:** `LongRelayLinkTest.idlePhoneAtARelayKeepsMostOfADutyCycleOfOnePercent`
 - **Open:** `RadioRelayAirtimeTest` repeats the script on the simulated channel, and is expected to fail beside a relay. Its control beside an idle phone failed too, until [CA37](CA37.md) was fixed.
+  That control passed by its seed: of 40 seeds, 16 lost one visit in 0.4.0, and 10 with protocol version 4. It now compares the median of 21 seeds.
+  Likewise the least served station of `RadioChannelTest` got under 10 kB in 3 of 40 seeds with either version; its median of 11 seeds must now exceed 15 kB.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,15 +13,32 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RadioChannelTest {
   private static final int HOUR_MILLIS = 3_600_000;
   private static final int TEN_PERCENT_MILLIS = HOUR_MILLIS / 10;
+  private static final int SEED_COUNT = 11;
 
-  private final SimulatedChannel channel = new SimulatedChannel(1);
+  private SimulatedChannel channel = new SimulatedChannel(1);
   private final List<BulkSource> sources = new ArrayList<>();
 
-  /** The stations stand on a circle, and each hears those within {@code range} steps. */
+  /**
+   * The stations stand on a circle, and each hears those within {@code range} steps. What the least
+   * served one gets varies from 0 to 33 kB between seeds, so the median is compared.
+   */
   @ParameterizedTest
   @CsvSource({"2, 1, 100000, 0.6", "20, 10, 20, 0.4", "20, 7, 20, 0.4"})
   void goodputStaysAboveAMinimumOnASaturatedChannel(
       int stationCount, int range, int recordsPerLink, double minShare) throws IOException {
+    long[] minBytesBySeed = new long[SEED_COUNT];
+    for (int i = 0; i < SEED_COUNT; i++) {
+      channel = new SimulatedChannel(i + 1);
+      sources.clear();
+      minBytesBySeed[i] = runSaturatedChannel(stationCount, range, recordsPerLink, minShare);
+    }
+    Arrays.sort(minBytesBySeed);
+    assertThat(minBytesBySeed[SEED_COUNT / 2]).isGreaterThan(15_000);
+  }
+
+  /** Returns the bytes that the least served station has received. */
+  private long runSaturatedChannel(int stationCount, int range, int recordsPerLink, double minShare)
+      throws IOException {
     addStations(
         stationCount, recordsPerLink, stationCount == 2 ? 10 * HOUR_MILLIS : TEN_PERCENT_MILLIS);
     channel.inRange =
@@ -35,7 +53,7 @@ class RadioChannelTest {
         stationCount, range, share, minBytes);
     assertThat(channel.collisionCount).isPositive();
     assertThat(share).isGreaterThan(minShare);
-    assertThat(minBytes).isGreaterThan(10_000);
+    return minBytes;
   }
 
   @Test
