@@ -39,4 +39,19 @@ A query of a store with over 49,152 copies for its zones never tested the middle
 
 ## Measurements
 
-MEASURE
+Real daemons on loopback, one run each:
+
+| Case | 0.4.0 | Now |
+|---|---|---|
+| A hub with 13 peers and 30,000 copies; of 132 new messages | 73 to 76 | 132, in 5 s |
+| An outage, 16 visitors and 1,500 later messages; of the first 200 | 0 | 200 |
+| 300 more wait at a hub for a gateway that is off, and the hub loses its cache files | not run | All cross, 40 s after both have restarted; none repeats |
+| 64 simultaneous visitors of a relay, which is then killed; of 640 | 240 | 640 |
+
+Replays of `highlands` (seed 1) with `--hardware android`, cut short; the messages of one day are scored. Each is one run, with the changes to [fetching](office-fetch.md) and [relays](relay-crowd.md) included,
+so differences of a few tenths mean nothing, and no change's gain is separated. Pairs are the percentages delivered within 24 h and by the end.
+
+| Replay | Build | All | Same district | Other district | BLE minutes a day |
+|---|---|---|---|---|---|
+| Scale 0.05, 96 h, scored from 24 h | 0.4.0 | 63.6 / 92.6 | 30.7 / 85.5 | | 6.44 |
+| | Now | 63.8 / 92.8 | 30.9 / 86.1 | | 6.49 |
