@@ -101,7 +101,7 @@ class OperatorCommandsTest {
 
   @Test
   void laterProtocolVersionIsAWarning() throws IOException {
-    operator.run("network", "update", "--set=protocol_version=4");
+    operator.run("network", "update", "--set=protocol_version=" + (Link.PROTOCOL_VERSION + 1));
     assertThat(operator.getNode().runJson("status").get(0).findValuesAsText("code"))
         .contains("software_outdated");
   }
