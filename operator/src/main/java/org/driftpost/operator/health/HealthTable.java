@@ -86,6 +86,15 @@ public record HealthTable(List<RelayHealth> relays, NetworkFile network, Instant
     relays.forEach(r -> map.markVillage(r.name(), r.state().getLabel(), r.state().getLabel()));
     page.addWideSection(
         "Map", "A colored area is a zone, whose ID follows each name.", map.renderHtml());
+    List<List<String>> reasonRows = new ArrayList<>(List.of(List.of("relay", "reason")));
+    relays.stream()
+        .filter(relay -> !relay.reasons().isEmpty())
+        .forEach(
+            relay -> reasonRows.add(List.of(relay.name(), String.join("; ", relay.reasons()))));
+    if (reasonRows.size() > 1) {
+      // The full table is wider than a window, and its last column may be out of view.
+      page.addTextTable("Warnings", reasonRows, reasonRows.size());
+    }
     page.addTextTable("Relays", listRows(), relays.size());
     return page.render();
   }
@@ -93,6 +102,7 @@ public record HealthTable(List<RelayHealth> relays, NetworkFile network, Instant
   private List<List<String>> listRows() {
     List<String> header = new ArrayList<>(List.of("relay", "state", "reported"));
     FIGURE_NAMES.forEach(name -> header.add(name.replace("_percent", "%")));
+    header.add("reason");
     List<List<String>> rows = new ArrayList<>(List.of(header));
     for (RelayHealth relay : relays) {
       List<String> cells = new ArrayList<>(List.of(relay.name(), relay.state().getLabel()));
@@ -100,6 +110,7 @@ public record HealthTable(List<RelayHealth> relays, NetworkFile network, Instant
       if (latest != null) {
         cells.add(latest.created().atOffset(ZoneOffset.UTC).toLocalDate().toString());
         FIGURE_NAMES.forEach(name -> cells.add(latest.report().getFigure(name)));
+        cells.add(String.join("; ", relay.reasons()));
       }
       rows.add(cells);
     }

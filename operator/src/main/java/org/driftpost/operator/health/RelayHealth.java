@@ -23,12 +23,17 @@ import org.driftpost.operator.directory.RelayEntry;
 import org.driftpost.operator.health.RelayHealth.DatedReport;
 import org.jspecify.annotations.Nullable;
 
-/** What the operator knows about one relay. */
-public record RelayHealth(String name, State state, @Nullable DatedReport latest) {
+/** What the operator knows about one relay. {@code reasons} explains a warning. */
+public record RelayHealth(
+    String name, State state, @Nullable DatedReport latest, List<String> reasons) {
+  RelayHealth(String name, State state, @Nullable DatedReport latest) {
+    this(name, state, latest, List.of());
+  }
+
   /** In the order in which relays are listed. */
   public enum State {
     SILENT("no recent report"),
-    WARNING("check its clock, disk, keys, zone or network file"),
+    WARNING("see its reason in the table"),
     WAITING("no report yet"),
     OK("no problem reported"),
     UNPROVISIONED("not set up");
@@ -91,11 +96,22 @@ public record RelayHealth(String name, State state, @Nullable DatedReport latest
     if (latest.created().isBefore(cutoff)) {
       return new RelayHealth(name, State.SILENT, latest);
     }
-    boolean healthy =
-        Stream.of(HealthReport.CLOCK, HealthReport.DISK, HealthReport.KEYS)
-            .map(latest.report()::getFigure)
-            .allMatch(HealthReport.OK::equals);
-    return new RelayHealth(name, healthy ? State.OK : State.WARNING, latest);
+    RelayHealth health = new RelayHealth(name, State.OK, latest);
+    for (String figure : List.of(HealthReport.CLOCK, HealthReport.DISK, HealthReport.KEYS)) {
+      String value = latest.report().getFigure(figure);
+      health = health.addWarningIf(!value.equals(HealthReport.OK), figure + " " + value);
+    }
+    return health;
+  }
+
+  private RelayHealth addWarningIf(boolean failing, String reason) {
+    return failing
+        ? new RelayHealth(
+            name,
+            State.WARNING,
+            latest,
+            Stream.concat(reasons.stream(), Stream.of(reason)).toList())
+        : this;
   }
 
   /**
@@ -108,24 +124,26 @@ public record RelayHealth(String name, State state, @Nullable DatedReport latest
       int neededSerialNumber,
       Map<Integer, Long> neededSeconds,
       Duration updateTimeout) {
-    if (state != State.OK || latest == null) {
+    if (state == State.SILENT || latest == null) {
       return this;
     }
     long zone = latest.report().getNumber(HealthReport.ZONE);
     long serialNumber = latest.report().getNumber(HealthReport.NETWORK);
     long cutoffSeconds = latest.created().minus(updateTimeout).getEpochSecond();
-    boolean failing =
-        serialNumber < neededSerialNumber
-            ? neededSeconds.entrySet().stream()
-                .anyMatch(
-                    needed -> needed.getKey() > serialNumber && needed.getValue() < cutoffSeconds)
-            : zone >= 0 && zone != expectedZone;
-    return failing ? new RelayHealth(name, State.WARNING, latest) : this;
+    if (serialNumber >= neededSerialNumber) {
+      return addWarningIf(
+          zone >= 0 && zone != expectedZone, "its village is in zone " + expectedZone);
+    }
+    boolean overdue =
+        neededSeconds.entrySet().stream()
+            .anyMatch(
+                needed -> needed.getKey() > serialNumber && needed.getValue() < cutoffSeconds);
+    return addWarningIf(overdue, "lacks network file " + neededSerialNumber);
   }
 
   /** Each generation gets {@code updateTimeout} from its start to reach the relay. */
   RelayHealth checkKeyGeneration(KeySchedule schedule, Duration updateTimeout) {
-    if (state != State.OK || latest == null) {
+    if (state == State.SILENT || latest == null) {
       return this;
     }
     long number = latest.report().getNumber(HealthReport.GENERATION);
@@ -135,7 +153,7 @@ public record RelayHealth(String name, State state, @Nullable DatedReport latest
             && schedule.generations().stream()
                 .anyMatch(
                     needed -> needed.number() > number && needed.startSeconds() < cutoffSeconds);
-    return failing ? new RelayHealth(name, State.WARNING, latest) : this;
+    return addWarningIf(failing, "lacks a key generation");
   }
 
   public boolean needsAttention() {
@@ -145,6 +163,7 @@ public record RelayHealth(String name, State state, @Nullable DatedReport latest
   public ObjectNode toJson() {
     ObjectNode object = createObject().put("name", name).put("state", state.getLabel());
     object.put("reported", latest == null ? null : latest.created().toString());
+    reasons.forEach(object.putArray("reasons")::add);
     ObjectNode figures = object.putObject("figures");
     if (latest != null) {
       for (Map.Entry<String, String> figure : latest.report().figures().entrySet()) {

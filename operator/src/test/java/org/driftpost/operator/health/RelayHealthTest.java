@@ -9,8 +9,11 @@ import java.util.Map;
 import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.KeySchedule;
 import org.driftpost.host.health.HealthReport;
+import org.driftpost.operator.directory.NetworkDirectory;
+import org.driftpost.operator.directory.OperatorState;
 import org.driftpost.operator.health.RelayHealth.DatedReport;
 import org.driftpost.operator.health.RelayHealth.State;
+import org.driftpost.operator.plan.RelayRow;
 import org.junit.jupiter.api.Test;
 
 class RelayHealthTest {
@@ -36,6 +39,21 @@ class RelayHealthTest {
         .isEqualTo(State.OK);
     assertThat(health.checkNetwork(1, 3, Map.of(3, -11L), TIMEOUT).state())
         .isEqualTo(State.WARNING);
+  }
+
+  @Test
+  void warningStatesItsReasonInEachOutput() {
+    RelayHealth outdated = health.checkNetwork(1, 3, Map.of(3, -11L), TIMEOUT);
+    OperatorState state =
+        NetworkDirectory.planNetwork(
+            List.of(new RelayRow("Mill", 0, 0, 100, Map.of())), "Mill", builder -> {});
+    HealthTable table = new HealthTable(List.of(outdated), state.network(), Instant.EPOCH);
+
+    assertThat(table.formatLines().get(1)).endsWith("lacks network file 3");
+    assertThat(table.renderHtml(state.createLayout())).contains("<td>Mill<td>lacks network file 3");
+    assertThat(outdated.toJson().path("reasons")).hasToString("[\"lacks network file 3\"]");
+    assertThat(health.checkNetwork(0, 2, Map.of(), TIMEOUT).reasons())
+        .containsExactly("its village is in zone 0");
   }
 
   @Test
