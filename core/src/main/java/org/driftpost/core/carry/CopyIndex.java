@@ -57,6 +57,9 @@ public final class CopyIndex {
   private static final int MIN_SPARE_COUNT = 16;
   private static final int MAX_SHARED_PREFIX_COUNT = 4;
 
+  /** Above what a relay's stream gives a copy, so few copies of a large store are this heavy. */
+  private static final int HEAVY_WEIGHT_CODE = Weight.encode(0.6f);
+
   /** Secret and odd, so that a peer cannot choose addresses that collide in the table. */
   private final long tableMultiplier;
 
@@ -65,6 +68,9 @@ public final class CopyIndex {
    * octave of weight. Bits from the size on mean nothing.
    */
   final BitSet unsavedSlots = new BitSet();
+
+  /** See {@link #isAcknowledged}. Only a gateway sets any bit. */
+  private final BitSet acknowledgedSlots = new BitSet(0);
 
   private long[] addresses = new long[0];
 
@@ -91,10 +97,6 @@ public final class CopyIndex {
   private final Set<Long> urgentAddresses = new LinkedHashSet<>();
   private int size;
   private long urgentBytes;
-
-  /** Never read: it keeps the compiler from removing the loads of {@link #findPrefixes}. */
-  @SuppressWarnings("unused")
-  private long prefetchedSum;
 
   private long cacheBytes;
   private long countedBytes;
@@ -192,6 +194,16 @@ public final class CopyIndex {
     chargeUrgency(slot, 1);
   }
 
+  /** Returns whether a gateway at the end of the copy's route has confirmed that it stores it. */
+  public boolean isAcknowledged(int slot) {
+    return acknowledgedSlots.get(slot);
+  }
+
+  public void markAcknowledged(int slot) {
+    markUnsavedIf(slot, !isAcknowledged(slot));
+    acknowledgedSlots.set(slot);
+  }
+
   /** Returns the bytes that the copy adds to {@link #getCacheBytes} or to the durable store. */
   public int getChargedBytes(int slot) {
     return hasFlag(slot, COUNTED)
@@ -201,16 +213,10 @@ public final class CopyIndex {
 
   /** Returns the slot of {@code address}, or {@link #ABSENT}. */
   public int find(long address) {
-    return findMasked(address, -1L);
-  }
-
-  /** Compares the tag and the address bits in {@code mask}. With none, it reads no address. */
-  private int findMasked(long address, long mask) {
     int tag = getTag(address);
     for (int i = getHomeIndex(address); table[i] != 0; i = getNextIndex(i)) {
       int slot = (table[i] & SLOT_MASK) - 1;
-      if ((table[i] & ~SLOT_MASK) == tag
-          && (mask == 0 || ((addresses[slot] ^ address) & mask) == 0)) {
+      if ((table[i] & ~SLOT_MASK) == tag && addresses[slot] == address) {
         return slot;
       }
     }
@@ -222,36 +228,9 @@ public final class CopyIndex {
     return oldSlot < size && addresses[oldSlot] == address ? oldSlot : find(address);
   }
 
-  /** Returns the part of an address by which an unsalted offer names it, and the table finds it. */
-  public static int getPrefix(long address) {
+  /** Returns the part of an address by which the table finds it. */
+  private static int getPrefix(long address) {
     return (int) (address >>> Integer.SIZE);
-  }
-
-  /**
-   * Returns for each prefix the slot of an address that starts with it, or {@link #ABSENT}, and
-   * loads that copy's attributes. Each loop's cache misses are independent, so the processor
-   * overlaps them, while one lookup at a time waits for each.
-   */
-  public int[] findPrefixes(int[] prefixes) {
-    int[] slots = new int[prefixes.length];
-    long sum = 0;
-    for (int prefix : prefixes) {
-      sum += table[getHomeIndex((long) prefix << Integer.SIZE)];
-    }
-    for (int i = 0; i < slots.length; i++) {
-      slots[i] = findMasked((long) prefixes[i] << Integer.SIZE, 0);
-    }
-    for (int i = 0; i < slots.length; i++) {
-      int slot = slots[i];
-      if (slot != ABSENT) {
-        sum += (long) weights[slot] + zones[slot] + expiriesAndHints[slot] + flagsAndLengths[slot];
-        if (getPrefix(addresses[slot]) != prefixes[i]) {
-          slots[i] = findMasked((long) prefixes[i] << Integer.SIZE, -1L << Integer.SIZE);
-        }
-      }
-    }
-    prefetchedSum = sum;
-    return slots;
   }
 
   /** Returns whether so many addresses share the prefix of this one that they must be forged. */
@@ -268,16 +247,17 @@ public final class CopyIndex {
 
   /**
    * Returns the slots of the copies that are heavier than their zone's entry of the array. Of a
-   * larger index it examines only a window of {@code maxCount} slots, which {@code seed} selects,
-   * and at most as many recent ones.
+   * larger index it examines only a cyclic window of {@code maxCount} slots, which {@code seed}
+   * selects, and at most as many recent ones.
    */
   public IntArrayList findHeavier(int[] weightCodesByZone, int maxCount, long seed) {
     int count = Math.min(size, maxCount);
-    int start = count == size ? 0 : (int) ((seed >>> 1) % (size - count + 1));
+    int start = count == size ? 0 : (int) ((seed >>> 1) % size);
     IntArrayList slots = new IntArrayList(count + 1);
     int[] buffer = slots.buffer;
     int foundCount = 0;
-    for (int slot = start; slot < start + count; slot++) {
+    for (int position = start; position < start + count; position++) {
+      int slot = position < size ? position : position - size;
       buffer[foundCount] = slot;
       foundCount += (weightCodesByZone[zones[slot]] - weights[slot]) >>> (Integer.SIZE - 1);
     }
@@ -286,7 +266,7 @@ public final class CopyIndex {
     for (int word = recentBits.length - 1; word >= 0 && remainingCount > 0; word--) {
       for (long bits = recentBits[word]; bits != 0; bits &= bits - 1, remainingCount--) {
         int slot = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        if ((slot < start || slot >= start + count)
+        if ((slot < start ? slot + size : slot) >= start + count
             && weights[slot] > weightCodesByZone[zones[slot]]) {
           slots.add(slot);
         }
@@ -311,13 +291,17 @@ public final class CopyIndex {
     return (recentBits[slot / Long.SIZE] >>> slot & 1) != 0;
   }
 
-  /** Forgets a random eighth of the recent copies of others. */
+  /**
+   * Forgets a random eighth of the recent copies of others. One that is still heavy stays, since
+   * the rounds so far have not passed it on.
+   */
   public void ageRecent(long seed) {
     for (int word = 0; word < recentBits.length; word++) {
       long hash = BitMixer.mix64(seed + word);
       long bits = recentBits[word] & hash & Long.rotateLeft(hash, 21) & Long.rotateLeft(hash, 42);
       for (; bits != 0; bits &= bits - 1) {
-        if (!hasFlag(word * Long.SIZE + Long.numberOfTrailingZeros(bits), AUTHORED)) {
+        int slot = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+        if (!hasFlag(slot, AUTHORED) && weights[slot] < HEAVY_WEIGHT_CODE) {
           recentBits[word] ^= Long.lowestOneBit(bits);
         }
       }
@@ -383,6 +367,7 @@ public final class CopyIndex {
     weights[added] = source.weights[slot];
     checksums[added] = source.checksums[slot];
     setHint(added, source.getHint(slot));
+    acknowledgedSlots.set(added, source.isAcknowledged(slot));
     return added;
   }
 
@@ -400,10 +385,12 @@ public final class CopyIndex {
       expiriesAndHints[slot] = expiriesAndHints[last];
       flagsAndLengths[slot] = flagsAndLengths[last];
       checksums[slot] = checksums[last];
+      acknowledgedSlots.set(slot, isAcknowledged(last));
       recentBits[slot / Long.SIZE] &= ~(1L << slot);
       recentBits[slot / Long.SIZE] |= (recentBits[last / Long.SIZE] >>> last & 1) << slot;
     }
     recentBits[last / Long.SIZE] &= ~(1L << last);
+    acknowledgedSlots.clear(last);
   }
 
   void clear() {
@@ -412,6 +399,7 @@ public final class CopyIndex {
     countedBytes = 0;
     urgentBytes = 0;
     urgentAddresses.clear();
+    acknowledgedSlots.clear();
     resize(0);
   }
 

@@ -3,6 +3,7 @@ package org.driftpost.host.api;
 import static org.driftpost.host.api.JsonViews.formatTime;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Instant;
 import org.driftpost.core.Node;
@@ -100,6 +101,12 @@ record DeviceHandlers(ApiHost host, Node node, Parameters parameters) {
     host.setClockOverride(override);
     node.confirmWallClock();
     return Json.createObject().put("time", formatTime(host.getWallMillis() / 1000));
+  }
+
+  JsonNode getNetwork() {
+    ObjectNode result = Json.createObject().put("file", node.getNetwork().encode());
+    NetworkFile missed = node.getMissedNetwork();
+    return missed == null ? result : result.put("missed_file", missed.encode());
   }
 
   JsonNode updateNetwork() {
