@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** A later release may add record kinds, which every kind of round skips. */
 class UnknownRecordTest {
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
-  private final List<byte[]> envelopes = network.createEnvelopes(3, 2, network.getZone(0));
+  private final List<byte[]> envelopes = network.createEnvelopes(3, 6, network.getZone(0));
 
   @Test
   void phoneStoresTheCopiesThatFollowUnknownRecords() {

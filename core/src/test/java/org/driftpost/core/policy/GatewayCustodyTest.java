@@ -245,7 +245,7 @@ class GatewayCustodyTest {
   }
 
   private List<byte[]> createEnvelopes(int count, int destinationSite) {
-    return network.createEnvelopes(count, 2, network.getZone(destinationSite));
+    return network.createEnvelopes(count, 6, network.getZone(destinationSite));
   }
 
   private List<Long> depositCopies(TestDevice gateway, int count, int destinationSite) {
