@@ -11,3 +11,5 @@
 **Cost.** 8 bytes in each message of a channel that has reconnected, as after a restore. A new phone shows no gap among the messages written for the old one. A recipient on 0.3.0 shows a false gap before a message that was pending at the reconnection.
 
 **Test.** `MessageIdentityTest`; `false_gap_after_unblock.py`, `unblock_shows_false_gap.py`.
+
+**Outcome.** Gone: release 0.5.0 does not talk to 0.3.0.

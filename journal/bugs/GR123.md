@@ -11,3 +11,5 @@
 **Cost.** A list that 0.3.0 has removed keeps its new rank. If the member had also deleted a message there, and its receipt was lost, a resend shows that message again, as it did before this fix.
 
 **Test.** `RemovedGroupTest`; `removed_list_misorders_resend.py`.
+
+**Outcome.** Fixed by [the upgrade](../upgrade.md): a resend has the order key of its message, and is a possible duplicate if an earlier release may have shown it. Test: `ResendMigrationTest`, scenario `first-deleted-list`.

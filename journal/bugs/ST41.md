@@ -11,3 +11,5 @@
 **Cost.** The messages are never `delivered`. The member must be told in person, and leave the team.
 
 **Test.** `TeamMigrationTest.memberWhoseContactTheCreatorHadRemovedLearnsOfIt` is expected to fail; `upgrade_drops_member_without_notice.py`.
+
+**Outcome.** Since [the upgrade](../upgrade.md), the team shows `unanswered`, and no other member shows its messages. Telling the member remains impossible. Test: `TeamMigrationTest.memberWhoseContactTheCreatorHadRemovedSeesAnUnansweredTeam`.

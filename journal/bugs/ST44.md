@@ -11,3 +11,5 @@
 **Cost.** That member must leave the team, or the team must be created anew.
 
 **Test.** `TeamMigrationTest.memberThatHadRemovedTheCreatorLearnsOfALaterRemoval` is expected to fail.
+
+**Outcome.** Since [the upgrade](../upgrade.md), the team shows `unanswered`. Verifying its changes remains impossible. Test: `TeamMigrationTest.memberThatHadRemovedTheCreatorSeesAnUnansweredTeam`.

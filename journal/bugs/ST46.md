@@ -13,3 +13,5 @@ Release 0.2.0 has no such mark, so a recipient also matches a repeat to an earli
 
 **Test.** `ResendMigrationTest.furtherResendsWithoutARecordOfTheFirstSendAreNotShown` and `resendThatNamesALaterSendAsItsFirstIsNotShown`; `second_resend_is_shown_twice.py`, `run_resend_matrix.py`.
 `resendThatNamesALaterSendAsItsFirstIsNotShownAfterADeletion` is expected to fail.
+
+**Outcome.** Fixed by [the upgrade](../upgrade.md): such a resend is a possible duplicate. Test: `ResendMigrationTest.resendThatBobMayKnowUnderAnotherIdIsOnlyAPossibleDuplicate`.

@@ -11,3 +11,5 @@
 **Cost.** A false report, for at most 30 days after such a message was written.
 
 **Test.** `ResendMigrationTest.messageThatAnEarlierReleaseForgotIsNotReportedAsLost` is expected to fail; `restore_reports_old_messages_as_lost.py`.
+
+**Outcome.** Fixed by [the upgrade](../upgrade.md): the loss query skips the messages of 0.3.0 and earlier, which also hides their true losses. Test: `ResendMigrationTest.messageThatAnEarlierReleaseForgotIsNotReportedAsLost`.

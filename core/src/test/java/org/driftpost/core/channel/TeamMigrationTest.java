@@ -11,7 +11,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Alice's groups from the records of release 0.2.0. Ben has removed dawa, a member of "group".
@@ -21,6 +20,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 class TeamMigrationTest extends GroupFixture {
   private static final int STORED_HOURS = 21;
+  private static final int WEEK_HOURS = 7 * 24;
 
   private final TestEndpoint ben = createEndpoint();
   private final TestEndpoint carol = createEndpoint();
@@ -156,25 +156,23 @@ class TeamMigrationTest extends GroupFixture {
     assertThat(describeInbox(dawa)).isEmpty();
   }
 
+  /** The creator has no key with which to tell the member. */
   @Test
-  @ExpectedToFail(
-      value = "release 0.2.0 erased the key that a signed removal needs",
-      withExceptions = AssertionError.class)
-  void memberWhoseContactTheCreatorHadRemovedLearnsOfIt() {
+  void memberWhoseContactTheCreatorHadRemovedSeesAnUnansweredTeam() {
     readRecords("alice").eraseChannel("dawa").loadInto(alice);
     exchangeAll(3);
 
     dawa.send("group", "new");
-    exchangeAll(2 * RECEIPT_HOURS);
+    exchangeAll(WEEK_HOURS);
 
-    assertThat(getMembership(dawa)).isEqualTo(Contact.Membership.REMOVED);
+    assertThat(dawa.getContact("group").problem()).isEqualTo(Contact.Problem.UNANSWERED);
+    assertThat(carol.getContact("group").problem()).isNull();
+    assertThat(describeConversation(carol, "group")).isEmpty();
+    assertThat(dawa.getOutboxStates()).doesNotContain(SentMessage.State.DELIVERED);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "release 0.2.0 kept no record of a removed group",
-      withExceptions = AssertionError.class)
-  void teamThatWasRemovedBeforeTheUpgradeShowsNoMessage() {
+  void teamThatWasRemovedBeforeTheUpgradeShowsNoMessageUntilItIsAccepted() {
     readRecords("dawa").eraseChannel("group").loadInto(dawa);
     exchangeAll(3);
 
@@ -182,6 +180,8 @@ class TeamMigrationTest extends GroupFixture {
     exchangeAll(3);
 
     assertThat(describeInbox(dawa)).doesNotContain("group: new");
+    acceptGroup(dawa);
+    assertThat(describeInbox(dawa)).containsOnlyOnce("group: new");
   }
 
   @Test
@@ -201,20 +201,18 @@ class TeamMigrationTest extends GroupFixture {
     assertThat(carol.getOutboxStates()).endsWith(SentMessage.State.DELIVERED);
   }
 
+  /** The member has no key with which to verify the creator's facts. */
   @Test
-  @ExpectedToFail(
-      value = "only the creator can state the signature key of a team of release 0.2.0",
-      withExceptions = AssertionError.class)
-  void memberThatHadRemovedTheCreatorLearnsOfALaterRemoval() {
+  void memberThatHadRemovedTheCreatorSeesAnUnansweredTeam() {
     readRecords("carol").eraseChannel("alice").loadInto(carol);
     exchangeAll(3);
 
     setMembers("ben", "carol");
     exchangeAll(3);
     ben.send("group", "new");
-    exchangeAll(2 * RECEIPT_HOURS);
+    exchangeAll(WEEK_HOURS);
 
-    assertThat(listMemberNames(carol)).doesNotContain("dawa");
+    assertThat(carol.getContact("group").problem()).isEqualTo(Contact.Problem.UNANSWERED);
   }
 
   @Test

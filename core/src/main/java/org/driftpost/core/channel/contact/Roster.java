@@ -140,10 +140,14 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
         : getMembership() == Membership.ACTIVE && !isAccepted();
   }
 
-  /** Returns whether the group's messages are shown. A first invitation's are. */
+  /**
+   * Returns whether the group's messages are shown. A first invitation's are, unless the group's ID
+   * is its tag: the owner may have removed such a group before a removal left a record.
+   */
   boolean receivesMessages() {
     Membership membership = getMembership();
     return !isHidden()
+        && (group.acceptedLeaveCount != GroupRecord.NOT_ACCEPTED || group.logId.id() != group.tag)
         && (membership == Membership.ACTIVE || (group.isList && membership == Membership.REMOVED))
         && (listOwnLeaves().isEmpty() || group.acceptedLeaveCount == listOwnLeaves().size());
   }
