@@ -3,10 +3,13 @@ package org.driftpost.operator.directory;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 import org.driftpost.core.network.KeyGeneration;
@@ -23,21 +26,35 @@ record StateSnapshot(
     int version,
     Map<Integer, Long> editionNeededSeconds,
     List<Revocation> revocations,
-    UpdateHistory history,
+    History history,
     String office,
     List<RelayEntry> relays,
     List<Courier> couriers) {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+
+  /**
+   * The updates that a file builds on. Serial numbers cannot show that, since two copies of the
+   * directory can each use the same ones.
+   *
+   * @param updateIds each is a serial number above 32 random bits
+   */
+  record History(List<Long> updateIds) {}
 
   /** Returns {@code state} with its snapshot in its network file. */
   static OperatorState attachSnapshot(
       OperatorState state,
       Map<Integer, Long> previousNeededSeconds,
       List<Revocation> revocations,
-      UpdateHistory history,
+      Set<Long> earlierUpdateIds,
       Instant now)
       throws IOException {
     Map<Integer, Long> neededSeconds = addEditions(previousNeededSeconds, state.network(), now);
+    long updateId =
+        (long) state.network().getSerialNumber() << Integer.SIZE
+            | Integer.toUnsignedLong(new SecureRandom().nextInt());
+    History history =
+        new History(
+            Stream.concat(earlierUpdateIds.stream(), Stream.of(updateId)).sorted().toList());
     byte[] json =
         JsonFiles.encodeCompactly(
             new StateSnapshot(
