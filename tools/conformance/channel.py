@@ -1,4 +1,4 @@
-"""docs/protocol/channels.md: key chains, envelopes, packets, invitations and the handshake."""
+"""docs/protocol/channels.md and messages.md: key chains, envelopes, packets and handshakes."""
 
 import base64
 import collections
@@ -13,13 +13,15 @@ from encounter import (
 )  # fmt: skip
 from primitives import (
     TAG_BYTES, Reader, compute_prf, compute_sha256, decode_integer, decrypt_siv, derive_key,
-    encode_integer, encrypt_siv, read_handshake, start_handshake, write_handshake,
+    encode_integer, encode_uint, encrypt_siv, read_handshake, start_handshake, write_handshake,
 )  # fmt: skip
 
 RECEIPT, MESSAGE, NOTICE, HANDSHAKE = range(4)
-STATUS, TRIP, REPLY_REQUESTED, TTL, SEALING_TIME, MESSAGE_ID, STREAM, KEY_SHARE, INSTANCE = range(1, 10)
-OPTION_BYTES = dict(zip(range(1, 10), [4, 2, 0, 3, 4, 8, 2, 36, 4])) | {20: 4, 21: 0, 28: 12, 29: 0, 30: 0, 34: 12}
-ACKNOWLEDGMENTS = 0x80
+PADDING, NEXT_PACKET, STATUS, REPLY_REQUESTED, ACKNOWLEDGED, REFUSED = range(6)
+TTL, REMAINING_TTL, SEALING_TIME, WRITING_TIME, ORDER_SECOND, MESSAGE_ID, STREAM = range(8, 15)
+# The length of an option's value, by the low three bits of its first byte. After 7, a byte has it.
+OPTION_BYTES_BY_CODE = [0, 1, 3, 4, 6, 8, 64]
+NO_RECENT_RESTORE = 1 << 31
 REQUEST, ANSWER = b"\0", b"\1"
 NO_ZONE = 65535
 MAX_TTL_SECONDS = 259_200
@@ -50,43 +52,63 @@ class Packet:
     kind: int
     body: bytes = b""
     options: dict = dataclasses.field(default_factory=dict)
-    acknowledgments: tuple = ()
-    sequence: int = 0
-    creation_time: int = dataclasses.field(default_factory=lambda: int(time.time()))
+    number: int = 0
+    start_time: int = dataclasses.field(default_factory=lambda: int(time.time()))
+
+    def get_integer(self, tag, default):
+        return decode_integer(self.options[tag]) if tag in self.options else default
 
     def get_ttl_seconds(self):
-        return decode_integer(self.options[TTL]) if TTL in self.options else MAX_TTL_SECONDS
+        return self.get_integer(TTL, MAX_TTL_SECONDS)
 
     def get_end_time(self):
-        return self.creation_time + self.get_ttl_seconds()
+        return self.start_time + self.get_ttl_seconds() - self.get_integer(REMAINING_TTL, 0)
+
+    def compute_message_id(self, default_stream):
+        stream = self.options.get(STREAM, default_stream)
+        writing_time = self.get_integer(WRITING_TIME, self.start_time)
+        derived_id = compute_sha256(
+            b"\0", stream.rjust(8, b"\0"), encode_integer(self.number, 4),
+            encode_integer(writing_time, 4), self.body,
+        )[:8]  # fmt: skip
+        return self.options.get(MESSAGE_ID, derived_id)
 
     def encode_packet(self, reference_time):
-        assert self.sequence < 0x80, "this client writes varints of one byte"
-        acknowledgment_count = len(self.acknowledgments)
         return b"".join([
             encode_integer(self.kind << 14 | reference_time - self.get_end_time(), 2),
-            encode_integer(self.sequence) if self.kind in (MESSAGE, NOTICE) else b"",
+            encode_uint(self.number) if self.kind == MESSAGE else b"",
             b"" if self.kind == RECEIPT else encode_integer(len(self.body)) + self.body,
-            *(encode_integer(tag) + value for tag, value in sorted(self.options.items())),
-            encode_integer(ACKNOWLEDGMENTS + acknowledgment_count) if acknowledgment_count else b"",
-            *self.acknowledgments,
+            *(encode_option(tag, value) for tag, value in sorted(self.options.items())),
         ])  # fmt: skip
 
 
-def read_packet(reader, reference_time):
+def encode_option(tag, value):
+    if len(value) in OPTION_BYTES_BY_CODE:
+        return encode_integer(tag << 3 | OPTION_BYTES_BY_CODE.index(len(value))) + value
+    return bytes([tag << 3 | 7, len(value)]) + value
+
+
+def read_packets(reader, reference_time):
     kind, slack_seconds = divmod(reader.read_integer(2), 1 << 14)
-    packet = Packet(kind)
-    if kind in (MESSAGE, NOTICE):
-        packet.sequence = reader.read_integer()
+    packet, tag = Packet(kind), None
+    if kind == MESSAGE:
+        packet.number = reader.read_uint()
     if kind != RECEIPT:
         packet.body = reader.read_bytes(reader.read_integer())
-    while reader.remaining and (tag := reader.read_integer()):
-        if tag >= ACKNOWLEDGMENTS:
-            packet.acknowledgments = tuple(reader.read_bytes(4) for _ in range(tag - ACKNOWLEDGMENTS))
-        else:
-            packet.options[tag] = reader.read_bytes(OPTION_BYTES[tag])
-    packet.creation_time = reference_time - slack_seconds - packet.get_ttl_seconds()
-    return packet
+    while reader.remaining:
+        tag, code = divmod(reader.read_integer(), 8)
+        if tag in (PADDING, NEXT_PACKET):
+            break
+        length = reader.read_integer() if code == 7 else OPTION_BYTES_BY_CODE[code]
+        packet.options[tag] = reader.read_bytes(length)
+    expiry_time = reference_time - slack_seconds + packet.get_integer(REMAINING_TTL, 0)
+    packet.start_time = expiry_time - packet.get_ttl_seconds()
+    return [packet, *(read_packets(reader, reference_time) if tag == NEXT_PACKET else [])]
+
+
+def encode_packets(packets, reference_time):
+    separator = encode_option(NEXT_PACKET, b"")
+    return separator.join(packet.encode_packet(reference_time) for packet in packets)
 
 
 class Chain:
@@ -121,9 +143,10 @@ class Chain:
         vaccine = encode_integer(secret, 8) + encode_integer(zone, 2) + encode_integer(epoch % 256)
         return decode_integer(compute_sha256(b"driftpost vaccine", vaccine)[:8])
 
-    def seal_envelope(self, packet, zone, index=None):
-        epoch, expiry_hour = self.get_sending_epoch(), -(-packet.get_end_time() // 3600)
-        plaintext = packet.encode_packet(expiry_hour * 3600)
+    def seal_envelope(self, packets, zone, index=None):
+        epoch = self.get_sending_epoch()
+        expiry_hour = -(-max(packet.get_end_time() for packet in packets) // 3600)
+        plaintext = encode_packets(packets, expiry_hour * 3600)
         if index is None:
             index = self._next_indexes[epoch, zone]
             self._next_indexes[epoch, zone] += 1
@@ -131,20 +154,20 @@ class Chain:
         capacities = [size - HEADER_BYTES - TAG_BYTES for size in ENVELOPE_BYTES_BY_CLASS]
         capacity = min(each for each in capacities if each >= len(plaintext))
         header = encode_header(capacities.index(capacity), address, expiry_hour, zone)
-        key = self.derive_epoch_key(epoch, "envelope")
+        key = self.derive_epoch_key(epoch, "envelope 3")
         return header + encrypt_siv(key, header, plaintext.ljust(capacity, b"\0"))
 
     def open_envelope(self, envelope, indexes=range(INDEX_WINDOW)):
-        """Returns the packet, or None if the envelope's address is not on this chain."""
+        """Returns the packets, or none if the envelope's address is not on this chain."""
         zone, address = get_zone(envelope), get_address(envelope)
         for epoch in self.list_receiving_epochs():
             if any(self.compute_address(epoch, zone, i) == address for i in indexes):
-                key = self.derive_epoch_key(epoch, "envelope")
+                key = self.derive_epoch_key(epoch, "envelope 3")
                 reader = Reader(decrypt_siv(key, envelope[:HEADER_BYTES], envelope[HEADER_BYTES:]))
-                packet = read_packet(reader, get_expiry_time(envelope))
+                packets = read_packets(reader, get_expiry_time(envelope))
                 assert not any(reader.remaining), "the padding is not zero"
-                return packet
-        return None
+                return packets
+        return []
 
 
 @dataclasses.dataclass
@@ -187,11 +210,20 @@ def decode_uri(uri):
 class Session:
     """One end of a channel. `send_chain` and `receive_chain` are the final chains."""
 
-    def __init__(self, key_pair=None):
-        self.key_pair = key_pair or X25519DH().generate_keypair()
+    def __init__(self):
+        self.key_pair = X25519DH().generate_keypair()
+        self.stream = os.urandom(6)
+        self._incarnation = bytes(6)
 
     def create_invitation(self, home_zone):
         return Invitation(self.key_pair.public.data, os.urandom(32), home_zone, get_epoch() - 1)
+
+    def derive_pair_invitation(self, peer_static_key, initiator_static_key):
+        """Returns the chain and the pre-shared key of a pair handshake's message 1."""
+        dh = X25519DH()
+        agreed = dh.dh(self.key_pair, dh.create_public(peer_static_key))
+        secret = derive_channel_key(agreed, "pair", initiator_static_key)
+        return Chain(secret, "invitation", None), derive_channel_key(secret, "invitation psk")
 
     def write_message_1(self, peer_static_key, psk):
         self._handshake = start_handshake(
@@ -199,33 +231,36 @@ class Session:
             rs=X25519DH().create_public(peer_static_key),
         )  # fmt: skip
         payload = os.urandom(32) + encode_integer(get_epoch() - 1, 2)
-        self._start_early_chains(payload)
-        return write_handshake(self._handshake, payload)[0]
+        self._start_early_chains(Reader(payload))
+        return write_handshake(self._handshake, payload + self._encode_state())[0]
 
     def answer_message_1(self, message, psk):
         """Returns message 2."""
         self._handshake = start_handshake("IKpsk1", False, PROLOGUE, psk, s=self.key_pair)
-        self._start_early_chains(read_handshake(self._handshake, message)[0])
-        message_2, keys = write_handshake(self._handshake, b"")
+        reader = Reader(read_handshake(self._handshake, message)[0])
+        self._start_early_chains(reader)
+        self._read_state(reader)
+        message_2, keys = write_handshake(self._handshake, self._encode_state())
         self.receive_chain, self.send_chain = self._create_final_chains(keys)
         return message_2
 
     def read_message_2(self, message):
         payload, keys = read_handshake(self._handshake, message)
-        assert not payload
+        self._read_state(Reader(payload))
         self.send_chain, self.receive_chain = self._create_final_chains(keys)
 
     def write_reset(self):
-        """Starts a new generation of the first handshake's initiator, and returns its request."""
+        """Restores the first handshake's initiator, and returns its request."""
         self._share, self._first_epoch = X25519DH().generate_keypair(), get_epoch() - 1
         generation = encode_integer(int(time.time()), 4) + os.urandom(2)
+        self._incarnation, self.stream = generation, os.urandom(6)
         self._reset_id = generation + encode_integer(1, 4)
         agreed = X25519DH().dh(self._share, self._handshake.rs)
         early_secret = derive_channel_key(self.recovery_psk, "reset early", agreed)
         self.early_chain = Chain(early_secret, "early", self._first_epoch)
         content = b"".join([
             REQUEST, self._reset_id, bytes(10), self._share.public.data,
-            encode_integer(self._first_epoch, 2), generation, bytes(4),
+            encode_integer(self._first_epoch, 2), self._encode_state(),
         ])  # fmt: skip
         return content + self._compute_reset_tag(content)
 
@@ -236,6 +271,7 @@ class Session:
         assert reader.read_bytes(20)[10:] == self._reset_id
         peer_share = dh.create_public(reader.read_bytes(32))
         self._first_epoch = min(self._first_epoch, reader.read_integer(2))
+        self._read_state(reader)
         secret = derive_channel_key(
             self.root_key, "reset secret", dh.dh(self._share, peer_share),
             dh.dh(self._share, self._handshake.rs), dh.dh(self.key_pair, peer_share),
@@ -246,8 +282,16 @@ class Session:
     def _compute_reset_tag(self, content):
         return derive_channel_key(self.recovery_psk, "reset", content)[:16]
 
-    def _start_early_chains(self, payload):
-        reader = Reader(payload)
+    def _encode_state(self):
+        flags = 0 if any(self._incarnation) else NO_RECENT_RESTORE
+        return self._incarnation + self.stream + encode_integer(flags, 4) + b"\0"
+
+    def _read_state(self, reader):
+        assert reader.read_bytes(6) == bytes(6), "the daemon has never been restored"
+        self.peer_stream = reader.read_bytes(6)
+        assert reader.read_integer(4) & NO_RECENT_RESTORE and reader.read_integer() == 0
+
+    def _start_early_chains(self, reader):
         early_secret, self._first_epoch = reader.read_bytes(32), reader.read_integer(2)
         self.early_chain = Chain(early_secret, "early", self._first_epoch)
         self.reply_chain = Chain(early_secret, "reply", self._first_epoch)
@@ -259,14 +303,6 @@ class Session:
 
     def _create_final_chains(self, transport_keys):
         return [Chain(key, "final", self._first_epoch) for key in transport_keys]
-
-    def compute_message_id(self, packet, is_from_initiator):
-        position = b"".join([
-            encode_integer(is_from_initiator), packet.options.get(STREAM, bytes(2)),
-            encode_integer(packet.sequence, 4), encode_integer(packet.creation_time, 4),
-        ])  # fmt: skip
-        derived_id = derive_channel_key(self.root_key, "message id", position)[:8]
-        return packet.options.get(MESSAGE_ID, derived_id)
 
     def get_peer_static_key(self):
         return self._handshake.rs.data

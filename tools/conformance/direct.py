@@ -2,7 +2,7 @@
 
 import os
 
-from channel import derive_channel_key, read_packet
+from channel import derive_channel_key, read_packets
 from encounter import DIRECT
 from filters import decode_rice_page, encode_rice_page
 from primitives import Reader, compute_prf, decrypt_siv, encode_integer, encrypt_siv
@@ -132,7 +132,8 @@ def _encode_timed(packet):
 
 def _read_timed(reader):
     reference_time = reader.read_integer(4)
-    return read_packet(reader, reference_time)
+    [packet] = read_packets(reader, reference_time)
+    return packet
 
 
 def _compute_entry(chain, epoch, salt, label="direct offer"):

@@ -49,6 +49,10 @@ def encode_integer(value, byte_count=1):
     return value.to_bytes(byte_count, "big")
 
 
+def encode_uint(value):
+    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + encode_uint(value >> 7)
+
+
 def decode_integer(data):
     return int.from_bytes(data, "big")
 

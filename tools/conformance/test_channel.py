@@ -1,15 +1,21 @@
 """End-to-end channels, through envelopes and by direct delivery."""
 
 import json
+import os
 import re
+import time
 
 from channel import (
-    FIRST_MARKER_INDEX, HANDSHAKE, MESSAGE, MESSAGE_ID, NOTICE, RECEIPT, SEALING_TIME, STATUS, TTL,
+    ACKNOWLEDGED, FIRST_MARKER_INDEX, HANDSHAKE, MESSAGE, NOTICE, RECEIPT, SEALING_TIME, STATUS, TTL,
     Packet, Session, compute_zone_digest, decode_uri,
 )  # fmt: skip
 from direct import DirectDelivery
 from fixtures import DaemonTestCase
-from primitives import encode_integer
+from primitives import compute_sha256, encode_integer, encode_uint
+
+VOID, CONTACT_FACT = b"\0", b"\x13"
+BIND = b"\0"
+UNKNOWN_TAG = 31
 
 
 class ChannelTest(DaemonTestCase):
@@ -29,6 +35,11 @@ class ChannelTest(DaemonTestCase):
         status = encode_integer(self.zone, 2) + bytes([compute_zone_digest(self.zone), 255])
         return Packet(kind, body, {STATUS: status}, **fields)
 
+    def create_receipt(self, item_id):
+        receipt = self.create_packet(RECEIPT)
+        receipt.options[ACKNOWLEDGED] = item_id[4:]
+        return receipt
+
     def accept_invitation(self):
         """Returns the invitation chain and the packet of handshake message 1."""
         invitation = decode_uri(self.call_api("POST", "invitations", name=self.contact_name)["uri"])
@@ -41,8 +52,8 @@ class ChannelTest(DaemonTestCase):
         self.call_api("POST", "contacts", name=self.contact_name, uri=invitation.encode_uri())
         return invitation
 
-    def hand_off_packet(self, chain, packet):
-        self.store_envelopes([chain.seal_envelope(packet, self.zone)])
+    def hand_off_packets(self, chain, *packets):
+        self.store_envelopes([chain.seal_envelope(packets, self.zone)])
 
     def take_packet(self, chain, is_expected=lambda packet: True, **options):
         """Returns an expected packet of `chain` that the daemon hands off now, or has before."""
@@ -51,8 +62,8 @@ class ChannelTest(DaemonTestCase):
         def find_packet():
             while encounter.taken:
                 self.taken_envelopes.append(encounter.taken.pop()[1])
-            packets = (chain.open_envelope(each, **options) for each in self.taken_envelopes)
-            return next((each for each in packets if each and is_expected(each)), None)
+            opened = (chain.open_envelope(each, **options) for each in self.taken_envelopes)
+            return next((each for packets in opened for each in packets if is_expected(each)), None)
 
         return encounter.run_until(find_packet)
 
@@ -74,35 +85,36 @@ class ChannelTest(DaemonTestCase):
         self.assertEqual(groups, self.session.compute_safety_number())
 
     def connect_by_envelopes(self):
-        self.hand_off_packet(*self.accept_invitation())
+        self.hand_off_packets(*self.accept_invitation())
         self.session.read_message_2(self.take_packet(self.session.reply_chain).body)
-        self.hand_off_packet(self.session.send_chain, self.create_packet(RECEIPT))
+        self.hand_off_packets(self.session.send_chain, self.create_packet(RECEIPT))
 
     def test_initiator_sends_before_the_reply_and_gets_a_receipt(self):
-        self.hand_off_packet(*self.accept_invitation())
-        message = self.create_packet(MESSAGE, "Le col est fermé.".encode(), sequence=1)
-        message_id = self.session.compute_message_id(message, is_from_initiator=True)
-        self.hand_off_packet(self.session.early_chain, message)
+        self.hand_off_packets(*self.accept_invitation())
+        message = self.create_packet(MESSAGE, "Le col est fermé.".encode(), number=1)
+        message_id = message.compute_message_id(self.session.stream)
+        self.hand_off_packets(self.session.early_chain, message)
         printed = map(json.loads, self.run_node_command("receive", "--json").splitlines())
         self.assertIn(
             (message_id.hex(), self.contact_name, "Le col est fermé."),
             [(each["id"], each["from"], each["text"]) for each in printed],
         )
         self.session.read_message_2(self.take_packet(self.session.reply_chain).body)
-        receipt = self.take_packet(self.session.receive_chain, lambda each: each.acknowledgments)
-        self.assertEqual(receipt.acknowledgments, (message_id[4:],))
+        receive_chain = self.session.receive_chain
+        receipt = self.take_packet(receive_chain, lambda each: ACKNOWLEDGED in each.options)
+        self.assertEqual(receipt.options[ACKNOWLEDGED], message_id[4:])
         self.assertEqual(receipt.options[STATUS][2], compute_zone_digest(self.zone))
-        self.hand_off_packet(self.session.send_chain, self.create_packet(RECEIPT))
+        self.hand_off_packets(self.session.send_chain, self.create_packet(RECEIPT))
         self.assert_established()
 
     def test_marker_leads_the_daemon_to_a_message_after_lost_ones(self):
         self.connect_by_envelopes()
         chain = self.session.send_chain
         marker = Packet(HANDSHAKE, encode_integer(5001, 4))
-        message = self.create_packet(MESSAGE, b"after the run", sequence=1)
+        message = self.create_packet(MESSAGE, b"after the run", number=1)
         self.store_envelopes([
-            chain.seal_envelope(marker, self.zone, FIRST_MARKER_INDEX),
-            chain.seal_envelope(message, self.zone, 5000),
+            chain.seal_envelope([marker], self.zone, FIRST_MARKER_INDEX),
+            chain.seal_envelope([message], self.zone, 5000),
         ])  # fmt: skip
         self.assertEqual([each["text"] for each in self.list_records("inbox")], ["after the run"])
 
@@ -120,24 +132,23 @@ class ChannelTest(DaemonTestCase):
         message_2 = self.session.answer_message_1(message_1.body, invitation.derive_psk())
         message = self.take_packet(self.session.early_chain)
         self.assertEqual(
-            (message.kind, message.options[MESSAGE_ID], message.get_ttl_seconds(), message.body),
-            (MESSAGE, message_id, 7200, b"x" * 230),
+            (message.kind, message.get_ttl_seconds(), message.body), (MESSAGE, 7200, b"x" * 230)
         )
-        self.hand_off_packet(self.session.reply_chain, self.create_packet(HANDSHAKE, message_2))
+        self.assertEqual(message.compute_message_id(self.session.peer_stream), message_id)
+        self.hand_off_packets(self.session.reply_chain, self.create_packet(HANDSHAKE, message_2))
         self.take_packet(self.session.receive_chain)
-        receipt = self.create_packet(RECEIPT, acknowledgments=[message_id[4:]])
-        self.hand_off_packet(self.session.send_chain, receipt)
+        self.hand_off_packets(self.session.send_chain, self.create_receipt(message_id))
         self.assertEqual([each["state"] for each in self.list_records("outbox")], ["delivered"])
         self.assert_established()
 
     def test_daemon_requests_its_envelope_and_delivers_a_resend_once(self):
         self.connect_by_envelopes()
-        message = self.create_packet(MESSAGE, b"x" * 230, sequence=1)
+        message = self.create_packet(MESSAGE, b"x" * 230, number=1)
         message.options[TTL] = encode_integer(3600, 3)
-        message.options[SEALING_TIME] = encode_integer(message.creation_time, 4)
-        message.creation_time -= 60
+        message.options[SEALING_TIME] = encode_integer(message.start_time, 4)
+        message.start_time -= 60
         for _ in range(2):
-            held = [self.session.send_chain.seal_envelope(message, self.zone)]
+            held = [self.session.send_chain.seal_envelope([message], self.zone)]
             encounter = self.start_encounter(held=held)
             encounter.run_until(lambda: encounter.served and encounter.link.is_idle())
         self.assertEqual([each["text"] for each in self.list_records("inbox")], ["x" * 230])
@@ -145,27 +156,50 @@ class ChannelTest(DaemonTestCase):
     def test_reset_delivers_at_once_and_replaces_the_chains(self):
         self.connect_by_envelopes()
         own_chain, daemon_chain = self.session.recovery_chains
-        self.hand_off_packet(own_chain, self.create_packet(HANDSHAKE, self.session.write_reset()))
-        message = self.create_packet(MESSAGE, b"restored", sequence=1)
-        self.hand_off_packet(self.session.early_chain, message)
+        self.hand_off_packets(own_chain, self.create_packet(HANDSHAKE, self.session.write_reset()))
+        message = self.create_packet(MESSAGE, b"restored", number=1)
+        self.hand_off_packets(self.session.early_chain, message)
         self.assertEqual([each["text"] for each in self.list_records("inbox")], ["restored"])
 
         self.session.read_reset_answer(self.take_packet(daemon_chain).body)
-        self.hand_off_packet(self.session.send_chain, self.create_packet(RECEIPT))
+        self.hand_off_packets(self.session.send_chain, self.create_packet(RECEIPT))
         self.send_text("new keys")
         self.take_packet(self.session.receive_chain, lambda packet: packet.body == b"new keys")
         self.assert_established()
 
-    def test_accepted_introduction_starts_a_handshake(self):
+    def test_envelope_with_several_packets_and_an_unknown_option_is_delivered(self):
+        self.connect_by_envelopes()
+        first = self.create_packet(MESSAGE, b"first", number=1)
+        first.options[UNKNOWN_TAG] = b"later"
+        void = VOID + self.session.stream + encode_uint(2) + encode_uint(1)
+        void += encode_integer(first.start_time, 4)
+        third = Packet(MESSAGE, b"third", number=3, start_time=first.start_time)
+        self.hand_off_packets(self.session.send_chain, first, Packet(NOTICE, void), third)
+        self.assertEqual([each["text"] for each in self.list_records("inbox")], ["first", "third"])
+        void_id = compute_sha256(void)[:8]
+        self.take_packet(
+            self.session.receive_chain,
+            lambda each: void_id[4:] in each.options.get(ACKNOWLEDGED, b""),
+        )
+
+    def test_accepted_introduction_starts_a_pair_handshake(self):
         self.connect_by_envelopes()
         third = Session()
-        invitation = third.create_invitation(self.zone)
-        body = b"\1" + invitation.encode_fields() + b"\5third"
-        self.hand_off_packet(self.session.send_chain, self.create_packet(NOTICE, body))
+        log_id, subject, no_parents, no_earlier_subjects = os.urandom(8), os.urandom(8), b"\0", b"\0"
+        fact = b"".join([
+            log_id, BIND, encode_uint(1), subject, no_parents, no_earlier_subjects,
+            third.key_pair.public.data, encode_integer(self.zone, 2),
+            encode_integer(int(time.time()), 4), bytes(8), b"\5third",
+        ])  # fmt: skip
+        notice = self.create_packet(NOTICE, CONTACT_FACT + fact)
+        self.hand_off_packets(self.session.send_chain, notice)
         self.assertEqual(self.get_contact("third")["introduced_by"], self.contact_name)
         self.run_node_command("contact", "accept", "third")
-        message_1 = self.take_packet(invitation.create_chain())
-        third.answer_message_1(message_1.body, invitation.derive_psk())
+        daemon_key = self.session.get_peer_static_key()
+        chain, psk = third.derive_pair_invitation(daemon_key, daemon_key)
+        message_2 = third.answer_message_1(self.take_packet(chain).body, psk)
+        self.hand_off_packets(third.reply_chain, self.create_packet(HANDSHAKE, message_2))
+        self.assertEqual(self.get_contact("third")["state"], "established")
 
     def test_direct_delivery_connects_and_delivers_in_one_round(self):
         invitation_chain, message_1 = self.accept_invitation()
@@ -175,11 +209,11 @@ class ChannelTest(DaemonTestCase):
         direct.send_receipts(match, self.create_packet(RECEIPT))
         self.session.read_message_2(direct.receive_packets(match)[0].body)
 
-        message = self.create_packet(MESSAGE, b"face to face", sequence=1)
-        message_id = self.session.compute_message_id(message, is_from_initiator=True)
+        message = self.create_packet(MESSAGE, b"face to face", number=1)
+        message_id = message.compute_message_id(self.session.stream)
         match = direct.send_offer(self.session.send_chain)
         direct.send_packets(match, message)
-        self.assertEqual(direct.receive_receipts(match).acknowledgments, (message_id[4:],))
+        self.assertEqual(direct.receive_receipts(match).options[ACKNOWLEDGED], message_id[4:])
         self.assertEqual([each["text"] for each in self.list_records("inbox")], ["face to face"])
         self.assert_established()
 
@@ -200,6 +234,6 @@ class ChannelTest(DaemonTestCase):
         direct.send_receipts(match, self.create_packet(RECEIPT))
         [packet] = direct.receive_packets(match)
         self.assertEqual(packet.body, b"face to face")
-        self.assertEqual(self.session.compute_message_id(packet, False), message_id)
-        direct.send_receipts(match, self.create_packet(RECEIPT, acknowledgments=[message_id[4:]]))
+        self.assertEqual(packet.compute_message_id(self.session.peer_stream), message_id)
+        direct.send_receipts(match, self.create_receipt(message_id))
         encounter.run_until(lambda: self.list_records("outbox")[0]["state"] == "delivered")
