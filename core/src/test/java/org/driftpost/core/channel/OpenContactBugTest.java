@@ -41,9 +41,6 @@ class OpenContactBugTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a leave has no time, so ben may have left before cai was added",
-      withExceptions = AssertionError.class)
   void memberRestoredWithoutTheTeamGetsWhatAnEarlierMemberWroteBeforeLeaving() {
     MemoryStorage backup = cai.storage.copy();
     createGroup(false, "ben");
@@ -61,7 +58,7 @@ class OpenContactBugTest extends GroupFixture {
     assertThat(alice.receiveTexts()).containsExactly("goodbye");
     assertThat(listMemberNames(cai)).containsExactly("alice");
 
-    assertThat(cai.receiveTexts()).containsExactly("goodbye");
+    assertThat(cai.receiveAllTexts()).containsExactly("goodbye");
   }
 
   @Test

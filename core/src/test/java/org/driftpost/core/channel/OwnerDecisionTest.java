@@ -6,7 +6,6 @@ import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only the owner decides which device a contact has, and each decision takes effect. */
 class OwnerDecisionTest extends GroupFixture {
@@ -14,9 +13,6 @@ class OwnerDecisionTest extends GroupFixture {
   private final TestEndpoint cai = addContact("cai");
 
   @Test
-  @ExpectedToFail(
-      value = "PG41: the accepted device's handshake waits for a probe",
-      withExceptions = AssertionError.class)
   void deviceThatIsDeclinedAndThenIntroducedWorksAtOnce() {
     createGroup(false, "ben", "cai");
     TestEndpoint device = replaceDevice("ben");
@@ -38,9 +34,6 @@ class OwnerDecisionTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "PG47: accepting the team connects each of its members",
-      withExceptions = AssertionError.class)
   void acceptingATeamOverridesNoDecline() {
     alice.getMessenger().createGroup("group", List.of("ben", "cai"), false);
     meetAll();
@@ -59,9 +52,6 @@ class OwnerDecisionTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "GR60: a carrier still has the replaced holder's message 1",
-      withExceptions = AssertionError.class)
   void replacedHolderOfARestoredInvitationGetsNothingWithoutAConfirmation() {
     TestEndpoint holder = createEndpoint();
     String invitation = alice.getMessenger().createInvitation("dawa");
@@ -79,9 +69,6 @@ class OwnerDecisionTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "GR113: the removal supersedes the revocation",
-      withExceptions = AssertionError.class)
   void deviceThatIsReplacedAndThenRemovedGetsNoPrivateMessage() {
     createGroup(false, "ben", "cai");
     alice.getMessenger().replaceContact("ben");
@@ -96,9 +83,6 @@ class OwnerDecisionTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "GR136: the removal supersedes the revocation",
-      withExceptions = AssertionError.class)
   void offeredDeviceThatIsReplacedAndThenRemovedIsNoLongerOffered() {
     createGroup(false, "ben", "cai");
     TestEndpoint second = replaceDevice("ben");

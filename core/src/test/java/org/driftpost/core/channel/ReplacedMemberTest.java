@@ -283,25 +283,6 @@ class ReplacedMemberTest extends GroupFixture {
     }
   }
 
-  @Test
-  void deviceThatWasDeclinedInATeamWorksOnceItsIntroductionIsAccepted() {
-    createGroup(false, "ben", "cai");
-    TestEndpoint newPhone = replaceDevice("ben");
-    exchangeAndAcceptGroup();
-    cai.getMessenger().declineContact(cai.getContact("ben").id());
-    exchangeAll(RECEIPT_HOURS);
-    alice.getMessenger().introduceContacts("ben", "cai");
-    exchangeAll(1);
-
-    cai.confirmContact("ben");
-    cai.send("ben", "question");
-    newPhone.send("cai", "answer");
-    exchangeAll(1);
-
-    assertThat(describeInbox(newPhone)).containsExactly("cai: question");
-    assertThat(describeInbox(cai)).containsExactly("ben: answer");
-  }
-
   private void exchangeAndAcceptGroup() {
     exchangeAll(2);
     endpoints.forEach(GroupFixture::acceptGroup);

@@ -33,7 +33,7 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
   /** Of the facts before its own addition, a witness gets the removals among so many. */
   private static final int WITNESS_HISTORY_COUNT = 64;
 
-  private static final int MAX_INVENTORY_BYTES = Messenger.MAX_MESSAGE_BYTES - 1 - 8 - 10;
+  private static final int MAX_INVENTORY_BYTES = Messenger.MAX_MESSAGE_BYTES - 1 - 8 - 2 * 7;
 
   /**
    * A notice that is due.
@@ -255,7 +255,6 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
         creator == null ? group.creatorName : creator.name);
   }
 
-  /** The incarnations make the notice differ from one whose receipt predates a restore. */
   private byte[] encodeInventory(Roster roster, PeerLog peer, boolean requests) {
     // An unknown member learns no more than numbers, and must know which facts to send.
     List<Fact> facts =
@@ -267,7 +266,7 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
           output.put(
               (byte) (requests ? NoticeCodes.INVENTORY_REQUEST : NoticeCodes.INVENTORY_REPLY));
           Inventory.of(facts, MAX_INVENTORY_BYTES).encode(output.putLong(peer.logId.id()));
-          Fields.putVarints(output, identity.getIncarnation() + 3 * peer.peerIncarnation);
+          Fields.putVarints(output, identity.getIncarnation(), peer.statedIncarnation);
           ImportedExclusions.encode(roster, peer.deviceId, Messenger.MAX_MESSAGE_BYTES, output);
         });
   }

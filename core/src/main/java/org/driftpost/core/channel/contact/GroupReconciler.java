@@ -61,11 +61,7 @@ record GroupReconciler(
 
   /** Returns whether the creator has yet to sign a member anew. */
   static boolean hasUnsignedMember(Roster roster) {
-    List<Member> members = roster.log().getMembers();
-    return roster.group().importedPrivateKey.length == 0
-        && members.stream()
-            .takeWhile(member -> member.getFacts().get(0).isProvisional())
-            .anyMatch(Member::isProvisional);
+    return roster.group().importedPrivateKey.length == 0 && roster.log().hasProvisionalMember();
   }
 
   private Roster getRoster(GroupRecord group) {

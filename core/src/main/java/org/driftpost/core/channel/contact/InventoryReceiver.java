@@ -98,7 +98,8 @@ record InventoryReceiver(
   void apply(
       Device device, GroupRecord group, boolean isRequest, ByteBuffer input, Arrival arrival) {
     Inventory inventory = Inventory.decode(input);
-    Fields.getLongVarint(input);
+    long statedIncarnation = Fields.getLongVarint(input);
+    long recipientIncarnation = Fields.getLongVarint(input);
     facts.add(ImportedExclusions.createRemovals(Roster.of(group, rules), device.getId(), input));
     if (arrival.peerIncarnation() != device.getPeerIncarnation()) {
       return;
@@ -111,7 +112,8 @@ record InventoryReceiver(
     if (isRequest && peer.dueInventory == DueInventory.NONE) {
       peer.dueInventory = DueInventory.REPLY;
     }
-    if (!arrival.opensWithKeyFromBackup()) {
+    peer.statedIncarnation = statedIncarnation;
+    if (recipientIncarnation == identity.getIncarnation() || !arrival.opensWithKeyFromBackup()) {
       peer.answeredIncarnation = identity.getIncarnation();
     }
     save(peer);

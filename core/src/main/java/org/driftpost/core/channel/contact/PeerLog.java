@@ -41,7 +41,10 @@ final class PeerLog {
   /** This node's incarnation when the device last acknowledged a request. */
   long askedIncarnation = NONE;
 
-  /** This node's incarnation when it last got an inventory that no earlier one could have read. */
+  /** The device's own incarnation, as its last inventory has stated it. A reply repeats it. */
+  long statedIncarnation;
+
+  /** This node's incarnation when it last got an inventory that was written for it. */
   long answeredIncarnation = NONE;
 
   PeerLog(long deviceId, LogId logId, long peerIncarnation) {
@@ -57,7 +60,8 @@ final class PeerLog {
         peerIncarnation,
         headerPosition - REQUESTED,
         askedIncarnation + 1,
-        answeredIncarnation + 1);
+        answeredIncarnation + 1,
+        statedIncarnation);
     acknowledged.encode(output.put((byte) (isServed ? 1 : 0)).put((byte) dueInventory.ordinal()));
   }
 
@@ -71,6 +75,7 @@ final class PeerLog {
     peer.headerPosition = Fields.getLongVarint(input) + REQUESTED;
     peer.askedIncarnation = Fields.getLongVarint(input) - 1;
     peer.answeredIncarnation = Fields.getLongVarint(input) - 1;
+    peer.statedIncarnation = Fields.getLongVarint(input);
     peer.isServed = input.get() != 0;
     peer.dueInventory = DueInventory.values()[input.get()];
     peer.acknowledged = Inventory.decode(input);

@@ -23,6 +23,7 @@ public final class FactLog {
   private final List<Fact> facts = new ArrayList<>();
 
   private final Inventory inventory;
+  private final boolean hasProvisionalMember;
 
   private FactLog(LogId id, Map<Long, Member> bySubject) {
     this.id = id;
@@ -41,6 +42,7 @@ public final class FactLog {
     }
     facts.sort(Fact.ORDER);
     inventory = Inventory.of(facts);
+    hasProvisionalMember = members.stream().anyMatch(Member::isProvisional);
   }
 
   public static FactLog createEmpty(LogId id) {
@@ -98,6 +100,10 @@ public final class FactLog {
         .filter(fact -> fact.getKind() == Kind.BIND && leave.hasParent(fact))
         .findFirst()
         .orElse(null);
+  }
+
+  public boolean hasProvisionalMember() {
+    return hasProvisionalMember;
   }
 
   public Inventory getInventory() {
