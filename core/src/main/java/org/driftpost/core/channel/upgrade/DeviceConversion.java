@@ -191,14 +191,15 @@ final class DeviceConversion {
   /** Both ends derive the stream of the messages from now on, unless a handshake will state it. */
   private SendStream createStream(OldChannel channel) {
     OldSession session = channel.session();
-    long id =
-        session.secrets().rootKey() != null
-            ? deriveStream(session, session.secrets().isFirstInitiator())
-            : HandshakeKeys.deriveStream(
-                Kdf.derive(
-                    privateKey, "driftpost upgraded stream", Pack.longToBigEndian(channel.id())),
-                true);
-    return new SendStream(id, 0, 0);
+    return session.secrets().rootKey() != null
+        ? new SendStream(deriveStream(session, session.secrets().isFirstInitiator()), 0, 0)
+        : createOwnStream(privateKey, channel.id());
+  }
+
+  static SendStream createOwnStream(byte[] privateKey, long channelId) {
+    byte[] seed =
+        Kdf.derive(privateKey, "driftpost upgraded stream", Pack.longToBigEndian(channelId));
+    return new SendStream(HandshakeKeys.deriveStream(seed, true), 0, 0);
   }
 
   private static long deriveStream(OldSession session, boolean isInitiator) {

@@ -1,13 +1,11 @@
 package org.driftpost.core.channel.upgrade;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.driftpost.core.channel.device.HandshakeKeys;
 import org.driftpost.core.channel.device.SendStream;
 import org.driftpost.core.channel.mailbox.GroupOrders;
 import org.driftpost.core.channel.mailbox.MailboxState;
@@ -15,7 +13,6 @@ import org.driftpost.core.channel.mailbox.RecipientTable;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Generations;
-import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.RandomSource;
@@ -187,12 +184,7 @@ public final class Upgrade {
   /** A team's next message follows this node's latest one, and a list's starts a new stream. */
   private void addGroupOrder(OldGroup group) {
     long latestKey = Math.max(group.lastOrderKey(), outbox.getLatestKey(group.channelId()));
-    byte[] seed =
-        Kdf.derive(
-            identity.privateKey(),
-            "driftpost upgraded stream",
-            ByteBuffer.allocate(Long.BYTES).putLong(group.channelId()).array());
-    SendStream stream = new SendStream(HandshakeKeys.deriveStream(seed, true), 0, 0);
+    SendStream stream = DeviceConversion.createOwnStream(identity.privateKey(), group.channelId());
     GroupOrders.putRecord(target, -1, group.channelId(), stream, latestKey);
   }
 
