@@ -51,6 +51,11 @@ record FactReceiver(
     if (body.length <= Long.BYTES) {
       return Outcome.APPLIED;
     }
+    if (body[0] >= NoticeCodes.INVENTORY_REQUEST
+        && arrival.peerIncarnation() != device.getPeerIncarnation()) {
+      // If this node has yet to switch to that incarnation, its sender repeats the notice then.
+      return Outcome.UNANSWERED;
+    }
     if (!store.reserveSpace(MAX_ADDED_BYTES)) {
       return Outcome.DEFERRED;
     }

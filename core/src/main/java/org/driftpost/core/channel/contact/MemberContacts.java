@@ -2,6 +2,7 @@ package org.driftpost.core.channel.contact;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.driftpost.core.channel.api.Contact.Membership;
 import org.driftpost.core.channel.contact.ContactRecord.Status;
 import org.driftpost.core.channel.device.Device;
@@ -111,7 +112,7 @@ record MemberContacts(
     } else if (best != null
         && (pending == null
             || pending.status != best.status()
-            || !best.bind().equals(pending.origin))) {
+            || !Objects.equals(best.bind(), pending.origin))) {
       apply(best, pending);
     }
   }
