@@ -1,0 +1,73 @@
+# Contacts and groups as facts
+
+## The problem
+
+In 0.4.0 a contact, its device and its keys were one mutable record that teams, introductions and invitations all rewrote, and a roster kept one entry for each member.
+Fifteen known issues gave a wrong answer for those two reasons, and 16 of the last 21 group bugs came from fixes. [groups.md](../docs/protocol/groups.md) has the rules that replaced it.
+
+## Options
+
+`models/device_fact_model.py 8` enumerates one member's histories at a creator that restores backups. The numbers are states with a violation, of about 65,000.
+
+| Merge rule | Removed member active | Replaced device active | Private contact not held |
+|---|---|---|---|
+| The latest fact only (0.4.0) | 1,028 | 3,498 | 6,346 |
+| By the creator's clock | 6,373 | 8,515 | 16,391 |
+| A Bind wins a conflict | 6,214 | 5,296 | 0 |
+| A Bind lifts every ancestor Retire | 0 | 1,442 | 0 |
+| Heads, and a Retire stays until it is named (chosen) | 0 | 0 | 0 |
+
+A person key was rejected: a replacement means a lost or stolen phone, so the new one lacks that key and the thief has it.
+
+## Rules that proved wrong or missing
+
+`models/fact_extension_model.py 8` adds leaves, blocks, lists, provisional facts and two creators. The built rules have no violation in 37,680 states, 47,561 for a list and 247,789 after an
+upgrade. Each row removes one part; "test" means that only a directed test covers it.
+
+| Part | Counterexample without it | States |
+|---|---|---|
+| Suspend: a creator that only passes a report on starts no other creator's | Two creators are in each other's teams. One replaces a phone and reconnects it; each then retires it for the other's Retire, for ever | 24 of 87 |
+| One Leave among the heads ends a membership; the draft needed all | Add, restore, add again, leave the first Bind. The simulator's seed 307 found it first, with a Bind that rule 8 had signed | 380 |
+| An addition since a restore is repeated over a lost end | Add, remove, restore, add: the member is silently out. I first accepted that as the cost of never resolving a conflict; seed 3038 showed an owner's last command undone | 912 |
+| A block remembers its incarnation | Add, restore a backup without the team, block, unblock | 311 |
+| After a restore, a block signs a Remove also for a member that is out | Add, remove, restore, add, block during the conflict, unblock | 35 |
+| A list's owner ends a Bind that returns | The removed member returns its Bind, and withholds its Remove | 429 |
+| A list's first 8 members keep its Remove facts | A member that was removed before it had a device tells nobody | Test: `ListTest` |
+| Rule 5 counts the creator's own Retire in another log | A creator that has left reports a stolen phone, and the team goes on writing to it | Test: `ExclusionTest` |
+| A Bind and a Retire name the device's earlier users | A passed-on phone's new contact is held by its former user's Retire, or not, depending on which arrives first | Test: `StolenDeviceTest`, `FactTest` |
+| A replaced device's successor is offered too | The owner went from A to C, and the team from A to B. No Retire names C, which may be the stolen one (GR117) | Test: `CompetingDeviceTest` |
+| An untrusted creator's devices are frozen | A thief adds an accomplice. No fact orders that against the report, so the node stores the devices that it knew then | Test: `StolenDeviceTest` |
+| A Retire from a later incarnation than a left Bind ends the membership | Leave, restore, replace: the leaver's new phone joins | Test: `TeamRosterTest` |
+| A new fact's position exceeds every known one | A slow clock draws a lower incarnation, and a lost Remove then seems to follow a later Bind | Test: `MergeRulePropertyTest` |
+
+The repeated addition has a cost, in 22 states: a Leave that crosses it does not cover it, and the member is asked again. Its first version was wrong twice, and the model showed both: a list's
+owner removed the member when the lost Bind returned, and an addition over two conflicting Bind facts did not count as a command.
+
+## Other choices
+
+| Question | Choice | Rejected |
+|---|---|---|
+| The subject | The issuer's contact ID | The hash of the first device collides when a phone is passed on, and an invited list member has none |
+| A list's facts | Signed, like a team's | Unsigned ones that members return to a restored owner could be forged |
+| A copy's reference | 32 bits each of the log's ID and the Bind's hash | With the hash alone, a recipient that lacks the Bind cannot tell which log to ask for |
+| Devices blocked at the writing | One counter of blocks in the message | A list of devices misses a block and unblock while the message waits |
+| A member on offer | No contact; the team uses its device | A hidden contact needs a reserved name and a later merge |
+| A team's members before its acceptance | Unlisted, so the team is the only question (PG47) | |
+| A fact that overtakes its header | Stored and acknowledged | Unacknowledged, it waits for a re-send timeout of a day or more |
+
+Names decide nothing any more, which has three costs. A contact that has a passed-on phone is held until its owner declines. A block of that contact also covers the former user's new phone.
+And a team's new phone gets team messages even from a member that has replaced the contact itself, because GR118 and GR139 are the same history.
+
+## Speed
+
+An office with 4,000 unanswered contacts, one list of all, and 210 teams of 19, in memory; one run each on a loaded machine, so only the large ratios mean anything.
+
+| | 0.4.0 | Facts |
+|---|---|---|
+| Create the teams | 109 s | 5.8 s |
+| Create the list | 1.3 s | 2.5 s, for its signatures |
+| Change a team; the list | 0.67 s; 1.4 s | 0.16 s; 0.11 s |
+| Start | 1.1 s | 1.8 s |
+| Rename a list's member | 1 ms | 0.1 s, since it reconciles the list |
+
+With 12,000 contacts, the teams took 16 s and a start 3.7 s. That start first took 8.6 s: each check of a member's key was an X25519 operation.
