@@ -2,6 +2,8 @@ package org.driftpost.core.channel.list;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,7 +22,6 @@ import org.driftpost.core.channel.mailbox.ListMessages;
 import org.driftpost.core.channel.protocol.Dispatcher;
 import org.driftpost.core.channel.protocol.Item;
 import org.driftpost.core.channel.protocol.MarkerSender;
-import org.driftpost.core.channel.protocol.Scheduler;
 import org.driftpost.core.channel.protocol.Sealer;
 import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.Changes;
@@ -88,10 +89,16 @@ public final class ListPublisher {
 
   /** Returns whether a shared envelope reaches {@code device}, and has not timed out. */
   boolean isCovered(OwnedList list, SharedEnvelopes shared, Device device) {
+    long timedOutSeconds = list.getTimedOutSeconds(shared);
     return canOpen(list, shared, device)
         && Arrays.stream(zones.getDestinations(device))
-            .allMatch(zone -> hasEnvelopeFor(shared, zone))
-        && clock.getNowSeconds() < getTimeoutSeconds(shared, device);
+            .allMatch(
+                zone ->
+                    shared.envelopes().stream()
+                        .anyMatch(
+                            envelope ->
+                                isSameSpace(envelope.zone(), zone)
+                                    && envelope.timeoutSeconds() > timedOutSeconds));
   }
 
   private static boolean canOpen(OwnedList list, SharedEnvelopes shared, Device device) {
@@ -101,19 +108,31 @@ public final class ListPublisher {
         && holder.canOpen(shared.version(), shared.epoch());
   }
 
-  private boolean hasEnvelopeFor(SharedEnvelopes shared, int zone) {
-    return Arrays.stream(shared.zones())
-        .anyMatch(other -> zones.getSpaceZone(other) == zones.getSpaceZone(zone));
+  private boolean isSameSpace(int firstZone, int secondZone) {
+    return zones.getSpaceZone(firstZone) == zones.getSpaceZone(secondZone);
   }
 
-  private long getTimeoutSeconds(SharedEnvelopes shared, Device device) {
-    long envelopeEndSeconds = shared.sealedSeconds() + Envelope.MAX_TTL_SECONDS;
-    long seconds =
-        timeouts.getOverdueSeconds(device, shared.sealedSeconds(), 0, shared.endSeconds());
-    // Rounded, so that one pass serves many members.
-    return Math.min(
-        envelopeEndSeconds < shared.endSeconds() ? envelopeEndSeconds : Epochs.NEVER,
-        seconds - seconds % Scheduler.RETRY_SECONDS);
+  /** Returns, by the zone of an address space, the median of its readers' re-send times. */
+  private Map<Integer, Long> computeTimeouts(List<Device> readers, long endSeconds) {
+    long nowSeconds = clock.getNowSeconds();
+    long envelopeEndSeconds = nowSeconds + Envelope.MAX_TTL_SECONDS;
+    Map<Integer, List<Long>> samples = new HashMap<>();
+    for (Device reader : readers) {
+      long seconds =
+          Math.min(
+              envelopeEndSeconds < endSeconds ? envelopeEndSeconds : Epochs.NEVER,
+              timeouts.getOverdueSeconds(reader, nowSeconds, 0, endSeconds));
+      for (int zone : zones.getDestinations(reader)) {
+        samples.computeIfAbsent(zones.getSpaceZone(zone), key -> new ArrayList<>()).add(seconds);
+      }
+    }
+    Map<Integer, Long> medians = new HashMap<>();
+    samples.forEach(
+        (zone, values) -> {
+          Collections.sort(values);
+          medians.put(zone, values.get(values.size() / 2));
+        });
+    return medians;
   }
 
   /** Brings the key, its holders and the envelopes up to date, and returns the next deadline. */
@@ -154,7 +173,10 @@ public final class ListPublisher {
         seal(list, message, members);
       }
     }
-    return markTimeouts(list, members);
+    return list.listEnvelopes().stream()
+        .mapToLong(shared -> applyTimeouts(list, shared))
+        .min()
+        .orElse(Epochs.NEVER);
   }
 
   Set<Device> listMembers(long groupId) {
@@ -257,12 +279,14 @@ public final class ListPublisher {
     int index = chain.takeIndex(ListKey.getCountedSpace(epoch));
     byte[] digest = ListKey.computeDigest(packet, key.version(), epoch, index);
     Packet signed = packet.withSignature(Ed25519.sign(key.signatureKey(), digest));
-    long[] addresses = new long[destinations.length];
-    for (int i = 0; i < destinations.length; i++) {
-      addresses[i] =
-          sealer.sendShared(chain.keys, signed, key.stream(), epoch, destinations[i], index);
-      listener.onEnvelopeCreated(packet.getId(), addresses[i], destinations[i]);
-      chain.getMarkerSchedule(ListKey.getCountedSpace(epoch)).addListZone(destinations[i]);
+    Map<Integer, Long> timeoutsByZone = computeTimeouts(readers, message.endSeconds());
+    List<SharedEnvelopes.ZoneEnvelope> envelopes = new ArrayList<>();
+    for (int zone : destinations) {
+      long address = sealer.sendShared(chain.keys, signed, key.stream(), epoch, zone, index);
+      long timeoutSeconds = timeoutsByZone.getOrDefault(zones.getSpaceZone(zone), Epochs.NEVER);
+      envelopes.add(new SharedEnvelopes.ZoneEnvelope(zone, address, timeoutSeconds));
+      listener.onEnvelopeCreated(packet.getId(), address, zone);
+      chain.getMarkerSchedule(ListKey.getCountedSpace(epoch)).addListZone(zone);
     }
     list.saveKey(key);
     list.addEnvelopes(
@@ -272,55 +296,50 @@ public final class ListPublisher {
             message.revision(),
             key.version(),
             epoch,
-            nowSeconds,
             message.endSeconds(),
-            destinations,
-            addresses));
+            envelopes));
     readers.forEach(device -> changes.markItem(device.getId(), message.id()));
   }
 
-  /** Marks the copies whose timeouts have passed, and returns the next one. */
-  private long markTimeouts(OwnedList list, Set<Device> members) {
-    long nextSeconds = Epochs.NEVER;
-    for (SharedEnvelopes shared : list.listEnvelopes()) {
-      if (list.getScanSeconds(shared) <= clock.getNowSeconds()) {
-        list.setScanSeconds(shared, markTimeouts(shared, members));
-      }
-      nextSeconds = Math.min(nextSeconds, list.getScanSeconds(shared));
-    }
-    return nextSeconds;
-  }
-
-  private long markTimeouts(SharedEnvelopes shared, Set<Device> members) {
+  /** Makes the copies due whose timeouts have passed, and returns the next deadline. */
+  private long applyTimeouts(OwnedList list, SharedEnvelopes shared) {
     long nowSeconds = clock.getNowSeconds();
-    // Timeouts follow the measured delays, so they are evaluated at least daily.
-    long nextSeconds =
-        Math.min(nowSeconds + Epochs.EPOCH_SECONDS, Math.max(nowSeconds + 1, shared.endSeconds()));
-    for (Device device : members) {
-      long timeoutSeconds = getTimeoutSeconds(shared, device);
-      if (timeoutSeconds > nowSeconds) {
-        nextSeconds = Math.min(nextSeconds, timeoutSeconds);
-      } else {
-        changes.markItem(device.getId(), shared.itemId());
+    long nextSeconds = Math.max(nowSeconds + 1, shared.endSeconds());
+    for (SharedEnvelopes.ZoneEnvelope envelope : shared.envelopes()) {
+      if (envelope.timeoutSeconds() > nowSeconds) {
+        nextSeconds = Math.min(nextSeconds, envelope.timeoutSeconds());
+      } else if (envelope.timeoutSeconds() > list.getTimedOutSeconds(shared)) {
+        list.markTimedOut(shared, nowSeconds);
+        markHolders(list, shared);
       }
     }
     return nextSeconds;
   }
 
-  void withdraw(OwnedList list, SharedEnvelopes shared) {
-    Arrays.stream(shared.addresses()).forEach(carrier::removeOwnEnvelope);
-    list.removeEnvelopes(shared);
+  private void markHolders(OwnedList list, SharedEnvelopes shared) {
     list.listHolders().forEach(holder -> changes.markItem(holder.deviceId(), shared.itemId()));
   }
 
+  void withdraw(OwnedList list, SharedEnvelopes shared) {
+    shared.envelopes().forEach(envelope -> carrier.removeOwnEnvelope(envelope.address()));
+    list.removeEnvelopes(shared);
+    markHolders(list, shared);
+  }
+
   /** Stages that the envelope to one zone has left, for every holder there that can open it. */
-  void handleEnvelopeSent(OwnedList list, SharedEnvelopes shared, int zone) {
+  void handleEnvelopeSent(OwnedList list, SharedEnvelopes shared, long address) {
+    int zone =
+        shared.envelopes().stream()
+            .filter(envelope -> envelope.address() == address)
+            .findFirst()
+            .orElseThrow(IllegalArgumentException::new)
+            .zone();
     List<Device> readers = listHolderDevices(list);
     readers.removeIf(
         device ->
             !canOpen(list, shared, device)
                 || Arrays.stream(zones.getDestinations(device))
-                    .noneMatch(own -> zones.getSpaceZone(own) == zones.getSpaceZone(zone)));
+                    .noneMatch(own -> isSameSpace(own, zone)));
     list.markLeft(shared);
     messages.handleSharedDeparture(shared.itemId(), readers);
   }

@@ -29,7 +29,6 @@ import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.crypto.Kdf;
-import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
@@ -80,9 +79,8 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
     OwnedList.load(store, this::getOwned);
     for (OwnedList list : owned.values()) {
       for (SharedEnvelopes shared : list.listEnvelopes()) {
-        for (long address : shared.addresses()) {
-          if (!carrier.reloadOwnEnvelope(address, Carrier.Priority.ORDINARY)
-              && shared.sealedSeconds() + Envelope.MAX_TTL_SECONDS > clock.getNowSeconds()) {
+        for (SharedEnvelopes.ZoneEnvelope envelope : shared.envelopes()) {
+          if (!carrier.reloadOwnEnvelope(envelope.address(), Carrier.Priority.ORDINARY)) {
             erasedItemIds.add(shared.itemId());
           }
         }
@@ -138,7 +136,7 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
     for (OwnedList list : owned.values()) {
       SharedEnvelopes shared = list.findByAddress(address);
       if (shared != null) {
-        publisher.handleEnvelopeSent(list, shared, shared.getZone(address));
+        publisher.handleEnvelopeSent(list, shared, address);
       }
     }
   }

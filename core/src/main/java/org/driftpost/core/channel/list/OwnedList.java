@@ -1,11 +1,9 @@
 package org.driftpost.core.channel.list;
 
 import com.carrotsearch.hppc.LongHashSet;
-import com.carrotsearch.hppc.LongLongHashMap;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,9 +30,8 @@ final class OwnedList {
   /** Never iterated. */
   private final LongObjectHashMap<SharedEnvelopes> byAddress = new LongObjectHashMap<>(0);
 
-  // By the ID of a sealed message, and not stored.
+  /** The sealed messages with an answer since the last pass. Not stored. */
   private final LongHashSet answeredIds = new LongHashSet(0);
-  private final LongLongHashMap scanSeconds = new LongLongHashMap(0);
 
   /** Null from a holder's departure until the next message. */
   private @Nullable ListKey key;
@@ -197,7 +194,7 @@ final class OwnedList {
 
   private void index(SharedEnvelopes shared) {
     envelopes.put(shared.itemId(), shared);
-    Arrays.stream(shared.addresses()).forEach(address -> byAddress.put(address, shared));
+    shared.envelopes().forEach(envelope -> byAddress.put(envelope.address(), shared));
   }
 
   @Nullable SharedEnvelopes findByAddress(long address) {
@@ -208,8 +205,8 @@ final class OwnedList {
     store.records.remove(removed.recordId());
     envelopes.remove(removed.itemId());
     answeredIds.remove(removed.itemId());
-    scanSeconds.remove(removed.itemId());
-    Arrays.stream(removed.addresses()).forEach(byAddress::remove);
+
+    removed.envelopes().forEach(envelope -> byAddress.remove(envelope.address()));
   }
 
   /** Records an answer to a sealed message, and returns false if none has {@code shortId}. */
@@ -227,21 +224,21 @@ final class OwnedList {
     return answeredIds.remove(itemId);
   }
 
-  /** Returns when the members' timeouts for these envelopes must next be examined; 0 at first. */
-  long getScanSeconds(SharedEnvelopes shared) {
-    return scanSeconds.get(shared.itemId());
-  }
-
-  void setScanSeconds(SharedEnvelopes shared, long seconds) {
-    scanSeconds.put(shared.itemId(), seconds);
-  }
-
   boolean hasLeft(SharedEnvelopes shared) {
-    return store.records.getState(shared.recordId()) != 0;
+    return store.records.getState(shared.recordId()) % 2 != 0;
   }
 
   void markLeft(SharedEnvelopes shared) {
-    store.records.setState(shared.recordId(), 1);
+    store.records.setState(shared.recordId(), store.records.getState(shared.recordId()) | 1);
+  }
+
+  /** Returns the time up to which their timeouts have taken effect. It is in the state word. */
+  long getTimedOutSeconds(SharedEnvelopes shared) {
+    return store.records.getState(shared.recordId()) >>> 1;
+  }
+
+  void markTimedOut(SharedEnvelopes shared, long seconds) {
+    store.records.setState(shared.recordId(), seconds << 1 | (hasLeft(shared) ? 1 : 0));
   }
 
   private byte[] encode(Consumer<ByteBuffer> content) {

@@ -1,56 +1,52 @@
 package org.driftpost.core.channel.list;
 
-import com.carrotsearch.hppc.LongArrayList;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.driftpost.core.channel.wire.Fields;
-import org.driftpost.core.channel.wire.Zones;
 
-/**
- * The envelopes of one message to a list, one for each zone. The state of its record is 1 once any
- * of them has left.
- */
+/** The envelopes of one message to a list. */
 record SharedEnvelopes(
     int recordId,
     long itemId,
     int revision,
     long version,
     int epoch,
-    long sealedSeconds,
     long endSeconds,
-    int[] zones,
-    long[] addresses) {
-  SharedEnvelopes withRecordId(int id) {
-    return new SharedEnvelopes(
-        id, itemId, revision, version, epoch, sealedSeconds, endSeconds, zones, addresses);
-  }
+    List<ZoneEnvelope> envelopes) {
+  /** The envelope to one zone. At {@code timeoutSeconds}, the silent members there get copies. */
+  record ZoneEnvelope(int zone, long address, long timeoutSeconds) {}
 
-  /** Returns the zone of the envelope at {@code address}, which is one of these. */
-  int getZone(long address) {
-    return zones[LongArrayList.from(addresses).indexOf(address)];
+  SharedEnvelopes withRecordId(int id) {
+    return new SharedEnvelopes(id, itemId, revision, version, epoch, endSeconds, envelopes);
   }
 
   void encode(ByteBuffer output) {
     output.putLong(itemId).putInt(revision).putLong(version);
-    Fields.putVarints(output, epoch, sealedSeconds, endSeconds, zones.length);
-    for (int index = 0; index < zones.length; index++) {
-      output.putShort((short) zones[index]).putLong(addresses[index]);
+    Fields.putVarints(output, epoch, endSeconds, envelopes.size());
+    for (ZoneEnvelope envelope : envelopes) {
+      output
+          .putShort((short) envelope.zone())
+          .putLong(envelope.address())
+          .putInt((int) envelope.timeoutSeconds());
     }
   }
 
   static SharedEnvelopes decode(int recordId, ByteBuffer input) {
-    long itemId = input.getLong();
-    int revision = input.getInt();
-    long version = input.getLong();
-    int epoch = Fields.getVarint(input);
-    long sealedSeconds = Fields.getLongVarint(input);
-    long endSeconds = Fields.getLongVarint(input);
-    int[] zones = new int[Fields.getVarint(input) & Zones.NONE];
-    long[] addresses = new long[zones.length];
-    for (int index = 0; index < zones.length; index++) {
-      zones[index] = Fields.getUnsignedShort(input);
-      addresses[index] = input.getLong();
+    SharedEnvelopes decoded =
+        new SharedEnvelopes(
+            recordId,
+            input.getLong(),
+            input.getInt(),
+            input.getLong(),
+            Fields.getVarint(input),
+            Fields.getLongVarint(input),
+            new ArrayList<>());
+    for (int remaining = Fields.getVarint(input); remaining > 0; remaining--) {
+      decoded.envelopes.add(
+          new ZoneEnvelope(
+              Fields.getUnsignedShort(input), input.getLong(), Fields.getSeconds(input)));
     }
-    return new SharedEnvelopes(
-        recordId, itemId, revision, version, epoch, sealedSeconds, endSeconds, zones, addresses);
+    return decoded;
   }
 }

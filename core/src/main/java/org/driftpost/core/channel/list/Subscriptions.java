@@ -22,7 +22,6 @@ public final class Subscriptions {
   /** For one owner. The oldest is dropped beyond it. */
   private static final int MAX_COUNT = 127;
 
-  private final ChannelStore store;
   private final Channels channels;
   private final NodeClock clock;
   private final Receipts receipts;
@@ -39,7 +38,6 @@ public final class Subscriptions {
       ListMessages messages) {
     this.channels = channels;
     this.clock = clock;
-    this.store = store;
     this.receipts = receipts;
     this.directory = directory;
     this.messages = messages;

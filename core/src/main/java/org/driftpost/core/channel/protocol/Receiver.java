@@ -190,7 +190,12 @@ public record Receiver(
   public void applyDirectAnswer(Channel channel, Packet packet) {
     Device device = Objects.requireNonNull(channel.findDevice());
     dispatcher.applyAnswers(device, packet, device.getPeerIncarnation());
-    applyStatus(channel, packet);
+    if (channel.getSession().isFirstHandshakePending()) {
+      // The peer may only be reading a crossed handshake. Its status would make its own look stale.
+      channels.markAnswered(channel, clock.getNowSeconds());
+    } else {
+      applyStatus(channel, packet);
+    }
   }
 
   private void applyStatus(Channel channel, Packet packet) {
