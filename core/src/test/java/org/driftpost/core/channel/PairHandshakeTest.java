@@ -7,6 +7,8 @@ import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.testing.SettableClock;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A pair handshake must neither wait for a timeout, nor restart a working channel. */
 class PairHandshakeTest extends GroupFixture {
@@ -32,6 +34,29 @@ class PairHandshakeTest extends GroupFixture {
     }
 
     assertEstablished();
+  }
+
+  /**
+   * Either side starts the exchange, so the higher key's early chain is answered in both orders.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void crossedHandshakesFinishOnADirectLink(boolean benStarts) {
+    TestEndpoint cai = addContact("cai");
+    alice.getMessenger().introduceContacts("ben", "cai");
+    exchangeAll(2);
+    ben.confirmContact("cai");
+    cai.confirmContact("ben");
+    ben.send("cai", "to cai");
+    cai.send("ben", "to ben");
+    clock.advanceSeconds(HOUR_SECONDS);
+
+    TestEndpoint.exchangeDirectly(benStarts ? ben : cai, benStarts ? cai : ben);
+
+    assertThat(ben.receiveTexts()).containsExactly("to ben");
+    assertThat(cai.receiveTexts()).containsExactly("to cai");
+    assertThat(ben.getContact("cai").state()).isEqualTo(Contact.State.ESTABLISHED);
+    assertThat(cai.getContact("ben").state()).isEqualTo(Contact.State.ESTABLISHED);
   }
 
   @Test
