@@ -120,24 +120,28 @@ public final class MailboxCommands {
     NodeClient client = node.getClient();
     ObjectNode parameters = duplicates.createParameters().put("limit", RECEIVE_BATCH_SIZE);
     RetryTimer timer = new RetryTimer(timeout.toMillis());
-    JsonNode batch = node.execute(Route.RECEIVE_MESSAGES, parameters);
-    // A reader of the output may block for any time, and must not keep the node locked.
-    client.releaseNode();
-    // Polling, unlike a long request, hands nothing out after this process has been killed.
-    while (batch.isEmpty() && timer.awaitRetry()) {
-      // Nothing arrives without a daemon, and an open node would keep one from starting.
-      JsonNode polled = client.tryExecuteRemotely(Route.RECEIVE_MESSAGES, parameters);
-      batch = polled == null ? batch : polled;
-    }
-    printReceived(node, batch);
-    while (batch.size() == RECEIVE_BATCH_SIZE) {
+    boolean isFirstBatch = true;
+    JsonNode batch;
+    JsonNode status;
+    do {
       batch = node.execute(Route.RECEIVE_MESSAGES, parameters);
+      status = client.isLocal() ? node.execute(Route.GET_INBOX_STATUS) : null;
+      // A reader of the output may block for any time, and must not keep the node locked.
       client.releaseNode();
+      // Polling, unlike a long request, hands nothing out after this process has been killed.
+      while (batch.isEmpty() && isFirstBatch && timer.awaitRetry()) {
+        // Nothing arrives without a daemon, and an open node would keep one from starting.
+        JsonNode polled = client.tryExecuteRemotely(Route.RECEIVE_MESSAGES, parameters);
+        batch = polled == null ? batch : polled;
+      }
+      isFirstBatch = false;
       printReceived(node, batch);
+    } while (batch.size() == RECEIVE_BATCH_SIZE);
+    status =
+        status != null ? status : client.tryExecuteRemotely(Route.GET_INBOX_STATUS, createObject());
+    if (status != null) {
+      status.path("warnings").forEach(each -> node.printDiagnostic(each.path("message").asText()));
     }
-    JsonNode warnings = node.execute(Route.GET_INBOX_STATUS).path("warnings");
-    client.releaseNode();
-    warnings.forEach(warning -> node.printDiagnostic(warning.path("message").asText()));
   }
 
   private static void printReceived(NodeSession node, JsonNode batch) throws IOException {

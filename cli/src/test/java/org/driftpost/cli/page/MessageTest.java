@@ -218,8 +218,7 @@ class MessageTest extends PageFixture {
     page.waitForText("#screen h2", "Backup saved");
     Path backup = Path.of(page.listTexts(".code").get(0));
 
-    nurse.send("Clinic", "first", "second");
-    nurse.meet(startPhone("Carrier"));
+    nurse.deliver(clinic, "first", "second");
     TestPhone restored = restorePhone("Clinic", backup, "blue cool box");
 
     page.open(restored);
