@@ -26,8 +26,10 @@ class RestoredCatchUpTest extends GroupFixture {
 
     for (int count = 0; count < 2 * MAX_ROUND_TRIPS; count++) {
       bob.send("alice", "carries the receipts");
-      alice.fetch(bob.takeEnvelopes());
-      bob.fetch(alice.takeEnvelopes());
+      inFlight.addAll(bob.takeEnvelopes());
+      alice.fetch(inFlight);
+      inFlight.addAll(alice.takeEnvelopes());
+      bob.fetch(inFlight);
       clock.advanceSeconds(60);
     }
 

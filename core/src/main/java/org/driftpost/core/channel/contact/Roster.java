@@ -221,7 +221,7 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
       return false;
     }
     ContactRecord contact = isOwned() ? rules.findContact(member) : null;
-    return contact == null || !group.isList
+    return (contact == null || !group.isList)
         ? rules.allowsTraffic(bind)
         : contact.equals(rules.findUsableContact(bind.getDeviceId()));
   }
