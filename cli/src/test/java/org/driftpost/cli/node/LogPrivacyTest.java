@@ -106,7 +106,8 @@ class LogPrivacyTest {
   void metricsAreSmallIntegersWithoutLabels() {
     assertThat(metricsAfterUse)
         .anyMatch(line -> line.matches("driftpost_encounters_total [1-9].*"))
-        .allMatch(line -> line.matches("# .*|driftpost_(\\w+ \\d+\\.0|store_capacity_bytes 1.0E9)"));
+        .allMatch(
+            line -> line.matches("# .*|driftpost_(\\w+ \\d+\\.0|store_capacity_bytes 1.0E9)"));
   }
 
   @Test

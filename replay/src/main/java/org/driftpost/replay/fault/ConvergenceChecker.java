@@ -160,6 +160,11 @@ final class ConvergenceChecker {
       // A member need not list a device to which it may have no channel.
       List<String> reachable =
           members.stream().filter(member::mayConnectIndirectly).map(other -> other.owner).toList();
+      for (Phone other : group.announceOnly ? List.<Phone>of() : members) {
+        if (member.mayConnectIndirectly(other) && !member.isEstablished(other)) {
+          addPending("contact", "%s has no channel to %s in %s", member, other, group);
+        }
+      }
       expected.removeIf(owner -> !actual.contains(owner) && !reachable.contains(owner));
       if (!expected.equals(actual)) {
         addPending("roster", "%s has %s at %s; expected %s", group, actual, member, expected);

@@ -13,7 +13,7 @@ import org.driftpost.core.model.Role;
 /**
  * Workers change their contacts and groups and write to them, under crashes, cut links and
  * restores. In most runs they never meet, and depend on two carriers, or on a gateway in each of
- * two zones.
+ * two zones. In others they meet only each other.
  */
 final class ConversationRun {
   private enum Action {
@@ -60,6 +60,10 @@ final class ConversationRun {
   private final boolean extended;
   private final boolean hasGateways;
   private final boolean phonesMeet;
+
+  /** Whether the phones meet each other in the round trips, and no carrier. */
+  private final boolean isDirectOnly;
+
   private final int stepCount;
   private final List<Action> actions = new ArrayList<>();
   private final List<Device> devices = new ArrayList<>();
@@ -75,7 +79,8 @@ final class ConversationRun {
     boolean onlyRestores = kind == Simulator.Kind.RESTORES;
     extended = kind == Simulator.Kind.EXTENDED;
     hasGateways = context.drawChance(extended ? 0.5 : 0.25);
-    phonesMeet = context.drawChance(0.25);
+    phonesMeet = context.drawChance(0.4);
+    isDirectOnly = phonesMeet && !hasGateways && context.drawChance(0.6);
     topology = Topology.getEnrolled(context, hasGateways ? 2 : 1, hasGateways);
     // Each run enables only some actions, since one kind can mask the effects of another.
     for (Action action : Action.values()) {
@@ -94,7 +99,7 @@ final class ConversationRun {
       actions.add(Action.RESTORE);
     }
     stepCount = onlyRestores ? 2 * STEP_COUNT : STEP_COUNT;
-    context.log("%s; direct encounters: %s", actions, phonesMeet);
+    context.log("%s; direct encounters: %s; only those: %s", actions, phonesMeet, isDirectOnly);
     owners = new Owners(context);
     phones = owners.phones;
     checker = new ConversationChecker(context, phones, owners.postsByText);
@@ -303,7 +308,7 @@ final class ConversationRun {
       }
     }
     poweredOff.addAll(affected);
-    meetCarriers();
+    meetPeers();
     advanceTime(context.random.nextLong(8, 17) * SimulationContext.HOUR_MILLIS);
     poweredOff.clear();
     for (Device device : affected) {
@@ -382,9 +387,22 @@ final class ConversationRun {
         owners.confirmContacts(phone);
         owners.resend(phone, Set.of(SentMessage.State.REFUSED));
       }
-      meetCarriers();
+      meetPeers();
       checkReconciliation();
       advanceTime(ONE_WAY_MILLIS);
+    }
+  }
+
+  private void meetPeers() {
+    if (!isDirectOnly) {
+      meetCarriers();
+      return;
+    }
+    context.count(Statistic.ROUNDS_WITHOUT_CARRIERS);
+    for (int index = 0; index < phones.size(); index++) {
+      for (Phone other : phones.subList(0, index)) {
+        meet(other.device, phones.get(index).device, LinkGroup.PERFECT);
+      }
     }
   }
 
@@ -413,6 +431,9 @@ final class ConversationRun {
         conditions.equals(LinkGroup.PERFECT)
             ? LinkGroup.FAST_LINK
             : context.drawElement(LinkGroup.LINKS);
+    if (isDirectOnly && (carriers.contains(first) || carriers.contains(second))) {
+      return;
+    }
     boolean gateways = hasGateways && carriers.containsAll(List.of(first, second));
     boolean mayMeet = phonesMeet || carriers.contains(first) || carriers.contains(second);
     if (context.countIf(gateways, Statistic.GATEWAY_LINKS)
