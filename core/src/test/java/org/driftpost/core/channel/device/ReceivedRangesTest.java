@@ -106,7 +106,7 @@ class ReceivedRangesTest {
   }
 
   private static long getSeconds(int sequence) {
-    return 1000 + sequence / 3;
+    return 1000L + sequence / 3;
   }
 
   private long countMissing(long groupId) {
