@@ -276,7 +276,7 @@ public final class Endpoint {
             contacts.getReconcilable(),
             mailbox,
             lists,
-            new Retention(maintenance, contacts.getCommands(), mailbox));
+            new Retention(maintenance, devices, contacts, mailbox));
     reconciler =
         new Reconciler(
             store,
@@ -382,7 +382,9 @@ public final class Endpoint {
   public boolean acceptEnvelope(byte[] buffer, int offset) {
     reconciler.runDeferredTasks();
     boolean isAccepted = reconciler.isReady() && receiver.acceptEnvelope(buffer, offset);
-    reconciler.applyChanges();
+    if (isAccepted) {
+      reconciler.applyChanges();
+    }
     return isAccepted;
   }
 

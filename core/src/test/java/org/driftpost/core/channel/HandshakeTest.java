@@ -198,4 +198,24 @@ class HandshakeTest extends EndpointPairFixture {
     assertThat(carol.getContact("bob").problem()).isEqualTo(Contact.Problem.INVITATION_USED);
     assertThat(bob.usedAddresses).hasSize(envelopeCount);
   }
+
+  @Test
+  void storeForgetsTheKeyOfAnInviterWhoseInvitationWasUsed() {
+    TestEndpoint inviter = new TestEndpoint(clock, NETWORK, 7);
+    TestEndpoint first = new TestEndpoint(clock, NETWORK, 8);
+    TestEndpoint second = new TestEndpoint(clock, NETWORK, 9);
+    String uri = inviter.getMessenger().createInvitation("first");
+    byte[] key = Invitation.parse(uri).staticKey();
+    first.getMessenger().acceptInvitation("inviter", uri);
+    TestEndpoint.exchangeDirectly(first, inviter);
+    second.getMessenger().acceptInvitation("inviter", uri);
+    TestEndpoint.exchangeDirectly(second, inviter);
+    assertThat(second.storage.containsBytes(key)).isTrue();
+
+    second.getMessenger().removeContact("inviter");
+    clock.advanceSeconds(DAY_SECONDS);
+    second.runDueTasks();
+
+    assertThat(second.storage.containsBytes(key)).isFalse();
+  }
 }

@@ -169,6 +169,14 @@ public final class ContactBook {
     return keyRules.getPolicy(deviceId);
   }
 
+  /** Returns whether a contact, also a removed one, or a fact names the device. */
+  public boolean isNamed(long deviceId) {
+    return !contacts.listByDevice(deviceId).isEmpty()
+        || !contacts.listByFormerDevice(deviceId).isEmpty()
+        || !contacts.listByClaimant(deviceId).isEmpty()
+        || !facts.getIndex().listMembers(deviceId).isEmpty();
+  }
+
   /** Returns whether the device is that of the contact to which health reports go. */
   public boolean isOperator(long deviceId) {
     ContactRecord operator = contacts.findByName(NetworkFile.OPERATOR_CONTACT);

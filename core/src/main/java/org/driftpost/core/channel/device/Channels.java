@@ -73,7 +73,9 @@ public final class Channels {
   /** Adds a channel that was decoded from the record {@code recordId}. */
   public void addLoaded(Channel channel, int recordId) {
     channel.recordId = recordId;
-    markerCandidates.add(channel);
+    if (channel.getSession().sendChain != null) {
+      markerCandidates.add(channel);
+    }
     long state = store.records.getState(recordId);
     SendChain chain = channel.getSession().sendChain;
     if (chain != null && (state & COUNT_MASK) != 0) {

@@ -1,6 +1,7 @@
 package org.driftpost.core.channel.device;
 
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Epochs;
@@ -129,9 +130,16 @@ public final class Devices {
     }
   }
 
-  /** Stages the removal of a device to which nothing refers, not even a deduplication record. */
-  public void remove(Device device) {
-    channels.remove(device);
+  /** Stages the removal of each device without keys or invitations that nothing else names. */
+  public void removeUnused(LongPredicate isNamed) {
+    for (Device device : list()) {
+      if (device.getSession().receiveChains.isEmpty()
+          && device.invitations.isEmpty()
+          && !isNamed.test(device.getId())) {
+        channels.remove(device);
+        identity.requestErasure();
+      }
+    }
   }
 
   /** Returns 30 digits that are equal on both sides. */

@@ -102,7 +102,9 @@ public final class Scheduler {
   }
 
   public void scheduleAll() {
-    channels.getListening().forEach(channel -> channels.schedule(channel, NEXT_ROUND_SECONDS));
+    channels.getListening().stream()
+        .filter(channel -> channel.getSession().hasRootKey())
+        .forEach(channel -> channels.schedule(channel, NEXT_ROUND_SECONDS));
   }
 
   private void runChannels(long limitSeconds) {
