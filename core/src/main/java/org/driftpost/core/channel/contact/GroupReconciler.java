@@ -118,9 +118,11 @@ record GroupReconciler(
       ContactRecord contact = findContact(member);
       if (isInCharge && member.isPresent() && isDropped(group, member, contact)) {
         issuer.remove(member.getSubject());
-      } else if (isInCharge && contact != null && followContact(roster, issuer, member, contact)) {
         continue;
-      } else if (signsAnew && member.isProvisional()) {
+      }
+      boolean isSigned =
+          isInCharge && contact != null && followContact(roster, issuer, member, contact);
+      if (!isSigned && signsAnew && member.isProvisional()) {
         signAnew(group, issuer, member, contact);
       }
     }
