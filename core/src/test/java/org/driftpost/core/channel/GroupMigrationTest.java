@@ -35,14 +35,14 @@ class GroupMigrationTest extends GroupFixture {
     assertThat(ben.getMessenger().listInbox("list", 9))
         .allMatch(message -> message.author().equals("alice"));
     assertThat(listStates(ben, ben.getMessenger().listOutbox("group", 1).get(0).id()))
-        .containsExactlyInAnyOrder("alice DELIVERED", "carol SENT");
+        .containsExactly("alice DELIVERED", "carol SENT");
     assertThat(getMembership(dawa)).isEqualTo(Contact.Membership.REMOVED);
   }
 
   @Test
   void signedRosterRepairsTheMissedRemovalAndPendingMessagesArriveOnce() {
     exchangeAll(2);
-    assertThat(listMemberNames(carol)).containsExactlyInAnyOrder("alice", "ben");
+    assertThat(listMemberNames(carol)).containsExactly("alice", "ben");
     endpoints.forEach(TestEndpoint::restart);
     carol.send("group", "new");
     alice.send("list", "new");

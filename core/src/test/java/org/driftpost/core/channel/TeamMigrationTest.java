@@ -71,8 +71,7 @@ class TeamMigrationTest extends GroupFixture {
     long messageId = getMessageId(group);
     exchangeAll(RECEIPT_HOURS, carol);
     alice.restart();
-    assertThat(listStates(alice, messageId))
-        .containsExactlyInAnyOrder("ben DELIVERED", "carol SENT");
+    assertThat(listStates(alice, messageId)).containsExactly("ben DELIVERED", "carol SENT");
     assertThat(getState(alice, messageId)).isEqualTo(SentMessage.State.SENT);
 
     exchangeAll(RECEIPT_HOURS);
@@ -139,7 +138,7 @@ class TeamMigrationTest extends GroupFixture {
     setMembers("ben", "carol");
     exchangeAll(2 * RECEIPT_HOURS);
 
-    assertThat(listMemberNames(carol)).containsExactlyInAnyOrder("alice", "ben");
+    assertThat(listMemberNames(carol)).containsExactly("alice", "ben");
   }
 
   @Test
@@ -221,7 +220,7 @@ class TeamMigrationTest extends GroupFixture {
     exchangeAll(2 * RECEIPT_HOURS, alice);
 
     assertThat(listStates(ben, ben.getMessenger().listOutbox("group", 1).get(0).id()))
-        .containsExactlyInAnyOrder("alice SENT", "carol DELIVERED");
+        .containsExactly("alice SENT", "carol DELIVERED");
   }
 
   private static StoredRelease readRecords(String name) {

@@ -258,7 +258,7 @@ public final class ContactViews {
       members.add(rules.findContact(creatorId));
     }
     if (roster.isOwned() || !roster.group().isList) {
-      for (Member member : roster.log().getMembers()) {
+      for (Member member : roster.listMembers()) {
         if (roster.isPeer(member)) {
           members.add(rules.findContact(member));
         }

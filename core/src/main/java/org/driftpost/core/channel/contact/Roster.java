@@ -1,6 +1,7 @@
 package org.driftpost.core.channel.contact;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.driftpost.core.channel.api.Contact.Membership;
@@ -41,6 +42,15 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
   boolean isHidden() {
     ContactRecord label = rules.contacts().find(group.id);
     return label == null || !label.isListed();
+  }
+
+  /** Returns every subject in the order of display, in which the imported ones keep theirs. */
+  List<Member> listMembers() {
+    List<Member> members = new ArrayList<>(log.getMembers());
+    members.sort(
+        Comparator.comparingInt(
+            member -> group.importedIndexes.getOrDefault(member.getSubject(), Integer.MAX_VALUE)));
+    return members;
   }
 
   /** Returns the subjects that this node is or was. A list tells a member of no other's device. */

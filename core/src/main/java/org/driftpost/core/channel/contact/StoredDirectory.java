@@ -247,7 +247,7 @@ record StoredDirectory(
   public List<Recipient> listRecipients(long groupId, GroupHead head) {
     List<Recipient> recipients = new ArrayList<>();
     Roster roster = findRoster(groupId);
-    for (Member member : roster == null ? List.<Member>of() : roster.log().getMembers()) {
+    for (Member member : roster == null ? List.<Member>of() : roster.listMembers()) {
       Standing standing = getStanding(Objects.requireNonNull(roster), head, member);
       Fact bind = member.findLatestBind();
       if (standing != null) {
