@@ -236,9 +236,10 @@ final class StateMerger {
       String prefix = "compared with file " + merged.network().getSerialNumber() + ": ";
       listChanges(merged, next).forEach(line -> risks.add(prefix + line));
     }
-    Stream.concat(listLostHolders(own, next), listLostHolders(other, next))
-        .distinct()
-        .forEach(risks::add);
+    listLostHolders(own, next).forEach(line -> risks.add("in this directory, " + line));
+    if (otherHasRecords) {
+      listLostHolders(other, next).forEach(line -> risks.add("in the other copy, " + line));
+    }
     return risks;
   }
 
