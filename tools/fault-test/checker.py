@@ -4,6 +4,7 @@ import math
 import re
 
 from contact_checks import check_contacts
+from duplicate_checks import check_duplicates
 from group_checks import GroupChecker
 from handoff_checks import HandoffChecker
 from history import History, Report
@@ -39,6 +40,7 @@ def check_records(records_directory, requirements):
         _check_log(history, directory / "daemon.log", report)
     handoffs.check_handoffs()
     vaccines.check_vaccines(_check_conversations(histories, report))
+    check_duplicates(histories, report)
     check_network(histories, report)
     check_contacts(histories, report)
     for figure, minimum in requirements.items():

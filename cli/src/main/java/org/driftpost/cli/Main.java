@@ -21,6 +21,7 @@ import org.driftpost.cli.node.ClockCommand;
 import org.driftpost.cli.node.ContactCommand;
 import org.driftpost.cli.node.ConversationCommand;
 import org.driftpost.cli.node.Converters;
+import org.driftpost.cli.node.CursorCommand;
 import org.driftpost.cli.node.GroupCommand;
 import org.driftpost.cli.node.InitCommand;
 import org.driftpost.cli.node.InviteCommand;
@@ -66,6 +67,7 @@ public final class Main {
     MailboxCommands.class,
     MessageCommand.class,
     ConversationCommand.class,
+    CursorCommand.class,
     StatusCommand.class,
     SettingsCommand.class,
     ChatCommand.class,

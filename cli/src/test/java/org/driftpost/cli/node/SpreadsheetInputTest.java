@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.RunLast;
@@ -172,7 +171,6 @@ class SpreadsheetInputTest {
 
   /** The node's contacts are then those of a batch that has taken effect. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void repeatOfAFailedExportOmitsLaterInvitationsOfAllNamesInItsLastBatch() throws Exception {
     Files.writeString(namesFile, "name\ntaken\nworker");
     node.run("invite", "create", "taken");

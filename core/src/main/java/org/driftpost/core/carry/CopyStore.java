@@ -3,7 +3,6 @@ package org.driftpost.core.carry;
 import static org.driftpost.core.model.Durations.HOUR_SECONDS;
 
 import com.carrotsearch.hppc.LongArrayList;
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -305,11 +304,7 @@ public final class CopyStore {
     indexes.forEach(
         index -> removeIf(index, slot -> !index.hasFlag(slot, CopyIndex.COUNTED), reason));
     log.flush();
-    try {
-      storage.eraseCacheFiles();
-    } catch (IOException e) {
-      throw new StorageException("Cannot erase the cache: " + e.getMessage(), e);
-    }
+    storage.eraseCacheFiles();
   }
 
   /** Removes what uptime has confirmed to be expired. It scans at most once an hour. */

@@ -2,69 +2,63 @@ package org.driftpost.core.channel;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.api.Messenger;
-import org.driftpost.core.channel.contact.ContactDevices;
-import org.driftpost.core.channel.contact.ContactManager;
-import org.driftpost.core.channel.contact.ContactMerger;
-import org.driftpost.core.channel.contact.ContactViews;
-import org.driftpost.core.channel.contact.Conversations;
-import org.driftpost.core.channel.contact.GroupManager;
-import org.driftpost.core.channel.contact.GroupMessageMigration;
-import org.driftpost.core.channel.contact.GroupNotices;
-import org.driftpost.core.channel.contact.GroupSender;
-import org.driftpost.core.channel.contact.HeldPackets;
-import org.driftpost.core.channel.contact.ListDelivery;
-import org.driftpost.core.channel.contact.ListOwner;
-import org.driftpost.core.channel.contact.ListSender;
-import org.driftpost.core.channel.contact.ListSubscriber;
-import org.driftpost.core.channel.contact.MessageRouter;
-import org.driftpost.core.channel.contact.PairHandshakes;
-import org.driftpost.core.channel.contact.Reconnections;
-import org.driftpost.core.channel.contact.ReferralNotices;
-import org.driftpost.core.channel.contact.Referrals;
-import org.driftpost.core.channel.contact.SentMessageViews;
-import org.driftpost.core.channel.contact.SentReports;
-import org.driftpost.core.channel.contact.StoredMessenger;
-import org.driftpost.core.channel.contact.TeamContacts;
-import org.driftpost.core.channel.contact.TeamRosters;
-import org.driftpost.core.channel.contact.TeamSync;
+import org.driftpost.core.channel.contact.ContactBook;
+import org.driftpost.core.channel.contact.Directory;
+import org.driftpost.core.channel.device.Channel;
+import org.driftpost.core.channel.device.Channels;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Devices;
+import org.driftpost.core.channel.device.Handshaker;
+import org.driftpost.core.channel.device.Invitations;
+import org.driftpost.core.channel.device.PendingInvitation;
+import org.driftpost.core.channel.device.Timeouts;
+import org.driftpost.core.channel.device.ZoneResolver;
 import org.driftpost.core.channel.direct.DirectDelivery;
 import org.driftpost.core.channel.direct.DirectExchange;
-import org.driftpost.core.channel.mailbox.Drafts;
-import org.driftpost.core.channel.mailbox.Inbox;
-import org.driftpost.core.channel.mailbox.Outbox;
-import org.driftpost.core.channel.mailbox.Receipts;
-import org.driftpost.core.channel.mailbox.Timeouts;
-import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.list.ListPublisher;
+import org.driftpost.core.channel.list.Lists;
+import org.driftpost.core.channel.list.Subscriptions;
+import org.driftpost.core.channel.mailbox.ListMessages;
+import org.driftpost.core.channel.mailbox.Mailbox;
+import org.driftpost.core.channel.messenger.Reconciler;
+import org.driftpost.core.channel.messenger.Retention;
+import org.driftpost.core.channel.messenger.StoredMessenger;
+import org.driftpost.core.channel.protocol.Connections;
 import org.driftpost.core.channel.protocol.ContactSearch;
+import org.driftpost.core.channel.protocol.Dispatcher;
 import org.driftpost.core.channel.protocol.HandshakeHandler;
-import org.driftpost.core.channel.protocol.Handshaker;
+import org.driftpost.core.channel.protocol.HolderKeys;
+import org.driftpost.core.channel.protocol.Item;
+import org.driftpost.core.channel.protocol.ItemSender;
 import org.driftpost.core.channel.protocol.KeyUpdater;
-import org.driftpost.core.channel.protocol.LossCheck;
 import org.driftpost.core.channel.protocol.Maintenance;
 import org.driftpost.core.channel.protocol.MarkerSender;
-import org.driftpost.core.channel.protocol.MessageComposer;
-import org.driftpost.core.channel.protocol.MessageHandler;
 import org.driftpost.core.channel.protocol.PacketBuilder;
+import org.driftpost.core.channel.protocol.Receipts;
 import org.driftpost.core.channel.protocol.Receiver;
+import org.driftpost.core.channel.protocol.Reconcilable;
 import org.driftpost.core.channel.protocol.ResetHandler;
 import org.driftpost.core.channel.protocol.Scheduler;
+import org.driftpost.core.channel.protocol.Sealer;
+import org.driftpost.core.channel.protocol.Traffics;
+import org.driftpost.core.channel.protocol.Transmissions;
 import org.driftpost.core.channel.protocol.Transmitter;
 import org.driftpost.core.channel.protocol.UnsentResets;
 import org.driftpost.core.channel.protocol.ZoneUpdater;
 import org.driftpost.core.channel.state.Carrier;
-import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
-import org.driftpost.core.channel.state.Groups;
 import org.driftpost.core.channel.state.Identity;
-import org.driftpost.core.channel.state.OutboxEntry;
-import org.driftpost.core.channel.state.ZoneResolver;
+import org.driftpost.core.channel.state.Suspensions;
 import org.driftpost.core.channel.wire.DirectSlots;
-import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Role;
@@ -79,27 +73,25 @@ import org.driftpost.core.time.NodeClock;
 public final class Endpoint {
   private static final int MAX_RECEIVING_ZONES = 4;
 
+  // Tests read the fields without a modifier.
   final Channels channels;
-  final PacketBuilder packets;
-  private final ChannelContext context;
-  private final Outbox outbox;
   final AddressTable addresses;
+  final PacketBuilder packets;
   final Receiver receiver;
-  private final DirectDelivery direct;
+  final Dispatcher dispatcher;
+  final Directory directory;
+  private final AddressingPolicy policy;
+  private final Suspensions suspensions;
+  private final ContactBook contacts;
   private final UnsentResets unsentResets;
-  private final Scheduler scheduler;
-  private final Transmitter transmitter;
   private final Maintenance maintenance;
-  private final MessageComposer composer;
-
-  private final GroupManager groups;
   private final MarkerSender markers;
-  private final LossCheck losses;
-  private final ReferralNotices referralNotices;
-  private final GroupMessageMigration groupMigration;
-  private final Messenger messenger;
+  private final Lists lists;
+  private final Reconciler reconciler;
+  private final DirectDelivery direct;
+  private final StoredMessenger messenger;
 
-  /** Loads the channels, inbox and outbox; stages a new identity if {@code create} is set. */
+  /** Loads the devices, contacts and messages; stages a new identity if {@code create} is set. */
   public Endpoint(
       boolean create,
       NetworkFile network,
@@ -109,130 +101,244 @@ public final class Endpoint {
       NodeListener listener,
       Counters counters,
       Carrier carrier) {
-
     ChannelStore store = new ChannelStore(records, carrier);
-    AddressingPolicy policy = AddressingPolicy.create(network);
-    ZoneResolver zones = new ZoneResolver(policy, network.getZoneMap(), carrier);
+    Changes changes = new Changes(random, listener);
+    policy = AddressingPolicy.create(network);
+    suspensions = new Suspensions(records);
+    channels = new Channels(store, changes, suspensions);
+    Identity identity = new Identity(store, create, () -> channels.recoverPrivateKey(random));
+    ZoneResolver zones = new ZoneResolver(policy, network.getZoneMap(), carrier, this::isOperator);
     Timeouts timeouts = new Timeouts(policy, clock, random, zones);
+    Handshaker handshaker = new Handshaker(channels, identity, clock, random, zones);
+    Devices devices = new Devices(channels, identity, random, zones, handshaker);
+    Invitations invitations =
+        new Invitations(
+            channels,
+            identity,
+            clock,
+            random,
+            zones,
+            carrier,
+            store,
+            devices,
+            handshaker,
+            Invitation.computeNetworkId(network));
 
-    channels = new Channels(store, random, listener);
-    Identity identity = new Identity(store, random, create, channels);
-    Groups groupChannels = new Groups(store, channels);
-    Inbox inbox = new Inbox(store, clock, identity, channels);
-    outbox = new Outbox(store, clock, carrier, identity, channels, groupChannels);
-    Drafts drafts = new Drafts(store, identity, channels);
-    Receipts receipts = new Receipts(store, channels, timeouts);
-    context =
-        new ChannelContext(
+    Traffics traffics = new Traffics(suspensions);
+    Receipts receipts = new Receipts(clock, store, channels, timeouts, traffics);
+    KeyUpdater keyUpdater = new KeyUpdater(handshaker, channels, identity, clock, random);
+    packets = new PacketBuilder(clock, zones, keyUpdater, receipts);
+    Sealer sealer = new Sealer(store, channels, clock, random, zones, carrier);
+    Transmissions transmissions = new Transmissions(store, channels, carrier);
+    ItemSender sender =
+        new ItemSender(
+            channels,
+            clock,
+            store,
+            zones,
+            policy,
+            receipts,
+            sealer,
+            packets,
+            transmissions,
+            traffics,
+            timeouts,
+            changes,
+            listener,
+            counters);
+    dispatcher =
+        new Dispatcher(store, channels, clock, carrier, traffics, transmissions, receipts, sender);
+    unsentResets = new UnsentResets(channels, carrier, clock);
+    Transmitter transmitter =
+        new Transmitter(
+            random,
+            policy,
+            receipts,
+            clock,
+            sealer,
+            packets,
+            unsentResets,
+            zones,
+            carrier,
+            counters);
+    ResetHandler resets = new ResetHandler(handshaker, transmitter, receipts, channels, clock);
+    HolderKeys holderKeys =
+        new HolderKeys(carrier, identity, clock, invitations, transmitter, dispatcher);
+    HandshakeHandler handshakes =
+        new HandshakeHandler(
+            handshaker, invitations, transmitter, receipts, resets, holderKeys, identity, clock);
+    Connections connections =
+        new Connections(
+            resets,
+            carrier,
+            store,
+            channels,
+            devices,
+            handshaker,
+            handshakes,
+            identity,
+            clock,
+            zones);
+    ContactSearch search =
+        new ContactSearch(
+            carrier, store, traffics, transmitter, dispatcher, timeouts, zones, clock);
+    ZoneUpdater zoneUpdater =
+        new ZoneUpdater(transmitter, search, receipts, channels, timeouts, zones, clock);
+    addresses = new AddressTable(clock, random, policy, zones, channels);
+    receiver =
+        new Receiver(
+            handshakes,
+            traffics,
+            transmitter,
+            receipts,
+            handshaker,
+            store,
+            channels,
+            clock,
+            carrier,
+            addresses,
+            dispatcher,
+            zoneUpdater,
+            keyUpdater,
+            connections);
+    Scheduler scheduler =
+        new Scheduler(
+            store,
+            holderKeys,
+            channels,
+            clock,
+            zones,
+            sender,
+            search,
+            transmitter,
+            handshaker,
+            policy,
+            receipts,
+            dispatcher,
+            connections,
+            zoneUpdater,
+            timeouts);
+    maintenance =
+        new Maintenance(
+            receipts,
+            transmissions,
+            store,
+            channels,
+            identity,
+            clock,
+            handshaker,
+            invitations,
+            dispatcher);
+    markers = new MarkerSender(policy, store, sealer, channels, clock, zones);
+
+    contacts =
+        new ContactBook(
+            store, changes, identity, clock, random, devices, invitations, connections, zones);
+    directory = contacts.getDirectory();
+    Mailbox mailbox =
+        new Mailbox(
             store,
             clock,
             random,
-            listener,
-            counters,
             carrier,
-            policy,
-            zones,
-            timeouts,
+            listener,
             identity,
-            channels,
-            groupChannels,
-            inbox,
-            outbox,
-            drafts,
-            receipts);
-
-    groupMigration = new GroupMessageMigration(context);
-    Handshaker handshaker = new Handshaker(context);
-    KeyUpdater keyUpdater = new KeyUpdater(context, handshaker);
-    packets = new PacketBuilder(context, keyUpdater);
-    unsentResets = new UnsentResets(context);
-    transmitter = new Transmitter(context, packets, unsentResets);
-    transmitter.reloadEnvelopes();
-    // The time of each channel's last packet is not stored, and may be this second.
-    channels.getAll().forEach(channel -> channel.markSealed(clock.getNowSeconds()));
-    channels.getRemoved().forEach(channel -> channel.markSealed(clock.getNowSeconds()));
-    ZoneUpdater zoneUpdater =
-        new ZoneUpdater(context, transmitter, new ContactSearch(context, transmitter));
-
-    addresses = new AddressTable(clock, random, policy, zones, channels);
-    MessageHandler messages = new MessageHandler(context, transmitter);
-    losses = new LossCheck(context, transmitter);
-    ResetHandler resets = new ResetHandler(context, handshaker, transmitter, losses);
-    HandshakeHandler handshakes = new HandshakeHandler(context, handshaker, transmitter, resets);
-
-    scheduler = new Scheduler(context, transmitter, handshaker, zoneUpdater);
-    maintenance = new Maintenance(context, handshaker, scheduler);
-    composer = new MessageComposer(context, transmitter);
-
-    referralNotices = new ReferralNotices(context, transmitter);
-    ContactMerger merger = new ContactMerger(context, transmitter);
-    ContactDevices devices = new ContactDevices(context, referralNotices, merger, losses);
-    PairHandshakes pairs = new PairHandshakes(context, handshaker, handshakes, devices);
-    ContactManager contacts =
-        new ContactManager(
-            context,
-            handshaker,
-            resets,
-            scheduler,
-            composer,
-            network,
+            changes,
             devices,
-            pairs,
-            new SentReports(context, composer));
-    maintenance.setMergeResumer(contacts::resumeMerges);
-    Referrals referrals = new Referrals(context, devices, pairs);
-    GroupNotices notices = new GroupNotices(context, transmitter);
-    TeamRosters rosters = new TeamRosters(context, devices);
-    TeamSync teams = new TeamSync(context, referrals, rosters, notices);
-    ListOwner listOwner = new ListOwner(context, notices);
-    ListSubscriber subscriber = new ListSubscriber(context, referrals, notices, messages);
-    ListSender lists = new ListSender(context, transmitter, listOwner);
-    markers = new MarkerSender(context, transmitter);
-    HeldPackets held = new HeldPackets(context);
-    MessageRouter router =
-        new MessageRouter(
-            context, messages, held, referrals, teams, listOwner, subscriber, notices, losses);
-    Reconnections reconnections =
-        new Reconnections(context, handshakes, contacts, devices, merger, pairs);
-    Receiver.Handlers handlers = new Receiver.Handlers(router, reconnections, subscriber, pairs);
-    receiver = new Receiver(context, addresses, zoneUpdater, keyUpdater, handlers);
-    GroupSender sender = new GroupSender(context, transmitter, lists, notices);
+            receipts,
+            directory,
+            this::isCovered);
+    ListMessages messages = mailbox.getListMessages();
+    ListPublisher publisher =
+        new ListPublisher(
+            sealer, store, clock, zones, random, carrier, markers, timeouts, changes, devices,
+            directory, messages, listener);
+    Subscriptions subscriptions =
+        new Subscriptions(channels, clock, store, receipts, directory, messages);
+    lists =
+        new Lists(
+            store,
+            carrier,
+            clock,
+            publisher,
+            subscriptions,
+            changes,
+            suspensions,
+            devices,
+            directory,
+            messages);
+    // A group's facts and its key precede its messages.
+    traffics.add(contacts.getTraffic());
+    traffics.add(lists);
+    mailbox.listTraffic().forEach(traffics::add);
+    List<Reconcilable> parts =
+        Arrays.asList(
+            contacts.getReconcilable(),
+            mailbox,
+            lists,
+            new Retention(maintenance, devices, contacts, mailbox));
+    reconciler =
+        new Reconciler(
+            store,
+            identity,
+            clock,
+            dispatcher,
+            devices,
+            unsentResets,
+            transmissions,
+            random,
+            changes,
+            suspensions,
+            connections,
+            scheduler,
+            maintenance,
+            parts,
+            contacts::getKeyPolicy);
     direct =
         new DirectDelivery(
-            context,
+            store,
+            channels,
+            clock,
             addresses,
-            receiver,
+            dispatcher,
+            zones,
+            receipts,
             handshakes,
+            traffics,
+            carrier,
+            receiver,
             packets,
-            new ListDelivery(context, sender, notices));
-    sender.reserveRecipientIndexes();
-    TeamContacts teamContacts = new TeamContacts(context, referrals, devices, pairs, contacts);
-    groups =
-        new GroupManager(
-            context,
-            composer,
-            contacts,
-            pairs,
-            rosters,
-            teamContacts,
-            teams,
-            listOwner,
-            subscriber,
-            notices,
-            sender,
-            router);
-    ContactViews views = new ContactViews(context);
-    SentMessageViews sentViews = new SentMessageViews(context, composer, sender);
+            random,
+            lists::listOwners);
     messenger =
         new StoredMessenger(
-            context,
-            maintenance,
-            contacts,
-            composer,
-            groups,
-            views,
-            sentViews,
-            new Conversations(context, views, sentViews));
+            store,
+            clock,
+            identity,
+            changes,
+            suspensions,
+            reconciler,
+            directory,
+            contacts.getCommands(),
+            contacts.createViews(mailbox.getConversations()::countMissing),
+            mailbox,
+            lists);
+
+    receipts.loadRecent();
+    for (Channel channel : channels.getListening()) {
+      transmitter.reloadUnsentHandshakes(channel);
+    }
+    // The time of the last packet to each device is not stored, and may be this second.
+    devices.list().forEach(device -> device.markSealed(clock.getNowSeconds()));
+  }
+
+  private boolean isOperator(Channel channel) {
+    Device device = channel.findDevice();
+    return device != null && contacts.isOperator(device.getId());
+  }
+
+  private boolean isCovered(Item message, Device member) {
+    return lists.isCovered(message, member);
   }
 
   public Messenger getMessenger() {
@@ -241,8 +347,8 @@ public final class Endpoint {
 
   /** Appends the addresses to test against one announcement, the likeliest first. */
   public void collectExpectedAddresses(Role announcer, LongArrayList expected) {
-    maintenance.runDeferredTasks();
-    if (maintenance.isReady()) {
+    reconciler.runDeferredTasks();
+    if (reconciler.isReady()) {
       addresses.collectExpected(announcer, expected);
     }
   }
@@ -262,7 +368,7 @@ public final class Endpoint {
    * the last call, or all of them.
    */
   public void collectLocalAddresses(boolean includesCollected, LongArrayList expected) {
-    if (maintenance.isReady()) {
+    if (reconciler.isReady()) {
       addresses.collectLocal(includesCollected, expected);
     }
   }
@@ -274,41 +380,31 @@ public final class Endpoint {
 
   /** Stages the delivery of an envelope, and returns whether it was authentic and stored. */
   public boolean acceptEnvelope(byte[] buffer, int offset) {
-    maintenance.runDeferredTasks();
-    return maintenance.isReady() && receiver.acceptEnvelope(buffer, offset);
+    reconciler.runDeferredTasks();
+    boolean isAccepted = reconciler.isReady() && receiver.acceptEnvelope(buffer, offset);
+    if (isAccepted) {
+      reconciler.applyChanges();
+    }
+    return isAccepted;
   }
 
   /** Stages that a copy of this node's envelope at {@code address} leaves, or may have left. */
   public void handleEnvelopeSent(long address) {
-    outbox.handleEnvelopeSent(address);
-    transmitter.handleEnvelopeSent(address);
+    dispatcher.handleEnvelopeSent(address);
+    lists.handleEnvelopeSent(address);
     unsentResets.handleEnvelopeSent(address);
   }
 
   /** Stages a receipt: a valid vaccine matched this node's envelope at {@code address}. */
   public void handleVaccine(long address) {
-    outbox.handleVaccine(address);
+    dispatcher.handleVaccine(address);
   }
 
   /** Stages new envelopes for all unacknowledged messages and handshakes, after an erasure. */
   public void resealPending() {
-    for (Channel channel : channels.getAll()) {
-      outbox.withdrawEnvelopes(channel);
-      markers.forgetMarkers(channel);
-      if (!channel.session.handshakes.isEmpty() || channel.zones.isUpdatePending()) {
-        channel.session.scheduleHandshakes(0);
-        channel.zones.setFirstSearchErased(channel.zones.searchCount == 1);
-        channel.zones.scheduleUpdate(channel.zones.isUpdatePending() ? 0 : Epochs.NEVER);
-        context.store().commitIfStagingIsFull();
-        if (context.store().reserveSpace(0)) {
-          channels.save(channel);
-        }
-      }
-    }
-    // The erasure may have taken the only copies of their receipts and vaccines.
-    context.inbox().selectUnexpired().forEach(context.receipts()::requestAcknowledgment);
-    channels.setNextDueSeconds(0);
-    context.groups().requestScan();
+    reconciler.runDeferredTasks();
+    maintenance.handleErasure();
+    lists.handleErasure();
     runDueTasks();
   }
 
@@ -319,10 +415,10 @@ public final class Endpoint {
   public DirectExchange startDirectExchange(byte[] ownSalt, byte[] peerSalt, LinkProperties link) {
     unsentResets.handleEncounter();
     DirectSlots slots =
-        context.policy().padsDirectDelivery()
+        policy.padsDirectDelivery()
             ? DirectSlots.createPadded(link)
             : DirectSlots.createUnpadded(link);
-    return new DirectExchange(direct, maintenance, slots, ownSalt, peerSalt);
+    return new DirectExchange(direct, reconciler, slots, ownSalt, peerSalt);
   }
 
   /**
@@ -330,60 +426,70 @@ public final class Endpoint {
    * day it erases old keys, which commits.
    */
   public void runDueTasks() {
-    resumeDeletion();
-    maintenance.runDeferredTasks();
-    if (maintenance.isReady()) {
-      groupMigration.runDueTasks();
-      maintenance.runDailyTasks();
-      groups.runDueTasks();
-      for (OutboxEntry entry : outbox.takeDueCancellations()) {
-        context.store().commitIfStagingIsFull();
-        channels.runIsolated(
-            entry.channel,
-            () -> {
-              composer.sendCancellation(entry);
-              groups.handleWithdrawal(entry);
-            });
-      }
-      referralNotices.runDueTasks();
-      losses.runDueTasks();
-      unsentResets.runDueTasks();
-      scheduler.runDueTasks();
-      addresses.checkRanking();
-    }
+    reconciler.runDueTasks();
+    addresses.checkRanking();
+  }
+
+  /**
+   * Applies what is pending, then reconciles every contact, group and device again. Returns whether
+   * that second pass changed nothing, as it must unless a change was left unmarked.
+   */
+  public boolean checkReconciled() {
+    return reconciler.checkReconciled();
   }
 
   /** Stages the count markers that are due. Call it when a peer is about to take envelopes. */
   public void sendDueMarkers() {
-    if (maintenance.isReady()) {
+    if (reconciler.isReady()) {
       markers.sendDueMarkers();
+      lists.sendDueMarkers();
     }
   }
 
   /** Erases and commits what an interrupted deletion has left on disk. Cheap if there is none. */
   public void resumeDeletion() {
-    maintenance.resumeDeletion();
+    reconciler.resumeDeletion();
   }
 
   /** Returns the names of the contacts and groups whose tasks a bug has failed. */
   public List<String> listSuspendedNames() {
-    return channels.getSuspended().stream()
-        .map(channel -> channel.name)
+    return suspensions.listIds().stream()
+        .flatMap(id -> listConversations(id).stream())
+        .map(directory::getName)
+        .distinct()
         .collect(Collectors.toList());
+  }
+
+  /** Returns the conversation that a suspension of {@code id} affects most, if there is one. */
+  private List<Long> listConversations(long id) {
+    Channel channel = channels.find(id);
+    if (channel instanceof PendingInvitation invitation) {
+      return Collections.singletonList(invitation.getContactId());
+    }
+    List<Long> ids =
+        channel == null
+            ? Collections.singletonList(id)
+            : directory.listConversations(channel.getSender().getId());
+    return ids.subList(0, Math.min(1, ids.size()));
   }
 
   /** Keeps the suspensions of the endpoint that this one replaces after a reload. */
   public void copySuspensions(Endpoint previous) {
-    channels.copySuspensions(previous.channels);
+    suspensions.copyFrom(previous.suspensions);
   }
 
   public void resumeSuspended() {
-    channels.resumeSuspended();
+    List<Long> ids = suspensions.listIds();
+    suspensions.clear();
+    ids.stream().map(channels::find).filter(Objects::nonNull).forEach(channels::markRekeyed);
+    if (!ids.isEmpty()) {
+      reconciler.markAll();
+    }
   }
 
   /** Starts the recovery from an old or damaged disk. Commits only if the disk has free space. */
   public void handleRestore() {
-    maintenance.handleRestore();
+    reconciler.handleRestore();
   }
 
   /**
@@ -391,6 +497,6 @@ public final class Endpoint {
    * before the change may hold further envelopes for this node.
    */
   public int getKeyVersion() {
-    return channels.keyVersion;
+    return channels.getKeyVersion();
   }
 }

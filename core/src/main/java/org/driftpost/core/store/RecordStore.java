@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -124,6 +125,13 @@ public final class RecordStore {
     return budget.getChargedBytes(type.code, bodyLength);
   }
 
+  /** Returns whether a live record has one of {@code types}. */
+  public boolean hasAny(Collection<RecordType> types) {
+    log.checkNotFailed();
+    long codeBits = types.stream().mapToLong(type -> 1L << type.code).sum();
+    return liveIds.stream().anyMatch(id -> (codeBits >>> getTypeCode(id) & 1) != 0);
+  }
+
   /** Returns the IDs of the live records of {@code type}, in ascending order. */
   public int[] listIds(RecordType type) {
     log.checkNotFailed();
@@ -187,6 +195,11 @@ public final class RecordStore {
     return commitCount;
   }
 
+  /** Returns how many changes have been staged since the store was opened. */
+  public long getChangeCount() {
+    return staged.getChangeCount();
+  }
+
   public int getUndecodableCount() {
     return listIds(RecordType.UNDECODABLE).length;
   }
@@ -221,7 +234,8 @@ public final class RecordStore {
       throw new RefusedException("The store is full: it holds " + id + " records");
     }
     checkSpace(type.code, length, 0, 0);
-    if ((type == RecordType.ENVELOPE || (type == RecordType.OUTBOX && !isOffsetByRemovals(length)))
+    if ((type == RecordType.ENVELOPE
+            || (type == RecordType.SENT_MESSAGE && !isOffsetByRemovals(length)))
         && !hasDiskSpace()) {
       throw new RefusedException("The disk is full");
     }
@@ -248,6 +262,12 @@ public final class RecordStore {
   /** Returns false if the disk is so full that what is left must be kept for removals. */
   public boolean hasDiskSpace() {
     return log.hasDiskSpace(true);
+  }
+
+  /** Returns whether the log can grow by {@code addedBytes} on the disk, and still be compacted. */
+  public boolean hasDiskSpaceFor(long addedBytes) {
+    return log.hasFreeBytes(
+        addedBytes + 2L * budget.getSegmentBytes(index.getChargedBytes() + addedBytes));
   }
 
   /** As {@link #hasDiskSpace}, for queries: a compaction can fail on a full disk. */
@@ -386,7 +406,8 @@ public final class RecordStore {
       int segmentBytes = budget.getSegmentBytes(index.getChargedBytes());
       long stagedBytes = staged.getMaxEntryBytes();
       if (committedBytes + stagedBytes - partStartBytes >= segmentBytes / PARTS_PER_SEGMENT) {
-        if (!log.hasFreeBytes(stagedBytes + 2L * segmentBytes)) {
+        // The erasure may have to copy the commit, which is large if it replaces bodies.
+        if (!log.hasFreeBytes(2 * (stagedBytes + segmentBytes))) {
           commit();
           log.eraseDeadSecrets(false);
           log.hasDiskSpace(true);

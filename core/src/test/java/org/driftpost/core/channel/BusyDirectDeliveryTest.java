@@ -12,10 +12,10 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.channel.device.ZoneState;
 import org.driftpost.core.channel.direct.DirectExchange;
 import org.driftpost.core.channel.wire.DirectRecords;
 import org.driftpost.core.channel.wire.DirectSummary;
-import org.driftpost.core.channel.wire.Packet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -212,7 +212,7 @@ class BusyDirectDeliveryTest extends GroupFixture {
       expectedTexts.get(1 - side).add(text);
       addPendingChannels(sides.get(side), 20);
       addConnectingChannels(sides.get(side), 10);
-      clock.advanceSeconds(random.nextInt(Packet.MAX_LEAD_SECONDS));
+      clock.advanceSeconds(random.nextInt(ZoneState.MAX_LEAD_SECONDS));
       setLink(List.of(2700, 25_000, 1_000_000).get(random.nextInt(3)), false);
       if (random.nextInt(4) == 0) {
         setLink(2700, true);

@@ -38,6 +38,39 @@ class ExclusionTest extends GroupFixture {
   }
 
   @Test
+  void twoCreatorsDoNotKeepEachOthersRetirementInForce() {
+    createGroup(false, "ben", "cai");
+    cai.getMessenger().createGroup("other", List.of("alice", "ben"), false);
+    exchangeAll(1);
+    List.of(alice, ben).forEach(member -> member.confirmContact("other"));
+    String invitation = alice.getMessenger().replaceContact("ben");
+    exchangeAll(RECEIPT_HOURS);
+
+    ben.getMessenger().acceptInvitation("alice", invitation);
+    exchangeAll(2 * RECEIPT_HOURS);
+    alice.send("other", "from alice");
+    cai.send("group", "from cai");
+    exchangeAll(2);
+
+    assertThat(ben.receiveTexts()).containsExactlyInAnyOrder("from alice", "from cai");
+    assertThat(List.of(alice, cai))
+        .allMatch(creator -> creator.getContact("ben").problem() == null);
+  }
+
+  @Test
+  void reportOfACreatorThatHasLeftCutsTheDeviceOffItsTeam() {
+    createGroup(false, "ben", "cai");
+    alice.getMessenger().leaveGroup(alice.getContact("group").id());
+    reportReplacement(alice, "ben", "cai");
+    exchangeAll(2);
+
+    cai.send("group", "confidential");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(ben.receiveTexts()).isEmpty();
+  }
+
+  @Test
   void restoredCreatorHoldsADeviceThatItHadRevoked() {
     createGroup(false, "ben", "cai");
     MemoryStorage backup = alice.storage.copy();
@@ -261,6 +294,25 @@ class ExclusionTest extends GroupFixture {
   }
 
   @Test
+  void leaveAlsoEndsTheBindThatARestoredCreatorSignsWithoutKnowingOfIt() {
+    String invitation = alice.getMessenger().replaceContact("ben");
+    alice.getMessenger().createGroup("group", List.of("ben", "cai"), true);
+    MemoryStorage backup = alice.storage.copy();
+    TestEndpoint newPhone = createEndpoint();
+    newPhone.getMessenger().acceptInvitation("alice", invitation);
+    exchangeAll(4);
+    newPhone.getMessenger().leaveGroup(newPhone.getContact("group").id());
+    restore(alice, backup);
+    exchangeAll(3 * 24);
+
+    alice.confirmContact("ben");
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(getMembership(newPhone)).isEqualTo(Membership.LEFT);
+    assertThat(listMemberNames(alice)).containsExactly("cai");
+  }
+
+  @Test
   void ownerThatHasLostAListEndsItsMemberships() {
     MemoryStorage backup = alice.storage.copy();
     createGroup(true, "ben");
@@ -271,7 +323,7 @@ class ExclusionTest extends GroupFixture {
   }
 
   @Test
-  void listMemberWhoseInvitationARestoreRevivedIsFoundByItsTerm() {
+  void listMemberWhoseInvitationARestoreRevivedIsOffered() {
     TestEndpoint dawa = createEndpoint();
     dawa.getMessenger().acceptInvitation("alice", alice.getMessenger().createInvitation("dawa"));
     alice.getMessenger().createGroup("news", List.of("dawa"), true);
@@ -284,6 +336,8 @@ class ExclusionTest extends GroupFixture {
     exchangeAll(RECEIPT_HOURS);
     acceptGroup(alice);
     exchangeAll(2 * RECEIPT_HOURS);
+    alice.confirmContact("dawa");
+
     alice.send("news", "to the list");
     exchangeAll(RECEIPT_HOURS);
 

@@ -2,7 +2,7 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -11,15 +11,20 @@ class RefusalTest extends GroupFixture {
   @BeforeEach
   void loseRefusal() {
     bob = addContact("bob");
+    MemoryStorage backup = bob.storage.copy();
     alice.send("bob", "before the restore");
-    restore(bob, bob.storage);
-    exchangeAll(MAX_ROUND_TRIPS - 1);
-    // With this delay, no copy for an overdue receipt could arrive in time.
+    TestEndpoint.exchangeDirectly(alice, bob);
+    restore(bob, backup);
+    // With this delay, no repeat of the overdue query could arrive in time.
     alice.getInternals().setDelaySeconds("bob", 2 * DAY_SECONDS);
-    clock.advanceSeconds(RECEIPT_HOURS * HOUR_SECONDS);
+    exchangeAll(2);
     assertThat(bob.takeEnvelopes()).as("the refusal").isNotEmpty();
     inFlight.clear();
-    assertThat(alice.getOutboxStates()).containsExactly(State.SENT);
+    assertThat(countRefusals()).isZero();
+  }
+
+  private int countRefusals() {
+    return alice.getMessenger().listOutbox("bob", 1).get(0).refusedCount();
   }
 
   @Test
@@ -29,6 +34,6 @@ class RefusalTest extends GroupFixture {
 
     exchangeAll(RECEIPT_HOURS + 2);
 
-    assertThat(alice.getOutboxStates()).containsExactly(State.REFUSED);
+    assertThat(countRefusals()).isOne();
   }
 }

@@ -6,15 +6,16 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.direct.DirectExchange;
 import org.driftpost.core.channel.state.Carrier;
+import org.driftpost.core.channel.upgrade.Upgrade;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
@@ -26,7 +27,6 @@ import org.driftpost.core.network.NetworkFixtures;
 import org.driftpost.core.network.RelaySite;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.store.RecordStore;
-import org.driftpost.core.store.RecordType;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.SeededRandom;
 import org.driftpost.core.testing.SettableClock;
@@ -179,9 +179,16 @@ final class TestEndpoint implements Carrier, NodeListener {
   }
 
   List<String> receiveTexts() {
-    return getMessenger().receive(Integer.MAX_VALUE).stream()
-        .map(message -> new String(message.text(), UTF_8))
-        .toList();
+    return decodeTexts(getMessenger().receive(Integer.MAX_VALUE));
+  }
+
+  /** As {@link #receiveTexts}, with the possible duplicates. */
+  List<String> receiveAllTexts() {
+    return decodeTexts(getMessenger().receive(Integer.MAX_VALUE, true));
+  }
+
+  private static List<String> decodeTexts(List<ReceivedMessage> messages) {
+    return messages.stream().map(message -> new String(message.text(), UTF_8)).toList();
   }
 
   List<SentMessage.State> getOutboxStates() {
@@ -283,7 +290,7 @@ final class TestEndpoint implements Carrier, NodeListener {
   /** Loses power, then opens the store again. */
   void restart() {
     storage.losePower();
-    store = RecordStore.open(storage, NodeListener.NONE);
+    store = Upgrade.open(() -> RecordStore.open(storage, NodeListener.NONE), random, () -> {});
     nodeClock = new NodeClock(clock, store);
     endpoint = new Endpoint(false, network, store, nodeClock, random, this, counters, this);
   }
@@ -294,25 +301,6 @@ final class TestEndpoint implements Carrier, NodeListener {
     restart();
     endpoint.handleRestore();
     store.commit();
-  }
-
-  /** Replaces the records by those of a release, and returns the envelopes listed with them. */
-  List<byte[]> loadRecords(String lines) {
-    List<byte[]> inTransit = new ArrayList<>();
-    store.forEach(RecordType.IDENTITY, (id, buffer, offset, length) -> store.remove(id));
-    for (String line : lines.lines().toList()) {
-      String[] fields = line.split(" ", -1);
-      byte[] body = HexFormat.of().parseHex(fields[2]);
-      if (fields[0].equals("IN_TRANSIT")) {
-        inTransit.add(body);
-      } else {
-        store.insert(
-            RecordType.valueOf(fields[0]), body, 0, body.length, Long.parseLong(fields[1]));
-      }
-    }
-    store.commit();
-    restart();
-    return inTransit;
   }
 
   @Override

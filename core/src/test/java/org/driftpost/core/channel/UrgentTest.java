@@ -24,6 +24,7 @@ class UrgentTest extends EndpointPairFixture {
     alice.send("bob", "ordinary");
 
     assertThat(alice.priorities)
+        .filteredOn(priority -> priority != Carrier.Priority.CONTROL)
         .containsExactly(
             Carrier.Priority.URGENT,
             Carrier.Priority.URGENT,

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class SaltedOfferTest {
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(6).build(), 1);
   private final TestDevice phone = network.addPhone(0);
-  private final List<byte[]> envelopes = network.createEnvelopes(50, 2, network.getZone(0));
+  private final List<byte[]> envelopes = network.createEnvelopes(50, 6, network.getZone(0));
 
   @Test
   void offersShareNoEntryWithAnUnchangedStoreAfterARestartOrFromAClone() {

@@ -90,7 +90,8 @@ public final class JsonViews {
         .put("stationary", status.stationary())
         .put("radio_seconds_per_day", status.limits().radioSeconds())
         .put("wifi_seconds_per_day", status.limits().wifiSeconds())
-        .put("flash_bytes_per_day", status.limits().flashBytes());
+        .put("flash_bytes_per_day", status.limits().flashBytes())
+        .put("storage_bytes", status.capacityBytes());
   }
 
   static ObjectNode toJson(EnrollmentStatus enrollment) {
@@ -155,6 +156,9 @@ public final class JsonViews {
         .put("missing_before_count", message.missingBeforeCount())
         .put("late", message.late())
         .put("unread", message.unread())
+        .put("first_id", formatId(message.firstId()))
+        .put("possible_duplicate", message.possibleDuplicate())
+        .put("urgent", message.urgent())
         .put("author", message.author().equals(message.from()) ? null : message.author());
   }
 
@@ -170,6 +174,7 @@ public final class JsonViews {
         .put("contact_id", formatId(message.contactId()))
         .put("queued_reason", formatOptionalName(message.queuedReason()))
         .put("resent", message.resent())
+        .put("first_id", formatId(message.firstId()))
         .put("recipient_count", message.recipientCount())
         .put("delivered_count", message.deliveredCount())
         .put("refused_count", message.refusedCount())

@@ -20,11 +20,18 @@ final class ConvergenceChecker {
   private final List<Violation> pending = new ArrayList<>();
   private int heldPostCount;
 
+  /** When the present series of round trips began. */
+  private long startMillis;
+
   ConvergenceChecker(SimulationContext context, Owners owners) {
     this.context = context;
     phones = owners.phones;
     groups = owners.groups;
     posts = owners.postsByText.values();
+  }
+
+  void startRoundTrips() {
+    startMillis = context.nowMillis;
   }
 
   /** Returns what does not hold yet. Posts from {@code firstProbeIndex} on also need receipts. */
@@ -153,6 +160,11 @@ final class ConvergenceChecker {
       // A member need not list a device to which it may have no channel.
       List<String> reachable =
           members.stream().filter(member::mayConnectIndirectly).map(other -> other.owner).toList();
+      for (Phone other : group.announceOnly ? List.<Phone>of() : members) {
+        if (member.mayConnectIndirectly(other) && !member.isEstablished(other)) {
+          addPending("contact", "%s has no channel to %s in %s", member, other, group);
+        }
+      }
       expected.removeIf(owner -> !actual.contains(owner) && !reachable.contains(owner));
       if (!expected.equals(actual)) {
         addPending("roster", "%s has %s at %s; expected %s", group, actual, member, expected);
@@ -198,7 +210,7 @@ final class ConvergenceChecker {
     List<String> answering = post.author.peers.stream().map(peer -> peer.owner).toList();
     return post.group != null
         && !post.author.peers.contains(post.group.creator)
-        && context.nowMillis < post.author.restoreMillis + SimulationContext.DAY_MILLIS
+        && startMillis < post.author.restoreMillis + SimulationContext.DAY_MILLIS
         && !answering.containsAll(post.author.getRoster(post.group));
   }
 
@@ -221,12 +233,7 @@ final class ConvergenceChecker {
       long absentCount =
           posts.stream()
               .filter(post -> post.group == group && !member.inbox.contains(post))
-              .filter(
-                  post ->
-                      post.resent
-                          || !post.cancelled
-                          || !post.inOutbox
-                          || !isReachable(post, member.owner))
+              .filter(post -> post.mayBeGap() || !isReachable(post, member.owner))
               .count();
       if (contact != null && contact.missingCount() > absentCount) {
         addPending("gap", "%s reports over %s missing messages in %s", member, absentCount, group);
@@ -252,7 +259,7 @@ final class ConvergenceChecker {
       if (phone.shownPosts.contains(post)) {
         requiredCount = expiredCount;
         precedingCount = unconfirmedCount;
-      } else if (post.resent || !post.cancelled || !post.inOutbox) {
+      } else if (post.mayBeGap()) {
         absentCount++;
         unconfirmedCount += isUnconfirmed(post) ? 1 : 0;
         expiredCount += post.hadEstablishedChannel && !post.resent && isUnconfirmed(post) ? 1 : 0;

@@ -16,6 +16,9 @@ record OutboxChecker(Device device, Map<String, Message> messagesByText)
     messagesByText.values().stream()
         .skip(loss == Device.DataLoss.RESTORE ? device.backupMessageCount : 0)
         .forEach(message -> message.senderLostData |= message.sender == device);
+    messagesByText
+        .values()
+        .forEach(message -> message.precedesSenderLoss |= message.sender == device);
   }
 
   @Override
@@ -25,14 +28,14 @@ record OutboxChecker(Device device, Map<String, Message> messagesByText)
       Message message = messagesByText.get(new String(sent.text(), UTF_8));
       if (message == null
           || message.sender != device
-          || !message.recipient.name.equals(sent.to())
+          || !device.isLabelOf(sent.to(), message.recipient)
           || (message.acknowledged && message.id != sent.id())) {
         throw new Violation("P1", "%s lists message %s, never sent so", device, sent.id());
       }
       if (message.refusal != null) {
         throw new Violation("P1", "%s was refused, but is in the outbox", message);
       }
-      if (sent.state() == SentMessage.State.DELIVERED && !message.delivered && !message.held) {
+      if (sent.state() == SentMessage.State.DELIVERED && !message.delivered) {
         throw new Violation("P3", "%s shows as delivered, but is not", message);
       }
       message.id = sent.id();
@@ -48,7 +51,6 @@ record OutboxChecker(Device device, Map<String, Message> messagesByText)
   private boolean mustBeStored(Message message) {
     return message.acknowledged
         && !message.delivered
-        && !message.held
         && !message.senderLostData
         && device.context.nowMillis / 1000 < message.getExpirySeconds();
   }

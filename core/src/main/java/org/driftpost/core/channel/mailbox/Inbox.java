@@ -1,28 +1,23 @@
 package org.driftpost.core.channel.mailbox;
 
 import com.carrotsearch.hppc.BitMixer;
-import com.carrotsearch.hppc.IntHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Iterator;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.driftpost.core.channel.api.ReceivedMessage;
-import org.driftpost.core.channel.api.WritingOrder;
-import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.api.InboxStatus;
+import org.driftpost.core.channel.contact.Directory;
+import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.Identity;
-import org.driftpost.core.channel.state.InboxEntry;
-import org.driftpost.core.channel.state.MessageIndex;
-import org.driftpost.core.channel.state.TeamOrder;
-import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
-import org.driftpost.core.channel.wire.Origin;
-import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.channel.wire.TeamOrder;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
@@ -30,477 +25,353 @@ import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Delivered messages. One record is both the message and its deduplication entry, so the two are
+ * The received messages. One record is both the message and its deduplication entry, so the two are
  * always committed together. A deleted message loses only its text while its author can still send
- * it again.
+ * it again. Every method only stages.
  */
-public final class Inbox {
-  /** The inbox's share of the store, and one contact's share of the inbox. */
-  private static final double STORE_SHARE = 0.5;
+final class Inbox {
+  private static final byte[] NO_TEXT = new byte[0];
 
-  private static final double CHANNEL_SHARE = 0.75;
+  /** The messages that arrived under one conversation ID. */
+  private static final class History {
+    final NumberedList<InboxEntry> messages = new NumberedList<>();
+    final Set<Long> authorIds = new LinkedHashSet<>(2);
+    long latestKey;
 
-  /** A full inbox frees one part in this many at once, so that scans are rare. */
-  private static final int FREED_QUOTA_DIVISOR = 16;
-
-  /** In a full inbox, expired messages without a text take at most one part in this many. */
-  private static final int TOMBSTONE_QUOTA_DIVISOR = 8;
+    /** The highest order key that was read or handed out. */
+    long consumedKey;
+  }
 
   private final ChannelStore store;
   private final NodeClock clock;
   private final Identity identity;
-  private final Channels channels;
+  private final Changes changes;
+  private final Directory directory;
+  private final MailboxState state;
+  private final Cursors cursors;
+  private final Gaps gaps;
+  private final InboxQuota quota;
 
-  /** Every entry that is not held. */
-  public final MessageIndex<InboxEntry> entries;
+  private final NumberedList<InboxEntry> messages = new NumberedList<>();
+  private final Map<Long, History> histories = new HashMap<>(2);
 
-  public final LostMessages lost;
+  /** All entries, in the order of arrival. Removed ones are dropped daily. */
+  private final Map<Long, List<InboxEntry>> byDevice = new HashMap<>(0);
 
-  private final List<InboxEntry> held = new ArrayList<>(0);
+  /** Those that may be receivable. Others are dropped daily. */
+  private final List<InboxEntry> possibleDuplicates = new ArrayList<>(0);
 
-  /** The entries that {@code receive} may hand out. Others are removed lazily. */
-  private final ArrayDeque<InboxEntry> receivable = new ArrayDeque<>();
-
-  private boolean receivableSorted;
-
-  /** Keyed by message ID xor channel ID, which the contact does not know. Never iterated. */
-  private final LongObjectHashMap<InboxEntry> delivered = new LongObjectHashMap<>();
-
-  /** The entries that showed a message, by {@link #computeIdentityKey}. Never iterated. */
-  private final LongObjectHashMap<InboxEntry> shown = new LongObjectHashMap<>();
+  /** Keyed by {@link #computeIdentityKey}. Never iterated. */
+  private final LongObjectHashMap<InboxEntry> byIdentity = new LongObjectHashMap<>();
 
   private final long identitySalt;
 
-  public Inbox(ChannelStore store, NodeClock clock, Identity identity, Channels channels) {
+  /** Built on demand, since the app and the page never call {@code receive}. */
+  private @Nullable ReceiveQueue receiveQueue;
+
+  Inbox(
+      ChannelStore store,
+      NodeClock clock,
+      Identity identity,
+      Changes changes,
+      Directory directory,
+      MailboxState state,
+      Cursors cursors,
+      Gaps gaps) {
     this.store = store;
     this.clock = clock;
     this.identity = identity;
-    this.channels = channels;
-    identitySalt = Fields.hash64(Kdf.derive(identity.privateKey, "driftpost inbox index"));
-    lost = new LostMessages(store);
-    entries = new MessageIndex<>(store, identity, RecordType.INBOX);
-    for (InboxEntry entry : entries.loadEntries(input -> InboxEntry.decode(input, channels))) {
-      index(entry);
-      if (entry.hasAnyFlag(InboxEntry.RECEIPT_PENDING)) {
-        entry.channel.pendingReceipts.add(entry);
-      } else if (!entry.hasAnyFlag(InboxEntry.HELD)
-          && entry.expirySeconds > clock.getNowSeconds()) {
-        Receipts.addSent(entry);
-      }
+    this.changes = changes;
+    this.directory = directory;
+    this.state = state;
+    this.cursors = cursors;
+    this.gaps = gaps;
+    quota = new InboxQuota(store, clock, cursors);
+    identitySalt = Fields.hash64(Kdf.derive(identity.getPrivateKey(), "driftpost inbox index"));
+
+    List<InboxEntry> loaded = new ArrayList<>();
+    store.forEach(
+        RecordType.RECEIVED_MESSAGE,
+        (input, recordId) -> loaded.add(InboxEntry.decode(input, recordId, store)));
+    loaded.sort(Comparator.comparingLong(InboxEntry::getListNumber));
+    loaded.forEach(this::index);
+  }
+
+  /** Returns whether the device's message has arrived, also if it was deleted since. */
+  boolean contains(long deviceId, long firstId) {
+    return byIdentity.containsKey(computeIdentityKey(deviceId, firstId));
+  }
+
+  /** Stages an unread message, and returns false if there is no space for it. */
+  boolean tryAdd(InboxEntry.Header header, int flags, byte[] text) {
+    int bodyLength = new InboxEntry(header, 0, 0).encode(text).length;
+    boolean isInQuota = freeSpace(header, RecordStore.getRecordBytes(bodyLength));
+    boolean isInReserve =
+        !isInQuota && (flags & InboxEntry.URGENT) != 0 && quota.hasReserve(header.deviceId());
+    if (!(isInQuota || isInReserve) || !store.reserveSpace(bodyLength)) {
+      return false;
     }
-  }
-
-  /** Returns the entry of an already delivered message, or null. */
-  public @Nullable InboxEntry find(Channel channel, long messageId) {
-    return delivered.get(messageId ^ channel.id);
-  }
-
-  /** Returns whether any channel has shown the message of this device with {@code firstId}. */
-  public boolean hasShown(long deviceHash, long firstId) {
-    return shown.containsKey(computeIdentityKey(deviceHash, firstId));
-  }
-
-  /** Returns the low 32 bits of the first IDs of what the contact's device has sent. */
-  public IntHashSet collectShortIds(Channel author) {
-    long deviceHash = author.getDeviceHash();
-    Predicate<InboxEntry> filter =
-        entry -> entry.deviceHash == deviceHash || entry.channel.equals(author);
-    IntHashSet ids = new IntHashSet();
-    Stream.concat(entries.select(filter).stream(), held.stream().filter(filter))
-        .forEach(entry -> ids.add((int) entry.getFirstId()));
-    return ids;
-  }
-
-  /** Returns whether the retention or the quota may have removed a message of this time. */
-  public boolean mayHaveEvicted(long writtenSeconds) {
-    long ageSeconds = clock.getNowSeconds() + Packet.MAX_LEAD_SECONDS - writtenSeconds;
-    return ageSeconds >= (long) identity.retentionDays * Epochs.EPOCH_SECONDS
-        || entries.usedBytes > getQuotaBytes() * CHANNEL_SHARE;
-  }
-
-  private long getQuotaBytes() {
-    return (long) (store.records.getLiveLimitBytes() * STORE_SHARE);
-  }
-
-  /** Returns whether an entry matches, also a hidden or a held one. */
-  public boolean hasEntry(Predicate<InboxEntry> filter) {
-    return !entries.select(filter).isEmpty() || held.stream().anyMatch(filter);
-  }
-
-  /**
-   * Stages a message, or only its deduplication entry unless {@code visible}. Returns null if the
-   * inbox or the contact's share of it is full.
-   */
-  public @Nullable InboxEntry add(
-      Channel channel, @Nullable Channel group, Packet packet, long orderKey, boolean visible) {
-    InboxEntry entry =
-        new InboxEntry(channel, group, packet, orderKey, visible, clock.getNowSeconds());
-    byte[] body = Fields.encode(output -> entry.encode(output, visible ? packet.body : null));
-    if (!reserveSpace(channel, body.length)) {
-      return null;
-    }
-    entry.addInitialFlags(
-        !visible
-            ? InboxEntry.HANDED_OUT
-                | InboxEntry.HIDDEN
-                | (awaitsOtherSend(entry) ? InboxEntry.HELD : 0)
-            : InboxEntry.UNREAD
-                | (isLate(entry) ? InboxEntry.LATE : 0)
-                | (isTooEarly(entry) ? InboxEntry.HELD : 0));
-    if (visible
-        && entry.origin != null
-        && (packet.wasAcknowledged || lost.contains(entry.deviceHash, entry.getFirstId()))) {
-      // A lost disk has listed it, so neither `receive` nor a cursor from that disk returns it.
-      entry.addInitialFlags(InboxEntry.HANDED_OUT);
-      entry.setListNumber(identity.takeLostListNumber());
-    }
-    entries.saveRecord(entry, body);
+    int allFlags =
+        flags
+            | InboxEntry.UNREAD
+            | (isInReserve ? InboxEntry.IN_RESERVE : 0)
+            | (isLate(header) ? InboxEntry.LATE : 0);
+    InboxEntry entry = new InboxEntry(header, state.takeListNumber(), allFlags);
+    entry.save(store, text);
     index(entry);
-    return entry;
+    markChanged(entry);
+    return true;
   }
 
-  /** Returns the entries of what {@code author} has sent, also the hidden and the held ones. */
-  public List<InboxEntry> selectEntries(Channel author) {
-    List<InboxEntry> selected = entries.select(entry -> entry.channel.equals(author));
-    held.stream().filter(entry -> entry.channel.equals(author)).forEach(selected::add);
-    return selected;
-  }
-
-  /** Stages that the entry, which has no pending receipt, is one of {@code author}. */
-  public void moveEntry(InboxEntry entry, Channel author, long orderKey) {
-    byte[] text = entry.hasAnyFlag(InboxEntry.HIDDEN) ? null : entry.readText(store);
-    countPinnedBytes(entry, -1);
-    delivered.remove(entry.messageId ^ entry.channel.id);
-    entry.moveTo(author, orderKey);
-    entries.saveRecord(entry, Fields.encode(output -> entry.encode(output, text)));
-    delivered.put(entry.messageId ^ author.id, entry);
-    countPinnedBytes(entry, 1);
-    updateReadOrderKey(entry);
-    receivableSorted = false;
-    channels.markChanged(entry.getConversation());
-  }
-
-  /** Stages the listing of the held messages that are due, and returns them. */
-  public List<InboxEntry> releaseHeld() {
-    return held.isEmpty() ? Collections.emptyList() : release(this::isDue);
-  }
-
-  /** Returns the entries of present contacts whose senders may still await a receipt. */
-  public List<InboxEntry> selectUnexpired() {
-    return entries.select(
-        entry ->
-            entry.recordId >= 0
-                && !entry.channel.removed
-                && entry.expirySeconds > clock.getNowSeconds());
-  }
-
-  /** Returns the listed and the held messages that match. */
-  public List<InboxEntry> selectMessages(Predicate<InboxEntry> filter) {
-    List<InboxEntry> selected = entries.select(entry -> entry.isListed() && filter.test(entry));
-    held.stream().filter(filter).forEach(selected::add);
-    return selected;
-  }
-
-  /** Stages up to {@code maxCount} deliverable messages as handed out, and returns them. */
-  public List<ReceivedMessage> takeReceivable(int maxCount) {
-    retireExpired();
-    if (!receivableSorted && receivable.size() > 1) {
-      receivable.removeIf(entry -> entry.hasAnyFlag(InboxEntry.HANDED_OUT));
-      List<InboxEntry> sorted =
-          WritingOrder.sortWithinContacts(
-              receivable, entry -> entry.getConversation().id, entry -> entry.orderKey);
-      receivable.clear();
-      receivable.addAll(sorted);
-      receivableSorted = true;
-    }
-    List<ReceivedMessage> messages = new ArrayList<>();
-    for (Iterator<InboxEntry> iterator = receivable.iterator();
-        iterator.hasNext() && messages.size() < maxCount; ) {
-      InboxEntry entry = iterator.next();
-      if (!entry.hasAnyFlag(InboxEntry.HANDED_OUT)
-          && InboxEntry.getDeadlineSeconds(entry.createdSeconds, entry.expirySeconds)
-              > clock.getNowSeconds()) {
-        messages.add(entry.readMessage(store));
-        iterator.remove();
-        markHandedOut(entry);
-        entry.getConversation().markReadUpTo(entry.orderKey);
-      }
-    }
+  NumberedList<InboxEntry> getMessages() {
     return messages;
   }
 
-  /** Stages that no held message which a lost disk may have released is ever handed out. */
-  public void markDueHandedOut() {
-    held.stream().filter(this::isDue).forEach(this::markHandedOut);
+  /** Returns the conversation's messages, also those of the contacts that were merged into it. */
+  List<InboxEntry> listMessages(long conversationId) {
+    return selectNewest(conversationId, Integer.MAX_VALUE, entry -> true);
   }
 
-  /** Stages that no listed message is ever handed out. */
-  public void markAllHandedOut() {
-    receivable.forEach(this::markHandedOut);
-    receivable.clear();
+  /** As {@link #listMessages}, but at most {@code maxCount} matches for each merged contact. */
+  List<InboxEntry> selectNewest(long conversationId, int maxCount, Predicate<InboxEntry> filter) {
+    List<InboxEntry> selected = new ArrayList<>();
+    for (History history : listHistories(conversationId)) {
+      selected.addAll(history.messages.selectPage(Long.MAX_VALUE, false, maxCount, filter));
+    }
+    return selected;
   }
 
-  public void markRead(InboxEntry entry) {
-    if (entry.hasAnyFlag(InboxEntry.UNREAD)) {
-      entry.changeFlags(store, 0, InboxEntry.UNREAD);
-      entry.getConversation().markReadUpTo(entry.orderKey);
+  /** Returns the device's entries in the order of arrival, also those without a text. */
+  List<InboxEntry> listEntries(long deviceId) {
+    List<InboxEntry> entries =
+        new ArrayList<>(byDevice.getOrDefault(deviceId, Collections.emptyList()));
+    entries.removeIf(entry -> !entry.isStored());
+    return entries;
+  }
+
+  /** Returns the devices that have written in the conversation. */
+  Set<Long> listAuthorIds(long conversationId) {
+    Set<Long> ids = new LinkedHashSet<>(2);
+    listHistories(conversationId).forEach(history -> ids.addAll(history.authorIds));
+    return ids;
+  }
+
+  boolean hasMessages(long conversationId) {
+    return listHistories(conversationId).stream()
+        .anyMatch(history -> history.messages.findFirst() != null);
+  }
+
+  long getLatestKey(long groupId) {
+    History history = histories.get(groupId);
+    return history == null ? 0 : history.latestKey;
+  }
+
+  /** Stages up to {@code maxCount} deliverable messages as handed out, and returns them. */
+  List<InboxEntry> takeReceivable(int maxCount, boolean includePossibleDuplicates) {
+    long nowSeconds = clock.getNowSeconds();
+    ReceiveQueue queue = receiveQueue;
+    if (queue == null || !queue.matches(includePossibleDuplicates, clock.getCorrectionCount())) {
+      queue = new ReceiveQueue(directory, includePossibleDuplicates, clock.getCorrectionCount());
+      messages.select(entry -> entry.isReceivable(nowSeconds)).forEach(queue::add);
+      receiveQueue = queue;
+    }
+    List<InboxEntry> taken = new ArrayList<>();
+    while (taken.size() < maxCount) {
+      InboxEntry entry = queue.poll(nowSeconds);
+      if (entry == null) {
+        break;
+      }
+      consume(entry, InboxEntry.RETURNED, 0);
+      taken.add(entry);
+    }
+    return taken;
+  }
+
+  void markRead(InboxEntry entry) {
+    consume(entry, 0, InboxEntry.UNREAD);
+  }
+
+  /** A merge joins two conversations' orders. */
+  void handleConversationChanged(long conversationId) {
+    if (receiveQueue != null
+        && receiveQueue.hasConversation(conversationId)
+        && directory.resolveAlias(conversationId) != conversationId) {
+      receiveQueue = null;
     }
   }
 
-  /**
-   * Stages the deletion of every message that matches, and returns whether there was any. A held
-   * message stays, like one in transit, unless its conversation is removed or a lost disk has
-   * listed it.
-   */
-  public boolean deleteMessages(Predicate<InboxEntry> filter) {
-    release(
-        filter.and(
-            entry ->
-                entry.getConversation().removed
-                    || (entry.hasAnyFlag(InboxEntry.HANDED_OUT)
-                        && !entry.hasAnyFlag(InboxEntry.HIDDEN))));
-    List<InboxEntry> selected = selectMessages(filter.and(InboxEntry::isListed));
-    store.removeInParts(selected, this::delete);
-    return !selected.isEmpty();
-  }
-
-  /** Stages the removal of expired deduplication entries, and of messages past the retention. */
-  public void removeOld(long storedBeforeSeconds) {
-    lost.removeExpired(clock.getConfirmedSeconds());
-    store.removeInParts(
-        entries.select(entry -> entry.hasAnyFlag(InboxEntry.HIDDEN) && isObsolete(entry)),
-        this::remove);
-    store.removeInParts(
-        entries.select(entry -> entry.isListed() && entry.getStoredSeconds() < storedBeforeSeconds),
-        entry -> {
-          evict(entry);
-          identity.requestErasure();
-        });
-  }
-
-  private boolean reserveSpace(Channel channel, int bodyLength) {
-    retireExpired();
-    int recordBytes = RecordStore.getRecordBytes(bodyLength);
-    long quotaBytes = getQuotaBytes();
-    if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE
-        || entries.usedBytes + recordBytes > quotaBytes) {
-      receivable.stream().filter(this::isExpired).forEach(this::markHandedOut);
-      freeSpace(channel, recordBytes, quotaBytes);
-      retireAfterDowntime(channel, recordBytes, quotaBytes);
+  /** Stages that no listed message is ever handed out. It changes only state words. */
+  void handleRestore() {
+    for (InboxEntry entry : messages.select(each -> !each.hasAnyFlag(InboxEntry.RETURNED))) {
+      entry.changeFlags(store, InboxEntry.FROM_BACKUP, 0);
     }
-    return channel.pinnedInboxBytes + recordBytes <= quotaBytes * CHANNEL_SHARE
-        && entries.usedBytes + recordBytes <= quotaBytes
-        && store.reserveSpace(bodyLength);
+  }
+
+  InboxStatus getStatus() {
+    long bytesBehindCursors = quota.countBytesBehindCursors();
+    return new InboxStatus(
+        quota.getPinnedShare(bytesBehindCursors),
+        (int)
+            possibleDuplicates.stream()
+                .filter(entry -> entry.isReceivable(clock.getNowSeconds()) && !entry.isConsumed())
+                .count(),
+        bytesBehindCursors > 0 ? cursors.getSlowestName() : "");
+  }
+
+  /** Erases the text, and the record too once no attempt of the message can arrive. */
+  void delete(InboxEntry entry) {
+    quota.subtract(entry);
+    entry.changeFlags(store, InboxEntry.DELETED, InboxEntry.UNREAD);
+    if (entry.getObsoleteSeconds() <= clock.getConfirmedSeconds()) {
+      forget(entry);
+    } else {
+      entry.save(store, NO_TEXT);
+      quota.add(entry);
+    }
+    messages.handleRemoval();
+    getHistory(entry).messages.handleRemoval();
+    markChanged(entry);
+  }
+
+  /** Removes the messages past the retention, and the entries that no attempt can repeat. */
+  void removeOld() {
+    List<InboxEntry> obsolete = new ArrayList<>();
+    byDevice.values().forEach(obsolete::addAll);
+    obsolete.removeIf(
+        entry ->
+            !entry.isStored()
+                || entry.isListed()
+                || entry.getObsoleteSeconds() > clock.getConfirmedSeconds());
+    store.removeInParts(obsolete, this::removeTombstone);
+
+    long limitSeconds = state.getLimitSeconds(clock.getConfirmedSeconds());
+    store.removeInParts(
+        messages.select(entry -> entry.getHeader().deliveredSeconds() < limitSeconds), this::evict);
+
+    byDevice.values().forEach(entries -> entries.removeIf(entry -> !entry.isStored()));
+    byDevice.values().removeIf(List::isEmpty);
+    possibleDuplicates.removeIf(entry -> !entry.isReceivable(clock.getConfirmedSeconds()));
+    quota.compact();
+    receiveQueue = null;
   }
 
   /** Only the quota drops history: a full disk or a full commit is no reason to lose it. */
-  private void freeSpace(Channel channel, int recordBytes, long quotaBytes) {
-    Tombstones tombstones = new Tombstones(quotaBytes / TOMBSTONE_QUOTA_DIVISOR);
-    entries.select(entry -> entry.hasAnyFlag(InboxEntry.HIDDEN)).forEach(tombstones::add);
-    if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE
-        || entries.usedBytes + recordBytes <= quotaBytes) {
-      return;
+  private boolean freeSpace(InboxEntry.Header added, int recordBytes) {
+    while (!quota.isWithinShare(added.deviceId(), recordBytes)) {
+      History history = histories.get(added.conversationId());
+      if (history == null || !tryEvictOutdated(history.messages)) {
+        return false;
+      }
     }
-    long targetBytes = quotaBytes - recordBytes - quotaBytes / FREED_QUOTA_DIVISOR;
-    for (InboxEntry entry : entries.select(candidate -> !isPinned(candidate))) {
-      if (entries.usedBytes <= targetBytes || !store.records.canStage(recordBytes)) {
-        break;
-      }
-      evict(entry);
-      tombstones.add(entry);
-    }
-  }
-
-  /** Gives up only as many unreceived messages as needed, since the date may yet be corrected. */
-  private void retireAfterDowntime(Channel channel, int recordBytes, long quotaBytes) {
-    for (InboxEntry entry : new ArrayList<>(receivable)) {
-      if (!store.records.canStage(recordBytes)) {
-        return;
-      }
-      if (entry.expirySeconds > clock.getEvictionSeconds()) {
-        continue;
-      }
-      if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE) {
-        if (entry.channel.equals(channel)) {
-          markHandedOut(entry);
+    while (!quota.hasSpace(recordBytes) && store.records.canStage(recordBytes)) {
+      InboxEntry victim = quota.pollVictim();
+      if (victim == null) {
+        if (!tryEvictOutdated(messages)) {
+          break;
         }
-      } else if (entries.usedBytes + recordBytes > quotaBytes && entry.isListed()) {
-        markHandedOut(entry);
-        evict(entry);
+      } else if (victim.isListed()) {
+        evict(victim);
+      } else {
+        removeTombstone(victim);
       }
     }
-  }
-
-  /** Removes the oldest expired entries without a text, while they exceed {@code maxBytes}. */
-  private final class Tombstones {
-    private final ArrayDeque<InboxEntry> queue = new ArrayDeque<>();
-    private final long maxBytes;
-    private long usedBytes;
-
-    Tombstones(long maxBytes) {
-      this.maxBytes = maxBytes;
-    }
-
-    void add(InboxEntry entry) {
-      if (entry.recordId < 0 || entry.expirySeconds > clock.getEvictionSeconds()) {
-        return;
-      }
-      if (isObsolete(entry)) {
-        remove(entry);
-        return;
-      }
-      queue.add(entry);
-      usedBytes += store.getRecordBytes(entry.recordId);
-      while (usedBytes > maxBytes) {
-        usedBytes -= store.getRecordBytes(queue.getFirst().recordId);
-        remove(queue.remove());
-      }
-    }
-  }
-
-  private void index(InboxEntry entry) {
-    delivered.put(entry.messageId ^ entry.channel.id, entry);
-    if (entry.deviceHash != 0) {
-      shown.put(computeIdentityKey(entry.deviceHash, entry.getFirstId()), entry);
-    }
-    countPinnedBytes(entry, 1);
-    if (entry.hasAnyFlag(InboxEntry.HELD)) {
-      held.add(entry);
-    } else {
-      list(entry);
-    }
-  }
-
-  private void list(InboxEntry entry) {
-    entries.addEntry(entry);
-    if (!entry.hasAnyFlag(InboxEntry.HANDED_OUT)) {
-      receivable.add(entry);
-      receivableSorted = false;
-    }
-    updateReadOrderKey(entry);
-  }
-
-  private static void updateReadOrderKey(InboxEntry entry) {
-    if (entry.isListed()
-        && (entry.hasAnyFlag(InboxEntry.HANDED_OUT) || !entry.hasAnyFlag(InboxEntry.UNREAD))) {
-      entry.getConversation().markReadUpTo(entry.orderKey);
-    }
+    return quota.hasSpace(recordBytes);
   }
 
   /**
-   * A new list number puts the message after every cursor that a client may hold. One from a backup
-   * keeps its number, because the lost disk may have listed it.
+   * Evicts the oldest message if its retention ended while the device was off. The date may yet be
+   * corrected, so no more go than a new message needs.
    */
-  private List<InboxEntry> release(Predicate<InboxEntry> filter) {
-    List<InboxEntry> released = new ArrayList<>(0);
-    for (InboxEntry entry : held) {
-      if (filter.test(entry)) {
-        if (!entry.hasAnyFlag(InboxEntry.HANDED_OUT)) {
-          entry.setListNumber(identity.takeListNumber());
-        }
-        entry.changeFlags(store, 0, InboxEntry.HELD);
-        list(entry);
-        released.add(entry);
-        channels.markChanged(entry.getConversation());
-      }
+  private boolean tryEvictOutdated(NumberedList<InboxEntry> list) {
+    InboxEntry oldest = list.findFirst();
+    boolean isOutdated =
+        oldest != null
+            && oldest.getHeader().deliveredSeconds()
+                < state.getLimitSeconds(clock.getEvictionSeconds())
+            && store.records.canStage(oldest.getRecordBytes(store));
+    if (oldest != null && isOutdated) {
+      evict(oldest);
     }
-    held.removeIf(entry -> !entry.hasAnyFlag(InboxEntry.HELD));
-    return released;
-  }
-
-  private static boolean isLate(InboxEntry entry) {
-    Channel conversation = entry.getConversation();
-    return entry.orderKey < conversation.readOrderKey
-        && !(conversation.isTeam()
-            && TeamOrder.isConcurrent(entry.orderKey, conversation.readOrderKey));
-  }
-
-  private boolean isDue(InboxEntry entry) {
-    return entry.hasAnyFlag(InboxEntry.HIDDEN) ? !awaitsOtherSend(entry) : !isTooEarly(entry);
-  }
-
-  /** Returns whether another send of the message is held, so that a receipt would be premature. */
-  private boolean awaitsOtherSend(InboxEntry entry) {
-    InboxEntry other =
-        shown.get(computeIdentityKey(entry.channel.getDeviceHash(), entry.getFirstId()));
-    return other != null && other.hasAnyFlag(InboxEntry.HELD);
-  }
-
-  private boolean isTooEarly(InboxEntry entry) {
-    return entry.createdSeconds > clock.getNowSeconds() + Packet.MAX_LEAD_SECONDS;
-  }
-
-  private void retireExpired() {
-    while (!receivable.isEmpty()
-        && (isExpired(receivable.getFirst())
-            || receivable.getFirst().hasAnyFlag(InboxEntry.HANDED_OUT))) {
-      markHandedOut(receivable.remove());
-    }
-  }
-
-  private void markHandedOut(InboxEntry entry) {
-    if (!entry.hasAnyFlag(InboxEntry.HANDED_OUT)) {
-      countPinnedBytes(entry, -1);
-      entry.changeFlags(store, InboxEntry.HANDED_OUT, 0);
-      countPinnedBytes(entry, 1);
-    }
+    return isOutdated;
   }
 
   /** Deletes one of the oldest messages, and hides the gaps before it. */
   private void evict(InboxEntry entry) {
+    InboxEntry.Header header = entry.getHeader();
     delete(entry);
-    entry.getConversation().receiveOrder.hideMissingBefore(entry.orderKey);
+    gaps.hideGapsBefore(
+        header.conversationId(), Collections.singleton(header.deviceId()), header.orderKey());
+    identity.requestErasure();
   }
 
-  private void delete(InboxEntry entry) {
-    markHandedOut(entry);
-    if (isObsolete(entry)) {
-      remove(entry);
-    } else {
-      entries.saveRecord(entry, Fields.encode(output -> entry.encode(output, null)));
-      entry.changeFlags(store, InboxEntry.HIDDEN, InboxEntry.UNREAD);
-      countPinnedBytes(entry, 1);
-    }
-    channels.markChanged(entry.getConversation());
+  private void removeTombstone(InboxEntry entry) {
+    quota.subtract(entry);
+    forget(entry);
   }
 
-  private void remove(InboxEntry entry) {
-    countPinnedBytes(entry, -1);
-    entries.removeRecord(entry);
-    delivered.remove(entry.messageId ^ entry.channel.id);
-    if (entry.hasAnyFlag(InboxEntry.RECEIPT_PENDING)) {
-      entry.channel.pendingReceipts.remove(entry);
+  private void forget(InboxEntry entry) {
+    InboxEntry.Header header = entry.getHeader();
+    entry.remove(store);
+    byIdentity.remove(computeIdentityKey(header.deviceId(), header.firstId()));
+    state.raiseFloors(header.expirySeconds(), header.writtenSeconds());
+    state.handleRemoval(entry.getListNumber());
+  }
+
+  private void consume(InboxEntry entry, int setFlags, int clearedFlags) {
+    quota.subtract(entry);
+    entry.changeFlags(store, setFlags, clearedFlags);
+    quota.add(entry);
+    History history = getHistory(entry);
+    history.consumedKey = Math.max(history.consumedKey, entry.getOrderKey());
+  }
+
+  private void index(InboxEntry entry) {
+    InboxEntry.Header header = entry.getHeader();
+    byIdentity.put(computeIdentityKey(header.deviceId(), header.firstId()), entry);
+    state.raiseListNumber(entry.getListNumber());
+    quota.add(entry);
+    History history = getHistory(entry);
+    history.latestKey = Math.max(history.latestKey, header.orderKey());
+    byDevice.computeIfAbsent(header.deviceId(), id -> new ArrayList<>(1)).add(entry);
+    if (!entry.isListed()) {
+      return;
     }
-    identity.raiseDeduplicationFloor(entry.expirySeconds);
-    if (entry.deviceHash != 0) {
-      shown.remove(computeIdentityKey(entry.deviceHash, entry.getFirstId()));
-      identity.raiseResendFloor(entry.getWrittenSeconds());
+    messages.add(entry);
+    history.messages.add(entry);
+    history.authorIds.add(header.deviceId());
+    history.consumedKey = Math.max(history.consumedKey, entry.isConsumed() ? header.orderKey() : 0);
+    if (entry.hasAnyFlag(InboxEntry.POSSIBLE_DUPLICATE)) {
+      possibleDuplicates.add(entry);
     }
+    if (receiveQueue != null) {
+      receiveQueue.add(entry);
+    }
+  }
+
+  private boolean isLate(InboxEntry.Header header) {
+    long consumedKey = 0;
+    for (History history : listHistories(header.conversationId())) {
+      consumedKey = Math.max(consumedKey, history.consumedKey);
+    }
+    return header.orderKey() < consumedKey
+        && !(directory.getKind(header.conversationId()) == Directory.Kind.TEAM
+            && TeamOrder.isConcurrent(header.orderKey(), consumedKey));
+  }
+
+  private History getHistory(InboxEntry entry) {
+    return histories.computeIfAbsent(entry.getHeader().conversationId(), id -> new History());
+  }
+
+  private List<History> listHistories(long conversationId) {
+    return Aliases.selectValues(directory, histories, conversationId);
+  }
+
+  private void markChanged(InboxEntry entry) {
+    changes.markConversation(directory.resolveAlias(entry.getHeader().conversationId()));
   }
 
   /** The salt keeps one author from choosing an ID that hides the message of another. */
-  private long computeIdentityKey(long deviceHash, long firstId) {
-    return firstId ^ BitMixer.mix64(deviceHash + identitySalt);
-  }
-
-  /** Returns whether neither the entry's packet nor a resend of its message can still arrive. */
-  private boolean isObsolete(InboxEntry entry) {
-    return isExpired(entry)
-        && (entry.deviceHash == 0
-            || entry.getWrittenSeconds() + Origin.MAX_AGE_SECONDS <= clock.getConfirmedSeconds());
-  }
-
-  private void countPinnedBytes(InboxEntry entry, int sign) {
-    entry.channel.addPinnedBytes(isPinned(entry) ? sign * store.getRecordBytes(entry.recordId) : 0);
-    assert entry.channel.pinnedInboxBytes >= 0 : "pinnedInboxBytes is negative";
-  }
-
-  /** Returns whether the quota cannot free any of the entry's bytes. */
-  private static boolean isPinned(InboxEntry entry) {
-    return entry.hasAnyFlag(InboxEntry.HIDDEN) || !entry.hasAnyFlag(InboxEntry.HANDED_OUT);
-  }
-
-  private boolean isExpired(InboxEntry entry) {
-    return entry.expirySeconds <= clock.getConfirmedSeconds();
+  private long computeIdentityKey(long deviceId, long firstId) {
+    return firstId ^ BitMixer.mix64(deviceId + identitySalt);
   }
 }

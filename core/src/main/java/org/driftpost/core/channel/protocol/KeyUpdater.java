@@ -1,8 +1,11 @@
 package org.driftpost.core.channel.protocol;
 
-import org.driftpost.core.channel.state.KeyUpdate;
-import org.driftpost.core.channel.state.ReceiveChain;
-import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.device.Channels;
+import org.driftpost.core.channel.device.Handshaker;
+import org.driftpost.core.channel.device.KeyUpdate;
+import org.driftpost.core.channel.device.ReceiveChain;
+import org.driftpost.core.channel.device.Session;
+import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.KeyChain;
@@ -12,6 +15,8 @@ import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.X25519;
 import org.driftpost.core.model.Durations;
 import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,81 +25,87 @@ import org.jspecify.annotations.Nullable;
  * listens on the next chain once it has both shares, and sends on it once the contact has both. The
  * caller saves the channel.
  */
-public record KeyUpdater(ChannelContext context, Handshaker handshaker) implements ChannelService {
-  /** With a round trip of two days, keys last a week. */
-  static final int PERIOD_SECONDS = 5 * Epochs.EPOCH_SECONDS;
+public record KeyUpdater(
+    Handshaker handshaker,
+    Channels channels,
+    Identity identity,
+    NodeClock clock,
+    RandomSource random) {
 
   /** A share costs 37 bytes, so a burst of messages carries it once. */
   private static final int REPEAT_SECONDS = 12 * Durations.HOUR_SECONDS;
 
   /** Returns whether the next packet should carry a share, even at the cost of a larger class. */
   boolean isShareDue(Session session) {
-    KeyUpdate update = session.keyUpdate;
-    return session.state == Session.State.ESTABLISHED
-        && clock().getNowSeconds()
-            >= (update == null ? session.keyUpdateDueSeconds : update.repeatDueSeconds);
+    KeyUpdate update = session.getKeyUpdate();
+    return session.getState() == Session.State.ESTABLISHED
+        && clock.getNowSeconds()
+            >= (update == null ? session.getKeyUpdateDueSeconds() : update.getRepeatDueSeconds());
   }
 
   /** Returns the share for a packet with space for it, or null. Starts an update that is due. */
   @Nullable KeyShare takeShare(Session session) {
-    if (session.keyUpdate == null && !isShareDue(session)) {
+    if (session.getKeyUpdate() == null && !isShareDue(session)) {
       return null;
     }
     KeyUpdate update = startUpdate(session);
-    update.scheduleRepeat(clock().getNowSeconds() + REPEAT_SECONDS);
-    return update.share;
+    update.scheduleRepeat(clock.getNowSeconds() + REPEAT_SECONDS);
+    return update.getShare();
   }
 
   /** Handles an authentic packet on a final chain. */
   void handlePacket(ReceiveChain chain, Packet packet) {
-    Session session = chain.channel.session;
-    if (session.state != Session.State.ESTABLISHED || chain.sessionId != session.id) {
+    Session session = chain.getChannel().getSession();
+    if (session.getState() != Session.State.ESTABLISHED || chain.sessionId != session.getId()) {
       return;
     }
-    if (chain.updateCount == session.updateCount + 1) {
+    if (chain.updateCount == session.getUpdateCount() + 1) {
       finishUpdate(session);
     }
-    if (packet.keyShare != null && chain.updateCount == session.updateCount) {
+    if (packet.keyShare() != null && chain.updateCount == session.getUpdateCount()) {
       try {
-        applyShare(session, packet.keyShare);
+        applyShare(chain, packet.keyShare());
       } catch (MalformedDataException lowOrderKey) {
         handshaker.startRecovery(session);
       }
     }
   }
 
-  private void applyShare(Session session, KeyShare peerShare) {
+  private void applyShare(ReceiveChain chain, KeyShare peerShare) {
+    Session session = chain.getChannel().getSession();
     KeyUpdate update = startUpdate(session);
     boolean peerHasShare = peerShare.peerKeyCheck() != 0;
-    if ((peerHasShare && peerShare.peerKeyCheck() != update.share.computeCheck())
-        || (update.privateKey == null && update.share.peerKeyCheck() != peerShare.computeCheck())) {
+    if ((peerHasShare && peerShare.peerKeyCheck() != update.getShare().computeCheck())
+        || (update.getPrivateKey() == null
+            && update.getShare().peerKeyCheck() != peerShare.computeCheck())) {
       // One side has drawn two shares for this update, so its disk was rolled back or cloned.
       handshaker.startRecovery(session);
       return;
     }
-    if (update.privateKey != null) {
+    if (update.getPrivateKey() != null) {
       deriveKeys(
-          session, update, X25519.agree(update.privateKey, peerShare.publicKey()), peerShare);
+          chain, update, X25519.agree(update.getPrivateKey(), peerShare.publicKey()), peerShare);
     }
     if (peerHasShare) {
       finishUpdate(session);
     } else {
       update.scheduleRepeat(0);
-      channels().markActive(session.channel, Epochs.NEVER);
+      channels.markActive(session.getChannel(), Epochs.NEVER);
     }
   }
 
   private KeyUpdate startUpdate(Session session) {
-    return session.keyUpdate != null
-        ? session.keyUpdate
-        : session.startKeyUpdate(random().nextBytes(Fields.KEY_BYTES), handshaker.getFirstEpoch());
+    return session.getKeyUpdate() != null
+        ? session.getKeyUpdate()
+        : session.startKeyUpdate(random.nextBytes(Fields.KEY_BYTES), handshaker.getFirstEpoch());
   }
 
   private void deriveKeys(
-      Session session, KeyUpdate update, byte[] sharedSecret, KeyShare peerShare) {
-    KeyShare ownShare = update.share;
-    KeyShare first = session.firstInitiator ? ownShare : peerShare;
-    KeyShare second = session.firstInitiator ? peerShare : ownShare;
+      ReceiveChain chain, KeyUpdate update, byte[] sharedSecret, KeyShare peerShare) {
+    Session session = chain.getChannel().getSession();
+    KeyShare ownShare = update.getShare();
+    KeyShare first = session.isFirstInitiator() ? ownShare : peerShare;
+    KeyShare second = session.isFirstInitiator() ? peerShare : ownShare;
     byte[] secret =
         Kdf.derive(
             session.getRootKey(),
@@ -103,13 +114,13 @@ public record KeyUpdater(ChannelContext context, Handshaker handshaker) implemen
             first.publicKey(),
             second.publicKey());
     int firstEpoch = Math.min(ownShare.firstEpoch(), peerShare.firstEpoch());
-    update.acceptPeerShare(peerShare, createChain(secret, session.firstInitiator, firstEpoch));
-    KeyChain receiveKeys = createChain(secret, !session.firstInitiator, firstEpoch);
+    update.acceptPeerShare(peerShare, createChain(secret, session.isFirstInitiator(), firstEpoch));
+    KeyChain receiveKeys = createChain(secret, !session.isFirstInitiator(), firstEpoch);
     receiveKeys.eraseBefore(getFirstReceiveEpoch());
-    session.addNextReceiveChain(receiveKeys);
+    session.addNextReceiveChain(chain, receiveKeys);
     session.recoveryKeys.addNewest(Kdf.derive(secret, "driftpost recovery"));
-    identity().requestErasure();
-    channels().markRekeyed(session.channel);
+    identity.requestErasure();
+    channels.markRekeyed(session.getChannel());
   }
 
   /**
@@ -119,14 +130,14 @@ public record KeyUpdater(ChannelContext context, Handshaker handshaker) implemen
   private int getFirstReceiveEpoch() {
     int earliestEpoch =
         Math.max(
-            Epochs.getEpoch(clock().getIrrevocableSeconds()),
-            Epochs.getOldestLiveEpoch(clock().getConfirmedSeconds()));
+            Epochs.getEpoch(clock.getIrrevocableSeconds()),
+            Epochs.getOldestLiveEpoch(clock.getConfirmedSeconds()));
     return Math.min(handshaker.getFirstEpoch(), earliestEpoch);
   }
 
   private void finishUpdate(Session session) {
-    if (session.finishKeyUpdate(clock().getNowSeconds() + PERIOD_SECONDS)) {
-      identity().requestErasure();
+    if (session.finishKeyUpdate(clock.getNowSeconds() + KeyUpdate.PERIOD_SECONDS)) {
+      identity.requestErasure();
     }
   }
 

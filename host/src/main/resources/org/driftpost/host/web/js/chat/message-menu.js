@@ -10,7 +10,14 @@ import { openFormDialog, openMenuDialog } from '../widgets/dialog.js';
 import { createIcon } from '../widgets/icons.js';
 import { SearchableList } from '../widgets/searchable-list.js';
 import { showToast } from '../widgets/toast.js';
-import { MESSAGE_STATE_ICONS, getQueuedReasonKey, getShownState, getStateKey } from './states.js';
+import {
+  MESSAGE_STATE_ICONS,
+  getQueuedReasonKey,
+  getShownState,
+  getStateKey,
+  hasUsedInvitation,
+  isStoppedEarly,
+} from './states.js';
 
 export async function resendMessage({ id }) {
   await changeNode('POST', '/v1/messages/resend', { id });
@@ -65,6 +72,12 @@ function getStateTextKey(message, recipients) {
   if (state === 'queued') {
     return getQueuedReasonKey(message);
   }
+  if (hasUsedInvitation(message)) {
+    return 'state.refused.invitation.text';
+  }
+  if (isStoppedEarly(message)) {
+    return 'state.unconfirmed.stopped.text';
+  }
   if (state === 'unconfirmed' && !message.has_left) {
     return 'state.unconfirmed.unsent';
   }
@@ -87,6 +100,7 @@ function describeMessage(list, message, recipients) {
     createUserText('p.text.quote', text),
     createParagraph('message.written', { time: formatDayAndTime(message.created) }),
     isOutgoing && createParagraph(getStateTextKey(message, recipients)),
+    message.possible_duplicate && createParagraph('chat.possible_duplicate.text'),
     ['queued', 'sent'].includes(state) &&
       createParagraph('message.expires', { time: formatDayAndTime(message.expires) }),
     recipients && renderRecipients(list, recipients),

@@ -1,0 +1,109 @@
+package org.driftpost.core.channel.contact;
+
+import java.util.ArrayList;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Invitations;
+import org.driftpost.core.channel.device.PendingInvitation;
+import org.driftpost.core.channel.fact.LogId;
+import org.driftpost.core.channel.fact.Member;
+import org.driftpost.core.channel.protocol.Reconcilable;
+import org.driftpost.core.channel.state.Changes;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.time.NodeClock;
+
+/** The part of the reconciliation that concerns contacts and groups. */
+record ContactReconciler(
+    ChannelStore store,
+    Changes changes,
+    NodeClock clock,
+    Invitations invitations,
+    ContactStore contacts,
+    GroupStore groups,
+    DeviceRules rules,
+    ContactBinder binder,
+    FactSender sender,
+    FactReceiver receiver,
+    MemberContacts memberContacts,
+    GroupReconciler groupReconciler)
+    implements Reconcilable {
+  @Override
+  public void markAll() {
+    contacts.getAll().forEach(contact -> changes.markContact(contact.id));
+    groups.getAll().forEach(group -> changes.markGroup(group.id));
+    for (PendingInvitation invitation : invitations.list()) {
+      if (contacts.find(invitation.getContactId()) == null) {
+        // Damage has lost its contact.
+        invitations.remove(invitation);
+      }
+    }
+  }
+
+  @Override
+  public void reconcileContact(long contactId) {
+    ContactRecord marked = contacts.find(contactId);
+    if (marked != null) {
+      binder.reconcileInvitations(marked);
+    }
+    ContactRecord contact = contacts.find(contactId);
+    if (contact == null) {
+      return;
+    }
+    if (contact.id != contactId) {
+      changes.markContact(contact.id);
+    }
+    for (PendingInvitation invitation : binder.listInvitations(contact)) {
+      Device device = invitation.findDevice();
+      changes.markDevice(device == null ? 0 : device.getId());
+    }
+    for (Member member : rules.facts().listSubjects(rules.ownId(), contact.subjects)) {
+      GroupRecord group = groups.find(member.getLog());
+      if (group != null && member.getStatus() == Member.Status.AWAITING_DEVICE) {
+        changes.markGroup(group.id);
+      }
+    }
+    if (contact.deviceId == 0) {
+      return;
+    }
+
+    memberContacts.reconcileDevice(contact.deviceId);
+    memberContacts.reconcileIntroductions(contact.deviceId);
+    if (rules.isBlockedItself(contact.deviceId)) {
+      receiver.discardEarlyNotices(contact.deviceId);
+    } else {
+      receiver.releaseEarlyHeaders(contact.deviceId);
+    }
+  }
+
+  @Override
+  public void reconcileGroup(long groupId) {
+    GroupRecord group = groups.find(groupId);
+    if (group != null) {
+      receiver.releaseEarlyNotices(group);
+      groupReconciler.reconcile(group);
+    }
+  }
+
+  @Override
+  public void handleDeviceStatus(Device device) {
+    for (ContactRecord contact : contacts.listByDevice(device.getId())) {
+      changes.markContact(contact.id);
+      changes.markConversation(contact.id);
+    }
+    for (LogId id : sender.listLogs(device.getId())) {
+      GroupRecord group = groups.find(id);
+      if (group != null && group.isCatchingUp()) {
+        changes.markGroup(group.id);
+      }
+    }
+  }
+
+  @Override
+  public void handleRestore() {
+    long nowSeconds = clock.getNowSeconds();
+    for (GroupRecord group : new ArrayList<>(groups.getAll())) {
+      store.prepareRewrite();
+      group.catchUpSeconds = nowSeconds;
+      groups.save(group);
+    }
+  }
+}

@@ -1,0 +1,243 @@
+package org.driftpost.core.channel.contact;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.bouncycastle.util.Pack;
+import org.driftpost.core.channel.contact.EarlyNotices.Notice;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Devices;
+import org.driftpost.core.channel.fact.Fact;
+import org.driftpost.core.channel.fact.FactIssuer;
+import org.driftpost.core.channel.fact.FactLog;
+import org.driftpost.core.channel.fact.LogId;
+import org.driftpost.core.channel.fact.Member;
+import org.driftpost.core.channel.fact.Position;
+import org.driftpost.core.channel.fact.RosterChange;
+import org.driftpost.core.channel.protocol.Arrival;
+import org.driftpost.core.channel.protocol.Outcome;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/** Validates and stores the notices about facts. An invalid one is acknowledged and ignored. */
+record FactReceiver(
+    ChannelStore store,
+    Identity identity,
+    NodeClock clock,
+    Devices devices,
+    GroupStore groups,
+    FactStore facts,
+    EarlyNotices early,
+    DeviceRules rules,
+    GroupSigner signer,
+    HeaderReceiver headers,
+    InventoryReceiver inventories) {
+  /** The most facts that one device can add by introductions, reports and unaccepted groups. */
+  static final int MAX_UNREQUESTED_FACTS = 2048;
+
+  /** Twice what a creator signs, since a restore can add those of a lost disk, and each a Leave. */
+  private static final int MAX_TEAM_FACTS = 3072;
+
+  /** A fact or a header, and the contact, the device and the group that it can add. */
+  private static final int MAX_ADDED_BYTES = 2048;
+
+  Outcome handleNotice(Device device, byte[] body, Arrival arrival) {
+    if (body.length <= Long.BYTES) {
+      return Outcome.APPLIED;
+    }
+    if (body[0] >= NoticeCodes.INVENTORY_REQUEST
+        && arrival.peerIncarnation() != device.getPeerIncarnation()) {
+      // If this node has yet to switch to that incarnation, its sender repeats the notice then.
+      return Outcome.UNANSWERED;
+    }
+    if (!store.reserveSpace(MAX_ADDED_BYTES)) {
+      return Outcome.DEFERRED;
+    }
+    Notice notice = new Notice(device.getId(), arrival, body);
+    if (!apply(notice)) {
+      return early.add(notice) ? Outcome.APPLIED : Outcome.DEFERRED;
+    }
+    return Outcome.APPLIED;
+  }
+
+  /** Applies the early notices of the group that have become valid. */
+  void releaseEarlyNotices(GroupRecord group) {
+    early.release(notice -> getLogId(notice) == group.logId.id(), this::release);
+  }
+
+  /** Applies the headers that waited for their sender to become a contact. */
+  void releaseEarlyHeaders(long senderId) {
+    early.release(
+        notice -> notice.senderId() == senderId && notice.body()[0] == NoticeCodes.HEADER,
+        this::release);
+  }
+
+  void discardEarlyNotices(long senderId) {
+    early.release(notice -> notice.senderId() == senderId, notice -> true);
+  }
+
+  private boolean release(Notice notice) {
+    store.requireSpace(0);
+    return apply(notice);
+  }
+
+  /** Returns false, with nothing changed, if a later notice can make it valid. */
+  private boolean apply(Notice notice) {
+
+    Device device = devices.find(notice.senderId());
+    if (device == null) {
+      return true;
+    }
+    ByteBuffer input = ByteBuffer.wrap(notice.body(), 1, notice.body().length - 1);
+    int code = notice.body()[0];
+    GroupRecord group = groups.findNamed(device.getId(), getLogId(notice), rules.ownId());
+    try {
+      if (code == NoticeCodes.HEADER) {
+        return applyHeader(device, GroupHeader.decode(input), notice.arrival());
+      } else if (code == NoticeCodes.HEADER_REQUEST) {
+        inventories.handleHeaderRequest(device, (int) input.getLong());
+      } else if (code == NoticeCodes.CONTACT_FACT) {
+        applyContactFact(device, notice);
+      } else if (group == null
+          || (code == NoticeCodes.GROUP_FACT && group.signatureKey.length == 0)) {
+        return false;
+      } else if (code == NoticeCodes.GROUP_FACT) {
+        return applyGroupFact(device, group, notice);
+      } else {
+        input.getLong();
+        inventories.apply(
+            device, group, code == NoticeCodes.INVENTORY_REQUEST, input, notice.arrival());
+      }
+    } catch (BufferUnderflowException malformed) {
+      // Nothing has changed.
+    }
+    return true;
+  }
+
+  private boolean applyHeader(Device device, GroupHeader header, Arrival arrival) {
+    if (!headers.apply(device, header, arrival)) {
+      return false;
+    }
+    GroupRecord group = groups.findNamed(device.getId(), header.logId(), rules.ownId());
+    if (group != null
+        && !header.isFromCreator()
+        && Roster.of(group, rules).findActiveMember(device.getId()) == null) {
+      // It counts itself a member, by facts that this node lacks.
+      inventories.request(device, group.logId);
+    }
+    return true;
+  }
+
+  private void applyContactFact(Device device, Notice notice) {
+    Fact fact = Fact.decode(device.getId(), getPayload(notice), false);
+    if (fact == null
+        || fact.isProvisional()
+        || fact.getKind() == Fact.Kind.LEAVE
+        || fact.getDeviceId() == device.getId()
+        || groups.find(fact.getLog()) != null
+        || facts.getIndex().getLog(fact.getLog()).contains(fact)) {
+      return;
+    }
+    long count = countUnrequestedFacts(device.getId());
+    if (count < MAX_UNREQUESTED_FACTS
+        || (fact.isRetire()
+            && count < 2 * MAX_UNREQUESTED_FACTS
+            && rules.findContact(fact.getDeviceId()) != null)) {
+      facts.add(List.of(fact));
+    }
+  }
+
+  private long countUnrequestedFacts(long deviceId) {
+    Set<LogId> ids = new HashSet<>(rules.facts().listIssuedLogs(deviceId));
+    groups.listBySourceOrCreator(deviceId).forEach(group -> ids.add(group.logId));
+    ids.removeIf(id -> isRequested(groups.find(id)));
+    return ids.stream().mapToLong(id -> rules.facts().getLog(id).getFacts().size()).sum();
+  }
+
+  private static boolean isRequested(@Nullable GroupRecord group) {
+    return group != null && group.acceptedLeaveCount != GroupRecord.NOT_ACCEPTED;
+  }
+
+  private boolean applyGroupFact(Device device, GroupRecord group, Notice notice) {
+    Roster roster = Roster.of(group, rules);
+    FactLog log = roster.log();
+    Fact fact = Fact.decode(roster.getCreatorId(), getPayload(notice), true);
+    if (fact == null) {
+      return true;
+    }
+    if (fact.getKind() == Fact.Kind.LEAVE && fact.isProvisional()) {
+      applyProvisionalLeave(device, log);
+      return true;
+    }
+    if (!log.contains(fact)) {
+      Fact bind = fact.getKind() == Fact.Kind.LEAVE ? log.findLeftBind(fact) : null;
+      if (fact.getKind() == Fact.Kind.LEAVE && bind == null) {
+        return false;
+      }
+      boolean isAuthentic =
+          bind == null
+              ? !fact.isProvisional() && fact.isSignedBy(group.signatureKey)
+              : fact.isAuthenticLeave(
+                  // A list's owner returns a Leave to the member that has lost it.
+                  bind, group.isList && !roster.isOwned() ? bind.getDeviceId() : device.getId());
+      if (!isAuthentic
+          || log.getFacts().size() >= (group.isList ? Position.MAX_NUMBER : MAX_TEAM_FACTS)) {
+        return true;
+      }
+      if (!isRequested(group)
+          && countUnrequestedFacts(group.sourceDeviceId) >= MAX_UNREQUESTED_FACTS) {
+        return false;
+      }
+      addGroupFact(roster, fact);
+    }
+    if (notice.arrival().peerIncarnation() == device.getPeerIncarnation()) {
+      inventories.recordPossession(device, fact);
+    }
+    return true;
+  }
+
+  private void addGroupFact(Roster roster, Fact fact) {
+    GroupRecord group = roster.group();
+    Member previous = roster.log().findMember(fact.getSubject());
+    List<Fact> added = new ArrayList<>(List.of(fact));
+    if (group.isList
+        && roster.isOwned()
+        && fact.getKind() == Fact.Kind.BIND
+        && (previous == null
+            || !(previous.isPresent()
+                || RosterChange.isAddedSinceRestore(previous, identity.getIncarnation())))) {
+      // A restore has lost the addition, and few members know whether a removal has followed it.
+      FactIssuer issuer = signer.createIssuer(group, roster.log().merge(added));
+      issuer.remove(fact.getSubject());
+      added.add(0, issuer.getIssued().get(0));
+    }
+    facts.add(added);
+    if (fact.getKind() == Fact.Kind.LEAVE && !group.isList) {
+      group.leaveSeconds = clock.getNowSeconds();
+      groups.save(group);
+    }
+  }
+
+  /** Two nodes' provisional facts differ, so only the channel can say whose Leave it is. */
+  private void applyProvisionalLeave(Device device, FactLog log) {
+    for (Member member : log.listMembers(device.getId())) {
+      if (member.isProvisional() && member.isActiveOn(device.getId())) {
+        facts.add(List.of(member.getHeads().get(0).createLeave(new byte[0]).copyAsReceived()));
+      }
+    }
+  }
+
+  private static long getLogId(Notice notice) {
+    return Pack.bigEndianToLong(notice.body(), 1);
+  }
+
+  private static byte[] getPayload(Notice notice) {
+    return Arrays.copyOfRange(notice.body(), 1, notice.body().length);
+  }
+}

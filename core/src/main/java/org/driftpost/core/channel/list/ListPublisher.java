@@ -1,0 +1,366 @@
+package org.driftpost.core.channel.list;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.driftpost.core.channel.contact.Directory;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Devices;
+import org.driftpost.core.channel.device.SendChain;
+import org.driftpost.core.channel.device.Timeouts;
+import org.driftpost.core.channel.device.ZoneResolver;
+import org.driftpost.core.channel.mailbox.ListMessages;
+import org.driftpost.core.channel.protocol.Dispatcher;
+import org.driftpost.core.channel.protocol.Item;
+import org.driftpost.core.channel.protocol.MarkerSender;
+import org.driftpost.core.channel.protocol.Sealer;
+import org.driftpost.core.channel.state.Carrier;
+import org.driftpost.core.channel.state.Changes;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Generations;
+import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.time.NodeClock;
+
+/**
+ * Seals each message of an own list once for each zone with members. That only suppresses their
+ * copies: a member that no shared envelope reaches gets the message on its own channel.
+ */
+public final class ListPublisher {
+  /** More than the records of a key, a holder and a message's envelopes take, zones aside. */
+  private static final int RECORD_BYTES = 512;
+
+  private final ZoneResolver zones;
+  private final RandomSource random;
+  private final Carrier carrier;
+  private final Sealer sealer;
+  private final MarkerSender markers;
+  private final Timeouts timeouts;
+  private final Changes changes;
+  private final Devices devices;
+  private final Directory directory;
+  private final ListMessages messages;
+  private final NodeListener listener;
+  private final ChannelStore store;
+  private final NodeClock clock;
+
+  public ListPublisher(
+      Sealer sealer,
+      ChannelStore store,
+      NodeClock clock,
+      ZoneResolver zones,
+      RandomSource random,
+      Carrier carrier,
+      MarkerSender markers,
+      Timeouts timeouts,
+      Changes changes,
+      Devices devices,
+      Directory directory,
+      ListMessages messages,
+      NodeListener listener) {
+    this.sealer = sealer;
+    this.store = store;
+    this.clock = clock;
+    this.zones = zones;
+    this.random = random;
+    this.carrier = carrier;
+    this.markers = markers;
+    this.timeouts = timeouts;
+    this.changes = changes;
+    this.devices = devices;
+    this.directory = directory;
+    this.messages = messages;
+    this.listener = listener;
+  }
+
+  /** Returns whether a shared envelope reaches {@code device}, and has not timed out. */
+  boolean isCovered(OwnedList list, SharedEnvelopes shared, Device device) {
+    long timedOutSeconds = list.getTimedOutSeconds(shared);
+    return canOpen(list, shared, device)
+        && Arrays.stream(zones.getDestinations(device))
+            .allMatch(
+                zone ->
+                    shared.envelopes().stream()
+                        .anyMatch(
+                            envelope ->
+                                isSameSpace(envelope.zone(), zone)
+                                    && envelope.timeoutSeconds() > timedOutSeconds));
+  }
+
+  private static boolean canOpen(OwnedList list, SharedEnvelopes shared, Device device) {
+    KeyHolder holder = list.findHolder(device.getId());
+    return holder != null
+        && holder.isCurrent(device)
+        && holder.canOpen(shared.version(), shared.epoch());
+  }
+
+  private boolean isSameSpace(int firstZone, int secondZone) {
+    return zones.getSpaceZone(firstZone) == zones.getSpaceZone(secondZone);
+  }
+
+  /** Returns, by the zone of an address space, the median of its readers' re-send times. */
+  private Map<Integer, Long> computeTimeouts(List<Device> readers, long endSeconds) {
+    long nowSeconds = clock.getNowSeconds();
+    long envelopeEndSeconds = nowSeconds + Envelope.MAX_TTL_SECONDS;
+    Map<Integer, List<Long>> samples = new HashMap<>();
+    for (Device reader : readers) {
+      long seconds =
+          Math.min(
+              envelopeEndSeconds < endSeconds ? envelopeEndSeconds : Epochs.NEVER,
+              timeouts.getOverdueSeconds(reader, nowSeconds, 0, endSeconds));
+      for (int zone : zones.getDestinations(reader)) {
+        samples.computeIfAbsent(zones.getSpaceZone(zone), key -> new ArrayList<>()).add(seconds);
+      }
+    }
+    Map<Integer, Long> medians = new HashMap<>();
+    samples.forEach(
+        (zone, values) -> {
+          Collections.sort(values);
+          medians.put(zone, values.get(values.size() / 2));
+        });
+    return medians;
+  }
+
+  /** Brings the key, its holders and the envelopes up to date, and returns the next deadline. */
+  long reconcile(OwnedList list) {
+    long groupId = list.getGroupId();
+    Map<Long, Item> pending = new LinkedHashMap<>();
+    for (Item message : messages.listRunning(groupId)) {
+      boolean isPending =
+          list.findEnvelopes(message.id()) == null
+              ? messages.canShare(message.id())
+              : !list.takeAnswered(message.id())
+                  || !messages.listOutstanding(message.id()).isEmpty();
+      if (isPending) {
+        pending.put(message.id(), message);
+      }
+    }
+
+    Set<Device> members = listMembers(groupId);
+    dropKeyIfExposed(list, members);
+    for (SharedEnvelopes shared : list.listEnvelopes()) {
+      Item message = pending.get(shared.itemId());
+      if (message == null || message.revision() != shared.revision()) {
+        withdraw(list, shared);
+      }
+    }
+    // The first key precedes the first message. A later one waits, in case more members leave.
+    boolean needsKey =
+        !pending.isEmpty()
+            || (list.isEmpty() && directory.getRoute(groupId) == Directory.Route.OPEN);
+    if (list.getKey() == null && needsKey && !members.isEmpty()) {
+      store.requireSpace(RECORD_BYTES);
+      list.saveKey(createKey(list));
+      list.listHolders().forEach(holder -> changes.markDevice(holder.deviceId()));
+    }
+    distributeKey(list, members);
+    for (Item message : pending.values()) {
+      if (list.findEnvelopes(message.id()) == null && messages.canShare(message.id())) {
+        seal(list, message, members);
+      }
+    }
+    return list.listEnvelopes().stream()
+        .mapToLong(shared -> applyTimeouts(list, shared))
+        .min()
+        .orElse(Epochs.NEVER);
+  }
+
+  Set<Device> listMembers(long groupId) {
+    Set<Device> members = new LinkedHashSet<>();
+    if (!directory.isRemoved(groupId)) {
+      for (Directory.Recipient member :
+          directory.listRecipients(groupId, directory.getHead(groupId))) {
+        Device device = devices.find(member.deviceId());
+        if (member.standing() == Directory.Recipient.Standing.PRESENT
+            && member.isReachable()
+            && device != null
+            && device.hasKeys()) {
+          members.add(device);
+        }
+      }
+    }
+    return members;
+  }
+
+  /** Each message that has not left is sealed again, so that the old key does not open it. */
+  private void dropKeyIfExposed(OwnedList list, Set<Device> members) {
+    Set<KeyHolder> obsolete = new LinkedHashSet<>(list.listHolders());
+    obsolete.removeIf(holder -> members.contains(devices.find(holder.deviceId())));
+    if (obsolete.isEmpty() && !members.isEmpty()) {
+      return;
+    }
+    for (KeyHolder holder : list.listHolders()) {
+      // The key's notice is not repeated any more, so such a holder may never open what has left.
+      if (list.getKey() != null && !list.hasAcknowledged(holder)) {
+        obsolete.add(holder);
+      }
+    }
+    list.removeKey();
+    list.listEnvelopes().stream()
+        .filter(shared -> !list.hasLeft(shared))
+        .forEach(shared -> withdraw(list, shared));
+    obsolete.forEach(holder -> changes.markDevice(holder.deviceId()));
+    store.removeInParts(new ArrayList<>(obsolete), list::removeHolder);
+  }
+
+  private ListKey createKey(OwnedList list) {
+    long groupId = list.getGroupId();
+    long latestVersion =
+        LongStream.concat(
+                list.listHolders().stream().mapToLong(list::getLatestVersion),
+                list.listEnvelopes().stream().mapToLong(SharedEnvelopes::version))
+            .max()
+            .orElse(0);
+    return ListKey.derive(
+        random.nextBytes(Fields.KEY_BYTES),
+        Generations.drawNext(latestVersion, clock.getNowSeconds(), random),
+        directory.getBindHash(groupId, directory.getHead(groupId)),
+        messages.getStream(groupId),
+        Epochs.getEpoch(clock.getConfirmedSeconds()) - 1);
+  }
+
+  /** Today's key would open today's earlier messages, so a later holder's starts tomorrow. */
+  private void distributeKey(OwnedList list, Set<Device> members) {
+    ListKey key = list.getKey();
+    for (Device device : members) {
+      KeyHolder holder = list.findHolder(device.getId());
+      if (key != null && (holder == null || !holder.isCurrent(device))) {
+        store.commitIfStagingIsFull();
+        store.requireSpace(0);
+        list.putHolder(
+            device,
+            key.getUnusedEpoch(clock.getNowSeconds()),
+            messages.getStartSequence(list.getGroupId(), device));
+        changes.markDevice(device.getId());
+      }
+    }
+  }
+
+  /**
+   * A message gets no envelope if a holder that it is not for could open it, or if its signed
+   * packet exceeds the largest one.
+   */
+  private void seal(OwnedList list, Item message, Set<Device> members) {
+    ListKey key = list.getKey();
+    long nowSeconds = clock.getNowSeconds();
+    if (key == null || message.endSeconds() <= clock.getWallSeconds()) {
+      return;
+    }
+    SendChain chain = key.chain();
+    int epoch = chain.getEpoch(nowSeconds);
+    List<Device> readers = new ArrayList<>(members);
+    readers.removeIf(
+        device ->
+            !Objects.requireNonNull(list.findHolder(device.getId())).canOpen(key.version(), epoch));
+    Packet packet = messages.createSharedPacket(message.id(), nowSeconds);
+    if (readers.isEmpty()
+        || !readers.stream().allMatch(device -> messages.isRecipient(message.id(), device))
+        || !Sealer.fitsEnvelope(
+            packet.withSignature(new byte[Ed25519.SIGNATURE_BYTES]), key.stream())) {
+      return;
+    }
+    int[] destinations = zones.getDestinations(readers);
+    store.commitIfStagingIsFull();
+    store.requireSpace(RECORD_BYTES + destinations.length * Dispatcher.ITEM_BYTES / 2);
+    int index = chain.takeIndex(ListKey.getCountedSpace(epoch));
+    byte[] digest = ListKey.computeDigest(packet, key.version(), epoch, index);
+    Packet signed = packet.withSignature(Ed25519.sign(key.signatureKey(), digest));
+    Map<Integer, Long> timeoutsByZone = computeTimeouts(readers, message.endSeconds());
+    List<SharedEnvelopes.ZoneEnvelope> envelopes = new ArrayList<>();
+    for (int zone : destinations) {
+      long address = sealer.sendShared(chain.keys, signed, key.stream(), epoch, zone, index);
+      long timeoutSeconds = timeoutsByZone.getOrDefault(zones.getSpaceZone(zone), Epochs.NEVER);
+      envelopes.add(new SharedEnvelopes.ZoneEnvelope(zone, address, timeoutSeconds));
+      listener.onEnvelopeCreated(packet.getId(), address, zone);
+      chain.getMarkerSchedule(ListKey.getCountedSpace(epoch)).addListZone(zone);
+    }
+    list.saveKey(key);
+    list.addEnvelopes(
+        new SharedEnvelopes(
+            -1,
+            message.id(),
+            message.revision(),
+            key.version(),
+            epoch,
+            message.endSeconds(),
+            envelopes));
+    readers.forEach(device -> changes.markItem(device.getId(), message.id()));
+  }
+
+  /** Makes the copies due whose timeouts have passed, and returns the next deadline. */
+  private long applyTimeouts(OwnedList list, SharedEnvelopes shared) {
+    long nowSeconds = clock.getNowSeconds();
+    long nextSeconds = Math.max(nowSeconds + 1, shared.endSeconds());
+    for (SharedEnvelopes.ZoneEnvelope envelope : shared.envelopes()) {
+      if (envelope.timeoutSeconds() > nowSeconds) {
+        nextSeconds = Math.min(nextSeconds, envelope.timeoutSeconds());
+      } else if (envelope.timeoutSeconds() > list.getTimedOutSeconds(shared)) {
+        list.markTimedOut(shared, nowSeconds);
+        markHolders(list, shared);
+      }
+    }
+    return nextSeconds;
+  }
+
+  private void markHolders(OwnedList list, SharedEnvelopes shared) {
+    list.listHolders().forEach(holder -> changes.markItem(holder.deviceId(), shared.itemId()));
+  }
+
+  void withdraw(OwnedList list, SharedEnvelopes shared) {
+    shared.envelopes().forEach(envelope -> carrier.removeOwnEnvelope(envelope.address()));
+    list.removeEnvelopes(shared);
+    markHolders(list, shared);
+  }
+
+  /** Stages that the envelope to one zone has left, for every holder there that can open it. */
+  void handleEnvelopeSent(OwnedList list, SharedEnvelopes shared, long address) {
+    int zone =
+        shared.envelopes().stream()
+            .filter(envelope -> envelope.address() == address)
+            .findFirst()
+            .orElseThrow(IllegalArgumentException::new)
+            .zone();
+    List<Device> readers = listHolderDevices(list);
+    readers.removeIf(
+        device ->
+            !canOpen(list, shared, device)
+                || Arrays.stream(zones.getDestinations(device))
+                    .noneMatch(own -> isSameSpace(own, zone)));
+    list.markLeft(shared);
+    messages.handleSharedDeparture(shared.itemId(), readers);
+  }
+
+  private List<Device> listHolderDevices(OwnedList list) {
+    return list.listHolders().stream()
+        .map(holder -> devices.find(holder.deviceId()))
+        .filter(Objects::nonNull)
+        .collect(Collectors.toList());
+  }
+
+  void sendDueMarkers(OwnedList list) {
+    ListKey key = list.getKey();
+    if (key == null) {
+      return;
+    }
+    markers.sendMarkers(
+        key.chain(),
+        new MarkerSender.Target(
+            space -> zones.getDestinations(listHolderDevices(list)),
+            () -> list.saveKey(key),
+            key.signatureKey()));
+  }
+}
