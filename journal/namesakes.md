@@ -16,3 +16,8 @@ An export refuses a row with a contact's name, and `--new-people` says that it i
 **Cost.** These commands list the contacts first. A row still reaches the wrong person if its own contact was removed or renamed, and one namesake remains.
 
 `group` also checks the member limit itself, and sends IDs: 40,000 names exceeded the request size, which hid the real limit. Tests: `RepeatedRowTest`.
+
+**Rows with an invitation.** At first any row with a URI skipped the check. An independent test, by a model, showed two wrong recipients: a worker's own row for a second `Gita`,
+and an exported row whose contact was removed and whose name was used again. The node forgets a URI once it is used, so the export now adds the column `contact_id`, and only
+that exempts a row. Storing a hash of each invitation would also cover imported rows, but needs a field in every contact and in the API; such a row is refused if its name fits two.
+A row that 0.4.0 exported still goes to a new contact of the same name. Test: `RepeatedRowTest`.

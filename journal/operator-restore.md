@@ -9,6 +9,10 @@ A copy cannot know that it is current, so it asks: `network confirm`. `--yes` wa
 marker that each change renews. The node's own restore warning was not enough: it is absent when the node is created anew, and lasts for days after a confirmation.
 It still decides for a directory of 0.4.0, which has no marker. The marker has no symbolic link, which `cp -a` could not write to a FAT stick.
 
+An independent test, by a model, then restored with `cp -r backup/* net`. The shell skips hidden files, so the marker stayed intact, and the copy signed. Visible names would
+only move the hole to a restore of selected files. The directory now keeps a hidden copy of its last file: if both the records and the node are behind it, that is a restore,
+and they catch up from it.
+
 ## Getting a missed revocation back
 
 The operator can confirm wrongly. The options were reasoned, not built:

@@ -9,7 +9,6 @@ import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -19,6 +18,7 @@ import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.operator.table.RowErrors;
 import org.driftpost.operator.table.TableReader;
+import org.jspecify.annotations.Nullable;
 
 /** Spreadsheets of contact names, and of invitations. */
 final class ContactTables {
@@ -28,16 +28,31 @@ final class ContactTables {
   // A spreadsheet would evaluate a cell that starts like this. A leading apostrophe prevents it.
   private static final Pattern FORMULA_START = Pattern.compile("'*[=+@-]");
 
+  /** A name can be repeated, changed or used again, so an export also identifies each contact. */
+  static final String ID_LABEL = "contact_id";
+
+  // Without a prefix, a spreadsheet would round an ID that looks like a number.
+  private static final String ID_PREFIX = "id:";
+  private static final Pattern CONTACT_ID = Pattern.compile(ID_PREFIX + "[0-9a-f]{16}");
+
   private ContactTables() {}
 
   /** {@code location} is the row's file and line, and {@code uri} is empty if it has none. */
   record Row(String location, String name, String uri, List<String> otherCells) {
-    boolean hasInvitation() {
-      return uri.toLowerCase(Locale.ROOT).contains("driftpost:");
+    /** Returns the ID of the contact that an export has created for this row, or null. */
+    @Nullable String findContactId() {
+      return otherCells.stream()
+          .filter(cell -> CONTACT_ID.matcher(cell).matches())
+          .reduce((earlier, later) -> later)
+          .map(cell -> cell.substring(ID_PREFIX.length()))
+          .orElse(null);
     }
 
-    Row withInvitation(String contactName, String newUri) {
-      return new Row(location, contactName, newUri, otherCells);
+    /** Adds the cell of the column {@link #ID_LABEL}. */
+    Row withInvitation(String contactName, String newUri, String contactId) {
+      List<String> cells = new ArrayList<>(otherCells);
+      cells.add(ID_PREFIX + contactId);
+      return new Row(location, contactName, newUri, cells);
     }
   }
 

@@ -45,6 +45,7 @@ final class InvitationExport {
     private int number = 1;
 
     private @Nullable String uri;
+    private String contactId = "";
     private @Nullable String refusal;
 
     Invitee(ContactTables.Row row, String idempotencyKey) {
@@ -58,6 +59,7 @@ final class InvitationExport {
 
     void setInvitation(JsonNode invitation) {
       uri = invitation.path("uri").asText();
+      contactId = invitation.path("contact_id").asText();
     }
 
     ObjectNode createRequest(String name) {
@@ -103,13 +105,14 @@ final class InvitationExport {
     List<ContactTables.Row> rows = new ArrayList<>();
     for (Invitee invitee : invitees) {
       if (invitee.uri != null) {
-        rows.add(invitee.row.withInvitation(invitee.getName(), invitee.uri));
+        rows.add(invitee.row.withInvitation(invitee.getName(), invitee.uri, invitee.contactId));
       }
     }
     String line = "Wrote no file.";
     if (!rows.isEmpty()) {
-      PrivateFiles.createFile(
-          outputFile, new ContactTables.Table(table.otherLabels(), rows).format());
+      List<String> labels = new ArrayList<>(table.otherLabels());
+      labels.add(ContactTables.ID_LABEL);
+      PrivateFiles.createFile(outputFile, new ContactTables.Table(labels, rows).format());
       line = "Wrote " + rows.size() + " invitations to " + outputFile + ".";
     }
     Files.delete(checkpointFile);

@@ -72,7 +72,7 @@ public final class InviteCommand {
               required = true,
               paramLabel = "FILE",
               description =
-                  "The new CSV file, with the column uri added. A name that the file repeats gets a number. Keep it private.")
+                  "The new CSV file, with the columns uri and contact_id added. A name that the file repeats gets a number. Keep it private.")
           Path outputFile,
       @Option(
               names = "--new-people",

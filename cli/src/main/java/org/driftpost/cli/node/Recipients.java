@@ -1,5 +1,6 @@
 package org.driftpost.cli.node;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -30,7 +31,10 @@ final class Recipients {
     return names;
   }
 
-  /** Refuses each row whose name also fits a contact that is not among the recipients. */
+  /**
+   * Refuses each exported row whose name now belongs to another contact, and each other row whose
+   * name also fits a contact that is not among the recipients.
+   */
   void checkRows(ContactIndex contacts) {
     Set<String> keys = names.stream().map(ContactNames::getKey).collect(Collectors.toSet());
     rowsByFile.forEach(
@@ -42,15 +46,21 @@ final class Recipients {
   }
 
   private static void checkRow(ContactTables.Row row, ContactIndex contacts, Set<String> keys) {
-    // The row of an invitation has the name under which its contact was created.
-    if (row.hasInvitation()) {
+    String contactId = row.findContactId();
+    if (contactId != null) {
+      JsonNode contact = contacts.findContact(row.name());
+      if (contact != null && !contactId.equals(contact.path("contact_id").asText())) {
+        throw new MalformedDataException(
+            "%s: '%s' is now another contact than the one that this row was exported for; delete the row, or give it that person's present name"
+                .formatted(row.location(), row.name()));
+      }
       return;
     }
     List<String> namesakes = contacts.listNamesakes(row.name());
     if (namesakes.size() > 1
         && !namesakes.stream().map(ContactNames::getKey).allMatch(keys::contains)) {
       throw new MalformedDataException(
-          "%s: '%s' can mean the contacts %s; use this person's row from the output of 'invite export', or rename the contacts"
+          "%s: '%s' can mean the contacts %s; use this person's row from the output of 'invite export', or give each of them a new name"
               .formatted(row.location(), row.name(), ContactIndex.formatNames(namesakes)));
     }
   }

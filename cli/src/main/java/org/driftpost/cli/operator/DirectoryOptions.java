@@ -44,7 +44,10 @@ public final class DirectoryOptions extends SecretOptions {
             if (dryRun) {
               return new MissingNode(state.network());
             }
-            new ChangeTimeMarker(path).markCopyIfAbsent();
+            ChangeTimeMarker marker = new ChangeTimeMarker(path);
+            if (!marker.isPresent()) {
+              marker.markCopy();
+            }
             NodeConnection.createNode(path, state, secret);
             noticeListener.accept(
                 "created the missing node in %s; it has neither later updates nor the keys of earlier relays' reports: see Restore in the operator guide"
@@ -74,6 +77,7 @@ public final class DirectoryOptions extends SecretOptions {
     if (!state.needsUpgrade()
         && state.hasNetwork(network)
         && NodeConnection.existsIn(path)
+        && NetworkDirectory.findLaterFile(path, network) == null
         && (marker.isIntact() || !marker.isPresent())) {
       try (OperatorNode node = new NodeConnection(path, secrets)) {
         if (state.hasNetwork(node.readNetwork())

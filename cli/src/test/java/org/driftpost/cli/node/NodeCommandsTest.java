@@ -104,7 +104,7 @@ class NodeCommandsTest {
     Path invitations = root.resolve("invitations.csv");
     dispatcher.run("invite", "export", names.toString(), "--out", invitations.toString());
     assertThat(Files.readString(invitations))
-        .contains("name,uri,Village\r\n")
+        .contains("name,uri,Village,contact_id\r\n")
         .containsPattern("\n'=1\\+1,driftpost:.*,y");
     dispatcher.checkFailure(1, "exists", "invite", "export", "" + names, "--out=" + invitations);
 
@@ -178,8 +178,13 @@ class NodeCommandsTest {
 
     node.run("invite", "export", names.toString(), "--out", output.toString());
 
-    assertThat(Files.readString(output).replaceAll("driftpost:[^,]*", "URI").lines())
-        .containsExactly("\uFEFFname,uri,village", "Ana,URI,Ford", "Ana (2),URI,'=Mill");
+    assertThat(
+            Files.readString(output)
+                .replaceAll("driftpost:[^,]*", "URI")
+                .replaceAll("id:[0-9a-f]{16}", "ID")
+                .lines())
+        .containsExactly(
+            "\uFEFFname,uri,village,contact_id", "Ana,URI,Ford,ID", "Ana (2),URI,'=Mill,ID");
     assertThat(node.listField("name", "contact", "list")).containsExactly("Ana", "Ana (2)");
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.driftpost.daemon.Daemon;
@@ -53,6 +54,32 @@ class RepeatedRowTest {
     assertThat(node.listField("to", "outbox")).containsExactly("Ram", "Ram", "Ram (2)");
   }
 
+  @Test
+  void exportedRowOfARemovedContactDoesNotAddressANewOneOfItsName() throws Exception {
+    TestNode node = TestNode.create(root, "a");
+    Path ford = exportRows(node, "Sita,Ford");
+    node.run("contact", "remove", "Sita");
+    Path ridge = exportRows(node, "Sita,Ridge");
+
+    node.checkFailure(1, "'Sita' is now another contact", "send", "--to-file=" + ford, "x");
+
+    node.run("send", "--to-file=" + ridge, "for Ridge");
+    assertThat(node.listField("text", "outbox")).containsExactly("for Ridge");
+  }
+
+  @Test
+  void importedRowThatFitsTwoContactsIsRefused() throws Exception {
+    TestNode node = TestNode.create(root, "a");
+    String uri = "";
+    for (String name : List.of("Gita", "Gita (2)")) {
+      uri = TestNode.create(root, name).listField("uri", "invite", "create", "a").get(0);
+      node.run("invite", "accept", name, uri);
+    }
+    Path second = Files.writeString(root.resolve("second.csv"), "name,uri\nGita," + uri);
+
+    node.checkFailure(1, "can mean the contacts", "send", "--to-file=" + second, "x");
+  }
+
   @ParameterizedTest
   @CsvSource({"Ram, Ram-2", "रामबहादुर गुरुङ तामाङ श्रेष्ठ, रामबहादुर गुरुङ तामा-2"})
   void rowThatAlsoFitsANumberedIntroductionIsRefused(String name, String numberedName)
@@ -77,7 +104,7 @@ class RepeatedRowTest {
     assertThat(exportRows(node, "Ram,Mill\nRam,Ridge\nRam (3),Pass", "--new-people"))
         .content()
         .containsPattern(
-            "Ram \\(2\\),driftpost:.*,Mill\\s+Ram \\(4\\),.*,Ridge\\s+Ram \\(3\\),.*,Pass");
+            "Ram \\(2\\),driftpost:.*,Mill,id:.*\\s+Ram \\(4\\),.*,Ridge,id:.*\\s+Ram \\(3\\),.*,Pass");
   }
 
   @Test

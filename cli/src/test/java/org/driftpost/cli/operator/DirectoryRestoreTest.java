@@ -732,6 +732,22 @@ class DirectoryRestoreTest {
   }
 
   @Test
+  void restoreThatSkipsHiddenFilesNeedsAConfirmationAndKeepsTheRevocation() throws Exception {
+    TestNode seized = operator.createPhone("seized", "Ford");
+    runShell("cp -a net backup");
+    operator.run("network", "revoke", "Ford");
+    runShell("rm -r net/*; cp -r backup/* net");
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertRefused(operator.tryRun("network", "update", "--rotate-key"), "'network confirm'");
+    }
+    operator.run("network", "confirm");
+    operator.run("network", "update", "--rotate-key");
+
+    assertThat(operator.installUpdate(seized)).isEqualTo("revoked Ford");
+  }
+
+  @Test
   void originalDirectoryWithoutAMarkerNeedsNoConfirmation() throws Exception {
     runShell("rm -r net/.anchor-* net/.restore-marker");
 

@@ -73,11 +73,9 @@ public record ChangeTimeMarker(Path directory) {
     }
   }
 
-  /** Makes the directory count as a copy, unless it has a marker. */
-  public void markCopyIfAbsent() throws IOException {
-    if (!isPresent()) {
-      PrivateFiles.createFile(directory.resolve(MARKER_NAME), new byte[0]);
-    }
+  /** Makes the directory count as a copy. */
+  public void markCopy() throws IOException {
+    PrivateFiles.replaceFile(directory.resolve(MARKER_NAME), new byte[0]);
   }
 
   void delete() throws IOException {

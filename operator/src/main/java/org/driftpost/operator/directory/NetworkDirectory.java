@@ -46,6 +46,11 @@ public final class NetworkDirectory implements Closeable {
   public static final String MAP_NAME = "zones.html";
   public static final String NODE_NAME = "node";
 
+  /**
+   * The last file that was published here. A restore by {@code cp backup/* net} leaves it in place.
+   */
+  private static final String LAST_FILE_NAME = ".last-network.dpn";
+
   private final Path path;
   private final DirectoryLock lock;
   private final StateFile stateFile;
@@ -142,13 +147,15 @@ public final class NetworkDirectory implements Closeable {
     }
     // Releases up to 0.4.0 wrote no marker.
     unconfirmed = marker.isPresent() ? !marker.isIntact() : node.isRestored();
-    if (!dryRun && unconfirmed) {
-      marker.markCopyIfAbsent();
+    NetworkFile lastFile = findLaterFile(path, state.network());
+    unconfirmed |= lastFile != null && installed.isSupersededBy(lastFile);
+    if (!dryRun && unconfirmed && (marker.isIntact() || !marker.isPresent())) {
+      marker.markCopy();
     }
     OperatorState stored = state;
-    NetworkFile written = readWrittenFile();
+    NetworkFile written = readFile(path.resolve(NETWORK_FILE_NAME));
     List<NetworkFile> files =
-        Stream.of(installed, written, node.readMissedNetwork())
+        Stream.of(installed, written, lastFile, node.readMissedNetwork())
             .filter(file -> file != null && hasOwnSigner(file) && !file.isRelayEdition())
             .map(Objects::requireNonNull)
             .sorted(Comparator.comparingInt(NetworkFile::getSerialNumber).reversed())
@@ -186,10 +193,19 @@ public final class NetworkDirectory implements Closeable {
     return Arrays.equals(file.getSignerKey(), state.network().getSignerKey());
   }
 
-  /** Returns network.dpn, or null if it is missing or damaged, so that it is written again. */
-  private @Nullable NetworkFile readWrittenFile() throws IOException {
+  /**
+   * Returns the last file that was published in {@code directory}, if it supersedes {@code file}.
+   */
+  public static @Nullable NetworkFile findLaterFile(Path directory, NetworkFile file)
+      throws IOException {
+    NetworkFile lastFile = readFile(directory.resolve(LAST_FILE_NAME));
+    return lastFile != null && file.isSupersededBy(lastFile) ? lastFile : null;
+  }
+
+  /** Returns null if the file is missing or damaged, so that it is written again. */
+  private static @Nullable NetworkFile readFile(Path file) throws IOException {
     try {
-      return NetworkFile.decode(PrivateFiles.readIfIntact(path.resolve(NETWORK_FILE_NAME)));
+      return NetworkFile.decode(PrivateFiles.readIfIntact(file));
     } catch (MalformedDataException e) {
       return null;
     }
@@ -354,6 +370,7 @@ public final class NetworkDirectory implements Closeable {
     }
     String html = ZonePage.renderHtml(state.createLayout(), state.network());
     PrivateFiles.replaceFile(path.resolve(MAP_NAME), html.getBytes(UTF_8));
+    PrivateFiles.replaceFile(path.resolve(LAST_FILE_NAME), state.network().encode());
     // Last, since a current network.dpn marks the publication as finished.
     PrivateFiles.replaceFile(path.resolve(NETWORK_FILE_NAME), state.network().encode());
   }
