@@ -95,7 +95,8 @@ def reconcile_member(world, options, is_caught_up):
         return reconcile_member(sign_fact(world, RETIRE, active), options, is_caught_up)
     is_complete = all(fact.parents <= {other.index for other in facts} for fact in facts)
     needs_bind = status == "awaiting" or (status != "active" and "repeat" in options and is_added_since_restore(world))
-    if needs_bind and is_complete and is_caught_up and not list_retirements(facts, disk.device, RULE):
+    awaits_leave = not is_caught_up and status == "awaiting" and any(fact.kind == BIND for fact in disk.facts)
+    if needs_bind and is_complete and not awaits_leave and not list_retirements(facts, disk.device, RULE):
         return sign_fact(world, BIND, disk.device)
     if facts and all(fact.stream == PROVISIONAL for fact in facts) and is_caught_up:
         return sign_fact(world, BIND, active) if status == "active" else sign_fact(world, REMOVE, None)

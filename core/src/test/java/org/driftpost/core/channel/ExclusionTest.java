@@ -216,6 +216,11 @@ class ExclusionTest extends GroupFixture {
 
     assertThat(listMemberNames(alice)).isEmpty();
     assertThat(getMembership(ben)).isEqualTo(Membership.REMOVED);
+
+    setMembers("ben");
+    alice.send("group", "again");
+    exchangeAll(2);
+    assertThat(ben.receiveTexts()).containsExactly("again");
   }
 
   /** One of the lost notices is ben's own entry, without which no disk has that entry. */

@@ -131,8 +131,11 @@ class ReplacedMemberTest extends GroupFixture {
     exchangeAndAcceptGroup();
     cai.send("dawa", "private");
     exchangeAll(2);
-    assertThat(cai.getContact("dawa").safetyNumber()).isEqualTo(safetyNumber);
+    assertThat(cai.getContact("dawa").safetyNumber())
+        .as("of the offered device")
+        .isEqualTo(newPhone.getContact("cai").safetyNumber());
     cai.getMessenger().declineContact(cai.getContact("dawa").id());
+    assertThat(cai.getContact("dawa").safetyNumber()).isEqualTo(safetyNumber);
     exchangeAll(2);
 
     assertThat(ben.receiveTexts()).containsExactly("private");

@@ -8,6 +8,30 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restored node's catch-up ends by its members' answers, whatever has replaced their keys. */
 class RestoredCatchUpTest extends GroupFixture {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void messageOutlastsAnEndAndAnAdditionThatTheBackupLacks(boolean isOwnLeave) {
+    TestEndpoint ben = addContact("ben");
+    TestEndpoint cai = addContact("cai");
+    createGroup(false, "ben", "cai");
+    MemoryStorage backup = ben.storage.copy();
+    if (isOwnLeave) {
+      ben.getMessenger().leaveGroup(ben.getContact("group").id());
+    } else {
+      setMembers("ben");
+    }
+    exchangeAll(2);
+    setMembers("ben", "cai");
+    exchangeAll(RECEIPT_HOURS);
+    inFlight.clear();
+    restore(ben, backup);
+
+    ben.send("group", "hello");
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(describeInbox(cai)).containsExactly("group: hello");
+  }
+
   /** The seeds vary which end has the lower key. */
   @ParameterizedTest
   @ValueSource(longs = {2, 3, 4, 5})

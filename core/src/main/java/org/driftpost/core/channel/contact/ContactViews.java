@@ -168,13 +168,19 @@ public final class ContactViews {
         isRemoved
             ? null
             : devices.find(contact.claimantId != 0 ? contact.claimantId : contact.deviceId);
+    // The owner compares the number of an offered device before accepting it.
+    Fact offer = rules.findOffer(contact);
+    String safetyNumber =
+        offer != null
+            ? devices.formatSafetyNumber(offer.getProfile().key())
+            : device != null ? devices.formatSafetyNumber(device) : null;
     ContactRecord introducer = contacts.find(contact.introducerId);
     ContactRecord reporter = findReporter(contact);
     return new Contact(
         contact.id,
         contact.name,
         isRemoved ? State.REMOVED : getState(contact, roster, device),
-        device == null ? null : devices.formatSafetyNumber(device),
+        safetyNumber,
         contact.introducerId == 0 ? null : getName(introducer),
         introducer == null ? contact.introducerId : introducer.id,
         isRemoved ? null : roster != null ? findProblem(roster) : findProblem(contact, device),

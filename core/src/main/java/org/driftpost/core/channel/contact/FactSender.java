@@ -207,7 +207,8 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
       isDue =
           (active != null || device.getId() == roster.getCreatorId())
               && (roster.group().summary != null
-                  || (roster.group().isList && roster.group().signatureKey.length > 0))
+                  || (device.getId() == roster.getCreatorId()
+                      && roster.group().signatureKey.length > 0))
               && (peer.headerPosition == PeerLog.REQUESTED
                   || (peer.headerPosition == PeerLog.NONE && device.getPeerIncarnation() != 0));
     } else if (active != null) {
@@ -220,7 +221,9 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
       isDue =
           peer.headerPosition < 0
               && (hasDueFacts
-                  || (peer.answeredIncarnation != PeerLog.NONE && !roster.group().isCatchingUp()));
+                  || (peer.answeredIncarnation != PeerLog.NONE
+                      && !roster.group().isCatchingUp()
+                      && !roster.isOffered()));
     }
     // A member drops its provisional facts once it has all that the creator's header counts.
     return isDue && !(roster.isOwned() && GroupReconciler.hasUnsignedMember(roster))

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param blockSerial how many blocks and unblocks the owner had made
  * @param seconds only tells a missed member from a later one
+ * @param wasCatchingUp whether a restore may have lost facts that precede the moment
  * @param untrustedSubjects the members that only an untrusted creator had added
  * @param importedMembers if not null, it selects the recipients in place of {@code log}, by the
  *     order of {@link ContactImporter#addMember}
@@ -20,6 +21,7 @@ public record GroupHead(
     LogHead log,
     int blockSerial,
     long seconds,
+    boolean wasCatchingUp,
     List<Long> untrustedSubjects,
     @Nullable BitSet importedMembers) {
 
@@ -29,7 +31,7 @@ public record GroupHead(
 
   public void encode(ByteBuffer output) {
     log.encode(output);
-    Ids.encode(output, untrustedSubjects);
+    Ids.encode(output.put((byte) (wasCatchingUp ? 1 : 0)), untrustedSubjects);
     byte[] members = importedMembers == null ? new byte[0] : importedMembers.toByteArray();
     Fields.putVarints(
         output, blockSerial, seconds, importedMembers == null ? 0 : members.length + 1);
@@ -38,6 +40,7 @@ public record GroupHead(
 
   public static GroupHead decode(ByteBuffer input) {
     LogHead log = LogHead.decode(input);
+    boolean wasCatchingUp = input.get() != 0;
     List<Long> untrustedSubjects = Ids.decode(input);
     int blockSerial = Fields.getVarint(input);
     long seconds = Fields.getLongVarint(input);
@@ -46,6 +49,7 @@ public record GroupHead(
         log,
         blockSerial,
         seconds,
+        wasCatchingUp,
         untrustedSubjects,
         length < 0 ? null : BitSet.valueOf(Fields.getBytes(input, length)));
   }

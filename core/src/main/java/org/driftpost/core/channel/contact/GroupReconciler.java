@@ -124,6 +124,13 @@ record GroupReconciler(
         signAnew(group, issuer, member, contact);
       }
     }
+    if (!group.isList
+        && !group.isCatchingUp()
+        && !roster.isOffered()
+        && roster.listOwnMembers().isEmpty()) {
+      // A restore has lost the team, and no member has returned the creator's own Bind.
+      signer.bindSelf(issuer, group, rules.ownId());
+    }
     facts.add(issuer.getIssued());
   }
 
@@ -173,7 +180,8 @@ record GroupReconciler(
     } else if (change == RosterChange.SUSPEND) {
       signer.suspend(issuer, subject, contact);
     } else if (change == RosterChange.BIND
-        && !group.isCatchingUp()
+        // A Leave that a restore has lost would end the membership of the earlier device.
+        && !(group.isCatchingUp() && member.isPresent() && member.findLatestBind() != null)
         && (group.isList || roster.log().getFacts().size() < MAX_TEAM_FACTS_FOR_BIND)) {
       signer.bind(issuer, group, subject, contact);
     } else {

@@ -96,6 +96,10 @@ record StoredDirectory(
   private Route getRoute(Roster roster) {
     GroupRecord group = roster.group();
     Fact own = roster.findLatestOwnBind();
+    if (group.isCatchingUp() && group.acceptedLeaveCount != GroupRecord.NOT_ACCEPTED) {
+      // An addition may follow each end that has returned so far.
+      return Route.AWAITING_FACTS;
+    }
     if (roster.isExcluded()) {
       return Route.REFUSED;
     }
@@ -114,9 +118,7 @@ record StoredDirectory(
             && group.summary != null
             && own.getPosition() > group.summary.position()
             && !roster.isCompleteUpTo(own.getPosition());
-    return group.isCatchingUp() || awaitsHeader || (own == null && !group.isList)
-        ? Route.AWAITING_FACTS
-        : Route.OPEN;
+    return awaitsHeader || (own == null && !group.isList) ? Route.AWAITING_FACTS : Route.OPEN;
   }
 
   @Override
@@ -239,6 +241,7 @@ record StoredDirectory(
             roster.log().getInventory().leaves()),
         contacts.getBlockSerial(),
         clock.getWallSeconds(),
+        roster.group().isCatchingUp(),
         roster.listUntrustedSubjects(),
         null);
   }
@@ -315,7 +318,9 @@ record StoredDirectory(
     if (!isPresent) {
       return Standing.GONE;
     }
-    return member.isInterruptedAfter(head.log().position()) ? Standing.MISSED : standing;
+    return !head.wasCatchingUp() && member.isInterruptedAfter(head.log().position())
+        ? Standing.MISSED
+        : standing;
   }
 
   private static boolean wasPresent(Roster roster, GroupHead head, Member member) {
@@ -355,9 +360,7 @@ record StoredDirectory(
     Roster roster = findRoster(groupId);
     return roster == null
         || (roster.isCompleteUpTo(head.log().position())
-            && !(roster.group().isCatchingUp()
-                && head.log().position() >= roster.log().getLastPosition()
-                && head.seconds() >= roster.group().catchUpSeconds));
+            && !(head.wasCatchingUp() && roster.group().isCatchingUp()));
   }
 
   /**

@@ -142,6 +142,11 @@ public final class Devices {
     }
   }
 
+  /** As for a device, which need not be known. */
+  public String formatSafetyNumber(byte[] key) {
+    return formatSafetyNumber(new Device(key, false, new SendStream(0, 0, 0)));
+  }
+
   /** Returns 30 digits that are equal on both sides. */
   public String formatSafetyNumber(Device device) {
     return StaticKeys.formatSafetyNumber(device, identity);
