@@ -26,7 +26,7 @@ public record GroupHead(
     @Nullable BitSet importedMembers) {
 
   public GroupHead withoutTime() {
-    return new GroupHead(log, blockSerial, 0, untrustedSubjects, importedMembers);
+    return new GroupHead(log, blockSerial, 0, wasCatchingUp, untrustedSubjects, importedMembers);
   }
 
   public void encode(ByteBuffer output) {
