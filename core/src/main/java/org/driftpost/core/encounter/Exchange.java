@@ -353,7 +353,11 @@ final class Exchange implements Link.Handler {
   void close(List<byte[]> unacknowledgedRecords) {
     if (round != null) {
       for (byte[] record : unacknowledgedRecords) {
-        round.handleLostRecord(record[0], ByteBuffer.wrap(record, 1, record.length - 1));
+        try {
+          round.handleLostRecord(record[0], ByteBuffer.wrap(record, 1, record.length - 1));
+        } catch (MalformedDataException ignored) {
+          // The peer would have rejected a damaged record too, and the link must still close.
+        }
       }
     }
     if (session != null) {

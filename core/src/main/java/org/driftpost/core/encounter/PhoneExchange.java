@@ -62,14 +62,10 @@ final class PhoneExchange implements Round {
 
   @Override
   public void handleLostRecord(byte kind, ByteBuffer body) {
-    try {
-      if (kind == RecordKind.COPIES) {
-        offers.handleLostCopies(Batch.decodeCopies(body));
-      } else if (kind == RecordKind.BATCH) {
-        offers.handleLostCopies(Batch.decodeHandoffs(body));
-      }
-    } catch (MalformedDataException ignored) {
-      // The peer would have rejected a damaged record too, and the link must still close.
+    if (kind == RecordKind.COPIES) {
+      offers.handleLostCopies(Batch.decodeCopies(body));
+    } else if (kind == RecordKind.BATCH) {
+      offers.handleLostCopies(Batch.decodeHandoffs(body));
     }
   }
 
