@@ -8,6 +8,7 @@ import java.time.Instant;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.host.api.Route;
 import org.driftpost.operator.directory.OperatorNode;
+import org.jspecify.annotations.Nullable;
 
 /** Answers a dry run as the node would that a real run creates with {@code network}. */
 record MissingNode(NetworkFile network) implements OperatorNode {
@@ -22,6 +23,16 @@ record MissingNode(NetworkFile network) implements OperatorNode {
   @Override
   public NetworkFile readNetwork() {
     return network;
+  }
+
+  @Override
+  public @Nullable NetworkFile readMissedNetwork() {
+    return null;
+  }
+
+  @Override
+  public boolean isRestored() {
+    return true;
   }
 
   @Override

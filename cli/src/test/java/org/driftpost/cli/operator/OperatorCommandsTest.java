@@ -107,6 +107,12 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void newNetworkNamesTheProtocolVersionOfItsRelease() throws IOException {
+    assertThat(operator.readNetwork().getInt(Setting.PROTOCOL_VERSION))
+        .isEqualTo(Link.PROTOCOL_VERSION);
+  }
+
+  @Test
   void nightHourFollowsTheLongitude() throws IOException {
     assertThat(operator.readNetwork().getInt(Setting.NIGHT_HOUR_UTC)).isZero();
   }
