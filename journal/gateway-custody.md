@@ -55,3 +55,5 @@ so differences of a few tenths mean nothing, and no change's gain is separated. 
 |---|---|---|---|---|---|
 | Scale 0.05, 96 h, scored from 24 h | 0.4.0 | 63.6 / 92.6 | 30.7 / 85.5 | | 6.44 |
 | | Now | 63.8 / 92.8 | 30.9 / 86.1 | | 6.49 |
+| Scale 0.1 with `--gateways`, 60 h, scored from 12 h | 0.4.0 | 47.1 / 59.8 | 25.5 / 43.1 | 17.0 / 31.3 | 4.48 |
+| | Now | 47.5 / 59.9 | 25.7 / 43.2 | 18.6 / 31.9 | 4.55 |
