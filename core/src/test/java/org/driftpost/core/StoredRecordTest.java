@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.driftpost.core.carry.SharedStorage;
+import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.model.ChannelFailureException;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.network.NetworkBuilder;
@@ -25,17 +26,21 @@ import org.junit.jupiter.api.Test;
 /** How a node opens records that are damaged, or intact but undecodable. */
 class StoredRecordTest {
   private static final List<RecordType> REQUIRED_TYPES =
-      List.of(RecordType.NODE, RecordType.NETWORK, RecordType.IDENTITY);
+      List.of(RecordType.NODE, RecordType.NETWORK, RecordType.DEVICE_IDENTITY);
   private static final List<RecordType> OPTIONAL_TYPES =
       List.of(
           RecordType.PREFERENCES,
           RecordType.ENVELOPE,
           RecordType.MOVEMENT,
           RecordType.PEER_HISTORY,
-          RecordType.CHANNEL,
-          RecordType.GROUP,
-          RecordType.INBOX,
-          RecordType.OUTBOX);
+          RecordType.DEVICE,
+          RecordType.INVITATION,
+          RecordType.TRANSMISSION,
+          RecordType.CONTACT,
+          RecordType.GROUP_STATE,
+          RecordType.FACT,
+          RecordType.RECEIVED_MESSAGE,
+          RecordType.SENT_MESSAGE);
 
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
   private final TestDevice alice = network.addPhone(0);
@@ -57,7 +62,12 @@ class StoredRecordTest {
     }
     for (RecordType type : OPTIONAL_TYPES) {
       truncations.forEach(truncation -> checkQuarantine(type, truncation));
-      checkRejection(type, StoredRecordTest::setLaterVersion);
+      if (type == RecordType.ENVELOPE) {
+        // Its header has no version.
+        checkQuarantine(type, StoredRecordTest::setLaterVersion);
+      } else {
+        checkRejection(type, StoredRecordTest::setLaterVersion);
+      }
     }
   }
 
@@ -65,7 +75,7 @@ class StoredRecordTest {
   void noChangedByteOfARecordStopsAnotherContact() {
     createRecords();
     for (RecordType type :
-        List.of(RecordType.CHANNEL, RecordType.GROUP, RecordType.INBOX, RecordType.OUTBOX)) {
+        OPTIONAL_TYPES.subList(OPTIONAL_TYPES.indexOf(RecordType.DEVICE), OPTIONAL_TYPES.size())) {
       int length =
           RecordStore.open(alice.storage.copy(), NodeListener.NONE)
               .readAll(type, body -> body.length)
@@ -101,6 +111,23 @@ class StoredRecordTest {
       node.runDueTasks();
       assertThat(node.getStatus().envelopeCount()).isGreaterThan(envelopeCount);
       assertThat(node.getMessenger().listConversations(0).conversations()).isNotEmpty();
+    }
+  }
+
+  @Test
+  void acceptedInvitationGoesOnAfterTheLossOfItsDeviceRecord() {
+    alice
+        .node
+        .getMessenger()
+        .acceptInvitation("bob", bob.node.getMessenger().createInvitation("alice"));
+    alice.node.close();
+
+    try (Node node = openNode(changeFirstRecord(RecordType.DEVICE, body -> new byte[0]))) {
+      node.runDueTasks();
+
+      assertThat(node.getMessenger().findContact("bob").state())
+          .isEqualTo(Contact.State.CONNECTING);
+      assertThat(node.getStatus().envelopeCount()).isPositive();
     }
   }
 
@@ -146,12 +173,14 @@ class StoredRecordTest {
     bob.send("alice", "received");
     network.meet(alice, bob);
     alice.send("team", "pending");
+    alice.send("bob", "pending");
+    alice.node.getMessenger().createInvitation("dawa");
     network.meet(alice, network.addRelay(0));
     alice.node.close();
   }
 
   private static byte[] setLaterVersion(byte[] body) {
-    body[0] = (byte) 0xf0;
+    body[0] = (byte) 0x70;
     return body;
   }
 

@@ -30,7 +30,31 @@ public enum RecordType {
 
   /** The type code, the state and the body of a record that the node could not decode. */
   UNDECODABLE(31),
-  SENT_REPORTS(32);
+  SENT_REPORTS(32),
+
+  DEVICE_IDENTITY(33),
+  DEVICE(34),
+  INVITATION(35),
+  ACKNOWLEDGMENTS(36),
+  TRANSMISSION(37),
+  LIST_KEY(38),
+  LIST_SUBSCRIPTION(39),
+  LIST_KEY_HOLDER(53),
+  LIST_ENVELOPES(54),
+
+  MAILBOX(40),
+  SENT_MESSAGE(41),
+  RECEIVED_MESSAGE(42),
+  HELD_MESSAGE(43),
+  GROUP_ORDER(44),
+  CURSOR(45),
+  RECIPIENT_SLOTS(46),
+
+  CONTACT(48),
+  GROUP_STATE(49),
+  FACT(50),
+  PEER_LOG(51),
+  EARLY_NOTICE(52);
 
   final int code;
 
@@ -44,6 +68,8 @@ public enum RecordType {
         || code == NETWORK.code
         || code == NETWORK_PART.code
         || code == IDENTITY.code
+        || code == DEVICE_IDENTITY.code
+        || code == MAILBOX.code
         || code == ENROLLMENT.code
         || code == RELAY_CREDENTIAL.code;
   }

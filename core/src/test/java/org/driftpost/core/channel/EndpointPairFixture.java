@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Conversation;
+import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.testing.SettableClock;
@@ -46,15 +46,13 @@ abstract class EndpointPairFixture {
 
   /** Asserts that a new message travels each way, and that both get their receipts. */
   void assertChannelWorks() {
-    alice.receiveTexts();
-    bob.receiveTexts();
-    // A restored node cannot exclude a duplicate among messages dated just after its restore.
-    clock.advanceSeconds(Packet.MAX_LEAD_SECONDS + 1);
+    alice.receiveAllTexts();
+    bob.receiveAllTexts();
     alice.send("bob", "to bob");
     bob.send("alice", "to alice");
     exchangeEnvelopes(RECEIPT_HOURS);
-    assertThat(bob.receiveTexts()).containsExactly("to bob");
-    assertThat(alice.receiveTexts()).containsExactly("to alice");
+    assertThat(bob.receiveAllTexts()).containsExactly("to bob");
+    assertThat(alice.receiveAllTexts()).containsExactly("to alice");
     assertThat(alice.getOutboxStates()).endsWith(SentMessage.State.DELIVERED);
     assertThat(bob.getOutboxStates()).endsWith(SentMessage.State.DELIVERED);
     assertThat(alice.getContact("bob").state()).isEqualTo(Contact.State.ESTABLISHED);
@@ -63,17 +61,18 @@ abstract class EndpointPairFixture {
 
   /** Asserts that a new message arrives each way without waiting for any repeat. */
   void assertRecoversWithin(int roundTripCount) {
-    alice.receiveTexts();
-    bob.receiveTexts();
-    clock.advanceSeconds(Packet.MAX_LEAD_SECONDS + 1);
-    alice.send("bob", "in time");
-    bob.send("alice", "in time");
+    alice.receiveAllTexts();
+    bob.receiveAllTexts();
+    // A restore can bring an earlier call's text back, as a possible duplicate.
+    String text = "in time at " + clock.getWallMillis();
+    alice.send("bob", text);
+    bob.send("alice", text);
     for (int roundTrip = 0; roundTrip < roundTripCount; roundTrip++) {
       bob.fetch(alice.takeEnvelopes());
       alice.fetch(bob.takeEnvelopes());
     }
-    assertThat(alice.receiveTexts()).containsOnlyOnce("in time");
-    assertThat(bob.receiveTexts()).containsOnlyOnce("in time");
+    assertThat(alice.receiveAllTexts()).containsOnlyOnce(text);
+    assertThat(bob.receiveAllTexts()).containsOnlyOnce(text);
   }
 
   /** Returns a second device that has restored a backup of {@code original}. */
@@ -87,6 +86,14 @@ abstract class EndpointPairFixture {
     assertThatThrownBy(request::run)
         .isInstanceOfSatisfying(
             RefusedException.class, refusal -> assertThat(refusal.getCode()).isEqualTo(code));
+  }
+
+  /** Returns the texts of the listed messages that have the mark. */
+  static List<String> listPossibleDuplicates(TestEndpoint endpoint) {
+    return endpoint.getMessenger().listInbox(null, Integer.MAX_VALUE).stream()
+        .filter(ReceivedMessage::possibleDuplicate)
+        .map(message -> new String(message.text(), UTF_8))
+        .toList();
   }
 
   static List<String> describeConversation(TestEndpoint endpoint, String contactName) {

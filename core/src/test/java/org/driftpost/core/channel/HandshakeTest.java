@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
-import org.driftpost.core.channel.state.HandshakeKeys;
+import org.driftpost.core.channel.device.HandshakeKeys;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.model.RefusedException;
 import org.junit.jupiter.api.Test;
@@ -197,5 +197,25 @@ class HandshakeTest extends EndpointPairFixture {
 
     assertThat(carol.getContact("bob").problem()).isEqualTo(Contact.Problem.INVITATION_USED);
     assertThat(bob.usedAddresses).hasSize(envelopeCount);
+  }
+
+  @Test
+  void storeForgetsTheKeyOfAnInviterWhoseInvitationWasUsed() {
+    TestEndpoint inviter = new TestEndpoint(clock, NETWORK, 7);
+    TestEndpoint first = new TestEndpoint(clock, NETWORK, 8);
+    TestEndpoint second = new TestEndpoint(clock, NETWORK, 9);
+    String uri = inviter.getMessenger().createInvitation("first");
+    byte[] key = Invitation.parse(uri).staticKey();
+    first.getMessenger().acceptInvitation("inviter", uri);
+    TestEndpoint.exchangeDirectly(first, inviter);
+    second.getMessenger().acceptInvitation("inviter", uri);
+    TestEndpoint.exchangeDirectly(second, inviter);
+    assertThat(second.storage.containsBytes(key)).isTrue();
+
+    second.getMessenger().removeContact("inviter");
+    clock.advanceSeconds(DAY_SECONDS);
+    second.runDueTasks();
+
+    assertThat(second.storage.containsBytes(key)).isFalse();
   }
 }

@@ -3,6 +3,7 @@ package org.driftpost.core.channel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -56,7 +57,7 @@ class HolderKeyTest extends GroupFixture {
     alice.confirmContact("ben");
     exchangeAll(1);
 
-    assertThat(alice.receiveTexts()).containsExactly("after the restore");
+    assertThat(alice.receiveAllTexts()).containsExactly("after the restore");
   }
 
   @Test
@@ -118,10 +119,11 @@ class HolderKeyTest extends GroupFixture {
     restore(alice, backup);
     addContact("cai");
     long caiId = alice.getContact("cai").id();
-    byte[] caiKey = alice.getInternals().getSession("cai").peerStaticKey;
+    byte[] caiKey = alice.getInternals().getSession("cai").getPeerStaticKey();
 
     alice.fetch(
-        takeStatements(ben, packet -> System.arraycopy(caiKey, 0, packet.body, 0, caiKey.length)));
+        takeStatements(
+            ben, packet -> System.arraycopy(caiKey, 0, packet.body(), 0, caiKey.length)));
 
     assertThat(alice.getContact("cai").id()).isEqualTo(caiId);
     assertThat(alice.getContact("cai").problem()).isNull();
@@ -138,9 +140,9 @@ class HolderKeyTest extends GroupFixture {
     exchangeAll(5 * 24, ben);
     restore(alice, secondBackup);
     List<byte[]> bodies = new ArrayList<>();
-    takeStatements(cai, packet -> bodies.add(packet.body));
+    takeStatements(cai, packet -> bodies.add(packet.body()));
 
-    alice.fetch(takeStatements(ben, packet -> packet.body = bodies.get(0)));
+    alice.fetch(takeStatements(ben, packet -> ByteBuffer.wrap(packet.body()).put(bodies.get(0))));
 
     assertThat(alice.getContact("ben").state()).isEqualTo(Contact.State.INVITED);
   }
@@ -291,7 +293,7 @@ class HolderKeyTest extends GroupFixture {
     alice.confirmContact("ben");
     exchangeAll(RECEIPT_HOURS);
 
-    assertThat(alice.receiveTexts()).containsExactly("after the restore");
+    assertThat(alice.receiveAllTexts()).containsExactly("after the restore");
   }
 
   /** Makes a new endpoint create a team of alice and {@code member}, which both accept. */
@@ -314,7 +316,15 @@ class HolderKeyTest extends GroupFixture {
     List<Packet> packets = new ArrayList<>();
     List<byte[]> envelopes =
         holder.takeEnvelopes().stream()
-            .map(envelope -> rewritePacket(alice, envelope, editor.andThen(packets::add)))
+            .map(
+                envelope ->
+                    rewritePacket(
+                        alice,
+                        envelope,
+                        packet -> {
+                          editor.andThen(packets::add).accept(packet);
+                          return packet;
+                        }))
             .toList();
     assertThat(packets).hasSize(1);
     return envelopes;
@@ -330,6 +340,6 @@ class HolderKeyTest extends GroupFixture {
     restoreAndReconnect();
     alice.confirmContact("ben");
     exchangeAll(1);
-    assertThat(alice.receiveTexts()).containsExactly("after the restore");
+    assertThat(alice.receiveAllTexts()).containsExactly("after the restore");
   }
 }

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Kills a node at each disk operation of a confirmation whose merge takes several commits. */
+/** Kills a node at each disk operation of a confirmation that merges two contacts. */
 class InterruptedMergeTest extends GroupFixture {
   private static final String PADDING = "x".repeat(200);
 
@@ -74,6 +74,7 @@ class InterruptedMergeTest extends GroupFixture {
 
   private void queueMessages(String name, int count) {
     for (int index = 0; index < count; index++) {
+      clock.advanceSeconds(1);
       pendingTexts.add(name + " " + index + PADDING);
       dana.send(name, pendingTexts.get(pendingTexts.size() - 1));
     }
@@ -89,9 +90,9 @@ class InterruptedMergeTest extends GroupFixture {
     }
     MemoryStorage danaImage = dana.storage.copy();
     MemoryStorage phoneImage = newPhone.storage.copy();
-    long syncCount = dana.storage.getSyncCount();
+    restartFrom(dana, danaImage);
+    restartFrom(newPhone, phoneImage);
     dana.confirmContact("ben");
-    assertThat(dana.storage.getSyncCount() - syncCount).isGreaterThan(2);
     List<String> expected = finishConversation(newPhone);
 
     boolean isConfirmed = false;

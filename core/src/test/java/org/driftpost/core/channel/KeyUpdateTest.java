@@ -76,7 +76,9 @@ class KeyUpdateTest extends EndpointPairFixture {
       alice.confirmContact("bob");
       exchangeEnvelopes(RECEIPT_HOURS);
       assertThat(alice.receiveTexts()).containsExactly("from the backup");
-      assertThat(bob.receiveTexts()).containsExactly("to the contact");
+      // A copy has left for the incarnation that went on running.
+      assertThat(bob.receiveTexts()).isEmpty();
+      assertThat(bob.receiveAllTexts()).containsExactly("to the contact");
     } else {
       alice.getMessenger().declineContact(alice.getContact("bob").id());
       exchangeEnvelopes(24);
@@ -99,7 +101,7 @@ class KeyUpdateTest extends EndpointPairFixture {
         network.run(12);
       }
       exchangeEnvelopes(72);
-      assertThat(alice.getInternals().getSession("bob").updateCount)
+      assertThat(alice.getInternals().getSession("bob").getUpdateCount())
           .as("seed %d", seed)
           .isGreaterThanOrEqualTo(4);
       assertChannelWorks();
@@ -171,7 +173,7 @@ class KeyUpdateTest extends EndpointPairFixture {
     bob.restart();
     bob.send("alice", "share");
     TestEndpoint.exchangeDirectly(alice, bob);
-    assertThat(alice.getInternals().getSession("bob").updateCount).isEqualTo(1);
+    assertThat(alice.getInternals().getSession("bob").getUpdateCount()).isEqualTo(1);
 
     alice.send("bob", "after the update");
     bob.fetch(alice.takeEnvelopes());

@@ -6,7 +6,6 @@ import java.util.List;
 import org.driftpost.core.channel.api.SentMessage.State;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ben leaves a team that cai has yet to accept. */
 class LeaverMessageTest extends GroupFixture {
@@ -21,9 +20,6 @@ class LeaverMessageTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a restored node connects to a member that has left",
-      withExceptions = AssertionError.class)
   void memberThatAcceptsAfterTheLeaveGetsThePendingMessage() {
     acceptGroup(dawa);
     long id = writeAndLeave();

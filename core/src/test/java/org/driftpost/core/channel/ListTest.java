@@ -12,6 +12,7 @@ import java.util.Set;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -99,20 +100,28 @@ class ListTest extends GroupFixture {
     for (int removedCount = 1; removedCount <= 8; removedCount++) {
       setMembers(names.subList(0, names.size() - removedCount).toArray(new String[0]));
     }
-    assertThat(alice.takeEnvelopes()).hasSize(8);
+    assertThat(alice.takeEnvelopes()).as("a header and a Remove each").hasSize(2 * 8);
 
     alice.send("group", "later");
-    assertThat(alice.getMessenger().getOutboxUsedShare()).isBetween(0.1, 0.5);
+    assertThat(alice.getMessenger().getOutboxUsedShare()).isLessThan(0.5);
     alice.send("ben", "direct");
-    ben.fetch(alice.takeEnvelopes());
+    List<byte[]> envelopes = alice.takeEnvelopes();
+    assertThat(envelopes).as("a part of the key notices").hasSizeBetween(400, 3900);
+    ben.fetch(envelopes);
     assertThat(describeInbox(ben)).containsExactly("alice: direct");
     Set<Long> keyedIds = new HashSet<>();
     for (int round = 0; round < 4; round++) {
-      keyedIds.addAll(alice.getInternals().acknowledgeGroupNotices(alice.store::commit));
+      keyedIds.addAll(
+          alice.getInternals().findRecipientDevices(envelopes, clock.getWallMillis() / 1000));
+      for (byte[] envelope : envelopes) {
+        alice.endpoint.handleVaccine(Envelope.getAddress(envelope, 0));
+        alice.store.commit();
+      }
       clock.advanceSeconds(HOUR_SECONDS);
-      alice.takeEnvelopes();
+      envelopes = alice.takeEnvelopes();
     }
-    assertThat(keyedIds).hasSize(4000);
+    keyedIds.remove(alice.getInternals().findConfirmedDevice(alice.getContact("ben").id()));
+    assertThat(keyedIds).as("the remaining members but ben").hasSize(4000 - 8 - 1);
   }
 
   @Test

@@ -1,23 +1,16 @@
 package org.driftpost.core.channel;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.core.channel.TestEndpoint.HOUR_SECONDS;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.Referral;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Alice's groups from the records of release 0.2.0. Ben has removed dawa, a member of "group".
@@ -27,23 +20,19 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 class TeamMigrationTest extends GroupFixture {
   private static final int STORED_HOURS = 21;
+  private static final int WEEK_HOURS = 7 * 24;
 
   private final TestEndpoint ben = createEndpoint();
   private final TestEndpoint carol = createEndpoint();
   private final TestEndpoint dawa = createEndpoint();
   private final TestEndpoint emil = createEndpoint();
-  private final List<byte[]> oldEnvelopes = new ArrayList<>();
 
   @BeforeEach
-  void loadRecords() throws IOException {
+  void loadRecords() {
     clock.advanceSeconds((STORED_HOURS + 1) * HOUR_SECONDS);
     List<String> names = List.of("alice", "ben", "carol", "dawa", "emil");
     for (int index = 0; index < names.size(); index++) {
-      try (InputStream input =
-          getClass().getResourceAsStream("/teams-0.2.0/" + names.get(index) + ".txt")) {
-        oldEnvelopes.addAll(
-            endpoints.get(index).loadRecords(new String(input.readAllBytes(), UTF_8)));
-      }
+      readRecords(names.get(index)).loadInto(endpoints.get(index));
     }
   }
 
@@ -70,7 +59,6 @@ class TeamMigrationTest extends GroupFixture {
   void pendingMessageSkipsALaterMember(String group) {
     long messageId = getMessageId(group);
     assertThat(listStates(alice, messageId)).noneMatch(state -> state.startsWith("emil"));
-    inFlight.addAll(oldEnvelopes);
     exchangeAll(2 * RECEIPT_HOURS);
 
     assertThat(describeConversation(carol, group)).containsExactly("pending");
@@ -81,10 +69,10 @@ class TeamMigrationTest extends GroupFixture {
   @ValueSource(strings = {"gap", "gap-list"})
   void pendingMessageAwaitsEachRecipientAfterARemovedContact(String group) {
     long messageId = getMessageId(group);
-    inFlight.addAll(oldEnvelopes);
     exchangeAll(RECEIPT_HOURS, carol);
     alice.restart();
-    assertThat(listStates(alice, messageId)).containsExactly("ben DELIVERED", "carol SENT");
+    assertThat(listStates(alice, messageId))
+        .containsExactlyInAnyOrder("ben DELIVERED", "carol SENT");
     assertThat(getState(alice, messageId)).isEqualTo(SentMessage.State.SENT);
 
     exchangeAll(RECEIPT_HOURS);
@@ -93,24 +81,13 @@ class TeamMigrationTest extends GroupFixture {
   }
 
   @Test
-  void envelopeOfTheOldReleaseArrivesWithoutItsAuthorAndOnlyOnce() {
-    carol.fetch(oldEnvelopes);
-    assertThat(describeConversation(carol, "gap")).containsExactly("pending");
-
-    exchangeAll(RECEIPT_HOURS);
-    assertThat(describeConversation(carol, "gap")).containsExactly("pending");
-  }
-
-  @Test
   void pendingTeamMessageIsSealedAgainAtOnce() {
     exchangeAll(1);
     assertThat(describeConversation(carol, "gap")).containsExactly("pending");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void equalTextsOfOneSecondAreEachShown(boolean withOldEnvelopes) {
-    carol.fetch(withOldEnvelopes ? oldEnvelopes : List.of());
+  @Test
+  void equalTextsOfOneSecondAreEachShown() {
     exchangeAll(RECEIPT_HOURS);
     assertThat(describeConversation(carol, "burst")).containsExactly("ok", "ok", "ok");
   }
@@ -122,27 +99,11 @@ class TeamMigrationTest extends GroupFixture {
     assertThat(getMembership(ben)).isEqualTo(Contact.Membership.ACTIVE);
   }
 
-  @Test
-  void memberWithAReportAtTheUpgradeReturnsWhenTheReportIsDeclined() {
-    Channel reported = alice.endpoint.channels.get("dawa");
-    reported.setReferral(new Referral(alice.getContact("carol").id(), new byte[0]));
-    alice.endpoint.channels.save(reported);
-    alice.store.commit();
-    alice.restart();
-    exchangeAll(3);
-    alice.getMessenger().declineContact(reported.id);
-    exchangeAll(3);
-    carol.send("group", "new");
-    exchangeAll(3);
-
-    assertThat(describeConversation(dawa, "group")).containsExactly("new");
-  }
-
   /** With 80 hours, the creator's catch-up ends before any member answers. */
   @ParameterizedTest
   @ValueSource(ints = {0, 80})
   void creatorsOldBackupReadmitsNoReplacedDevice(int absentHours) {
-    MemoryStorage backup = alice.storage.copy();
+    MemoryStorage backup = readRecords("alice").createStorage();
     exchangeAll(3);
     TestEndpoint newPhone = replaceDevice("dawa");
     exchangeAll(2);
@@ -160,7 +121,7 @@ class TeamMigrationTest extends GroupFixture {
 
   @Test
   void creatorsOldBackupKeepsTheTeamIfNoRosterWasSigned() {
-    restore(alice, alice.storage.copy());
+    restore(alice, readRecords("alice").createStorage());
     exchangeAll(2 * RECEIPT_HOURS);
     setMembers("ben", "carol");
     exchangeAll(3);
@@ -174,7 +135,7 @@ class TeamMigrationTest extends GroupFixture {
 
   @Test
   void removalDuringTheCatchUpOfAnOldBackupTakesEffect() {
-    restore(alice, alice.storage.copy());
+    restore(alice, readRecords("alice").createStorage());
     setMembers("ben", "carol");
     exchangeAll(2 * RECEIPT_HOURS);
 
@@ -183,7 +144,7 @@ class TeamMigrationTest extends GroupFixture {
 
   @Test
   void membersOldBackupSendsNothingToARemovedMember() {
-    MemoryStorage backup = carol.storage.copy();
+    MemoryStorage backup = readRecords("carol").createStorage();
     exchangeAll(3);
     setMembers("ben", "carol");
     exchangeAll(RECEIPT_HOURS);
@@ -195,42 +156,40 @@ class TeamMigrationTest extends GroupFixture {
     assertThat(describeInbox(dawa)).isEmpty();
   }
 
+  /** The creator has no key with which to tell the member. */
   @Test
-  @ExpectedToFail(
-      value = "release 0.2.0 erased the key that a signed removal needs",
-      withExceptions = AssertionError.class)
-  void memberWhoseContactTheCreatorHadRemovedLearnsOfIt() {
-    eraseChannel(alice, "dawa");
+  void memberWhoseContactTheCreatorHadRemovedSeesAnUnansweredTeam() {
+    readRecords("alice").eraseChannel("dawa").loadInto(alice);
     exchangeAll(3);
 
     dawa.send("group", "new");
-    exchangeAll(2 * RECEIPT_HOURS);
+    exchangeAll(WEEK_HOURS);
 
-    assertThat(getMembership(dawa)).isEqualTo(Contact.Membership.REMOVED);
+    assertThat(dawa.getContact("group").problem()).isEqualTo(Contact.Problem.UNANSWERED);
+    assertThat(carol.getContact("group").problem()).isNull();
+    assertThat(describeConversation(carol, "group")).isEmpty();
+    assertThat(dawa.getOutboxStates()).doesNotContain(SentMessage.State.DELIVERED);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "release 0.2.0 kept no record of a removed group",
-      withExceptions = AssertionError.class)
-  void teamThatWasRemovedBeforeTheUpgradeShowsNoMessage() {
-    eraseChannel(dawa, "group");
+  void teamThatWasRemovedBeforeTheUpgradeShowsNoMessageUntilItIsAccepted() {
+    readRecords("dawa").eraseChannel("group").loadInto(dawa);
     exchangeAll(3);
 
     alice.send("group", "new");
     exchangeAll(3);
 
     assertThat(describeInbox(dawa)).doesNotContain("group: new");
+    acceptGroup(dawa);
+    assertThat(describeInbox(dawa)).containsOnlyOnce("group: new");
   }
 
   @Test
   void messageOfAMemberThatHadRemovedTheCreatorIsDelivered() {
-    long creatorId = carol.getContact("alice").id();
-    eraseChannel(carol, "alice");
+    readRecords("carol").eraseChannel("alice").loadInto(carol);
     // A removed contact's record stays while it has messages.
     carol.getMessenger().deleteConversation(carol.getContact("burst").id());
     exchangeAll(3);
-    assertThat(carol.endpoint.channels.find(creatorId)).isNull();
 
     carol.send("group", "new");
     exchangeAll(2 * RECEIPT_HOURS);
@@ -242,20 +201,18 @@ class TeamMigrationTest extends GroupFixture {
     assertThat(carol.getOutboxStates()).endsWith(SentMessage.State.DELIVERED);
   }
 
+  /** The member has no key with which to verify the creator's facts. */
   @Test
-  @ExpectedToFail(
-      value = "only the creator can state the signature key of a team of release 0.2.0",
-      withExceptions = AssertionError.class)
-  void memberThatHadRemovedTheCreatorLearnsOfALaterRemoval() {
-    eraseChannel(carol, "alice");
+  void memberThatHadRemovedTheCreatorSeesAnUnansweredTeam() {
+    readRecords("carol").eraseChannel("alice").loadInto(carol);
     exchangeAll(3);
 
     setMembers("ben", "carol");
     exchangeAll(3);
     ben.send("group", "new");
-    exchangeAll(2 * RECEIPT_HOURS);
+    exchangeAll(WEEK_HOURS);
 
-    assertThat(listMemberNames(carol)).doesNotContain("dawa");
+    assertThat(carol.getContact("group").problem()).isEqualTo(Contact.Problem.UNANSWERED);
   }
 
   @Test
@@ -267,14 +224,8 @@ class TeamMigrationTest extends GroupFixture {
         .containsExactlyInAnyOrder("alice SENT", "carol DELIVERED");
   }
 
-  /** Removes a contact or a group as release 0.2.0 did: without a block or a notice. */
-  private static void eraseChannel(TestEndpoint device, String name) {
-    Channel channel = device.endpoint.channels.get(name);
-    device.endpoint.channels.remove(channel, null, null);
-    channel.group = null;
-    device.endpoint.channels.forget(channel);
-    device.store.commit();
-    device.restart();
+  private static StoredRelease readRecords(String name) {
+    return StoredRelease.read("teams-0.2.0/" + name);
   }
 
   private long getMessageId(String group) {

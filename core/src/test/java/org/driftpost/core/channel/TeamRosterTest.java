@@ -295,7 +295,7 @@ class TeamRosterTest extends GroupFixture {
   void restoredMemberThatReceivesOnlyTheOldInvitationAsksTheCreatorForTheRoster() {
     MemoryStorage backup = ben.storage.copy();
     alice.getMessenger().createGroup("group", List.of("ben", "carol"), false);
-    List<byte[]> notices = alice.takeEnvelopes();
+    List<byte[]> notices = listEnvelopesFor(ben, alice.takeEnvelopes());
     ben.fetch(notices);
     exchangeAll(RECEIPT_HOURS, carol);
     inFlight.clear();
@@ -328,6 +328,7 @@ class TeamRosterTest extends GroupFixture {
     MemoryStorage backup = ben.storage.copy();
     alice.getMessenger().createGroup("group", List.of("ben", "carol"), false);
     List<byte[]> notices = alice.takeEnvelopes();
+    List<byte[]> header = listEnvelopesFor(ben, notices).subList(0, 1);
     if (rosterArrives) {
       inFlight.addAll(notices);
     } else {
@@ -336,7 +337,7 @@ class TeamRosterTest extends GroupFixture {
       inFlight.clear();
       restore(ben, backup);
     }
-    ben.fetch(notices.subList(0, 1));
+    ben.fetch(header);
     ben.getMessenger().declineContact(ben.getContact("group").id());
     exchangeAll(2 * RECEIPT_HOURS);
 
@@ -352,9 +353,9 @@ class TeamRosterTest extends GroupFixture {
     exchangeAll(1);
     TestEndpoint online = benIsOffline ? carol : ben;
     String name = benIsOffline ? "ben" : "carol";
-    byte[] rootKey = online.getInternals().getSession(name).rootKey;
+    byte[] rootKey = online.getInternals().getSession(name).getRootKey();
     exchangeAll(4 * 24, benIsOffline ? ben : carol);
-    assertThat(online.getInternals().getSession(name).rootKey).isEqualTo(rootKey);
+    assertThat(online.getInternals().getSession(name).getRootKey()).isEqualTo(rootKey);
 
     exchangeAll(RECEIPT_HOURS);
     ben.send("carol", "hello");
@@ -449,7 +450,7 @@ class TeamRosterTest extends GroupFixture {
     MemoryStorage backup = alice.storage.copy();
     alice.getMessenger().createGroup("group", List.of("ben", "carol"), false);
     // The invitation, and the entries of alice and ben.
-    ben.fetch(alice.takeEnvelopes().subList(0, 3));
+    ben.fetch(listEnvelopesFor(ben, alice.takeEnvelopes()).subList(0, 3));
     restore(alice, backup);
     exchangeAll(3 * RECEIPT_HOURS);
     endpoints.forEach(GroupFixture::acceptGroup);

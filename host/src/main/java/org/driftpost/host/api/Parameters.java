@@ -28,6 +28,8 @@ public final class Parameters {
   // The largest integer that a JavaScript number holds exactly.
   private static final long MAX_SEQUENCE_NUMBER = (1L << 53) - 1;
 
+  static final String POSSIBLE_DUPLICATES_FLAG = "include_possible_duplicates";
+
   private static final Pattern ID = Pattern.compile("\\p{XDigit}{16}");
 
   private enum InboxOrder {
@@ -71,6 +73,15 @@ public final class Parameters {
     return has(name) ? getText(name) : null;
   }
 
+  @Nullable String getIdempotencyKey() {
+    String key = getOptionalText("idempotency_key");
+    if ("".equals(key)) {
+      // An unset shell variable would make each repeat of a text vanish.
+      throw new MalformedDataException("parameter 'idempotency_key' must not be empty");
+    }
+    return key;
+  }
+
   public List<String> getTexts(String name) {
     List<String> texts = new ArrayList<>();
     values.path(name).forEach(element -> texts.add(element.textValue()));
@@ -96,11 +107,20 @@ public final class Parameters {
     int limit = getCount("limit", Integer.MAX_VALUE, Integer.MAX_VALUE);
     checkExclusive("before", "after");
     if (has("after")) {
-      return MessageQuery.selectAfter(contactName, getLong("after", 0, MAX_SEQUENCE_NUMBER), limit);
+      MessageQuery query = MessageQuery.selectAfter(contactName, getSequenceNumber("after"), limit);
+      return includesPossibleDuplicates() ? query.withPossibleDuplicates() : query;
     }
     return has("before")
-        ? MessageQuery.selectBefore(contactName, getLong("before", 0, MAX_SEQUENCE_NUMBER), limit)
+        ? MessageQuery.selectBefore(contactName, getSequenceNumber("before"), limit)
         : MessageQuery.selectNewest(contactName, limit);
+  }
+
+  boolean includesPossibleDuplicates() {
+    return getFlag(POSSIBLE_DUPLICATES_FLAG);
+  }
+
+  long getSequenceNumber(String name) {
+    return getLong(name, 0, MAX_SEQUENCE_NUMBER);
   }
 
   /**

@@ -23,7 +23,6 @@ import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.store.RecordStore;
-import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** A real {@link Node} on a faulty disk and clock, and the host that restarts it. */
@@ -76,11 +75,8 @@ final class Device {
   /** Whether the disk has had a damaged region. A disk has at most one. */
   boolean damaged;
 
-  /**
-   * An upper bound on the time of the last restore by the node's own clock, or 0 without one. The
-   * node may refuse messages created up to then. Unbounded until it trusts its clock.
-   */
-  long restoreSeconds;
+  /** Whether this identity has been restored from a backup. */
+  boolean restored;
 
   /** How many of the run's messages had been sent when this device's backup was taken. */
   int backupMessageCount;
@@ -155,6 +151,11 @@ final class Device {
 
   Optional<Contact> findContact(Device other) {
     return Optional.ofNullable(getMessenger().findContact(other.name));
+  }
+
+  /** A message has no name once damage has taken its contact's record. */
+  boolean isLabelOf(String label, Device other) {
+    return label.equals(other.name) || (damaged && label.isEmpty());
   }
 
   /** Calls the node. If it crashes or its disk fails, restarts it and returns false. */
@@ -252,27 +253,13 @@ final class Device {
   void restoreFrom(FaultyStorage backup) {
     storage = backup.copy();
     restorePending = true;
+    restored = true;
     reportDataLoss(DataLoss.RESTORE);
     recover();
     for (Contact contact : getMessenger().listContacts()) {
       if (contact.state() == Contact.State.INVITED) {
         unansweredInRestoredDisk.add(contact.name());
       }
-    }
-
-    restoreSeconds = Long.MAX_VALUE;
-    lowerRestoreSeconds();
-    // The node refuses messages from the second of the restore too.
-    context.nowMillis += 1000;
-  }
-
-  /** Call it after a call that finishes a pending restore, or corrects its time, if it can. */
-  void lowerRestoreSeconds() {
-    if (restoreSeconds > context.nowMillis / 1000 && getNode().getStatus().clockTrusted()) {
-      // The node uses its confirmed time if that is later than the wall clock.
-      NodeClock nodeClock = new NodeClock(clock, openDiskImage());
-      nodeClock.update();
-      restoreSeconds = Math.min(restoreSeconds, nodeClock.getNowSeconds());
     }
   }
 
@@ -284,7 +271,7 @@ final class Device {
       throw new Violation("store", "%s opened an empty disk", name);
     } catch (StorageException expected) {
       damaged = false;
-      restoreSeconds = 0;
+      restored = false;
       reportDataLoss(DataLoss.NEW_IDENTITY);
       createNode();
     }
@@ -388,6 +375,12 @@ final class Device {
   /** Opens an image of the files, in which the running node's memory plays no part. */
   RecordStore openDiskImage() {
     return RecordStore.open(storage.copy(), NodeListener.NONE);
+  }
+
+  /** Opens a node on an image of the files. It has this device's clock, and no observer. */
+  Node openNodeImage() {
+    return Node.open(
+        new Platform(storage.copy(), clock, context.createRandomSource(), NodeListener.NONE));
   }
 
   private Platform createPlatform() {

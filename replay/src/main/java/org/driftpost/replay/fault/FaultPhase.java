@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.Map;
 import org.driftpost.core.Node;
 import org.driftpost.core.channel.api.Messenger;
-import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Position;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 
 /** The first part of a run: random sends, encounters and waits, most of them under a fault. */
@@ -20,7 +20,13 @@ final class FaultPhase {
   private static final int STEP_COUNT = 28;
   private static final int FLOOD_ENCOUNTER_COUNT = 8;
   private static final List<Integer> TTLS_SECONDS =
-      List.of(20, 600, 3 * 3600, Envelope.MAX_TTL_SECONDS, Envelope.MAX_TTL_SECONDS);
+      List.of(
+          20,
+          600,
+          3 * 3600,
+          Messenger.DEFAULT_TTL_SECONDS,
+          Messenger.DEFAULT_TTL_SECONDS,
+          Messenger.MAX_TTL_SECONDS);
 
   private final SimulationContext context;
   private final Population population;
@@ -78,6 +84,9 @@ final class FaultPhase {
         device.storage.removeSpaceLimit();
       }
       context.runFrameChecks();
+      if (context.checksReconciliation) {
+        population.phones.forEach(phone -> new ReconciliationChecker(phone).checkAfterStep(false));
+      }
     }
   }
 
@@ -243,9 +252,24 @@ final class FaultPhase {
   private void reconnectContact(Device device, Device contact) {
     List<String> invitations = new ArrayList<>();
     // A call fails if the contact finds its damaged region, and reloads.
+    long deadlineMillis = context.nowMillis + Messenger.MAX_TTL_SECONDS * 1000L + DAY_MILLIS;
     while (invitations.isEmpty()) {
       contact.moveTo(contact.homeSite);
-      contact.callNode(node -> invitations.add(createInvitation(contact, device)));
+      try {
+        contact.callNode(node -> invitations.add(createInvitation(contact, device)));
+      } catch (RefusedException e) {
+        // The owner's unsent messages can fill a small store, until they expire.
+        failIf(
+            !e.getCode().equals("store_full")
+                || LivenessPhase.carriesEvictableEnvelope(contact)
+                || context.nowMillis > deadlineMillis,
+            "liveness",
+            "%s refuses a replacement: %s",
+            contact,
+            e.getMessage());
+        context.nowMillis += DAY_MILLIS;
+        contact.callNode(Node::runDueTasks);
+      }
     }
     device.getMessenger().acceptInvitation(contact.name, invitations.get(0));
   }

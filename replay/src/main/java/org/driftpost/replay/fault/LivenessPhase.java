@@ -8,8 +8,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import org.driftpost.core.carry.CountedRecords;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
@@ -36,18 +36,8 @@ record LivenessPhase(SimulationContext context, Population population) {
       }
       device.enrollIfNeeded();
       device.moveTo(device.homeSite);
-      if (device.damaged) {
-        // Damage counts as a restore, and the restart may just have found it.
-        device.restoreSeconds = Long.MAX_VALUE;
-      }
       population.receiveMessages(device);
     }
-    // A restored node refuses messages up to its own time of the restore, which may be ahead.
-    boolean skewed =
-        population.phones.stream()
-            .anyMatch(phone -> phone.restoreSeconds > context.nowMillis / 1000);
-    context.nowMillis +=
-        (skewed ? 4 * SimulationContext.HOUR_MILLIS : 1000) + Message.MAX_LEAD_SECONDS * 1000L;
     List<Message> required = new ArrayList<>(population.messagesByText.values());
     long endSeconds = context.nowMillis / 1000 + MIN_REMAINING_SECONDS;
     required.removeIf(message -> !isRequired(message, endSeconds));
@@ -62,8 +52,9 @@ record LivenessPhase(SimulationContext context, Population population) {
     if (population.topology.network.getInt(Setting.RECEIPTS) == 1) {
       meetUntil(probes, LivenessPhase::hasReceipt, "has no receipt");
     }
+    checkMarksEnd(probes);
     for (Device device : population.devices) {
-      population.receiveMessages(device, Integer.MAX_VALUE);
+      population.receiveMessages(device, Integer.MAX_VALUE, true);
       device.cyclePower();
     }
     population.messagesByText.values().forEach(this::checkHandedOut);
@@ -73,7 +64,10 @@ record LivenessPhase(SimulationContext context, Population population) {
     List<Message> pending = new ArrayList<>(messages);
     pending.removeIf(isDone);
     for (int roundTrip = 0; !pending.isEmpty(); roundTrip++) {
-      failIf(roundTrip == DEADLINE_ROUND_TRIPS, "liveness", "%s %s", pending.get(0), failure);
+      if (roundTrip == DEADLINE_ROUND_TRIPS) {
+        logState(pending.get(0));
+        throw new Violation("liveness", "%s %s", pending.get(0), failure);
+      }
       meetInPairs();
       confirmRestores();
       context.nowMillis += ROUND_INTERVAL_MILLIS;
@@ -81,29 +75,58 @@ record LivenessPhase(SimulationContext context, Population population) {
     }
   }
 
+  /** Once a restored node's channel has carried a message, new ones need no mark. */
+  private void checkMarksEnd(List<Message> probes) {
+    List<Message> later = new ArrayList<>();
+    for (Message probe : probes) {
+      if (probe.recipient.restored || probe.recipient.damaged) {
+        LinkGroup.meetReliably(probe.sender, probe.recipient);
+        later.add(
+            population.sendMessage(probe.sender, probe.recipient, Messenger.DEFAULT_TTL_SECONDS));
+      }
+    }
+    later.removeIf(message -> !message.acknowledged);
+    meetUntil(later, message -> message.delivered, "is undelivered");
+    for (Message message : later) {
+      failIf(message.possibleDuplicate, "liveness", "%s is marked after the recovery", message);
+    }
+  }
+
+  private void logState(Message message) {
+    context.log("the sender has %s", message.sender.findContact(message.recipient));
+    context.log("the recipient has %s", message.recipient.findContact(message.sender));
+    context.log("the outbox has %s", message.sender.getMessenger().findSentMessage(message.id));
+  }
+
   private static boolean hasReceipt(Message message) {
     SentMessage sent = message.sender.getMessenger().findSentMessage(message.id);
     return sent == null || sent.state() == SentMessage.State.DELIVERED;
   }
 
-  /** A recipient that lost data may refuse a message, but the sender must learn of that. */
+  /** A message that was queued when its sender lost data waits for a resend, and must show that. */
   private boolean isDeliveredOrReported(Message message) {
-    if (message.delivered || (message.held && message.recipientLostData)) {
+    if (message.delivered) {
       return true;
     }
     SentMessage sent = message.sender.getMessenger().findSentMessage(message.id);
     return context.countIf(
-        (message.recipientLostData || message.predatesRestore)
+        message.mayPrecedeSenderLoss()
             && sent != null
-            && sent.state() == SentMessage.State.REFUSED,
-        Statistic.REFUSALS_REPORTED_TO_THE_SENDER);
+            && sent.state() == SentMessage.State.UNCONFIRMED
+            && sent.canResend(),
+        Statistic.RESTORED_MESSAGES_THAT_AWAIT_A_RESEND);
   }
 
-  /** The owners accept a backup that is too old to recover its channels by itself. */
+  /**
+   * The owners accept a backup that is too old to recover by itself, and a restored invitation's
+   * holder.
+   */
   private void confirmRestores() {
     for (Device phone : population.phones) {
       for (Contact contact : phone.getMessenger().listContacts()) {
-        if (contact.problem() == Contact.Problem.RESTORE_UNCONFIRMED) {
+        if (contact.problem() == Contact.Problem.RESTORE_UNCONFIRMED
+            || (contact.problem() == Contact.Problem.RECONNECT_REQUESTED
+                && (phone.restored || phone.damaged))) {
           phone.getMessenger().confirmContact(contact.id());
           context.count(Statistic.RESTORES_CONFIRMED_BY_THE_CONTACT);
         }
@@ -166,9 +189,11 @@ record LivenessPhase(SimulationContext context, Population population) {
         if (sender == recipient || (sender.damaged && sender.findContact(recipient).isEmpty())) {
           continue;
         }
-        Message probe = population.sendMessage(sender, recipient, Envelope.MAX_TTL_SECONDS);
+        Message probe = population.sendMessage(sender, recipient, Messenger.DEFAULT_TTL_SECONDS);
         if (probe.acknowledged) {
           probes.add(probe);
+        } else if (sender.damaged && String.valueOf(probe.refusal).contains("lost to damage")) {
+          context.count(Statistic.EXEMPT_CHANNEL_LOST_WITH_A_DISK);
         } else if (!String.valueOf(probe.refusal).contains("await a receipt")
             && carriesEvictableEnvelope(sender)) {
           // Only the owner's records and unsent envelopes may fill the space for sending.
@@ -179,7 +204,7 @@ record LivenessPhase(SimulationContext context, Population population) {
     return probes;
   }
 
-  private static boolean carriesEvictableEnvelope(Device device) {
+  static boolean carriesEvictableEnvelope(Device device) {
     // Commits the evictions that the refused send staged.
     device.getNode().close();
     device.cyclePower();

@@ -13,9 +13,9 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.envelope.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /** The owners' actions in a {@link ConversationRun}. Each also updates what the checkers expect. */
@@ -125,8 +125,8 @@ final class Owners {
       if (sent != null
           && sent.state() == SentMessage.State.QUEUED
           && post.forbiddenReaders.add(other)) {
-        post.permittedSendIds.put(
-            other, sent.hasLeft() ? Set.copyOf(post.earlierSendIds) : Set.of());
+        post.permittedExpiries.put(
+            other, sent.hasLeft() ? Set.copyOf(post.earlierExpiries) : Set.of());
       }
     }
   }
@@ -210,7 +210,10 @@ final class Owners {
   /** Accepts every introduction, group, replacement and restore that awaits a decision. */
   void confirmContacts(Phone phone) {
     for (Contact contact : phone.getMessenger().listContacts()) {
-      if (contact.state() == Contact.State.INTRODUCED
+      if (contact.state() == Contact.State.INTRODUCED && isReofferedGroup(phone, contact)) {
+        context.log("%s declines %s", phone, contact.name());
+        phone.change(messenger -> messenger.declineContact(contact.id()));
+      } else if (contact.state() == Contact.State.INTRODUCED
           || contact.problem() == Contact.Problem.REPLACEMENT_OFFERED
           || contact.problem() == Contact.Problem.RECONNECT_REQUESTED
           || contact.problem() == Contact.Problem.RESTORE_UNCONFIRMED) {
@@ -218,6 +221,13 @@ final class Owners {
         phone.change(messenger -> messenger.confirmContact(contact.id()));
       }
     }
+  }
+
+  /** A restored creator signs an addition again that its backup had pending. The leave stands. */
+  private boolean isReofferedGroup(Phone phone, Contact contact) {
+    return groups.stream()
+        .filter(group -> group.name.equals(Phone.getBaseName(contact.name())))
+        .anyMatch(group -> group.creator.restoreMillis > 0 && group.wasLeftBy(phone));
   }
 
   void createGroup(Phone creator) {
@@ -300,7 +310,8 @@ final class Owners {
     byte[] text = post.text.getBytes(UTF_8);
     String name = author.getContactName(target);
     if (!author.change(
-        messenger -> post.id = messenger.send(name, text, Envelope.MAX_TTL_SECONDS, post.text))) {
+        messenger ->
+            post.id = messenger.send(name, text, Messenger.DEFAULT_TTL_SECONDS, post.text))) {
       return null;
     }
     context.recordEvent(
@@ -337,21 +348,32 @@ final class Owners {
     }
   }
 
-  /** Sends each message of {@code phone} again that someone refused, or is in {@code states}. */
+  /**
+   * Sends each message of {@code phone} again that is refused, lost, held back by a restore, or in
+   * {@code states}.
+   */
   void resend(Phone phone, Set<SentMessage.State> states) {
     for (Post post : listPosts(post -> post.author == phone)) {
       SentMessage sent = phone.getMessenger().findSentMessage(post.id);
       if (sent != null
-          && (sent.refusedCount() > 0 || states.contains(sent.state()))
+          && (sent.refusedCount() > 0 || states.contains(sent.state()) || awaitsResend(post, sent))
           && phone.change(messenger -> post.id = messenger.resendMessage(sent.id()))) {
         context.recordEvent(
             Statistic.RESENT_MESSAGES, "%s was %s, and is sent again", post, sent.state());
         post.resent = true;
-        post.earlierSendIds.add(sent.id());
+        post.earlierExpiries.add(sent.expirySeconds());
         post.forbiddenReaders.retainAll(listForbiddenReaders(post));
         post.cancelled = false;
+        post.restored = false;
       }
     }
+  }
+
+  private boolean awaitsResend(Post post, SentMessage sent) {
+    return post.restored
+        && !post.cancelled
+        && sent.state() == SentMessage.State.UNCONFIRMED
+        && sent.expirySeconds() * 1000 > context.nowMillis;
   }
 
   /** Deletes a sent or received message, whose text must then be gone from the disk. */
@@ -457,7 +479,7 @@ final class Owners {
     introducedPairs.retainAll(backup.introducedPairs());
   }
 
-  /** The backup may predate the message, its cancellation, or the exclusion of a reader. */
+  /** The backup may predate the message, its latest send or its cancellation. */
   private void restorePost(Post post, Phone.Backup backup) {
     Post.Snapshot snapshot = backup.ownPosts().get(post);
     if (snapshot == null) {
@@ -466,13 +488,9 @@ final class Owners {
       return;
     }
     post.id = snapshot.id();
-    if (post.cancelled && !snapshot.cancelled()) {
-      context.count(Statistic.EXEMPT_CANCELLATION_UNDONE_BY_A_RESTORE);
-      post.cancelled = false;
-    }
-    context.countIf(
-        post.forbiddenReaders.retainAll(snapshot.forbiddenReaders()),
-        Statistic.EXEMPT_EXCLUSION_UNDONE_BY_A_RESTORE);
+    post.restored = true;
+    post.precedesRestore = true;
+    post.cancellationLost |= post.cancelled && !snapshot.cancelled();
   }
 
   List<Post> listPosts(Predicate<Post> filter) {

@@ -1,214 +1,283 @@
 package org.driftpost.core.channel.contact;
 
-import com.carrotsearch.hppc.LongHashSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Contact.Membership;
+import org.driftpost.core.channel.api.Contact.Problem;
 import org.driftpost.core.channel.api.Contact.State;
-import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.channel.api.SentMessage.Recipient;
-import org.driftpost.core.channel.protocol.ChannelContext;
-import org.driftpost.core.channel.protocol.ChannelService;
-import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.DeviceRestriction;
-import org.driftpost.core.channel.state.Group;
-import org.driftpost.core.channel.state.GroupMember;
-import org.driftpost.core.channel.state.GroupProgress;
-import org.driftpost.core.channel.state.OutboxEntry;
-import org.driftpost.core.channel.state.Referral;
-import org.driftpost.core.channel.state.Session;
-import org.driftpost.core.channel.state.StaticKeys;
-import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.api.ContactNames;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Devices;
+import org.driftpost.core.channel.fact.Fact;
+import org.driftpost.core.channel.fact.Member;
+import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
-/** Describes channels as the owner sees them. */
-public record ContactViews(ChannelContext context) implements ChannelService {
-  static final int UNANSWERED_SECONDS = 7 * Epochs.EPOCH_SECONDS;
+/** Describes contacts and groups as the owner sees them. It changes nothing. */
+public final class ContactViews {
+  /** Stands for the name of an introducer whose conversation is deleted. */
+  private static final String ERASED_NAME = "?";
 
-  List<Contact> describeAll(Collection<Channel> selected) {
-    List<Contact> contacts = new ArrayList<>();
-    selected.forEach(channel -> contacts.add(describe(channel)));
-    contacts.sort(Comparator.comparing(Contact::name));
-    return contacts;
+  private final NodeClock clock;
+  private final Devices devices;
+  private final ContactStore contacts;
+  private final GroupStore groups;
+  private final DeviceRules rules;
+  private final ContactBinder binder;
+  private final MemberContacts memberContacts;
+  private final LongUnaryOperator missingCounter;
+
+  ContactViews(
+      NodeClock clock,
+      Devices devices,
+      ContactStore contacts,
+      GroupStore groups,
+      DeviceRules rules,
+      ContactBinder binder,
+      MemberContacts memberContacts,
+      LongUnaryOperator missingCounter) {
+    this.clock = clock;
+    this.devices = devices;
+    this.contacts = contacts;
+    this.groups = groups;
+    this.rules = rules;
+    this.binder = binder;
+    this.memberContacts = memberContacts;
+    this.missingCounter = missingCounter;
   }
 
-  Contact describe(Channel channel) {
-    long reporterId = getReporterId(channel);
-    return new Contact(
-        channel.id,
-        channel.name,
-        getState(channel),
-        StaticKeys.formatSafetyNumber(channel.session, identity()),
-        channel.introducerName.isEmpty()
-            ? null
-            : findName(channel.introducerId, channel.introducerName),
-        channel.introducerId,
-        findProblem(channel),
-        reporterId == 0 ? null : findName(reporterId, ""),
-        channel.session.recovery.peerRestoreNoticeSeconds,
-        channel.receiveOrder.countMissing(0, Long.MAX_VALUE),
-        ContactManager.hasInvitation(channel),
-        ContactDevices.listReplacedKeys(channel).length > 0 && !channel.removed,
-        channel.group == null ? null : describeGroup(channel.group));
+  public List<Contact> listContacts() {
+    return describeAll(contacts.getAll(), ContactRecord::isListed);
   }
 
-  /** Returns the latest revision among the channels from which {@link #describe} takes values. */
-  long getRevision(Channel channel) {
-    long revision = Math.max(channel.revision, findRevision(channel.introducerId));
-    revision = Math.max(revision, findRevision(getReporterId(channel)));
-    if (channel.group != null) {
-      for (GroupMember member : channel.group.members) {
-        revision = Math.max(revision, findRevision(member.contactId));
-      }
-    }
-    return revision;
-  }
-
-  private long findRevision(long contactId) {
-    Channel channel = channels().find(contactId);
-    return channel == null ? 0 : channel.revision;
-  }
-
-  /** A team's roster is its creator's word. */
-  private long getReporterId(Channel channel) {
-    long sourceId = getReplacementSourceId(channel);
-    Channel source = channels().find(sourceId);
-    Group team = source != null && source.isTeam() ? source.getGroup() : null;
-    GroupMember creator = team == null ? null : team.findMember(team::isCreator);
-    return creator != null && channels().find(creator.contactId) != null
-        ? creator.contactId
-        : sourceId;
-  }
-
-  private static long getReplacementSourceId(Channel channel) {
-    Referral replacement = channel.isIntroduced() || channel.removed ? null : channel.referral;
-    DeviceRestriction unconfirmed =
-        channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED) ? channel.restriction : null;
-    return replacement != null
-        ? replacement.introducerId()
-        : channel.reporterId != 0
-            ? channel.reporterId
-            : unconfirmed != null ? unconfirmed.sourceId() : 0;
-  }
-
-  private Contact.Group describeGroup(Group group) {
-    List<Long> memberIds = new ArrayList<>();
-    for (GroupMember member : group.members) {
-      Channel contact = channels().find(member.contactId);
-      if (group.isActive() && member.isCurrent() && contact != null && !contact.removed) {
-        memberIds.add(contact.id);
-      }
-    }
-    return new Contact.Group(group.announceOnly, group.isOwned(), memberIds, group.membership);
-  }
-
-  /** Leaves out a block that the owner has overridden by inviting the device again. */
-  List<Contact> listBlocked() {
-    DeviceIndex devices = new DeviceIndex(channels());
-    List<Channel> blocked = new ArrayList<>(channels().getRemoved());
-    blocked.removeIf(channel -> !ContactManager.canUnblock(channel, devices));
-    return describeAll(blocked);
+  public List<Contact> listBlockedContacts() {
+    return describeAll(contacts.listRemoved(), rules::isBlockInForce);
   }
 
   /** Returns the contacts that {@code introducerId} introduced, directly or through others. */
-  List<Contact> listIntroduced(long introducerId) {
-    Set<Channel> introduced = new HashSet<>();
-    LongHashSet introducerIds = LongHashSet.from(introducerId);
+  public List<Contact> listIntroducedContacts(long introducerId) {
+    Set<ContactRecord> introduced = new HashSet<>();
+    ContactRecord introducer = contacts.find(introducerId);
     for (int previousCount = -1; previousCount < introduced.size(); ) {
       previousCount = introduced.size();
-      for (Channel channel : channels().getAll()) {
-        if (introducerIds.contains(channel.introducerId) && introducerIds.add(channel.id)) {
-          introduced.add(channel);
+      for (ContactRecord contact : contacts.getAll()) {
+        ContactRecord source = contacts.find(contact.introducerId);
+        if (source != null
+            && contact.isListed()
+            && !contact.equals(introducer)
+            && (source.equals(introducer) || introduced.contains(source))) {
+          introduced.add(contact);
         }
       }
     }
-    return describeAll(introduced);
+    return describeAll(introduced, contact -> true);
   }
 
-  /** Returns the members' states of a message, or the one of a direct message. */
-  List<Recipient> listRecipients(OutboxEntry entry) {
-    SentMessage.State state = entry.getState(clock().getWallSeconds());
-    Group group = entry.channel.group;
-    List<Recipient> recipients = new ArrayList<>();
-    if (entry.progress == null || group == null) {
-      boolean isLost =
-          state == SentMessage.State.DELIVERED && entry.hasAnyFlag(OutboxEntry.REFUSED);
-      recipients.add(new Recipient(entry.channel.id, entry.channel.name, state, isLost));
-      return recipients;
-    }
-
-    GroupProgress progress = entry.progress;
-    int[] indexes =
-        Stream.of(
-                progress.listRecipients(),
-                progress.listDropped(),
-                outbox().listMissedMembers(entry))
-            .flatMapToInt(Arrays::stream)
-            .distinct()
-            .sorted()
-            .toArray();
-    for (int index : indexes) {
-      long contactId = index < group.members.size() ? group.members.get(index).contactId : 0;
-      Channel contact = channels().findContact(contactId);
-      recipients.add(
-          new Recipient(
-              contact == null ? contactId : contact.id,
-              contact == null ? "" : contact.name,
-              progress.getState(index, state),
-              progress.isDelivered(index) && !progress.isHeld(index)));
-    }
-    return recipients;
+  public @Nullable Contact findContact(String name) {
+    ContactRecord contact = contacts.find(name);
+    return contact == null ? null : describe(contact);
   }
 
-  private String findName(long contactId, String fallbackName) {
-    Channel channel = channels().find(contactId);
-    return channel == null || channel.name.isEmpty() ? fallbackName : channel.name;
+  /** Also finds a removed contact, and a member of a team that is not yet accepted. */
+  public @Nullable Contact findContact(long contactId) {
+    ContactRecord contact = contacts.find(contactId);
+    return contact == null ? null : describe(contact);
   }
 
-  private static State getState(Channel channel) {
-    return switch (channel.session.state) {
-      case NONE ->
-          channel.removed
-              ? State.REMOVED
-              : channel.referral != null ? State.INTRODUCED : State.ESTABLISHED;
-      case INVITED -> State.INVITED;
-      case ANSWERED, ESTABLISHED -> State.ESTABLISHED;
-      case INITIATED, STALE, SUPERSEDED, REJECTED -> State.CONNECTING;
-    };
+  public @Nullable String findInvitation(long contactId) {
+    return binder.findUri(contacts.get(contactId));
   }
 
-  private Contact.@Nullable Problem findProblem(Channel channel) {
-    Session session = channel.session;
-    if (channel.isReplacementPending()
-        && (channel.isIntroduced() || Referrals.findInvitation(channel) == null)) {
-      return Contact.Problem.REPLACEMENT_REPORTED;
+  /** Refuses an unknown name. */
+  public long getId(String name) {
+    return contacts.get(name).id;
+  }
+
+  /** Resolves an alias, and refuses an unknown or removed contact. */
+  public long getId(long contactId) {
+    return contacts.get(contactId).id;
+  }
+
+  /** Resolves an alias, and refuses an unknown contact. */
+  public long getIdIncludingRemoved(long contactId) {
+    return contacts.getIncludingRemoved(contactId).id;
+  }
+
+  /** Matches the IDs of the contact with that name, or else of the removed ones; all for null. */
+  public LongPredicate createNameFilter(@Nullable String name) {
+    if (name == null) {
+      return id -> true;
     }
-    if (channel.isReplacementPending()
-        || channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)) {
-      // Without a source, the device itself has stated its key to a restored inviter.
-      return getReplacementSourceId(channel) == 0
-          ? Contact.Problem.RECONNECT_REQUESTED
-          : Contact.Problem.REPLACEMENT_OFFERED;
+    ContactRecord listed = contacts.find(name);
+    List<ContactRecord> matches = listed != null ? List.of(listed) : contacts.listRemoved();
+    Set<Long> ids = new HashSet<>();
+    for (ContactRecord contact : matches) {
+      if (listed != null || ContactNames.getKey(contact.name).equals(ContactNames.getKey(name))) {
+        ids.add(contact.id);
+        ids.addAll(contact.aliasIds);
+      }
     }
-    if (channel.hasRestriction(DeviceRestriction.Kind.RECONNECT_REQUESTED)) {
-      return Contact.Problem.RECONNECT_REQUESTED;
+    return ids::contains;
+  }
+
+  /** Returns the IDs of the listed and the removed contacts and groups. */
+  public List<Long> listConversationIds() {
+    List<Long> ids = new ArrayList<>();
+    for (ContactRecord contact : contacts.getAll()) {
+      if (contact.status != ContactRecord.Status.UNLISTED) {
+        ids.add(contact.id);
+      }
     }
-    if (session.isStopped()) {
-      return session.state == Session.State.SUPERSEDED
-          ? Contact.Problem.SUPERSEDED
-          : Contact.Problem.INVITATION_USED;
+    return ids;
+  }
+
+  /** Returns the other conversations whose names the contact's description has. */
+  public List<Long> listDependencies(long contactId) {
+    ContactRecord contact = contacts.find(contactId);
+    List<Long> ids = new ArrayList<>(0);
+    if (contact != null) {
+      ContactRecord reporter = findReporter(contact);
+      ids.addAll(reporter == null ? List.of() : List.of(reporter.id));
+      ids.addAll(contact.introducerId == 0 ? List.of() : List.of(contact.introducerId));
     }
-    if (session.recovery.awaitsDecision) {
-      return Contact.Problem.RESTORE_UNCONFIRMED;
+    return ids;
+  }
+
+  private List<Contact> describeAll(
+      Collection<ContactRecord> all, Predicate<ContactRecord> filter) {
+    List<Contact> described = new ArrayList<>();
+    all.stream().filter(filter).forEach(contact -> described.add(describe(contact)));
+    described.sort(Comparator.comparing(Contact::name).thenComparingLong(Contact::id));
+    return described;
+  }
+
+  private Contact describe(ContactRecord contact) {
+    GroupRecord group = groups.find(contact.id);
+    Roster roster = group == null ? null : Roster.of(group, rules);
+    boolean isRemoved = contact.status == ContactRecord.Status.REMOVED;
+    Device device =
+        isRemoved
+            ? null
+            : devices.find(contact.claimantId != 0 ? contact.claimantId : contact.deviceId);
+    // The owner compares the number of an offered device before accepting it.
+    Fact offer = rules.findOffer(contact);
+    String safetyNumber =
+        offer != null
+            ? devices.formatSafetyNumber(offer.getProfile().key())
+            : device != null ? devices.formatSafetyNumber(device) : null;
+    ContactRecord introducer = contacts.find(contact.introducerId);
+    ContactRecord reporter = findReporter(contact);
+    return new Contact(
+        contact.id,
+        contact.name,
+        isRemoved ? State.REMOVED : getState(contact, roster, device),
+        safetyNumber,
+        contact.introducerId == 0 ? null : getName(introducer),
+        introducer == null ? contact.introducerId : introducer.id,
+        isRemoved ? null : roster != null ? findProblem(roster) : findProblem(contact, device),
+        reporter == null ? null : getName(reporter),
+        device == null ? 0 : device.getRestoreNoticeSeconds(),
+        isRemoved ? 0 : missingCounter.applyAsLong(contact.id),
+        contact.deviceId == 0 && contact.claimantId == 0 && !contact.namesByInvitationId.isEmpty(),
+        !isRemoved && !contact.formerDeviceIds.isEmpty(),
+        roster == null ? null : describeGroup(roster));
+  }
+
+  private static String getName(@Nullable ContactRecord contact) {
+    return contact == null || contact.name.isEmpty() ? ERASED_NAME : contact.name;
+  }
+
+  private State getState(ContactRecord contact, @Nullable Roster roster, @Nullable Device device) {
+    if (roster != null) {
+      return roster.isOffered() ? State.INTRODUCED : State.ESTABLISHED;
     }
-    return channel.isUnansweredSince(clock().getEstimatedSeconds() - UNANSWERED_SECONDS)
-        ? Contact.Problem.UNANSWERED
+    if (contact.isPending() || isIntroducedAgain(contact)) {
+      return State.INTRODUCED;
+    }
+    return device == null
+        ? State.INVITED
+        : device.isConnected() ? State.ESTABLISHED : State.CONNECTING;
+  }
+
+  private boolean isIntroducedAgain(ContactRecord contact) {
+    return binder.findRejectedInvitation(contact) != null
+        && memberContacts.findIntroduction(contact) != null;
+  }
+
+  private @Nullable Problem findProblem(ContactRecord contact, @Nullable Device device) {
+    if (contact.claimantId != 0) {
+      return Problem.RECONNECT_REQUESTED;
+    }
+    if (rules.isHeld(contact)) {
+      return rules.findOffer(contact) == null
+          ? Problem.REPLACEMENT_REPORTED
+          : Problem.REPLACEMENT_OFFERED;
+    }
+    if (device == null || contact.isPending() || isIntroducedAgain(contact)) {
+      return null;
+    }
+    if (binder.findRejectedInvitation(contact) != null) {
+      return Problem.INVITATION_USED;
+    }
+    Device.Problem problem = device.getProblem();
+    if (problem != null) {
+      return Problem.valueOf(problem.name());
+    }
+    return device.isSilent(clock.getEstimatedSeconds()) ? Problem.UNANSWERED : null;
+  }
+
+  private @Nullable Problem findProblem(Roster roster) {
+    long sinceSeconds = roster.group().provisionalSeconds;
+    return sinceSeconds != 0
+            && roster.getMembership() == Membership.ACTIVE
+            && clock.getEstimatedSeconds() >= sinceSeconds + Device.SILENCE_SECONDS
+        ? Problem.UNANSWERED
         : null;
+  }
+
+  /** Returns the contact of the issuer behind a hold; the group, if that issuer has none. */
+  private @Nullable ContactRecord findReporter(ContactRecord contact) {
+    Fact offer = rules.findOffer(contact);
+    List<Fact> causes = offer != null ? List.of(offer) : rules.listHolds(contact);
+    if (causes.isEmpty() || contact.status == ContactRecord.Status.REMOVED) {
+      return null;
+    }
+    ContactRecord issuer = rules.findContact(causes.get(0).getLog().issuerId());
+    GroupRecord group = groups.find(causes.get(0).getLog());
+    return issuer != null || group == null ? issuer : contacts.find(group.id);
+  }
+
+  private Contact.Group describeGroup(Roster roster) {
+    Membership membership = roster.getMembership();
+    List<ContactRecord> members = new ArrayList<>();
+    long creatorId = roster.getCreatorId();
+    if (!roster.isOwned() && (roster.group().isList || roster.findMember(creatorId) == null)) {
+      members.add(rules.findContact(creatorId));
+    }
+    if (roster.isOwned() || !roster.group().isList) {
+      for (Member member : roster.log().getMembers()) {
+        if (roster.isPeer(member)) {
+          members.add(rules.findContact(member));
+        }
+      }
+    }
+    Set<Long> memberIds = new LinkedHashSet<>();
+    for (ContactRecord member :
+        membership == Membership.ACTIVE ? members : List.<ContactRecord>of()) {
+      if (member != null && member.status != ContactRecord.Status.REMOVED) {
+        memberIds.add(member.id);
+      }
+    }
+    return new Contact.Group(
+        roster.group().isList, roster.isOwned(), new ArrayList<>(memberIds), membership);
   }
 }

@@ -3,7 +3,7 @@ package org.driftpost.core.channel.wire;
 import java.nio.ByteBuffer;
 
 /**
- * The payload of handshake message 1. Earlier releases sent further fields, which are ignored.
+ * The payload of handshake message 1, before its {@link SenderState}.
  *
  * @param earlySecret keys the initiator's packets until message 2 arrives
  * @param firstEpoch the first epoch of the session's chains

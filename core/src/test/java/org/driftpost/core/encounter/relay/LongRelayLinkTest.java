@@ -47,7 +47,7 @@ class LongRelayLinkTest {
 
   @Test
   void holderUploadsAgainWhatTheFirstRoundDoesNotStream() {
-    List<byte[]> envelopes = network.createEnvelopes(1, 2, 0);
+    List<byte[]> envelopes = network.createEnvelopes(1, 6, 0);
     network.createPeer(0, 0).sendCopies(envelopes, 4).visit(phone);
     uploadBehindOtherBlocks(envelopes, 2400);
     log.clear();
@@ -70,7 +70,7 @@ class LongRelayLinkTest {
         0,
         relay,
         addresses.stream()
-            .map(address -> Envelope.create(2, address ^ 1, expirySeconds, 0))
+            .map(address -> Envelope.create(6, address ^ 1, expirySeconds, 0))
             .toList());
     log.clear();
 
@@ -102,11 +102,11 @@ class LongRelayLinkTest {
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void heaviestCopyOfAFullUploadIsUploadedDespiteAPrefixCollision() {
-    List<byte[]> envelopes = network.createEnvelopes(1, 2, 0);
+    List<byte[]> envelopes = network.createEnvelopes(1, 6, 0);
     network
         .createPeer(0, 0)
         .sendCopies(envelopes, 4)
-        .sendCopies(network.createEnvelopes(1000, 7, 0), 0.1f)
+        .sendCopies(network.createEnvelopes(1000, 15, 0), 0.1f)
         .visit(phone);
     ScriptedUploader.upload(network, 0, relay, List.of(createCollision(envelopes.get(0))));
     log.clear();
@@ -273,7 +273,7 @@ class LongRelayLinkTest {
 
     // Only other uploads' first blocks displace the author's.
     for (int i = 0; i < 220; i++) {
-      ScriptedUploader.upload(network, 0, smallRelay, network.createEnvelopes(12, 7, 0));
+      ScriptedUploader.upload(network, 0, smallRelay, network.createEnvelopes(12, 15, 0));
       link.runFor(1, false);
     }
     link.runFor(400, false);
@@ -300,7 +300,7 @@ class LongRelayLinkTest {
   void burstOnAnOpenLinkReachesTheRelay() {
     TestDevice gateway = network.addPhone(0);
     TestLink link = new TestLink(gateway, relay, UDP).runFor(5, false);
-    List<byte[]> envelopes = network.createEnvelopes(300, 2, 0);
+    List<byte[]> envelopes = network.createEnvelopes(300, 6, 0);
     network.createPeer(0, 0).sendCopies(envelopes, 1).visit(gateway);
 
     link.runFor(660, false);
@@ -318,7 +318,7 @@ class LongRelayLinkTest {
   /** Puts {@code envelopes} last in the stream: at the end of the oldest upload. */
   private void uploadBehindOtherBlocks(List<byte[]> envelopes, int otherBlockCount) {
     int leadingCount = 119;
-    List<byte[]> upload = network.createEnvelopes(6 * leadingCount, 7, 0);
+    List<byte[]> upload = network.createEnvelopes(6 * leadingCount, 15, 0);
     upload.addAll(envelopes);
     ScriptedUploader.upload(network, 0, relay, upload);
     uploadOtherBlocks(otherBlockCount - leadingCount);
@@ -326,7 +326,7 @@ class LongRelayLinkTest {
 
   /** A block has space for 6 envelopes of the largest size. */
   private void uploadOtherBlocks(int blockCount) {
-    ScriptedUploader.upload(network, 0, relay, network.createEnvelopes(6 * blockCount, 7, 0));
+    ScriptedUploader.upload(network, 0, relay, network.createEnvelopes(6 * blockCount, 15, 0));
   }
 
   private long getStreamedBytes() {

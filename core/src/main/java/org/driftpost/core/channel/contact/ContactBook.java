@@ -1,0 +1,201 @@
+package org.driftpost.core.channel.contact;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Devices;
+import org.driftpost.core.channel.device.Invitations;
+import org.driftpost.core.channel.device.KeyPolicy;
+import org.driftpost.core.channel.device.ZoneResolver;
+import org.driftpost.core.channel.fact.Fact;
+import org.driftpost.core.channel.protocol.Connections;
+import org.driftpost.core.channel.protocol.Reconcilable;
+import org.driftpost.core.channel.protocol.Traffic;
+import org.driftpost.core.channel.state.Changes;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.time.NodeClock;
+
+/** Loads the contacts, groups and facts, and wires the classes of this package. */
+public final class ContactBook {
+  private final Changes changes;
+  private final long ownId;
+  private final ContactStore contacts;
+  private final GroupStore groups;
+  private final FactStore facts;
+  private final Function<LongUnaryOperator, ContactViews> viewFactory;
+  private final StoredDirectory directory;
+  private final KeyRules keyRules;
+  private final Traffic traffic;
+  private final Reconcilable reconciler;
+  private final ContactCommands commands;
+
+  public ContactBook(
+      ChannelStore store,
+      Changes changes,
+      Identity identity,
+      NodeClock clock,
+      RandomSource random,
+      Devices devices,
+      Invitations invitations,
+      Connections connections,
+      ZoneResolver zones) {
+    this.changes = changes;
+    ownId = Device.computeId(identity.getPublicKey());
+    contacts = new ContactStore(store, changes, this::markContact);
+    groups = new GroupStore(store, this::markGroup);
+    facts = new FactStore(store, this::markFacts);
+    PeerLogStore peers = new PeerLogStore(store);
+    DeviceRules rules = new DeviceRules(facts.getIndex(), contacts, ownId);
+    GroupSigner signer = new GroupSigner(identity, clock, zones, devices, rules);
+    EarlyNotices early = new EarlyNotices(store);
+    FactSender sender = new FactSender(identity, groups, peers, rules);
+    ContactBinder binder =
+        new ContactBinder(store, changes, identity, invitations, contacts, rules);
+    HeaderReceiver headers =
+        new HeaderReceiver(identity, clock, random, contacts, groups, rules, signer);
+    InventoryReceiver inventories =
+        new InventoryReceiver(store, changes, identity, clock, groups, facts, peers, rules, sender);
+    FactReceiver receiver =
+        new FactReceiver(
+            store,
+            identity,
+            clock,
+            devices,
+            groups,
+            facts,
+            early,
+            rules,
+            signer,
+            headers,
+            inventories);
+    MemberContacts memberContacts =
+        new MemberContacts(
+            store, changes, identity, random, zones, devices, contacts, groups, rules, binder);
+    GroupReconciler groupReconciler =
+        new GroupReconciler(
+            store,
+            changes,
+            identity,
+            clock,
+            devices,
+            contacts,
+            groups,
+            facts,
+            peers,
+            rules,
+            signer,
+            memberContacts);
+    directory =
+        new StoredDirectory(
+            identity, clock, devices, invitations, contacts, groups, rules, binder, inventories);
+    GroupCommands groupCommands =
+        new GroupCommands(
+            store,
+            identity,
+            clock,
+            random,
+            invitations,
+            contacts,
+            groups,
+            facts,
+            rules,
+            signer,
+            groupReconciler,
+            directory);
+    keyRules = new KeyRules(devices, groups, rules, binder);
+    traffic = new FactTraffic(sender, inventories, receiver);
+    reconciler =
+        new ContactReconciler(
+            store,
+            changes,
+            clock,
+            invitations,
+            contacts,
+            groups,
+            rules,
+            binder,
+            sender,
+            receiver,
+            memberContacts,
+            groupReconciler);
+    commands =
+        new ContactCommands(
+            store,
+            changes,
+            devices,
+            invitations,
+            connections,
+            contacts,
+            facts,
+            rules,
+            signer,
+            binder,
+            memberContacts,
+            directory,
+            groupCommands);
+    viewFactory =
+        missingCounter ->
+            new ContactViews(
+                clock, devices, contacts, groups, rules, binder, memberContacts, missingCounter);
+  }
+
+  public Directory getDirectory() {
+    return directory;
+  }
+
+  public Traffic getTraffic() {
+    return traffic;
+  }
+
+  public Reconcilable getReconcilable() {
+    return reconciler;
+  }
+
+  public ContactCommands getCommands() {
+    return commands;
+  }
+
+  /** {@code missingCounter} returns how many messages of a conversation have not arrived. */
+  public ContactViews createViews(LongUnaryOperator missingCounter) {
+    return viewFactory.apply(missingCounter);
+  }
+
+  public KeyPolicy getKeyPolicy(long deviceId) {
+    return keyRules.getPolicy(deviceId);
+  }
+
+  /** Returns whether a contact, also a removed one, or a fact names the device. */
+  public boolean isNamed(long deviceId) {
+    return !contacts.listByDevice(deviceId).isEmpty()
+        || !contacts.listByFormerDevice(deviceId).isEmpty()
+        || !contacts.listByClaimant(deviceId).isEmpty()
+        || !facts.getIndex().listMembers(deviceId).isEmpty();
+  }
+
+  /** Returns whether the device is that of the contact to which health reports go. */
+  public boolean isOperator(long deviceId) {
+    ContactRecord operator = contacts.findByName(NetworkFile.OPERATOR_CONTACT);
+    return operator != null && operator.deviceId == deviceId;
+  }
+
+  private void markContact(ContactRecord contact, Set<Long> deviceIds) {
+    getDependents().markContact(contact, deviceIds);
+  }
+
+  private void markGroup(GroupRecord group) {
+    getDependents().markGroup(group);
+  }
+
+  private void markFacts(List<Fact> added) {
+    getDependents().markFacts(added);
+  }
+
+  private Dependents getDependents() {
+    return new Dependents(changes, facts.getIndex(), contacts, groups, ownId);
+  }
+}

@@ -1,0 +1,432 @@
+package org.driftpost.core.channel.contact;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.driftpost.core.channel.contact.ContactRecord.Status;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Devices;
+import org.driftpost.core.channel.device.Invitations;
+import org.driftpost.core.channel.fact.Fact;
+import org.driftpost.core.channel.fact.FactIssuer;
+import org.driftpost.core.channel.fact.Member;
+import org.driftpost.core.channel.protocol.Connections;
+import org.driftpost.core.channel.state.Changes;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Invitation;
+import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.model.RefusedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner's changes to contacts and groups, as {@code Messenger} describes them. Every method
+ * only stages, and a refusal precedes every change.
+ */
+public final class ContactCommands {
+  private final ChannelStore store;
+  private final Changes changes;
+  private final Devices devices;
+  private final Invitations invitations;
+  private final Connections connections;
+  private final ContactStore contacts;
+  private final FactStore facts;
+  private final DeviceRules rules;
+  private final GroupSigner signer;
+  private final ContactBinder binder;
+  private final MemberContacts memberContacts;
+  private final StoredDirectory directory;
+  private final GroupCommands groupCommands;
+
+  ContactCommands(
+      ChannelStore store,
+      Changes changes,
+      Devices devices,
+      Invitations invitations,
+      Connections connections,
+      ContactStore contacts,
+      FactStore facts,
+      DeviceRules rules,
+      GroupSigner signer,
+      ContactBinder binder,
+      MemberContacts memberContacts,
+      StoredDirectory directory,
+      GroupCommands groupCommands) {
+    this.store = store;
+    this.changes = changes;
+    this.devices = devices;
+    this.invitations = invitations;
+    this.connections = connections;
+    this.contacts = contacts;
+    this.facts = facts;
+    this.rules = rules;
+    this.signer = signer;
+    this.binder = binder;
+    this.memberContacts = memberContacts;
+    this.directory = directory;
+    this.groupCommands = groupCommands;
+  }
+
+  /** A repeated {@code idempotencyKey} returns the same URI while that invitation is open. */
+  public String createInvitation(String name, @Nullable String idempotencyKey) {
+    long keyHash = idempotencyKey == null ? 0 : Fields.hash64(idempotencyKey.getBytes(UTF_8)) | 1;
+    ContactRecord earlier = contacts.findByName(name);
+    String uri =
+        earlier == null || keyHash == 0 || earlier.idempotencyKeyHash != keyHash
+            ? null
+            : binder.findUri(earlier);
+    if (uri != null) {
+      return uri;
+    }
+    invitations.requireHandshake();
+    ContactRecord contact = groupCommands.createContact(name);
+    contact.idempotencyKeyHash = keyHash;
+    return binder.invite(contact);
+  }
+
+  /** Returns the ID of the new contact, or of the one that has the inviter's device. */
+  public long acceptInvitation(String typedName, Invitation invitation) {
+    invitations.check(invitation);
+    long deviceId = Device.computeId(invitation.staticKey());
+    ContactRecord known = findInviter(typedName, deviceId);
+    Device device = devices.find(deviceId);
+    ContactRecord holder = known != null ? known : rules.findContact(deviceId);
+    if (holder != null && invitations.wasAccepted(invitation)) {
+      throw new RefusedException(
+          "invitation_used", "the invitation was already accepted as '" + holder.name + "'");
+    }
+    if (holder != null && device != null && device.hasAcceptedInvitation() && !device.hasKeys()) {
+      throw new RefusedException(
+          "contact_connecting",
+          "another invitation of this device was accepted as '"
+              + holder.name
+              + "', which is still connecting; remove that contact to use this one instead");
+    }
+    String name = contacts.checkName(typedName, known);
+    ContactRecord contact = known != null ? known : groupCommands.createContact(name);
+    // Anyone can forge an invitation, so the name must lead to no other channel before the answer.
+    boolean takesEffectAtOnce = known == null || device == null || !device.hasKeys();
+    if (takesEffectAtOnce && (known == null || known.deviceId == deviceId)) {
+      binder.removeInvitations(contact);
+      binder.renameKeepingName(contact, name);
+      contact.status = Status.ACCEPTED;
+      contact.deviceId = deviceId;
+      contact.introducerId = 0;
+    }
+    contact.namesByInvitationId.put(
+        invitations.accept(contact.id, invitation).getId(), name.equals(contact.name) ? "" : name);
+    contacts.releaseFormerName(name, contact);
+    contacts.save(contact);
+    return contact.id;
+  }
+
+  /**
+   * A held contact's device may be another person's by now, unless the owner names that contact.
+   */
+  private @Nullable ContactRecord findInviter(String name, long deviceId) {
+    ContactRecord named = contacts.find(name);
+    Fact offer = named == null ? null : rules.findOffer(named);
+    if (named != null
+        && (named.deviceId == deviceId || (offer != null && offer.getDeviceId() == deviceId))) {
+      return named;
+    }
+    ContactRecord usable = rules.findUsableContact(deviceId);
+    return usable != null
+        ? usable
+        : contacts.listByDevice(deviceId).stream()
+            .filter(ContactRecord::isPending)
+            .findFirst()
+            .orElse(null);
+  }
+
+  public void importChannel(
+      String name, byte[] secret, boolean isInitiator, int peerZone, long agreedSeconds) {
+    store.requireSpace(0);
+    ContactRecord contact = groupCommands.createContact(name);
+    binder.bind(
+        contact, devices.importDevice(secret, isInitiator, peerZone, agreedSeconds).getId(), null);
+    contacts.save(contact);
+  }
+
+  public void renameContact(long contactId, String newName) {
+    ContactRecord contact = contacts.get(contactId);
+    groupCommands.checkRename(contact, newName);
+    store.requireSpace(0);
+    contact.name = contacts.checkName(newName, contact);
+    contact.formerNames.clear();
+    contacts.save(contact);
+  }
+
+  public void removeContact(String name) {
+    ContactRecord contact = contacts.get(name);
+    if (!groupCommands.tryRemove(contact)) {
+      remove(contact);
+    }
+  }
+
+  private void remove(ContactRecord contact) {
+    store.reserveSpaceForDeletion();
+    // The holder of a used invitation has never had a channel to the inviter's device.
+    if (binder.findRejectedInvitation(contact) != null) {
+      contact.deviceId = 0;
+    }
+    if (isUnknownClaimant(contact)) {
+      // The invitation stays, so that the device is still unconfirmed after an unblock.
+      contact.deviceId = contact.claimantId;
+    } else {
+      binder.removeInvitations(contact);
+    }
+    contact.status = Status.REMOVED;
+    contact.formerNames.clear();
+    if (!contact.listDeviceIds().isEmpty()) {
+      binder.block(contact);
+    }
+    contacts.save(contact);
+    groupCommands.removeFromOwnGroups(contact);
+  }
+
+  public void unblockContact(long contactId) {
+    ContactRecord contact = contacts.getIncludingRemoved(contactId);
+    if (!rules.isBlockInForce(contact)) {
+      throw Refusals.create("nothing_pending", contact, "is not blocked");
+    }
+    invitations.requireHandshake();
+    contact.name = contacts.selectUnusedName(contact.name.isEmpty() ? "contact" : contact.name);
+    contact.status = Status.ACCEPTED;
+    contact.unblockSerial = contacts.getBlockSerial() + 1;
+    Device device = devices.find(contact.deviceId);
+    if (device == null || device.isImported() || device.getHomeZone() == Zones.NONE) {
+      binder.inviteAgain(contact);
+    } else {
+      if (contact.claimantId != 0) {
+        // The device that has used its invitation stays cut off until the owner confirms it.
+        contact.formerDeviceIds.add(0, contact.deviceId);
+        contact.deviceId = 0;
+      }
+      // Its zone updates belong to the channel that this node has erased.
+      devices.requestSearch(device);
+      contacts.save(contact);
+    }
+  }
+
+  public String replaceContact(String name) {
+    ContactRecord contact = contacts.get(name);
+    if (groupCommands.isGroup(contact)) {
+      throw new RefusedException(
+          "contact_blocked", "'" + contact.name + "' is a group, and has no device");
+    }
+    invitations.requireHandshake();
+    // The owner knows better than whoever has named another device so far.
+    contact.dismiss(rules.listSuccessors(contact));
+    binder.retireDevice(contact);
+    contact.status = Status.ACCEPTED;
+    return binder.invite(contact);
+  }
+
+  public void reportReplacement(long replacedId, long recipientId) {
+    ContactRecord replaced = contacts.get(replacedId);
+    ContactRecord recipient = contacts.get(recipientId);
+    if (replaced.formerDeviceIds.isEmpty() || replaced.equals(recipient)) {
+      throw Refusals.create(
+          "nothing_pending",
+          replaced,
+          "has no replaced device to report to '" + recipient.name + "'");
+    }
+    FactIssuer issuer = createIssuer(recipient);
+    long subject = replaced.getSubject();
+    Member member = issuer.findMember(subject);
+    if (member != null && member.isActiveOn(replaced.deviceId)) {
+      // A Retire alone would supersede the introduction of the new device.
+      signer.bind(issuer, null, subject, replaced);
+    } else {
+      GroupSigner.listFormerDevices(replaced)
+          .forEach(deviceId -> signer.retire(issuer, subject, replaced, deviceId));
+    }
+    facts.add(issuer.getIssued());
+  }
+
+  /** The two run their own handshake, so the introducer cannot read the new channel. */
+  public void introduceContacts(String firstName, String secondName) {
+    ContactRecord first = contacts.get(firstName);
+    ContactRecord second = contacts.get(secondName);
+    if (first.equals(second)) {
+      throw new RefusedException("contact '" + first.name + "' cannot be introduced to itself");
+    }
+    for (ContactRecord contact : List.of(second, first)) {
+      if (!signer.canName(contact)) {
+        throw Refusals.create(
+            "contact_blocked", contact, "cannot be introduced: its static key is not known");
+      }
+    }
+    FactIssuer toFirst = createIssuer(first);
+    FactIssuer toSecond = createIssuer(second);
+    signer.bind(toFirst, null, second.getSubject(), second);
+    signer.bind(toSecond, null, first.getSubject(), first);
+    facts.add(toFirst.getIssued());
+    facts.add(toSecond.getIssued());
+  }
+
+  private FactIssuer createIssuer(ContactRecord recipient) {
+    directory.checkPrivate(recipient);
+    if (directory.getRoute(recipient.id) == Directory.Route.HELD) {
+      throw Refusals.createNotWritable(recipient, "its replacement awaits a decision");
+    }
+    store.requireSpace(2 * (1 + GroupSigner.MAX_NAMED_FORMER_DEVICES) * FactStore.RECORD_BYTES);
+    FactIssuer issuer =
+        signer.createIssuer(recipient.deviceId != 0 ? recipient.deviceId : recipient.id);
+    if (issuer.getFactCount() >= FactReceiver.MAX_UNREQUESTED_FACTS) {
+      throw Refusals.createNotWritable(recipient, "it takes no further introduction or report");
+    }
+    return issuer;
+  }
+
+  public void confirmContact(long contactId) {
+    ContactRecord contact = contacts.get(contactId);
+    if (groupCommands.tryAccept(contact)) {
+      return;
+    }
+    invitations.requireHandshake();
+
+    Fact bind = findAcceptableBind(contact);
+    Device device = devices.find(contact.deviceId);
+    if (contact.claimantId != 0) {
+      binder.confirmClaimant(contact);
+    } else if (bind != null) {
+      acceptBind(contact, bind);
+    } else if (rules.isHeld(contact)) {
+      throw new RefusedException(
+          "nothing_pending",
+          "the device of '"
+              + contact.name
+              + "' is reported as replaced, and no new one is offered for this contact");
+    } else if (device != null && device.getProblem() != null) {
+      connections.confirm(device);
+    } else {
+      throw Refusals.createNothingPending(contact);
+    }
+  }
+
+  private @Nullable Fact findAcceptableBind(ContactRecord contact) {
+    Fact bind =
+        contact.isPending()
+            ? contact.origin
+            : binder.findRejectedInvitation(contact) != null
+                ? memberContacts.findIntroduction(contact)
+                : rules.findOffer(contact);
+    return bind != null && MemberContacts.isConnectable(bind) ? bind : null;
+  }
+
+  private void acceptBind(ContactRecord contact, Fact bind) {
+    Device device = memberContacts.addAcceptedDevice(bind);
+    if (!contact.isListed()) {
+      contact.name = contacts.selectUnusedName(contact.name);
+    }
+    ContactRecord holder = rules.findUsableContact(device.getId());
+    binder.removeInvitations(contact);
+    binder.bind(contact, device.getId(), bind);
+    if (holder != null && holder.origin == null && contact.aliasIds.contains(holder.id)) {
+      // The owner has chosen that name for this device.
+      binder.renameKeepingName(contact, holder.name);
+    }
+    contacts.save(contact);
+    groupCommands.trustDevice(device.getId());
+  }
+
+  public void declineContact(long contactId) {
+    ContactRecord contact = contacts.get(contactId);
+    if (groupCommands.tryDecline(contact)) {
+      return;
+    }
+    store.requireSpace(0);
+
+    Device device = devices.find(contact.deviceId);
+    if (isUnknownClaimant(contact)) {
+      remove(contact);
+    } else if (contact.claimantId != 0) {
+      // That device is another contact's, or is blocked, so this one awaits its next device.
+      binder.inviteAgain(contact);
+    } else if (contact.isPending()
+        || (binder.findRejectedInvitation(contact) != null
+            && findAcceptableBind(contact) != null)) {
+      contact.dismiss(memberContacts.listBinds(contact.deviceId));
+      contacts.save(contact);
+    } else if (rules.isHeld(contact)) {
+      declineReplacement(contact);
+    } else if (device != null
+        && device.getProblem() != null
+        && device.getProblem() != Device.Problem.SUPERSEDED) {
+      connections.decline(device);
+    } else {
+      throw Refusals.createNothingPending(contact);
+    }
+  }
+
+  private boolean isUnknownClaimant(ContactRecord contact) {
+    return contact.claimantId != 0 && rules.findContact(contact.claimantId) == null;
+  }
+
+  private void declineReplacement(ContactRecord contact) {
+    ContactRecord nextUser = rules.findUsableContact(contact.deviceId);
+    if (nextUser != null) {
+      invitations.requireHandshake();
+    }
+    List<Fact> answered = new ArrayList<>(rules.listHolds(contact));
+    answered.addAll(rules.listSuccessors(contact));
+    contact.dismiss(answered);
+    // A dismissed Retire can uncover an offer that a later one had hidden.
+    contact.dismiss(rules.listSuccessors(contact));
+    if (nextUser == null) {
+      contacts.save(contact);
+    } else {
+      // Its device is another contact's by now, so it awaits its next one.
+      binder.inviteAgain(contact);
+    }
+  }
+
+  public long createGroup(String name, List<String> memberNames, boolean isList) {
+    return groupCommands.create(name, memberNames, isList);
+  }
+
+  public void setGroupMembers(long groupId, List<String> memberNames) {
+    groupCommands.setMembers(contacts.get(groupId), memberNames);
+  }
+
+  public void leaveGroup(long groupId) {
+    groupCommands.leave(contacts.get(groupId));
+  }
+
+  /** Returns the ID of the list. */
+  public long importOwnedList(String name, byte[] secret, List<String> memberNames) {
+    return groupCommands.importList(name, null, memberNames, secret);
+  }
+
+  /** Returns the ID of the list. */
+  public long importJoinedList(String name, String ownerName, byte[] secret) {
+    return groupCommands.importList(name, contacts.get(ownerName), List.of(), secret);
+  }
+
+  /** Erases the name of a removed contact, whose block or group outlives its history. */
+  public void eraseName(long contactId) {
+    ContactRecord contact = contacts.getIncludingRemoved(contactId);
+    if (contact.status == Status.REMOVED && store.reserveSpaceForDeletion()) {
+      contact.name = "";
+      contacts.save(contact);
+    }
+  }
+
+  /** Deletes each removed contact that labels no message, blocks no device and is no group. */
+  public void forgetUnused(LongPredicate hasMessages) {
+    for (ContactRecord contact : contacts.listRemoved()) {
+      if (hasMessages.test(contact.id)) {
+        continue;
+      }
+      if (contact.blockSerial == 0 && !groupCommands.isGroup(contact)) {
+        contacts.delete(contact);
+      } else if (changes.getRevision(contact.id) != 0) {
+        changes.markConversationRemoved(contact.id);
+      }
+    }
+  }
+}
