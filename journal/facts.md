@@ -21,17 +21,17 @@ A person key was rejected: a replacement means a lost or stolen phone, so the ne
 
 ## Rules that proved wrong or missing
 
-`models/fact_extension_model.py 8` adds leaves, blocks, lists, provisional facts and two creators. The built rules have no violation in 37,680 states, 47,561 for a list and 247,789 after an
+`models/fact_extension_model.py 8` adds leaves, blocks, lists, provisional facts and two creators. The built rules have no violation in 38,004 states, 47,893 for a list and 248,564 after an
 upgrade. Each row removes one part; "test" means that only a directed test covers it.
 
 | Part | Counterexample without it | States |
 |---|---|---|
 | Suspend: a creator that only passes a report on starts no other creator's | Two creators are in each other's teams. One replaces a phone and reconnects it; each then retires it for the other's Retire, for ever | 24 of 87 |
-| One Leave among the heads ends a membership; the draft needed all | Add, restore, add again, leave the first Bind. The simulator's seed 307 found it first, with a Bind that rule 8 had signed | 380 |
+| One Leave among the heads ends a membership; the draft needed all | Add, restore, add again, leave the first Bind. The simulator's seed 307 found it first, with a Bind that rule 8 had signed | 386 |
 | An addition since a restore is repeated over a lost end | Add, remove, restore, add: the member is silently out. I first accepted that as the cost of never resolving a conflict; seed 3038 showed an owner's last command undone | 912 |
-| A block remembers its incarnation | Add, restore a backup without the team, block, unblock | 311 |
-| After a restore, a block signs a Remove also for a member that is out | Add, remove, restore, add, block during the conflict, unblock | 35 |
-| A list's owner ends a Bind that returns | The removed member returns its Bind, and withholds its Remove | 429 |
+| A block remembers its incarnation | Add, restore a backup without the team, block, unblock | 313 |
+| After a restore, a block signs a Remove also for a member that is out | Add, remove, restore, add, block during the conflict, unblock | 14 |
+| A list's owner ends a Bind that returns | The removed member returns its Bind, and withholds its Remove | 441 |
 | A list's first 8 members keep its Remove facts | A member that was removed before it had a device tells nobody | Test: `ListTest` |
 | Rule 5 counts the creator's own Retire in another log | A creator that has left reports a stolen phone, and the team goes on writing to it | Test: `ExclusionTest` |
 | A Bind and a Retire name the device's earlier users | A passed-on phone's new contact is held by its former user's Retire, or not, depending on which arrives first | Test: `StolenDeviceTest`, `FactTest` |
@@ -40,7 +40,7 @@ upgrade. Each row removes one part; "test" means that only a directed test cover
 | A Retire from a later incarnation than a left Bind ends the membership | Leave, restore, replace: the leaver's new phone joins | Test: `TeamRosterTest` |
 | A new fact's position exceeds every known one | A slow clock draws a lower incarnation, and a lost Remove then seems to follow a later Bind | Test: `MergeRulePropertyTest` |
 
-The repeated addition has a cost, in 22 states: a Leave that crosses it does not cover it, and the member is asked again. Its first version was wrong twice, and the model showed both: a list's
+The repeated addition has a cost, in 117 states: a Leave that crosses it does not cover it, and the member is asked again. Its first version was wrong twice, and the model showed both: a list's
 owner removed the member when the lost Bind returned, and an addition over two conflicting Bind facts did not count as a command.
 
 ## Other choices

@@ -11,3 +11,5 @@
 **Cost.** Names of 109 bytes or more are refused. A long name leaves a key notice space for fewer ended terms.
 
 **Test.** `GroupInvitationTest`; `field-81-group-name-truncated.py`.
+
+**Outcome.** Fixed by [facts](../facts.md). A name takes all the space that its Bind leaves, typically 90 bytes, and ends in an ellipsis if it is cut. Test: `FactTest.nameIsWholeOrEndsWithAnEllipsis`.

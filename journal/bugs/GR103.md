@@ -11,3 +11,5 @@
 **Cost.** Private messages wait for the owner, who must decline the device.
 
 **Test.** `ReplacedMemberTest.nextHolderOfTheFirstDeviceKeepsItIfTheNewDeviceIsNoContact` is expected to fail.
+
+**Outcome.** Fixed by [facts](../facts.md). No team changes a contact's device. The contact is held until its owner declines. Test: `ReplacedMemberTest.nextHolderOfTheFirstDeviceKeepsItIfTheNewDeviceIsNoContact`.

@@ -9,3 +9,5 @@
 **Fix:** Open. An attempt let any member's equal digest complete the roster once the creator has left. The test passed, but two new members that both lacked a third one's entry then confirmed each other: a message was `delivered` without that member, who gets it today. It was undone.
 
 **Test:** `ExpectedEntryCountTest.messageIsDeliveredAfterTheCreatorHasLeft`, expected to fail.
+
+**Outcome.** Fixed by [facts](../facts.md). Numbers show that a log is complete, without the creator. Test: `ExpectedEntryCountTest.messageIsDeliveredAfterTheCreatorHasLeft`.

@@ -1,4 +1,4 @@
-# GR116: a member that accepts a team after an author has left never gets that author's messages (open)
+# GR116: a member that accepts a team after an author has left never gets that author's messages
 
 **Found by.** An independent test of the core through clients' requests, by a model.
 
@@ -14,3 +14,5 @@ A fix needs a revocation of a member that has left, and the recipients of its pe
 **Cost.** The author sees `unconfirmed` for that member.
 
 **Test.** `LeaverMessageTest.memberThatAcceptsAfterTheLeaveGetsThePendingMessage`, which is expected to fail.
+
+**Outcome.** Fixed by [facts](../facts.md). Members connect to a leaver's device for 72 h, without a contact. Test: `LeaverMessageTest.memberThatAcceptsAfterTheLeaveGetsThePendingMessage`.

@@ -1,4 +1,4 @@
-# GR120: a removal expires silently if the creator then removes the team (partly open)
+# GR120: a removal expires silently if the creator then removes the team
 
 **Found by.** An independent test of the core through clients' requests, by a model.
 
@@ -14,3 +14,5 @@ Open: if the new phone has connected before the team is removed, its entry super
 After a kept revocation, that member waits for a phone that nobody can add, and nobody can remove it, so each later team message ends `unconfirmed` (GR145, `removed_team_keeps_revocation.py`). Without the fix it was `delivered` only because the revoked phone got it.
 
 **Test.** `RemovedGroupTest`, with an expected failure for the connected phone; `deleted_team_drops_pending_removal.py`.
+
+**Outcome.** Fixed by [facts](../facts.md). Removing a team hides it, and its facts stay due. Test: `RemovedGroupTest.creatorRepeatsTheEntryOfAReplacedDevice`.

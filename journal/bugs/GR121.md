@@ -1,4 +1,4 @@
-# GR121: a sent message stalls after its team is removed and joined again (open)
+# GR121: a sent message stalls after its team is removed and joined again
 
 **Found by.** An independent test of the core through clients' requests, by a model.
 
@@ -11,3 +11,5 @@
 **Cost.** The message stalls until a restart or its expiry.
 
 **Test.** An expected failure in `RemovedGroupTest`, and a passing test there for the restart; `removed_team_message_stalls.py`.
+
+**Outcome.** Fixed by [facts](../facts.md). What is due follows from stored facts. Test: `RemovedGroupTest.sentMessageResumesOnceTheTeamIsAcceptedAgain`.

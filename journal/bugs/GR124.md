@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `ReadmissionTest`, with an expected failure for different rosters; `slow_clock_refuses_readded_member.py`.
+
+**Outcome.** Fixed by [facts](../facts.md). A copy names its author's Bind, and no clocks are compared. Test: `ReadmissionTest.teamMessageFromASlowClockIsShownIfTheRostersDiffer`.

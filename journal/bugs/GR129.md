@@ -11,3 +11,5 @@
 **Cost.** GR121 is open again.
 
 **Test.** `RemovedGroupTest`, with an expected failure for the restart; `resumed_message_reaches_blocked_member.py`.
+
+**Outcome.** Fixed by [facts](../facts.md). A message stores the count of blocks at its writing. Test: `RemovedGroupTest.messageWrittenDuringABlockExcludesThatMemberAfterARejoinAndARestart`.

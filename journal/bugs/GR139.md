@@ -6,3 +6,5 @@
 - **Fix:** That fix is undone. Connecting only from an entry that is not older than the replacement was not enough ([GR142](GR142.md)).
 - **Cost:** GR118 is open again: the team's phone needs the member's invitation.
 - **Test:** `InactiveMemberDeviceTest.entryFromBeforeTheOwnersReplacementConnectsNoDevice`.
+
+**Outcome.** Open again since [facts](../facts.md), for team messages only. It is the history of [GR118](GR118.md), and no node can tell which of the two phones is stolen. Private messages wait. Test: `InactiveMemberDeviceTest.teamsNewDeviceGetsNoPrivateMessageAfterTheOwnersReplacement`.

@@ -11,3 +11,5 @@
 **Cost.** The author must write the message again. Its list of recipients shows the member as `unconfirmed`.
 
 **Test.** `GroupResendStateTest.teamMessageCanBeResentToAMemberThatWasBlockedDuringARejoin` is expected to fail; `rejoin_hides_missing_member.py --out --block`.
+
+**Outcome.** Fixed by [facts](../facts.md). A delivery belongs to a subject, not to a local index. Test: `GroupResendStateTest.teamMessageCanBeResentToAMemberThatWasBlockedDuringARejoin`.

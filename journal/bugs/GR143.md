@@ -1,4 +1,4 @@
-# GR143: a delivered team message becomes unconfirmed when its author leaves (open)
+# GR143: a delivered team message becomes unconfirmed when its author leaves
 
 **Found by.** An independent test of recent fixes, by a model.
 
@@ -11,3 +11,5 @@
 **Cost.** The state understates the delivery. No message is lost.
 
 **Test.** `GroupLossTest.messageThatExpiredOnlyForAFormerMemberStaysDeliveredAfterItsAuthorLeaves` is expected to fail; `leave_reverts_delivered_state.py`.
+
+**Outcome.** Fixed by [facts](../facts.md). A message's state follows from facts that are never erased. Test: `GroupLossTest.messageThatExpiredOnlyForAFormerMemberStaysDeliveredAfterItsAuthorLeaves`.

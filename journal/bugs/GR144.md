@@ -1,4 +1,4 @@
-# GR144: a member that was added just before the creator removed the team never connects (open)
+# GR144: a member that was added just before the creator removed the team never connects
 
 **Found by.** An independent test of recent fixes, by a model.
 
@@ -11,3 +11,5 @@
 **Cost.** The creator must leave the team instead of removing it.
 
 **Test.** No unit test; `removed_team_strands_added_member.py`, several times.
+
+**Outcome.** Fixed by [facts](../facts.md). Removing a team hides it, and its facts stay due. Test: `RemovedGroupTest.memberAddedJustBeforeTheRemovalOfTheTeamGetsItsMessages`.

@@ -1,4 +1,4 @@
-# GR146: a restored creator removes a member that is out of reach until the catch-up times out (open)
+# GR146: a restored creator removes a member that is out of reach until the catch-up times out
 
 **Found by.** The fault simulator, seed 5086948.
 
@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `RestoredCreatorRosterTest.memberThatAnswersAfterTheCatchUpTimeoutStays` is expected to fail.
+
+**Outcome.** Fixed by [facts](../facts.md). No timeout signs a Remove. Test: `RestoredCreatorRosterTest.memberThatAnswersAfterTheCatchUpTimeoutStays`.

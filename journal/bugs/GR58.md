@@ -13,3 +13,5 @@ A leave has no time, so the node needs evidence that both were members at once: 
 **Cost.** A member that declined the team can become a contact that never connects, as it can without a restore.
 
 **Test.** `FormerMemberChannelTest`. `OpenContactBugTest.memberRestoredWithoutTheTeamGetsWhatAnEarlierMemberWroteBeforeLeaving` is expected to fail.
+
+**Outcome.** Fixed by [facts](../facts.md). Members connect to a leaver's device for 72 h, without a contact. Test: `OpenContactBugTest.memberRestoredWithoutTheTeamGetsWhatAnEarlierMemberWroteBeforeLeaving`.

@@ -11,3 +11,5 @@
 **Cost.** One confirmation after each such recovery. `holder_key_is_cancelled_by_late_packet.py` expects a delivery without it. A restore within 3 days of the invitation's use can still get its message 1 from a carrier, and then connects without asking, as in 0.3.0.
 
 **Test.** `HolderKeyTest.replacedHolderGetsNoMessageWithoutAConfirmation`, `replaced_holder_takes_over_contact.py`.
+
+**Outcome.** Fixed by [facts](../facts.md). An invitation from a backup always needs `contact accept`. Test: `OwnerDecisionTest.replacedHolderOfARestoredInvitationGetsNothingWithoutAConfirmation`.
