@@ -166,7 +166,7 @@ public final class Upgrade {
   private void addContacts() {
     forEachAddedRecord((type, body) -> runStep(body.length, () -> target.put(-1, type, body, 0)));
     old.getGroups().forEach(group -> runStep(0, () -> addGroupOrder(group)));
-    records.commit();
+    target.commitNow();
   }
 
   private long computeMessageGrowthBytes() {
@@ -218,7 +218,7 @@ public final class Upgrade {
       body[0] = NODE_RECORD_VERSION;
       records.replace(id, body);
     }
-    records.commit();
+    target.commitNow();
   }
 
   private void replaceMessages() {
@@ -236,7 +236,7 @@ public final class Upgrade {
 
   private void removeAll(List<RecordType> types) {
     types.forEach(type -> removeRecords(records.listIds(type)));
-    records.commit();
+    target.commitNow();
   }
 
   private void removeRecords(int[] ids) {
@@ -249,12 +249,12 @@ public final class Upgrade {
    */
   private void runStep(int bodyLength, Runnable step) {
     if (!records.canStage(FIXED_BYTES + 2 * bodyLength)) {
-      records.commit();
+      target.commitNow();
     }
     step.run();
     stepCount++;
     if (Integer.bitCount(stepCount) == 1 || stepCount % MAX_STEPS_PER_COMMIT == 0) {
-      records.commit();
+      target.commitNow();
       // On a nearly full disk this compacts the log, which the replaced records have filled.
       records.hasDiskSpace();
     }
