@@ -6,6 +6,7 @@ import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A contact keeps its recipient, names and history when its device changes. */
 class ContactIdentityTest extends GroupFixture {
@@ -123,6 +124,18 @@ class ContactIdentityTest extends GroupFixture {
 
   @Test
   void lostEnvelopesAreSentAgainAfterAMerge() {
+    assertLostEnvelopesArriveAfterAMerge(54);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "V1: the merged device repeats its message only at the default timeout of 51 h",
+      withExceptions = AssertionError.class)
+  void lostEnvelopesAreSentAgainWithinTwoDaysOfAMerge() {
+    assertLostEnvelopesArriveAfterAMerge(48);
+  }
+
+  private void assertLostEnvelopesArriveAfterAMerge(int hourCount) {
     TestEndpoint newPhone = connectOfferedDevice();
     newPhone.send("cai", "lost inbound");
     newPhone.takeEnvelopes();
@@ -132,7 +145,7 @@ class ContactIdentityTest extends GroupFixture {
 
     cai.confirmContact("ben");
     cai.restart();
-    exchangeAll(54);
+    exchangeAll(hourCount);
 
     assertThat(cai.receiveTexts()).containsExactly("lost inbound");
     assertThat(newPhone.receiveTexts()).containsExactly("lost outbound");

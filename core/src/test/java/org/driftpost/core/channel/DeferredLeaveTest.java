@@ -50,6 +50,7 @@ class DeferredLeaveTest extends GroupFixture {
     exchangeAll(2 * RECEIPT_HOURS);
 
     assertThat(describeInbox(carol)).contains("group: from the backup", "group: goodbye");
+    assertThat(carol.receiveTexts()).contains("goodbye");
     assertThat(dana.receiveTexts()).doesNotContain("goodbye");
     assertThat(bob.receiveTexts()).isEmpty();
     assertThat(getState(bob, id)).isEqualTo(State.DELIVERED);

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A message is its author's device and its first ID, in every send and on every channel. */
 class MessageIdentityTest extends UnconfirmedMessageFixture {
@@ -465,6 +466,18 @@ class MessageIdentityTest extends UnconfirmedMessageFixture {
   @ParameterizedTest
   @ValueSource(strings = {"bob", "group"})
   void lostCancellationOfADeletedMessageIsRepeated(String name) {
+    assertLostCancellationIsRepeated(name, TTL_SECONDS / HOUR_SECONDS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "V2: only the dispatcher's timeout repeats a void, and not its expiry",
+      withExceptions = AssertionError.class)
+  void lostCancellationIsRepeatedWithinTwoHoursOfItsExpiry() {
+    assertLostCancellationIsRepeated("bob", 2);
+  }
+
+  private void assertLostCancellationIsRepeated(String name, int hourCount) {
     createGroup(true, "bob");
     alice.getMessenger().deleteMessage(alice.send(name, "deleted text"));
     assertThat(alice.containsText("deleted text")).isFalse();
@@ -475,7 +488,7 @@ class MessageIdentityTest extends UnconfirmedMessageFixture {
     alice.restart();
 
     alice.send(name, "next");
-    exchangeAll(TTL_SECONDS / HOUR_SECONDS);
+    exchangeAll(hourCount);
 
     assertThat(describeConversation(bob, name.equals("bob") ? "alice" : name))
         .containsExactly("next");

@@ -180,7 +180,7 @@ class ReconnectionTest extends GroupFixture {
     alice.restart();
 
     restore(newPhone, backup);
-    exchangeAll(RECEIPT_HOURS);
+    exchangeAll(4);
 
     assertThat(alice.getMessenger().listOutbox(name, 9))
         .map(SentMessage::refusedCount)

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore or a rollback neither repeats a message nor hides its loss. */
 class RestoreRepeatTest extends GroupFixture {
@@ -304,6 +305,27 @@ class RestoreRepeatTest extends GroupFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "K25: a member's restore does not change the list's key",
+      withExceptions = AssertionError.class)
+  void originalAndItsCopyHandAListMessageOutOnlyOnceInAll() {
+    addContact("carol");
+    addContact("dawa");
+    createGroup(true, "bob", "carol", "dawa");
+    TestEndpoint copy = startCopy(bob);
+    endpoints.add(copy);
+    exchangeAll(2 * RECEIPT_HOURS, bob);
+
+    alice.send("group", "once");
+    List<byte[]> envelopes = alice.takeEnvelopes();
+    bob.fetch(envelopes);
+    copy.fetch(envelopes);
+
+    assertThat(describeInbox(copy)).containsExactly("group: once");
+    assertThat(bob.receiveTexts().size() + copy.receiveTexts().size()).isOne();
+  }
+
+  @Test
   void messageThatArrivesAfterAClockHasCaughtUpIsNotHandedOutAgain() {
     MemoryStorage backup = bob.storage.copy();
     long correctMillis = clock.getWallMillis();
@@ -419,6 +441,18 @@ class RestoreRepeatTest extends GroupFixture {
   @ParameterizedTest
   @ValueSource(ints = {0, 30})
   void teamMessageAfterARestoreFollowsThoseOfTheLostDisk(int leadSeconds) {
+    assertTeamMessageFollowsThoseOfTheLostDisk(leadSeconds, leadSeconds);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "V3: the backup lacks the other clock's lead, and a margin for it causes PG43",
+      withExceptions = AssertionError.class)
+  void teamMessageFollowsThoseOfTheLostDiskAfterARestoreWithinAnotherClocksLead() {
+    assertTeamMessageFollowsThoseOfTheLostDisk(30, 5);
+  }
+
+  private void assertTeamMessageFollowsThoseOfTheLostDisk(int leadSeconds, int downtimeSeconds) {
     createGroup(false, "bob");
     MemoryStorage backup = alice.storage.copy();
     long correctMillis = clock.getWallMillis();
@@ -430,8 +464,7 @@ class RestoreRepeatTest extends GroupFixture {
     alice.send("group", "lost");
     bob.fetch(alice.takeEnvelopes());
 
-    // No node knows the lead after the restore, and a margin for it would misplace later members.
-    clock.advanceSeconds(leadSeconds);
+    clock.advanceSeconds(downtimeSeconds);
     alice.restore(backup);
     alice.send("group", "new");
     exchangeAll(6);
