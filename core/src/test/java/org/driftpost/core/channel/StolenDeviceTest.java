@@ -321,6 +321,22 @@ class StolenDeviceTest extends GroupFixture {
   }
 
   @Test
+  void teamOfABlockedCreatorConnectsNoMemberWithoutAnAcceptance() {
+    alice.getMessenger().createGroup("group", List.of("ben", "cai"), false);
+    exchangeAll(1);
+    cai.getMessenger().removeContact("alice");
+    endpoints.forEach(GroupFixture::acceptGroup);
+    exchangeAll(4);
+    assertThat(cai.getContact("ben").state()).isEqualTo(Contact.State.INTRODUCED);
+
+    cai.confirmContact("ben");
+    cai.send("group", "hello");
+    exchangeAll(4);
+
+    assertThat(ben.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
   void delayedReportAfterADeclinedOneHoldsTheDevice() {
     connect(ben, "ben", cai, "cai");
     reportReplacement(alice, "ben", "cai");

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.fact.Fact;
@@ -196,7 +197,11 @@ public final class ContactImporter {
 
   /** Limits a team whose creator may be a thief to the devices that were trusted so far. */
   public void setTrustedDevices(long groupId, List<Long> deviceIds) {
-    Objects.requireNonNull(groups.get(groupId)).trustedDeviceIds = new LinkedHashSet<>(deviceIds);
+    Set<Long> trustedIds = new LinkedHashSet<>(deviceIds);
+    contacts.values().stream()
+        .filter(ContactRecord::isPending)
+        .forEach(contact -> trustedIds.remove(contact.deviceId));
+    Objects.requireNonNull(groups.get(groupId)).trustedDeviceIds = trustedIds;
   }
 
   /** Adds the introduction of a contact that the owner has yet to accept. */

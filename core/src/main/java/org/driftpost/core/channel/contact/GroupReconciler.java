@@ -253,10 +253,7 @@ record GroupReconciler(
   /** The devices that a creator adds once it may be a thief wait for the owner's acceptance. */
   private void updateTrust(Roster roster) {
     GroupRecord group = roster.group();
-    boolean isTrusted =
-        group.isList
-            || !(rules.isRetired(roster.getCreatorId())
-                || rules.isBlockedItself(roster.getCreatorId()));
+    boolean isTrusted = roster.isCreatorTrusted();
     if (isTrusted && group.trustedDeviceIds != null) {
       group.trustedDeviceIds = null;
       groups.save(group);
@@ -266,6 +263,7 @@ record GroupReconciler(
       store.requireSpace(0);
       Set<Long> deviceIds = new LinkedHashSet<>();
       roster.log().getMembers().forEach(member -> deviceIds.add(getActiveDeviceId(member)));
+      deviceIds.removeIf(deviceId -> !roster.isTrusted(deviceId));
       group.trustedDeviceIds = deviceIds;
       groups.save(group);
     }

@@ -198,9 +198,20 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
     return member.isPresent() && !member.isActiveOn(rules.ownId()) && isConfirmed(member);
   }
 
+  /**
+   * Returns whether the creator's device is neither blocked nor retired, so that no thief signs.
+   */
+  boolean isCreatorTrusted() {
+    return group.isList
+        || !(rules.isRetired(getCreatorId()) || rules.isBlockedItself(getCreatorId()));
+  }
+
   /** Returns false for a device that only a creator has added who may be a thief. */
   boolean isTrusted(long deviceId) {
-    return group.trustedDeviceIds == null || group.trustedDeviceIds.contains(deviceId);
+    return group.trustedDeviceIds != null
+        ? group.trustedDeviceIds.contains(deviceId)
+        : isCreatorTrusted()
+            || rules.contacts().listByDevice(deviceId).stream().anyMatch(ContactRecord::isAccepted);
   }
 
   List<Long> listUntrustedSubjects() {
@@ -226,15 +237,19 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
         : contact.equals(rules.findUsableContact(bind.getDeviceId()));
   }
 
-  /** Returns the member that has been active on the device the longest, or null. */
+  /** Returns the member that the creator has bound to the device the longest, or null. */
   @Nullable Member findActiveMember(long deviceId) {
     Member first = null;
     long firstPosition = Long.MAX_VALUE;
     for (Member member : log.listMembers(deviceId)) {
       Fact bind = member.findFirstBind(deviceId);
-      if (bind != null && member.isActiveOn(deviceId) && bind.getPosition() < firstPosition) {
-        first = member;
-        firstPosition = bind.getPosition();
+      if (bind != null && member.isActiveOn(deviceId)) {
+        // A restored creator may give a provisional member's device another subject.
+        long position = member.isProvisional() ? Long.MAX_VALUE : bind.getPosition();
+        if (first == null || position < firstPosition) {
+          first = member;
+          firstPosition = position;
+        }
       }
     }
     return first;

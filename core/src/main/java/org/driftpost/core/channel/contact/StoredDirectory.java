@@ -16,6 +16,7 @@ import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.LogHead;
 import org.driftpost.core.channel.fact.LogId;
 import org.driftpost.core.channel.fact.Member;
+import org.driftpost.core.channel.fact.Position;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
@@ -289,7 +290,8 @@ record StoredDirectory(
     Fact bind = member.findLatestBind();
     long deviceId = bind == null ? 0 : bind.getDeviceId();
     if (deviceId == rules.ownId()
-        || (!member.isProvisional() && !roster.isConfirmed(member))
+        || (!roster.isConfirmed(member)
+            && !(member.isProvisional() && head.log().position() == Position.PROVISIONAL))
         || isDuplicate(roster, head, member, deviceId)) {
       return null;
     }
