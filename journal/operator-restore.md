@@ -34,6 +34,7 @@ Only `network update` merges, after a confirmation. Revocations are a union. The
 Revoking both replacements of a name that both copies had revoked would be safest, but costs a visit each time; the directory's stays, and the other is named.
 
 **Given up.** Settings, the office and routes no longer merge item by item; each difference is printed. A courier that both copies enrolled keeps one code.
-Zones are planned from the higher file, so they can differ from the other's.
+Zones were at first always planned from the higher file, which was a wrong guess: an independent test, by a model, showed two villages that only the other copy had
+added swapping their IDs. That copy's zones now apply if the spreadsheet is its own. With any other spreadsheet they can still change, and each change is printed.
 
 **Test.** `DirectoryRestoreTest`, `MissedRevocationTest`.

@@ -363,6 +363,32 @@ class DirectoryRestoreTest {
     assertThat(operator.installUpdate(phone)).isEqualTo("enrolled Mill");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mergeKeepsTheZonesOfTheCopyWhoseRowsItKeeps(boolean retiresZone) throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    signSettingUpdates(4);
+    byte[] laterFile = restoreOldCopy(backup);
+    String farm = "Farm,-3.42,36.68,150\n";
+    String rows = ROWS + "Hill,-3.24,36.6,170\n";
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS + farm));
+    operator.run("network", "update", operator.writeSpreadsheet(rows + farm));
+    List<Village> separateVillages = operator.readNetwork().getVillages();
+    if (retiresZone) {
+      String smallFarm = farm.replace("150", "10");
+      operator.run("network", "update", operator.writeSpreadsheet(rows + smallFarm), "--yes");
+    }
+    List<Village> expectedVillages = operator.readNetwork().getVillages();
+
+    assertThat(supplyFile(laterFile, root.resolve("relays.csv").toString()))
+        .contains("merges")
+        .doesNotContain("zone from");
+
+    assertThat(operator.readNetwork().getVillages()).isEqualTo(expectedVillages);
+    operator.run("network", "update", operator.writeSpreadsheet(rows + farm), "--yes");
+    assertThat(operator.readNetwork().getVillages()).isEqualTo(separateVillages);
+  }
+
   @Test
   void mergeKeepsTheKeysAndTheHomeOfACourierWhoseRouteHasChanged() throws IOException {
     byte[] backup = Files.readAllBytes(getStateFile());

@@ -70,8 +70,7 @@ public final class NetworkBuilder {
 
     NetworkBuilder builder = new NetworkBuilder(signingKey, previous.getNetworkKeys(0).get(0));
     builder.previous = previous;
-    builder.previousMap = previous.getZoneMap();
-    builder.zones.addAll(Zone.createZones(builder.previousMap.getZoneCount()));
+    builder.continueZones(previous.getZoneMap());
     builder.keySection = previous.sections.open(Sections.KEYS).readRemaining();
     builder.keySchedule = previous.getKeySchedule();
     builder.design = previous.getDesign();
@@ -90,6 +89,13 @@ public final class NetworkBuilder {
   public NetworkBuilder setMergedFile(NetworkFile file, List<KeyHolder> holders) {
     mergedFile = new MergedFile(file, holders);
     revokedCertificates.addAll(file.revokedCertificates);
+    return this;
+  }
+
+  /** Continues the IDs of {@code map}, which has each previous zone ID. Precedes every relay. */
+  public NetworkBuilder continueZones(ZoneMap map) {
+    previousMap = map;
+    zones.addAll(Zone.createZones(map.getZoneCount() - zones.size()));
     return this;
   }
 

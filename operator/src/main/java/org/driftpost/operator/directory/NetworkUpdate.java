@@ -56,6 +56,9 @@ public final class NetworkUpdate {
 
   private boolean officeChosen;
 
+  /** The state of another copy with the same rows, whose zones apply without planning. */
+  private @Nullable OperatorState zoneSource;
+
   /** {@code now} is the time of the operator's node, which {@code clock set} may have corrected. */
   NetworkUpdate(
       OperatorState previous,
@@ -295,6 +298,11 @@ public final class NetworkUpdate {
     if (!rowsReplaced) {
       stateMerger.checkSameRows();
     }
+    if (stateMerger.keepsMergedZones(
+        state.listRows(), builder.getSetting(Setting.MIN_ZONE_POPULATION))) {
+      zoneSource = stateMerger.merged;
+      builder.continueZones(zoneSource.network().getZoneMap());
+    }
     OperatorState merged = stateMerger.mergeHolders(state, this);
     replaceCouriers(merged.couriers());
     state = merged;
@@ -338,7 +346,9 @@ public final class NetworkUpdate {
       return;
     }
 
-    if (replan) {
+    if (zoneSource != null) {
+      state.createLayout().keepZones(builder, zoneSource.network().getZoneMap());
+    } else if (replan) {
       Set<Integer> changedZones = findChangedZones(minimumChanged);
       state.createLayout().planZones(builder, name -> getHistory(name, changedZones));
     } else {
@@ -389,6 +399,9 @@ public final class NetworkUpdate {
   }
 
   private RelayEntry recordRetiredZone(RelayEntry relay) {
+    if (zoneSource != null) {
+      return relay.withRetiredZone(zoneSource.getRelay(relay.name()).retiredZone());
+    }
     RelayEntry old = previousEntries.get(relay.name());
     if (old == null || isRetired(state, old.retiredZone())) {
       return relay;

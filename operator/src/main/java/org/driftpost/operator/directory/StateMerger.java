@@ -17,6 +17,7 @@ import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.KeyHolder.Kind;
 import org.driftpost.core.network.KeySchedule;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Setting;
 import org.driftpost.operator.directory.RelayEntry.Provision;
 import org.driftpost.operator.plan.RelayRow;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,20 @@ final class StateMerger {
         .filter(village -> !kept.contains(village) && isValid(village.villageHolder()))
         .map(RelayEntry::name)
         .toList();
+  }
+
+  /**
+   * Returns whether the zones of the merged copy apply, because only it has planned {@code rows}.
+   * Their IDs depend on the order of its changes, so planning them again can give others.
+   */
+  boolean keepsMergedZones(List<RelayRow> rows, double minZonePopulation) {
+    Set<RelayRow> rowSet = Set.copyOf(rows);
+    return otherHasRecords
+        && rowSet.equals(Set.copyOf(merged.listRows()))
+        && !rowSet.equals(Set.copyOf(base.listRows()))
+        && merged.network().get(Setting.MIN_ZONE_POPULATION) == minZonePopulation
+        && merged.network().getZoneMap().getZoneCount()
+            >= base.network().getZoneMap().getZoneCount();
   }
 
   /** Returns {@code next}, which has the merged rows, with the merged holders. */
