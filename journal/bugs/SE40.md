@@ -1,4 +1,4 @@
-# SE40: a restored node with a slow clock refuses a message that was written after its restore (open)
+# SE40: a restored node with a slow clock refuses a message that was written after its restore
 
 **Found by.** The fault simulator, seed 8412542 at 4d300bdd.
 
@@ -9,6 +9,6 @@ without the new instance, so the rule of [K24](K24.md) refused it: a lost disk w
 The check accepts that state only for a message that precedes a restore, and this one did not, so the check is right and its wording misleads.
 The sender's own later restore, the first suspect, plays no part.
 
-**Fix.** None within a comparison of two clocks: "written before the restore" and "written after it, and read by a slow clock" look the same.
+**Fix.** No comparison of two clocks can decide it: "written before the restore" and "written after it, and read by a slow clock" look the same. A restore now [refuses nothing](../message-identity.md), and the message is shown as a possible duplicate.
 
-**Test.** `RestoreRepeatTest.messageWrittenAfterTheRestoreIsShownDespiteASlowClock` is expected to fail.
+**Test.** `RestoreRepeatTest.messageWrittenAfterTheRestoreIsShownDespiteASlowClock`.

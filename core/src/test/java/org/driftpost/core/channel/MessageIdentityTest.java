@@ -546,6 +546,31 @@ class MessageIdentityTest extends UnconfirmedMessageFixture {
   }
 
   @Test
+  void messageThatIsCancelledBeforeARemovalIsNoGapAfterANewInvitation() {
+    alice.getMessenger().cancelMessage(alice.send("bob", "cancelled"));
+    alice.getMessenger().removeContact("bob");
+    connect(alice, "alice", bob, "bob");
+
+    alice.send("bob", "next");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(describeConversation(bob, "alice")).containsExactly("next");
+  }
+
+  @Test
+  void cancelledAttemptHasNoReceiptOfItsResend() {
+    long id = alice.send("bob", "once");
+    alice.getMessenger().cancelMessage(id);
+    long resendId = alice.getMessenger().resendMessage(id);
+
+    meet();
+
+    assertThat(listStates(alice, resendId)).containsExactly("bob DELIVERED");
+    assertThat(listStates(alice, id)).containsExactly("bob CANCELLED");
+    assertThat(alice.getMessenger().findSentMessage(id).deliveredCount()).isZero();
+  }
+
+  @Test
   void cancelledResendToAListKeepsTheGap() {
     createGroup(true, "bob");
     long id = sendShortLived("group", "lost");

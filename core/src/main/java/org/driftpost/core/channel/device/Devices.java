@@ -106,6 +106,8 @@ public final class Devices {
   public void eraseKeys(Device device) {
     device.hasErasedKeys |= device.hasKeys();
     device.forgetSession();
+    // Another contact may get the device, and nothing then voids this one's cancelled numbers.
+    device.getSendStream().restart(random);
     identity.requestErasure();
     channels.markRekeyed(device);
     channels.save(device);

@@ -32,9 +32,15 @@ public final class SendStream {
    * clock has since been set back by as much as a node accepts.
    */
   public void restart(RandomSource random, long nowSeconds) {
+    lastSeconds = Math.max(lastSeconds, nowSeconds + NodeClock.BACKWARD_TOLERANCE_SECONDS);
+    restart(random);
+  }
+
+  /** Starts another stream, whose order keys exceed those of this one. */
+  void restart(RandomSource random) {
     id = drawId(random);
     lastSequence = 0;
-    lastSeconds = Math.max(lastSeconds, nowSeconds + NodeClock.BACKWARD_TOLERANCE_SECONDS) + 1;
+    lastSeconds++;
   }
 
   public long getId() {

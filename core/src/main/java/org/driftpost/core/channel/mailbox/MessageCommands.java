@@ -127,7 +127,7 @@ public record MessageCommands(
   }
 
   public List<SentMessage.Recipient> listRecipients(long messageId) {
-    return views.listRecipients(getRow(messageId).entry());
+    return views.listRecipients(getRow(messageId));
   }
 
   /** Returns whether it changed any. The search ends once it has found all {@code messageIds}. */

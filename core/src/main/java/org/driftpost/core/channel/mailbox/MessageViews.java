@@ -71,7 +71,7 @@ record MessageViews(
     State finalState = attempt.finalState();
     State current = finalState != null ? finalState : progress.getState();
     long id = directory.resolveAlias(entry.getConversationId());
-    int deliveredCount = progress.countDelivered();
+    int deliveredCount = finalState == State.CANCELLED ? 0 : progress.countDelivered();
     return new SentMessage(
         attempt.id(),
         directory.getName(id),
@@ -86,24 +86,25 @@ record MessageViews(
         attempt.urgent(),
         progress.countRecipients(),
         deliveredCount,
-        progress.countRefusals(),
+        finalState == State.CANCELLED ? 0 : progress.countRefusals(),
         current != State.CANCELLED && entry.hasEverLeft(),
         progress.countMissed(),
         row.isLatest() && composer.canResend(progress),
         entry.getId());
   }
 
-  /** Returns the states of the message's latest attempt. */
-  List<SentMessage.Recipient> listRecipients(OutboxEntry entry) {
-    Progress progress = computeProgress(entry);
+  /** Returns the states of the message's latest attempt, unless this one never left. */
+  List<SentMessage.Recipient> listRecipients(Outbox.Row row) {
+    Progress progress = computeProgress(row.entry());
+    boolean isCancelled = row.getAttempt().finalState() == State.CANCELLED;
     List<SentMessage.Recipient> recipients = new ArrayList<>();
     for (Directory.Recipient member : progress.recipients()) {
       recipients.add(
           new SentMessage.Recipient(
               member.contactId(),
               member.name(),
-              progress.getState(member),
-              progress.isLost(member)));
+              isCancelled ? State.CANCELLED : progress.getState(member),
+              !isCancelled && progress.isLost(member)));
     }
     return recipients;
   }

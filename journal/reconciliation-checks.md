@@ -1,0 +1,44 @@
+# Checking the layer that is built on facts
+
+**Problem.** The simulator and the fault test excused what the former design could not do: refusals after a restore, repeats after a clock was set back, and cancellations that a
+restore undid. The new layer also depends on a rule that no check saw: every change must mark what it affects.
+
+## Exemptions
+
+Four are gone, with no replacement: a repeat after a loss of data and a clock that was set back; a resend shown again after a restore; a cancellation, and an exclusion, that a restore undid.
+So are the accepted refusals, and the wait of 15 minutes or 4 hours before the liveness phase. A repeat must now have the mark, and the mark must have a cause.
+
+Five expectations changed with the design:
+
+| Expectation | Reason |
+|---|---|
+| A message that was queued in a backup may be `unconfirmed`, if it can be resent | The proposal. In a conversation the owner resends it, and it must then arrive |
+| The sender's restore also justifies a mark | My first check allowed only the recipient's, and failed 32 of 1,200 runs. I took that for a bug. The message model shows a repeat under that rule: the recipient's own backup may run elsewhere |
+| The owner confirms the holder of a restored invitation | GR60 |
+| A member that has left declines when a restored creator offers the group again | The creator's backup had the addition pending, so it signs it again (seed 307 of that day). Accepting, as the simulated owner did with every offer, is a new consent |
+| A damaged contact's messages stay without a name, and a damaged device record refuses a send | The two are separate records. Both used to vanish with the channel, under the same exemption |
+
+The wait for a restored node's catch-up was judged at the end of the round trips. It is now judged at their start, since a timeout during the last one left no time to deliver.
+
+## The full reconciliation
+
+`Node.checkReconciled` first applies what is pending, then marks everything, and reports any change. That first step commits and seals earlier than a host does, and examines all timers,
+so it could hide a lost wake-up. A quarter of the runs therefore go without it. After a start everything is marked anyway, so the check alone proves little there. In conversations, a second node is
+also opened on an image of the disk, and must show the same contacts and states.
+
+| Found in the first runs | Rate |
+|---|---|
+| A list's header held the log's head, so one member's fact outdated all other pending headers, unmarked | 21 of 400 |
+| Whether a shared envelope covers a member followed the measured delay, unmarked | 21 of 1,001 `extended` |
+| A second cancellation left the first void's notice in transit | 1 of 1,600 |
+| A list without a connected member made a key in one pass, and dropped it in the next | 1 of 600 |
+| A clock that stepped back by minutes made an expired message due again | 2 of 5,000 `storage` |
+
+The other checks found three more: a node that could not start after damage to an accepted invitation's device; an addition after a restore that a lost removal undid; and a catch-up
+that ignored an answer because a key from the backup opened it.
+
+## What the simulator missed
+
+Two members of a team that only ever met directly stayed `connecting` in 19 of 40 histories of an independent test, while all seeds passed. Direct encounters occurred only among the faults,
+and each round trip without faults went through a carrier, which finished the handshake. The check also expected a channel between members only once it had seen one.
+Some runs now have no carriers, and members must connect: 6 of 120 runs fail with that bug.
