@@ -32,6 +32,7 @@ Each was upgraded, and compared with 0.4.0 at once and after 40 hours; then ever
 | Receipts in transit were lost, so expired messages stayed `unconfirmed` | Random histories | The last 72 hours' receipts are sent again |
 | A creator that had restored a backup signed a replaced phone and a removed member anew | Random histories | A member's inventory lists its provisional exclusions |
 | After a second invitation that was pending at the upgrade, 38 channels delivered no receipt: the two ends implied different streams, and so different IDs | The new messages; no fixture had it | The device takes the invitation's stream, and a reset states it on the old keys |
+| After both ends had restored backups under 0.4.0, `receive` returned a message again: the author no longer knew of the recipient's restore, and had it as queued | Independent test | The recipient marks imported messages from before its restore. A pending message of a restored backup counts as sent |
 | Message 1 of 0.2.0 has further fields, which were read as the new ones | Fixtures | It is built anew with the same early secret, and an inviter that had answered sends a reset |
 | Of two sessions with one phone, "the later handshake" selected a dead one | Fixtures | The later finished one, and a reset to test it. "The one heard last" differs between the two ends |
 | A creator whose catch-up timed out signed facts that conflicted with its lost disk's | Fixtures | It signs no member anew before one has answered |
@@ -52,6 +53,8 @@ The proposal estimated 1,500 lines. The package has about 3,800, of which half a
 
 ## What is lost
 
+- Members do not pass on an addition or a removal from before the upgrade, until the creator's new log reaches one of them. So a removed member can read what an uninformed one writes meanwhile.
+  Accepting a member's unsigned word was rejected: any member could exclude another, and an outdated one would do so by mistake.
 - An exclusion that was signed by a creator who then removed the team, and that no member had received.
 - A gap for the last messages before the upgrade, if they never arrive: new messages start another stream.
 - A member that had left, and whose receipt from the creator was in transit, also leaves a new addition that was in transit.

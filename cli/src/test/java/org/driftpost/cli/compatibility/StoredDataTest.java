@@ -61,7 +61,10 @@ class StoredDataTest {
     }
   }
 
-  /** Two contacts of one device become one. Releases 0.2.0 and 0.3.0 had such a pair. */
+  /**
+   * Two contacts of one device become one, which connects until the second handshake has ended.
+   * Releases 0.2.0 and 0.3.0 had such a pair.
+   */
   private static List<String> readExpectedContent(Path release, String name) throws IOException {
     boolean hasDuplicate = release.endsWith("0.2.0") || release.endsWith("0.3.0");
     return Files.readAllLines(release.resolve(name + ".txt")).stream()
@@ -69,6 +72,8 @@ class StoredDataTest {
         .filter(line -> !line.startsWith("[envelope"))
         .filter(line -> !(hasDuplicate && line.startsWith("[contact, connecting")))
         .map(line -> hasDuplicate ? line.replace(", connecting,", ", member,") : line)
+        .map(
+            line -> hasDuplicate ? line.replace("member, ESTABLISHED", "member, CONNECTING") : line)
         .toList();
   }
 

@@ -34,6 +34,24 @@ class ResendMigrationTest extends StoredScenarioFixture {
     assertThat(bob.getMessenger().listInbox(null, 9)).isEmpty();
   }
 
+  @Test
+  void messageThatBothEndsHaveRestoredIsMarkedAndANewOneIsNot() {
+    loadScenario("both-restored");
+    exchangeAll(RECEIPT_HOURS);
+    alice.send("bob", "new");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(bob.receiveTexts()).containsExactly("new");
+    assertThat(describeConversation(bob, "alice")).containsExactly("once", "new");
+  }
+
+  @Test
+  void queuedMessageOfARestoredBackupMayHaveLeft() {
+    loadScenario("both-restored");
+
+    assertThat(alice.getOutboxStates()).containsExactly(State.SENT);
+  }
+
   /** The second value is the number of unmarked entries that bob had before. */
   @ParameterizedTest
   @CsvSource({

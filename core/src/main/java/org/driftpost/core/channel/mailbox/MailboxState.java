@@ -47,6 +47,9 @@ public final class MailboxState {
 
   private long writingFloorSeconds;
 
+  /** A disk that was lost before the import may have had the imported messages up to this time. */
+  private long lostDiskSeconds;
+
   MailboxState(ChannelStore store) {
     this.store = store;
     store.forEach(RecordType.MAILBOX, this::decode);
@@ -63,11 +66,13 @@ public final class MailboxState {
       int retentionDays,
       int[] urgentSeconds,
       long expiryFloorSeconds,
-      long writingFloorSeconds) {
+      long writingFloorSeconds,
+      long lostDiskSeconds) {
     MailboxState state = new MailboxState(store);
     state.lastListNumber = lastListNumber;
     state.restoreListNumber = restoreListNumber;
     state.retentionDays = retentionDays;
+    state.lostDiskSeconds = lostDiskSeconds;
     state.urgentSeconds = urgentSeconds.clone();
     state.raiseFloors(expiryFloorSeconds, writingFloorSeconds);
     state.save();
@@ -123,10 +128,18 @@ public final class MailboxState {
   }
 
   /** Returns whether the message may have arrived before. All these times are of its author. */
-  boolean mayBeForgotten(MessageHeader header) {
-    return header.attemptSeconds() == header.writtenSeconds()
+  boolean mayBeForgotten(MessageHeader header, byte[] text) {
+    long written = header.writtenSeconds();
+    // The ID of an imported message is not the derived one.
+    if (written <= lostDiskSeconds
+        && header.id()
+            != MessageHeader.computeId(
+                header.stream(), header.sequence(), header.group(), written, text)) {
+      return true;
+    }
+    return header.attemptSeconds() == written
         ? header.expirySeconds() <= expiryFloorSeconds
-        : header.writtenSeconds() <= writingFloorSeconds;
+        : written <= writingFloorSeconds;
   }
 
   int getRetentionDays() {
@@ -209,7 +222,7 @@ public final class MailboxState {
   private void encode(ByteBuffer output) {
     output.put((byte) VERSION).putLong(lastListNumber).putLong(restoreListNumber);
     output.putShort((short) retentionDays).putInt((int) confirmedDateSeconds);
-    output.put(Pack.intToBigEndian(urgentSeconds));
+    output.put(Pack.intToBigEndian(urgentSeconds)).putInt((int) lostDiskSeconds);
   }
 
   private long encodeState() {
@@ -223,6 +236,7 @@ public final class MailboxState {
     retentionDays = Fields.getUnsignedShort(input);
     confirmedDateSeconds = Fields.getSeconds(input);
     urgentSeconds = Fields.getInts(input, urgentSeconds.length);
+    lostDiskSeconds = Fields.getSeconds(input);
     long state = store.records.getState(id);
     expiryFloorSeconds = state >>> Integer.SIZE;
     writingFloorSeconds = Integer.toUnsignedLong((int) state);

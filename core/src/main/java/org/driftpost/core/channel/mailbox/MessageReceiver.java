@@ -103,7 +103,9 @@ record MessageReceiver(
     boolean isNew = !isKnown && isInTime(message);
     if (isNew) {
       boolean mayRepeat =
-          opensWithKeyFromBackup || message.hasEarlierCopy() || state.mayBeForgotten(message);
+          opensWithKeyFromBackup
+              || message.hasEarlierCopy()
+              || state.mayBeForgotten(message, packet.body());
       int flags =
           (mayRepeat ? InboxEntry.POSSIBLE_DUPLICATE : 0)
               | (message.urgent() ? InboxEntry.URGENT : 0);

@@ -38,8 +38,8 @@ public final class OutboxEntry {
   /** A lost disk may have sent copies that no delivery shows, to any incarnation. */
   public static final int FROM_BACKUP = 8;
 
-  /** A delivery may be missing from the record, for lack of space. */
-  static final int INCOMPLETE = 16;
+  /** A delivery may be missing from the record, for lack of space or since its import. */
+  public static final int INCOMPLETE = 16;
 
   /** It has no text and is not listed. It stays for its void. */
   public static final int DELETED = 32;

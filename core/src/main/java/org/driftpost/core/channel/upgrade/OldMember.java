@@ -63,9 +63,9 @@ record OldMember(
   }
 
   static final long SELF_ID = 2;
+  static final int MAX_CLOCK_LEAD_SECONDS = 15 * 60;
 
   private static final int VERSION_RANDOM_BITS = 31;
-  private static final int MAX_CLOCK_LEAD_SECONDS = 15 * 60;
   private static final int ENDED = 1;
   private static final int HAS_ENTRY = 4;
   private static final int UNTRUSTED = 16;

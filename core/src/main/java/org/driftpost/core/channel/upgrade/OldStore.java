@@ -34,6 +34,7 @@ final class OldStore {
   private final List<OldOutboxEntry> outbox = new ArrayList<>();
   private final List<Report> reports = new ArrayList<>();
   private final List<SentReport> sentReports = new ArrayList<>();
+  private long restoreListNumber;
 
   /** A record that cannot be decoded is quarantined, as any other. */
   OldStore(RecordStore records, RandomSource random) {
@@ -64,6 +65,9 @@ final class OldStore {
     decodeAll(RecordType.DEVICE_REPORT, (input, id) -> decodeReport(input));
     decodeAll(RecordType.SENT_REPORTS, (input, id) -> decodeSentReports(input));
     identity = readIdentity(random);
+    restoreListNumber = identity.restoreListNumber();
+    // Once the identity is replaced, the number follows the version and the last list number.
+    decodeAll(RecordType.MAILBOX, (input, id) -> restoreListNumber = input.getLong(1 + Long.BYTES));
     listHeldMessages();
     inbox.sort(Comparator.comparingLong(OldMessage::getListNumber));
     outbox.sort(Comparator.comparingLong(OldMessage::getListNumber));
@@ -97,6 +101,11 @@ final class OldStore {
     return Stream.concat(inbox.stream(), outbox.stream())
         .mapToLong(OldMessage::getListNumber)
         .reduce(identity.lastListNumber(), Math::max);
+  }
+
+  /** Returns whether the message was in a backup that an earlier release has restored. */
+  boolean isFromBackup(OldMessage message) {
+    return message.getListNumber() <= restoreListNumber;
   }
 
   OldIdentity getIdentity() {

@@ -191,6 +191,9 @@ final class OutboxConversion {
         (last.hasAnyFlag(OldOutboxEntry.LEFT) && !message.isDeleted() ? OutboxEntry.LEFT : 0)
             | (isCancelled || deliveries.isAbandoned(progress) ? OutboxEntry.STOPPED : 0)
             | (deliveries.isRejected(progress) ? OutboxEntry.REJECTED : 0)
+            | (last.isUnfinished() && !isCancelled && store.isFromBackup(last)
+                ? OutboxEntry.INCOMPLETE
+                : 0)
             | (message.isDeleted() ? OutboxEntry.DELETED : 0);
     new OutboxEntry(
             createHeader(index),

@@ -212,7 +212,11 @@ public final class Upgrade {
         identity.retentionDays(),
         identity.urgentSeconds(),
         identity.deduplicationFloorSeconds(),
-        identity.resendFloorSeconds());
+        identity.resendFloorSeconds(),
+        // A contact that has restored a backup too may no longer know of this node's restore.
+        identity.restoreSeconds() == 0
+            ? 0
+            : identity.restoreSeconds() + OldMember.MAX_CLOCK_LEAD_SECONDS);
     for (int id : records.listIds(RecordType.NODE)) {
       byte[] body = target.readBody(id).array();
       body[0] = NODE_RECORD_VERSION;
