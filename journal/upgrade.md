@@ -49,7 +49,7 @@ One run each, on a loaded machine with an SSD, with stores of 32 MB that copies 
 | 183,707 received and 59,836 sent messages | 7.6 s; 14 s with the smallest heap | 1,957 | 64 MB | 23.2 MB to 24.7 MB; the capacity grew by 1.8 MB |
 | 40,000 open invitations | 5.9 s | 947 | 96 MB; 0.4.0 needs 85 MB to load them | 10.4 MB to 14.4 MB |
 
-The proposal estimated 1,500 lines. The package has about 3,800, of which half are the decoders.
+The proposal estimated 1,500 lines. The package has about 3,900, of which half are the decoders.
 
 ## What is lost
 
