@@ -208,7 +208,8 @@ class HistoryDataTest {
   /**
    * Since release 0.4.0, a send that was resent shows the deliveries of the whole message, a
    * cancelled message does not count members that have gone, and a contact that has an offer shows
-   * the device that its owner has confirmed. Both ends of an accepted introduction are connecting.
+   * the state of the device that its owner has confirmed. Both ends of an accepted introduction are
+   * connecting.
    */
   private static List<String> omitRedefinedFields(List<String> lines) {
     List<String> kept = new ArrayList<>(lines);
@@ -224,7 +225,7 @@ class HistoryDataTest {
           && !fields[6].equals("null")) {
         fields[4] = "CONNECTING";
       } else if (line.contains("REPLACEMENT_OFFERED")) {
-        Arrays.fill(fields, 4, 6, "");
+        fields[4] = "";
         fields[11] = "";
       }
       kept.replaceAll(other -> other.equals(line) ? String.join(", ", fields) : other);

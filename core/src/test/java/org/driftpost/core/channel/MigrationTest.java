@@ -6,6 +6,7 @@ import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Channels continue from the records of earlier releases, at each stage of a handshake. */
@@ -52,18 +53,18 @@ class MigrationTest extends EndpointPairFixture {
     assertThat(alice.getMessenger().listInbox("Jos\u00e9-2", 9)).hasSize(1);
   }
 
+  /** Only a restored node whose reset was unanswered at the upgrade may mark a message. */
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "initiated",
-        "answered",
-        "crossed",
-        "restored",
-        "responded",
-        "replied",
-        "recovered"
-      })
-  void release020ContinuesByDirectDelivery(String stage) {
+  @CsvSource({
+    "initiated, false, false",
+    "answered, false, false",
+    "crossed, true, true",
+    "restored, true, false",
+    "responded, true, false",
+    "replied, false, false",
+    "recovered, false, false"
+  })
+  void release020ContinuesByDirectDelivery(String stage, boolean aliceMayMark, boolean bobMayMark) {
     release = "0.2.0";
     loadPair(stage);
     alice.send("bob", "new");
@@ -71,8 +72,11 @@ class MigrationTest extends EndpointPairFixture {
     TestEndpoint.exchangeDirectly(alice, bob);
     TestEndpoint.exchangeDirectly(alice, bob);
 
-    assertThat(bob.receiveAllTexts()).endsWith("pending to bob", "new").doesNotHaveDuplicates();
-    assertThat(alice.receiveAllTexts()).containsExactly("pending to alice");
+    assertThat(bobMayMark ? bob.receiveAllTexts() : bob.receiveTexts())
+        .endsWith("pending to bob", "new")
+        .doesNotHaveDuplicates();
+    assertThat(aliceMayMark ? alice.receiveAllTexts() : alice.receiveTexts())
+        .containsExactly("pending to alice");
     assertThat(alice.getOutboxStates()).containsOnly(SentMessage.State.DELIVERED);
     assertThat(bob.getContact("alice").missingCount()).isZero();
     assertChannelWorks();
