@@ -15,9 +15,11 @@ import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.keys.EnrollmentStatus;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Opens the data that each release stored. If this fails, fix the code, never the fixtures. */
 class StoredDataTest {
@@ -58,6 +60,17 @@ class StoredDataTest {
         }
       }
       assertThat(commitCount).isGreaterThan(1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "V5: the merged contact shows the state of its duplicate's unfinished handshake",
+      withExceptions = AssertionError.class)
+  void establishedContactStaysEstablishedBesideAConnectingDuplicate() throws IOException {
+    FixtureNode.copyRelease(Path.of("src/test/stored-data/0.3.0"), root);
+    try (FixtureNode phone = FixtureNode.openCopy(root, "plain-phone")) {
+      assertThat(phone.describeContent()).anyMatch(line -> line.contains("member, ESTABLISHED"));
     }
   }
 
