@@ -13,3 +13,8 @@ oldest blocks for an upload, up to about that upload's size, and keeps the block
 **Cost:** None.
 
 **Test:** `AdmissionTest.copyThatArrivesOnAFullDiskDoesNotEvictTheCache` and `BlockLogTest.uploadOnAFullDiskDisplacesOnlyTheOldestBlocks`.
+
+**Later.** With a capacity of 1 GB, one cache file held a whole cache of 20,000 copies, and 1 remained. A file above 667 kB is now at most a quarter of the cache.
+Test: `AdmissionTest.copyThatArrivesOnAFullDiskDoesNotEvictTheSmallCacheOfALargeStore`.
+
+The same default let a gateway's index outgrow the service's heap of 64 MB, at 649,160 copies. A courier's code now keeps the default of 32 MB. Nothing bounds the index by the heap.

@@ -32,6 +32,9 @@ public final class InitCommand extends CommandSupport implements Callable<Intege
   /** An office that leaves 42,000 reports a day unread for the retention fills 0.4 GB of it. */
   public static final long PHONE_STORAGE_BYTES = 1_000_000_000;
 
+  /** A gateway fills its store with copies, whose index must fit the service's heap of 64 MB. */
+  public static final long COURIER_STORAGE_BYTES = 32_000_000;
+
   public static final long RELAY_STORAGE_BYTES = 8_000_000;
 
   private static final String CARRY_EXPLANATION =
@@ -62,7 +65,8 @@ public final class InitCommand extends CommandSupport implements Callable<Intege
   @Option(
       names = "--storage-bytes",
       paramLabel = "N",
-      description = "The store's hard cap. Default: 1000000000 for a phone, 8000000 for a relay.")
+      description =
+          "The store's hard cap. Default: 1000000000 for a phone, 32000000 for a courier or gateway, 8000000 for a relay.")
   private @Nullable Long storageBytes;
 
   @Option(
@@ -123,7 +127,9 @@ public final class InitCommand extends CommandSupport implements Callable<Intege
 
   private void createNode(NetworkFile network, @Nullable EnrollmentCode code, Default fallback)
       throws IOException {
-    long defaultBytes = role == Role.RELAY ? RELAY_STORAGE_BYTES : PHONE_STORAGE_BYTES;
+    long phoneBytes =
+        code != null && code.isForCourier() ? COURIER_STORAGE_BYTES : PHONE_STORAGE_BYTES;
+    long defaultBytes = role == Role.RELAY ? RELAY_STORAGE_BYTES : phoneBytes;
     long capacityBytes = storageBytes == null ? defaultBytes : storageBytes;
     Path path = options.getPath();
     byte[] secret = encryption.chooseSecret(options, fallback);

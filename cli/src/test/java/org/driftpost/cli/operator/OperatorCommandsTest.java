@@ -113,6 +113,17 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void gatewayGetsACapacityWhoseIndexFitsTheServicesHeap() throws IOException {
+    String code = operator.enrollCourier("uplink", "Market", "--gateway");
+
+    TestNode gateway =
+        TestNode.create(operator.root(), "uplink", "--enrollment", code, "--no-encrypt");
+
+    assertThat(gateway.runJson("status").get(0).findValue("capacity_bytes").asLong())
+        .isEqualTo(32_000_000);
+  }
+
+  @Test
   void nightHourFollowsTheLongitude() throws IOException {
     assertThat(operator.readNetwork().getInt(Setting.NIGHT_HOUR_UTC)).isZero();
   }

@@ -36,6 +36,11 @@ final class CacheLog {
   private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
   private static final int MAX_SEGMENT_COUNT = 127;
   private static final int SEGMENTS_PER_CAPACITY = 48;
+
+  /** A full disk costs one segment, so above this size a segment is a share of the cache. */
+  private static final int SMALL_SEGMENT_BYTES = 32_000_000 / SEGMENTS_PER_CAPACITY;
+
+  private static final int MIN_SEGMENTS_PER_CACHE = 4;
   private static final int MAX_BUFFER_BYTES = 16 * 1024;
   private static final byte[] EMPTY = {};
 
@@ -169,7 +174,7 @@ final class CacheLog {
 
   /** Appends an item, and returns its location or {@link #NO_LOCATION}. It may move other items. */
   int append(byte[] source, int offset, int length) {
-    if ((head == null || head.size + length > segmentBytes) && !prepareSegment()) {
+    if ((head == null || head.size + length > getHeadLimitBytes()) && !prepareSegment()) {
       return NO_LOCATION;
     }
     return appendToHead(source, offset, length);
@@ -304,6 +309,11 @@ final class CacheLog {
   }
 
   /** Frees space for a whole segment if compaction can, and returns whether it is there. */
+  private long getHeadLimitBytes() {
+    long shareBytes = storage.getCacheBytes() / MIN_SEGMENTS_PER_CACHE;
+    return Math.min(segmentBytes, Math.max(SMALL_SEGMENT_BYTES, shareBytes));
+  }
+
   private boolean prepareSegment() {
     flush();
     head = null;
@@ -372,7 +382,7 @@ final class CacheLog {
 
   private int appendToHead(byte[] source, int offset, int length) {
     Segment segment = head;
-    if (segment == null || segment.size + length > segmentBytes) {
+    if (segment == null || segment.size + length > getHeadLimitBytes()) {
       writeBuffer();
       segment = addSegment();
       head = segment;

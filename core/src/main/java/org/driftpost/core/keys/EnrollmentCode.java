@@ -117,6 +117,10 @@ public final class EnrollmentCode {
   }
 
   /** Returns the role of the node that the code is for. A courier has the role of a phone. */
+  public boolean isForCourier() {
+    return enrollment != null && enrollment.kind() == KeyHolder.Kind.COURIER;
+  }
+
   public Role getRole() {
     return enrollment != null && enrollment.kind() == KeyHolder.Kind.RELAY
         ? Role.RELAY

@@ -46,6 +46,17 @@ class AdmissionTest {
   }
 
   @Test
+  void copyThatArrivesOnAFullDiskDoesNotEvictTheSmallCacheOfALargeStore() {
+    TestDevice phone = network.addDevice(Role.PHONE, 0, 1_000_000_000, NodeListener.NONE);
+    network.createPeer(0, 0).sendCopies(network.createEnvelopes(20_000, 6, 0), 1).visit(phone);
+    phone.storage.setLimitBytes(phone.storage.getTotalBytes());
+
+    network.createPeer(0, 0).sendCopies(network.createEnvelopes(1, 6, 0), 1).visit(phone);
+
+    assertThat(phone.getCounts().size()).isGreaterThan(10_000);
+  }
+
+  @Test
   void copyThatArrivesOnAFullDiskDoesNotEvictTheCache() {
     TestDevice phone = network.addPhone(0);
     network.createPeer(0, 0).sendCopies(network.createEnvelopes(20_000, 6, 0), 1).visit(phone);
