@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Opens the data that each release stored. If this fails, fix the code, never the fixtures. */
 class StoredDataTest {
@@ -64,9 +63,6 @@ class StoredDataTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "V5: the merged contact shows the state of its duplicate's unfinished handshake",
-      withExceptions = AssertionError.class)
   void establishedContactStaysEstablishedBesideAConnectingDuplicate() throws IOException {
     FixtureNode.copyRelease(Path.of("src/test/stored-data/0.3.0"), root);
     try (FixtureNode phone = FixtureNode.openCopy(root, "plain-phone")) {
@@ -74,10 +70,7 @@ class StoredDataTest {
     }
   }
 
-  /**
-   * Two contacts of one device become one, which connects until the second handshake has ended.
-   * Releases 0.2.0 and 0.3.0 had such a pair.
-   */
+  /** Two contacts of one device become one. Releases 0.2.0 and 0.3.0 had such a pair. */
   private static List<String> readExpectedContent(Path release, String name) throws IOException {
     boolean hasDuplicate = release.endsWith("0.2.0") || release.endsWith("0.3.0");
     return Files.readAllLines(release.resolve(name + ".txt")).stream()
@@ -85,8 +78,6 @@ class StoredDataTest {
         .filter(line -> !line.startsWith("[envelope"))
         .filter(line -> !(hasDuplicate && line.startsWith("[contact, connecting")))
         .map(line -> hasDuplicate ? line.replace(", connecting,", ", member,") : line)
-        .map(
-            line -> hasDuplicate ? line.replace("member, ESTABLISHED", "member, CONNECTING") : line)
         .toList();
   }
 

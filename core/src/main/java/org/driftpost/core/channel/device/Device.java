@@ -133,7 +133,9 @@ public final class Device extends Channel {
   /** Returns whether it has taken part in the latest handshake or reset. */
   public boolean isConnected() {
     Session.State state = getSession().state;
-    return state == Session.State.ANSWERED || state == Session.State.ESTABLISHED;
+    return state == Session.State.ANSWERED
+        || state == Session.State.ESTABLISHED
+        || getSession().isResetByImport;
   }
 
   /** Returns whether it has yet to answer an invitation that this node has accepted. */

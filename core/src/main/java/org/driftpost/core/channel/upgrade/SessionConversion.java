@@ -19,7 +19,8 @@ final class SessionConversion {
   private static final int HAS_USED_INVITATION = 2;
   private static final int FIRST_INITIATOR = 4;
   private static final int HAS_RECOVERY_SEND_CHAIN = 8;
-  private static final int HOLDER_KEY_CHAIN_COUNT_SHIFT = 4;
+  private static final int RESET_BY_IMPORT = 16;
+  private static final int HOLDER_KEY_CHAIN_COUNT_SHIFT = 5;
 
   /** The length of message 1 from release 0.3.0. Earlier payloads have further fields. */
   private static final int MESSAGE_BYTES = 130;
@@ -41,15 +42,17 @@ final class SessionConversion {
     this.session = session;
     chains = session.chains();
     boolean resets =
-        chains.findHandshake(OldChains.RECOVERY) != null
-            || (forcesReset
-                && (session.state() == State.ESTABLISHED || session.state() == State.ANSWERED));
+        chains.findHandshake(OldChains.RECOVERY) != null || (forcesReset && wasConnected());
     state = resets ? State.STALE : session.state();
     storedInitiation = chains.findHandshake(OldChains.INVITATION);
     initiation =
         storedInitiation != null && storedInitiation.message().length != MESSAGE_BYTES
             ? rewriteInitiation(storedInitiation)
             : storedInitiation;
+  }
+
+  private boolean wasConnected() {
+    return session.state() == State.ESTABLISHED || session.state() == State.ANSWERED;
   }
 
   /** Keeps the early secret, and so the root key and the early chains. */
@@ -99,6 +102,7 @@ final class SessionConversion {
             | (usedInvitation.length > 0 ? HAS_USED_INVITATION : 0)
             | (secrets.isFirstInitiator() ? FIRST_INITIATOR : 0)
             | (chains.recoverySendChain() != null ? HAS_RECOVERY_SEND_CHAIN : 0)
+            | (state == State.STALE && wasConnected() ? RESET_BY_IMPORT : 0)
             | (session.holderKeyChains().size() << HOLDER_KEY_CHAIN_COUNT_SHIFT);
     Fields.putVarints(
         output, state.ordinal(), flags, session.updateCount(), session.invitationEpoch());
