@@ -145,6 +145,52 @@ class ListDeliveryTest extends GroupFixture {
     assertThat(getState(alice, id)).isEqualTo(State.DELIVERED);
   }
 
+  @Test
+  void originalCannotOpenAMessageThatHadNotLeftWhenTheOwnerLearnedOfTheRestore() {
+    bob = addContact("bob");
+    addContact("carol");
+    createGroup(true, "bob", "carol");
+    TestEndpoint copy = startCopy(bob);
+    endpoints.add(copy);
+    alice.send("group", "once");
+    alice.runDueTasks();
+    assertThat(selectShared(alice.envelopes)).hasSize(1);
+
+    alice.fetch(copy.takeEnvelopes());
+    assertThat(selectShared(alice.envelopes)).isEmpty();
+    exchangeAll(RECEIPT_HOURS, bob);
+    bob.fetch(selectShared(inFlight));
+
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(copy.receiveTexts()).containsExactly("once");
+  }
+
+  @Test
+  void restoredMemberGetsAMarkedCopyIfOnlyAnotherZonesEnvelopeHadLeft() {
+    bob = addContact("bob");
+    TestEndpoint carol = createEndpoint();
+    carol.homeZone = bob.homeZone + 1;
+    connect(alice, "alice", carol, "carol");
+    createGroup(true, "bob", "carol");
+    TestEndpoint copy = startCopy(bob);
+    endpoints.add(copy);
+    long id = alice.send("group", "once");
+    alice.runDueTasks();
+    List<byte[]> remaining = selectShared(alice.envelopes);
+    alice.envelopes.removeAll(remaining);
+    alice.takeEnvelopes();
+    alice.envelopes.addAll(remaining);
+    assertThat(listStates(alice, id)).containsExactlyInAnyOrder("bob QUEUED", "carol SENT");
+
+    alice.fetch(copy.takeEnvelopes());
+    exchangeAll(RECEIPT_HOURS, bob);
+    bob.fetch(selectShared(inFlight));
+
+    assertThat(bob.receiveTexts()).containsExactly("once");
+    assertThat(copy.receiveTexts()).isEmpty();
+    assertThat(listPossibleDuplicates(copy)).containsExactly("once");
+  }
+
   /** Returns those of {@code envelopes} that bob expects on a list's chain. */
   private List<byte[]> selectShared(List<byte[]> envelopes) {
     bob.runDueTasks();

@@ -470,9 +470,6 @@ class MessageIdentityTest extends UnconfirmedMessageFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "V2: only the dispatcher's timeout repeats a void, and not its expiry",
-      withExceptions = AssertionError.class)
   void lostCancellationIsRepeatedWithinTwoHoursOfItsExpiry() {
     assertLostCancellationIsRepeated("bob", 2);
   }

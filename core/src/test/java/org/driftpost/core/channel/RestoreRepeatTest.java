@@ -305,9 +305,6 @@ class RestoreRepeatTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K25: a member's restore does not change the list's key",
-      withExceptions = AssertionError.class)
   void originalAndItsCopyHandAListMessageOutOnlyOnceInAll() {
     addContact("carol");
     addContact("dawa");

@@ -196,18 +196,27 @@ public final class ListPublisher {
     return members;
   }
 
-  /** Each message that has not left is sealed again, so that the old key does not open it. */
+  /** Only the present incarnations of {@code members} may have the key. */
   private void dropKeyIfExposed(OwnedList list, Set<Device> members) {
-    Set<KeyHolder> obsolete = new LinkedHashSet<>(list.listHolders());
-    obsolete.removeIf(holder -> members.contains(devices.find(holder.deviceId())));
-    if (obsolete.isEmpty() && !members.isEmpty()) {
-      return;
+    List<KeyHolder> formerHolders = list.listHolders();
+    formerHolders.removeIf(
+        holder -> {
+          Device device = devices.find(holder.deviceId());
+          return device != null && members.contains(device) && holder.isCurrent(device);
+        });
+    if (!formerHolders.isEmpty() || members.isEmpty()) {
+      dropKey(list, formerHolders);
     }
-    for (KeyHolder holder : list.listHolders()) {
+  }
+
+  /** Each message that has not left is sealed again, so that {@code formerHolders} cannot open it. */
+  void dropKey(OwnedList list, List<KeyHolder> formerHolders) {
+    Set<KeyHolder> obsolete = new LinkedHashSet<>(formerHolders);
+    if (list.getKey() != null) {
       // The key's notice is not repeated any more, so such a holder may never open what has left.
-      if (list.getKey() != null && !list.hasAcknowledged(holder)) {
-        obsolete.add(holder);
-      }
+      list.listHolders().stream()
+          .filter(holder -> !list.hasAcknowledged(holder))
+          .forEach(obsolete::add);
     }
     list.removeKey();
     list.listEnvelopes().stream()
@@ -237,8 +246,7 @@ public final class ListPublisher {
   private void distributeKey(OwnedList list, Set<Device> members) {
     ListKey key = list.getKey();
     for (Device device : members) {
-      KeyHolder holder = list.findHolder(device.getId());
-      if (key != null && (holder == null || !holder.isCurrent(device))) {
+      if (key != null && list.findHolder(device.getId()) == null) {
         store.commitIfStagingIsFull();
         store.requireSpace(0);
         list.putHolder(
@@ -326,7 +334,7 @@ public final class ListPublisher {
     markHolders(list, shared);
   }
 
-  /** Stages that the envelope to one zone has left, for every holder there that can open it. */
+  /** Stages that the envelope to one zone has left. A holder of any zone may have moved there. */
   void handleEnvelopeSent(OwnedList list, SharedEnvelopes shared, long address) {
     int zone =
         shared.envelopes().stream()
@@ -335,13 +343,13 @@ public final class ListPublisher {
             .orElseThrow(IllegalArgumentException::new)
             .zone();
     List<Device> readers = listHolderDevices(list);
-    readers.removeIf(
-        device ->
-            !canOpen(list, shared, device)
-                || Arrays.stream(zones.getDestinations(device))
-                    .noneMatch(own -> isSameSpace(own, zone)));
+    readers.removeIf(device -> !canOpen(list, shared, device));
     list.markLeft(shared);
-    messages.handleSharedDeparture(shared.itemId(), readers);
+    messages.handleSharedDeparture(
+        shared.itemId(),
+        readers,
+        device ->
+            Arrays.stream(zones.getDestinations(device)).anyMatch(own -> isSameSpace(own, zone)));
   }
 
   private List<Device> listHolderDevices(OwnedList list) {

@@ -259,9 +259,12 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
     }
     for (OwnedList list : owned.values()) {
       KeyHolder holder = list.findHolder(device.getId());
-      if (holder == null
-          ? directory.listConversations(device.getId()).contains(list.getGroupId())
-          : !holder.isCurrent(device)) {
+      if (holder != null && !holder.isCurrent(device)) {
+        // Before the next sealing, an envelope could leave that the device's original opens.
+        suspensions.runIsolated(list.getGroupId(), () -> publisher.dropKey(list, List.of(holder)));
+        due.mark(list.getGroupId());
+      } else if (holder == null
+          && directory.listConversations(device.getId()).contains(list.getGroupId())) {
         due.mark(list.getGroupId());
       }
     }

@@ -118,9 +118,8 @@ final class OwnedList {
     return new ArrayList<>(holders.values());
   }
 
-  /** Stages that {@code device} gets the present key from {@code firstEpoch} on. */
+  /** Stages that {@code device}, which is no holder, gets the present key from {@code firstEpoch} on. */
   KeyHolder putHolder(Device device, int firstEpoch, int startSequence) {
-    KeyHolder earlier = holders.get(device.getId());
     int mark = KeyHolder.computeSessionMark(device);
     long version = Objects.requireNonNull(key).version();
     byte[] body =
@@ -132,7 +131,7 @@ final class OwnedList {
                     firstEpoch,
                     startSequence));
     int recordId =
-        store.put(earlier == null ? -1 : earlier.recordId(), RecordType.LIST_KEY_HOLDER, body, 0);
+        store.put(-1, RecordType.LIST_KEY_HOLDER, body, 0);
     KeyHolder holder =
         new KeyHolder(recordId, device.getId(), mark, version, firstEpoch, startSequence);
     holders.put(device.getId(), holder);

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import org.driftpost.core.channel.mailbox.RecipientTable.Slot;
+import java.util.function.Predicate;
 import org.driftpost.core.channel.contact.Directory;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.SendStream;
@@ -73,15 +75,23 @@ public record ListMessages(
         entry.createMessageHeader(false, null), entry.readText(store), sealedSeconds);
   }
 
-  /** Stages that a shared envelope has left which {@code members} can open. */
-  public void handleSharedDeparture(long messageId, Collection<Device> members) {
+  /**
+   * Stages that a shared envelope has left which {@code readers} can open, so that their later
+   * incarnations get a marked copy. It counts as sent only to those that pass {@code isAddressed}.
+   */
+  public void handleSharedDeparture(
+      long messageId, Collection<Device> readers, Predicate<Device> isAddressed) {
     OutboxEntry entry = outbox.findById(messageId);
     if (entry == null) {
       return;
     }
     boolean changed = entry.markLeft(null);
-    for (Device member : members) {
-      changed |= entry.markLeft(routes.findSlot(entry, member, member.getPeerIncarnation()));
+    for (Device reader : readers) {
+      Slot slot = routes.findSlot(entry, reader, reader.getPeerIncarnation());
+      changed |=
+          isAddressed.test(reader)
+              ? entry.markLeft(slot)
+              : slot != null && entry.getDeliveries().add(slot, Deliveries.LEFT);
     }
     if (changed) {
       outbox.saveProgress(entry);

@@ -34,7 +34,7 @@ public record Dispatcher(
     ItemSender sender) {
   /** The space that the sealing of one item to two zones can take. */
   public static final int ITEM_BYTES =
-      2 * RecordStore.getRecordBytes(Envelope.MAX_BYTES) + RecordStore.getRecordBytes(80);
+      2 * RecordStore.getRecordBytes(Envelope.MAX_BYTES) + RecordStore.getRecordBytes(84);
 
   /** The place of an item's latest envelope. */
   public record Position(int space, int index, boolean hasLeft) {}

@@ -180,7 +180,8 @@ public final class ItemSender {
         hasSealed = true;
       }
       scanSeconds = Math.min(scanSeconds, getOverdueSeconds(channel, transmission));
-      scanSeconds = Math.min(scanSeconds, transmission.getEnvelopeEndSeconds());
+      scanSeconds = Math.min(scanSeconds, transmission.getRenewalSeconds());
+      scanSeconds = Math.min(scanSeconds, transmission.getEndSeconds());
     }
     long earliestSeconds = nowSeconds + Scheduler.RETRY_SECONDS;
     queue.scanSeconds =
@@ -213,8 +214,7 @@ public final class ItemSender {
     if (!channel.getSession().sendsOn(transmission.sessionId)) {
       return Reason.NO_ENVELOPE;
     }
-    if (transmission.sealedSeconds + Envelope.MAX_TTL_SECONDS
-        <= Math.min(nowSeconds, transmission.getEndSeconds() - 1)) {
+    if (transmission.getRenewalSeconds() <= Math.min(nowSeconds, transmission.getEndSeconds() - 1)) {
       return Reason.ENVELOPE_ENDED;
     }
     if (zones.tracksContacts()
@@ -245,13 +245,18 @@ public final class ItemSender {
       return false;
     }
     counters.add(Counter.MESSAGES_RESENT, transmission.addresses.isEmpty() ? 0 : 1);
-    if (reason == Reason.ENVELOPE_ENDED) {
+    long nowSeconds = clock.getNowSeconds();
+    // A re-send of the ended period may still be live, and must remain withdrawable.
+    if (reason == Reason.ENVELOPE_ENDED && transmission.getEnvelopeEndSeconds() <= nowSeconds) {
       transmissions.forgetEnvelopes(transmission);
     }
     int coveredZones = reason == Reason.MOVE ? transmission.zones : Zones.UNKNOWN;
     int[] uncovered =
         Arrays.stream(destinations).filter(zone -> !Zones.covers(coveredZones, zone)).toArray();
-    long nowSeconds = clock.getNowSeconds();
+    transmission.periodStartSeconds =
+        reason == Reason.TIMEOUT || reason == Reason.MOVE
+            ? Math.min(transmission.periodStartSeconds, nowSeconds)
+            : nowSeconds;
     transmission.timeoutCount += reason == Reason.TIMEOUT ? 1 : 0;
     transmission.sessionId = session.getId();
     transmission.sealedSeconds = nowSeconds;

@@ -41,6 +41,9 @@ final class Transmission {
   int zones;
   int timeoutCount;
 
+  /** When its present period of 72 h began. Re-sends after a timeout or a move do not extend it. */
+  long periodStartSeconds;
+
   /** Whether a peer has taken one of its envelopes. */
   boolean hasLeft;
 
@@ -75,6 +78,11 @@ final class Transmission {
     return Math.min(item.endSeconds(), sealedSeconds + Envelope.MAX_TTL_SECONDS);
   }
 
+  /** Returns when the first envelope of its present period ends, if the item lasts that long. */
+  long getRenewalSeconds() {
+    return periodStartSeconds + Envelope.MAX_TTL_SECONDS;
+  }
+
   Priority getPriority() {
     return item.kind() == Item.Kind.URGENT_MESSAGE ? Priority.URGENT : Priority.ORDINARY;
   }
@@ -99,6 +107,7 @@ final class Transmission {
         item.kind().ordinal(),
         incarnation);
     output.putLong(sessionId).putInt((int) sealedSeconds).putInt(zones);
+    output.putInt((int) periodStartSeconds);
     Fields.putVarints(output, chainNumber, index, timeoutCount, addresses.size());
     addresses.forEach(address -> output.putInt(address.space()).putLong(address.secret()));
   }
@@ -119,6 +128,7 @@ final class Transmission {
     decoded.sessionId = input.getLong();
     decoded.sealedSeconds = Fields.getSeconds(input);
     decoded.zones = input.getInt();
+    decoded.periodStartSeconds = Fields.getSeconds(input);
     decoded.chainNumber = Fields.getVarint(input);
     decoded.index = Fields.getVarint(input);
     decoded.timeoutCount = Fields.getVarint(input);
