@@ -170,6 +170,7 @@ public final class Endpoint {
     Connections connections =
         new Connections(
             resets,
+            dispatcher,
             carrier,
             store,
             channels,

@@ -268,6 +268,22 @@ class MemberStateTest extends GroupFixture {
   }
 
   @Test
+  void sentMessageFromTheBackupIsDeliveredAfterALeaveOnTheLostDisk() {
+    long id = bob.send("group", "hello");
+    bob.takeEnvelopes();
+    MemoryStorage backup = bob.storage.copy();
+    bob.getMessenger().leaveGroup(bob.getContact("group").id());
+    exchangeAll(2);
+    restore(bob, backup);
+
+    exchangeAll(3 * RECEIPT_HOURS);
+
+    assertThat(getState(bob, id)).isEqualTo(State.DELIVERED);
+    assertThat(carol.receiveTexts()).containsExactly("hello");
+    assertThat(alice.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
   void memberWhoseEarlierAdditionWasUnknownIsListedAndGetsAResend() {
     TestEndpoint dana = addContact("dana");
     setMembers("bob", "carol", "dana");

@@ -332,6 +332,7 @@ public final class ContactCommands {
     }
     contacts.save(contact);
     groupCommands.trustDevice(device.getId());
+    connections.handleAcceptance(device);
   }
 
   public void declineContact(long contactId) {

@@ -35,6 +35,7 @@ import org.driftpost.core.time.NodeClock;
  */
 public record Connections(
     ResetHandler resets,
+    Dispatcher dispatcher,
     Carrier carrier,
     ChannelStore store,
     Channels channels,
@@ -95,6 +96,14 @@ public record Connections(
     }
     channels.markStatus(device);
     channels.save(device);
+  }
+
+  /**
+   * Seals the device's items again, now that the owner has accepted it for a contact. If it has keys
+   * already, no handshake does that.
+   */
+  public void handleAcceptance(Device device) {
+    dispatcher.resealAll(device);
   }
 
   /** Ignores the request behind the device's problem, and its repeats; false if there is none. */

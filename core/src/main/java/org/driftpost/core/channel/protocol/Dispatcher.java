@@ -116,7 +116,7 @@ public record Dispatcher(
     }
   }
 
-  /** Makes the device's items be sealed again, after an erasure of this node's envelopes. */
+  /** Withdraws the envelopes of the device's items, and makes the items be sealed again. */
   void resealAll(Device device) {
     transmissions.getAll(device).forEach(transmissions::withdrawEnvelopes);
     sender.requestScan(device);
