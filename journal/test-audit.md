@@ -26,9 +26,9 @@ It put each doubtful limit or assertion of a unit test back, and ran that class.
 | `MigrationTest` accepted marks in all 7 stages of 0.2.0 | Restored for 10 of the 14 recipients. The others are restored nodes in the middle of a reset |
 | `DeferredLeaveTest` accepted a mark on a new message | Passes; restored |
 | `HistoryDataTest` did not compare an offered contact's safety number | Passes; compared |
-| **V1.** `ContactIdentityTest` waited 54 h for a message that was lost before a merge, not 48 | Expected to fail |
-| **V2.** `MessageIdentityTest` waited 72 h for the repeat of an expired cancellation, not 2. The recipient shows a false gap meanwhile | Expected to fail |
-| **V3.** `RestoreRepeatTest` no longer restored within another clock's lead. The new team message then precedes those of the lost disk | Expected to fail; the price of the fix of PG43 |
+| **[GR153](bugs/GR153.md).** `ContactIdentityTest` waited 54 h for a message that was lost before a merge, not 48 | Fixed |
+| **[GR152](bugs/GR152.md).** `MessageIdentityTest` waited 72 h for the repeat of an expired cancellation, not 2. The recipient shows a false gap meanwhile | Fixed |
+| **[GR154](bugs/GR154.md).** `RestoreRepeatTest` no longer restored within another clock's lead. The new team message then precedes those of the lost disk | Expected to fail; the price of the fix of PG43 |
 | **V5.** `StoredDataTest` expected `connecting` after the upgrade, for an established contact with a connecting duplicate | Fixed |
 | `assertChannelWorks` and `assertRecoversWithin` accepted marks in each of their 50 uses, also without a restore | Of the former's, only 4 need one. A further message after a recovery never does |
 
@@ -46,7 +46,7 @@ These changes show a cost or a choice that the design does not ask for:
 ## The known issues
 
 "Same" is the test that was expected to fail at 4d300bdd, with the same history. "New" was seen to fail on the old layer. "Rewritten" has the bug's history, and the design's answer.
-Only K25 keeps an expected failure. The README lists K25, GR112 and ST41.
+None keeps an expected failure. The README lists what remains of K25, GR112 and ST41.
 
 | ID | Test | Kind | Gone |
 |---|---|---|---|
@@ -58,12 +58,12 @@ Only K25 keeps an expected failure. The README lists K25, GR112 and ST41.
 | GR112 | `InactiveMemberDeviceTest.nextHolderOfA…`, two tests | Same | **In part:** not in a team that never had the former user |
 | GR137 | `InactiveMemberDeviceTest.holdEndsWhenTheTeamAdds…` | Same | Yes |
 | ST58 | `MessageIdentityTest.resendKeepsTheAcknowledgmentOfASendThatTheRetentionErased` | Same | Yes |
-| K28 | `MessageIdentityTest.lostResendOfACancelledMessageIsAGap` | Rewritten: the void is repeated first | Yes, but its first symptom lasts longer (V2) |
+| K28 | `MessageIdentityTest.lostResendOfACancelledMessageIsAGap` | Rewritten: the void is repeated first | Yes, with GR152 |
 | GR140 | `GroupResendStateTest.cancelledResendOfAQueuedListMessage…` | Same | Yes |
 | GR32 | `OpenContactBugTest.mergeKeepsTheOrderOfWriting` | Same | Yes, but not within one second |
 | GR95 | `SendStreamTest.keysGrowAcrossStreams…` | A unit test without handshakes | **By construction only** |
 | GR110 | `InterruptedMergeTest` | Passed before too | **By construction only:** a merge moves no message |
-| K25 | `RestoreRepeatTest.originalAndItsCopyHandA…`, two tests | Rewritten | **Not for lists** |
+| K25 | `RestoreRepeatTest.originalAndItsCopyHandA…`, two tests | Rewritten | Yes; for lists with [GR151](bugs/GR151.md) |
 | K24 | `RestoreRepeatTest.messageThatArrivesAfterAClockHasCaughtUp…` | Rewritten | Yes |
 | ST59 | `RestoreRepeatTest.…AfterTheClockWasTemporarilyBehind` | Rewritten | Yes |
 | K22 | `MessageIdentityTest.messageWhoseReceiptTheLostDiskNeverSent…` | Rewritten | Yes |
@@ -89,7 +89,7 @@ Only K25 keeps an expected failure. The README lists K25, GR112 and ST41.
 | ST50 | `ResendMigrationTest.messageThatAnEarlierReleaseForgot…` | Rewritten | Yes |
 | ST51 | `ResendMigrationTest.teamMessageThatWasDeletedWithoutItsTeam…` | Rewritten | Yes |
 | PG41 | `OwnerDecisionTest.deviceThatIsDeclinedAndThenIntroduced…` | New | Yes |
-| PG43 | `RestoreRepeatTest.newMembersMessageFollows…` | New | Yes, at the price of V3 |
+| PG43 | `RestoreRepeatTest.newMembersMessageFollows…` | New | Yes, at the price of GR154 |
 | PG44 | `UncertainMessageTest.messageOnAUsedInvitationNamesThatCause` | The page's text; only read | Yes |
 | PG45 | `UncertainMessageTest.invitationUnderANameInUse…` | The page's text; only read | Yes |
 | PG46 | `UncertainMessageTest.lastMemberOfATeam…` | The page's text; only read | **In part:** no conversation shows who joined or left |

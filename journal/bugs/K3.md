@@ -13,3 +13,5 @@ A node that had signed its leave before the restore still cannot catch up. What 
 **Cost.** The members learn of such a leave a round trip later, or after the catch-up's timeout ([K39](K39.md)). Until then they address messages to the node, which neither shows nor acknowledges them.
 
 **Test.** `DeferredLeaveTest`, `MemberStateTest`.
+
+**Outcome.** With [facts](../facts.md), only a leave that the backup lacks stops the messages, once a member returns it. If the backup has the leave, its sent messages continue. Tests: `MemberStateTest.sentMessageFromTheBackupStopsAfterALeaveOnTheLostDisk`, `messageOfALeaverThatRestoresIsNotDeliveredByOneReceipt`.

@@ -6,7 +6,6 @@ import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A contact keeps its recipient, names and history when its device changes. */
 class ContactIdentityTest extends GroupFixture {

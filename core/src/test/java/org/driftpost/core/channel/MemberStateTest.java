@@ -268,7 +268,7 @@ class MemberStateTest extends GroupFixture {
   }
 
   @Test
-  void sentMessageFromTheBackupIsDeliveredAfterALeaveOnTheLostDisk() {
+  void sentMessageFromTheBackupStopsAfterALeaveOnTheLostDisk() {
     long id = bob.send("group", "hello");
     bob.takeEnvelopes();
     MemoryStorage backup = bob.storage.copy();
@@ -276,11 +276,11 @@ class MemberStateTest extends GroupFixture {
     exchangeAll(2);
     restore(bob, backup);
 
-    exchangeAll(3 * RECEIPT_HOURS);
+    exchangeAll(TTL_SECONDS / HOUR_SECONDS);
 
-    assertThat(getState(bob, id)).isEqualTo(State.DELIVERED);
-    assertThat(carol.receiveTexts()).containsExactly("hello");
-    assertThat(alice.receiveTexts()).containsExactly("hello");
+    assertThat(getState(bob, id)).isEqualTo(State.UNCONFIRMED);
+    assertThat(carol.receiveAllTexts()).isEmpty();
+    assertThat(alice.receiveAllTexts()).isEmpty();
   }
 
   @Test

@@ -443,7 +443,7 @@ class RestoreRepeatTest extends GroupFixture {
 
   @Test
   @ExpectedToFail(
-      value = "V3: the backup lacks the other clock's lead, and a margin for it causes PG43",
+      value = "GR154: the backup lacks the other clock's lead, and a margin for it causes PG43",
       withExceptions = AssertionError.class)
   void teamMessageFollowsThoseOfTheLostDiskAfterARestoreWithinAnotherClocksLead() {
     assertTeamMessageFollowsThoseOfTheLostDisk(30, 5);

@@ -209,7 +209,9 @@ public final class ListPublisher {
     }
   }
 
-  /** Each message that has not left is sealed again, so that {@code formerHolders} cannot open it. */
+  /**
+   * Each message that has not left is sealed again, so that {@code formerHolders} cannot open it.
+   */
   void dropKey(OwnedList list, List<KeyHolder> formerHolders) {
     Set<KeyHolder> obsolete = new LinkedHashSet<>(formerHolders);
     if (list.getKey() != null) {

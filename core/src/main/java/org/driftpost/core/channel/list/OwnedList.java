@@ -118,7 +118,10 @@ final class OwnedList {
     return new ArrayList<>(holders.values());
   }
 
-  /** Stages that {@code device}, which is no holder, gets the present key from {@code firstEpoch} on. */
+  /**
+   * Stages that {@code device}, which is no holder, gets the present key from {@code firstEpoch}
+   * on.
+   */
   KeyHolder putHolder(Device device, int firstEpoch, int startSequence) {
     int mark = KeyHolder.computeSessionMark(device);
     long version = Objects.requireNonNull(key).version();
@@ -130,8 +133,7 @@ final class OwnedList {
                     version,
                     firstEpoch,
                     startSequence));
-    int recordId =
-        store.put(-1, RecordType.LIST_KEY_HOLDER, body, 0);
+    int recordId = store.put(-1, RecordType.LIST_KEY_HOLDER, body, 0);
     KeyHolder holder =
         new KeyHolder(recordId, device.getId(), mark, version, firstEpoch, startSequence);
     holders.put(device.getId(), holder);

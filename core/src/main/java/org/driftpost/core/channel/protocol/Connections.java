@@ -99,8 +99,8 @@ public record Connections(
   }
 
   /**
-   * Seals the device's items again, now that the owner has accepted it for a contact. If it has keys
-   * already, no handshake does that.
+   * Seals the device's items again, now that the owner has accepted it for a contact. If it has
+   * keys already, no handshake does that.
    */
   public void handleAcceptance(Device device) {
     dispatcher.resealAll(device);

@@ -214,7 +214,8 @@ public final class ItemSender {
     if (!channel.getSession().sendsOn(transmission.sessionId)) {
       return Reason.NO_ENVELOPE;
     }
-    if (transmission.getRenewalSeconds() <= Math.min(nowSeconds, transmission.getEndSeconds() - 1)) {
+    if (transmission.getRenewalSeconds()
+        <= Math.min(nowSeconds, transmission.getEndSeconds() - 1)) {
       return Reason.ENVELOPE_ENDED;
     }
     if (zones.tracksContacts()
