@@ -30,7 +30,7 @@ It put each doubtful limit or assertion of a unit test back, and ran that class.
 | **V2.** `MessageIdentityTest` waited 72 h for the repeat of an expired cancellation, not 2. The recipient shows a false gap meanwhile | Expected to fail |
 | **V3.** `RestoreRepeatTest` no longer restored within another clock's lead. The new team message then precedes those of the lost disk | Expected to fail; the price of the fix of PG43 |
 | **V5.** `StoredDataTest` expected `connecting` after the upgrade, for an established contact with a connecting duplicate | Expected to fail |
-| `assertChannelWorks` and `assertRecoversWithin` accepted marks in each of their 50 uses, also without a restore | Of the former's, only 4 need one. A further message after a recovery never does |
+| `assertChannelWorks` and `assertRecoversWithin` accepted marks in each of their 50 uses, also without a restore | Of the former's, only 4 need one. A further message after a recovery never does. Restored |
 
 The simulator had gained five allowances that the design does not state; [its entry](reconciliation-checks.md) gives reasons for three: an empty contact name after damage; a send that is refused as "lost to damage"; a `contact replace` that a full store refuses for 15 days;
 an owner who declines a team that a restored creator offers again after a leave; and `unconfirmed` for any message that precedes its sender's restore, not only a queued one.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.function.Function;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Conversation;
 import org.driftpost.core.channel.api.ReceivedMessage;
@@ -44,15 +45,25 @@ abstract class EndpointPairFixture {
     TestEndpoint.exchangeEnvelopes(alice, bob, hourCount);
   }
 
-  /** Asserts that a new message travels each way, and that both get their receipts. */
+  /** Asserts that a new message travels each way unmarked, and that both get their receipts. */
   void assertChannelWorks() {
+    assertRoundTrip(TestEndpoint::receiveTexts);
+  }
+
+  /** The first messages precede the reset, and may be possible duplicates. The next may not. */
+  void assertChannelWorksAfterItsReset() {
+    assertRoundTrip(TestEndpoint::receiveAllTexts);
+    assertChannelWorks();
+  }
+
+  private void assertRoundTrip(Function<TestEndpoint, List<String>> receiver) {
     alice.receiveAllTexts();
     bob.receiveAllTexts();
     alice.send("bob", "to bob");
     bob.send("alice", "to alice");
     exchangeEnvelopes(RECEIPT_HOURS);
-    assertThat(bob.receiveAllTexts()).containsExactly("to bob");
-    assertThat(alice.receiveAllTexts()).containsExactly("to alice");
+    assertThat(receiver.apply(bob)).containsExactly("to bob");
+    assertThat(receiver.apply(alice)).containsExactly("to alice");
     assertThat(alice.getOutboxStates()).endsWith(SentMessage.State.DELIVERED);
     assertThat(bob.getOutboxStates()).endsWith(SentMessage.State.DELIVERED);
     assertThat(alice.getContact("bob").state()).isEqualTo(Contact.State.ESTABLISHED);
@@ -73,6 +84,14 @@ abstract class EndpointPairFixture {
     }
     assertThat(alice.receiveAllTexts()).containsOnlyOnce(text);
     assertThat(bob.receiveAllTexts()).containsOnlyOnce(text);
+
+    // The channel has recovered, so a further message has no mark.
+    alice.send("bob", "after " + text);
+    bob.send("alice", "after " + text);
+    bob.fetch(alice.takeEnvelopes());
+    alice.fetch(bob.takeEnvelopes());
+    assertThat(alice.receiveTexts()).containsOnlyOnce("after " + text);
+    assertThat(bob.receiveTexts()).containsOnlyOnce("after " + text);
   }
 
   /** Returns a second device that has restored a backup of {@code original}. */

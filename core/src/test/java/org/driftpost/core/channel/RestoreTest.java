@@ -43,7 +43,7 @@ class RestoreTest extends EndpointPairFixture {
     assertThat(bob.receiveTexts()).isEmpty();
     assertThat(describeConversation(bob, "alice")).endsWith("in the backup", "after the backup");
     assertThat(listPossibleDuplicates(bob)).containsExactly("after the backup");
-    assertChannelWorks();
+    assertChannelWorksAfterItsReset();
     assertThat(bob.usedAddresses).doesNotHaveDuplicates();
     assertThat(describeConversation(bob, "alice")).containsOnlyOnce("after the backup");
   }
@@ -126,7 +126,7 @@ class RestoreTest extends EndpointPairFixture {
     clock.advanceSeconds(DAY_SECONDS / 2);
     second.fetch(first.takeEnvelopes());
     first.fetch(lostDiskReply);
-    assertChannelWorks();
+    assertChannelWorksAfterItsReset();
   }
 
   @Test
@@ -184,7 +184,7 @@ class RestoreTest extends EndpointPairFixture {
     assertThat(restored.takeEnvelopes()).as("the lost reply").isNotEmpty();
     clock.advanceSeconds(DAY_SECONDS);
     restored.restore(restored.storage);
-    assertChannelWorks();
+    assertChannelWorksAfterItsReset();
   }
 
   @ParameterizedTest
@@ -289,7 +289,7 @@ class RestoreTest extends EndpointPairFixture {
     bob.fetch(envelopes);
     assertThat(bob.receiveTexts()).isEmpty();
     assertThat(listPossibleDuplicates(bob)).containsExactly("once");
-    assertChannelWorks();
+    assertChannelWorksAfterItsReset();
   }
 
   @Test

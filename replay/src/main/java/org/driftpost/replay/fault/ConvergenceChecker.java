@@ -20,18 +20,11 @@ final class ConvergenceChecker {
   private final List<Violation> pending = new ArrayList<>();
   private int heldPostCount;
 
-  /** When the present series of round trips began. */
-  private long startMillis;
-
   ConvergenceChecker(SimulationContext context, Owners owners) {
     this.context = context;
     phones = owners.phones;
     groups = owners.groups;
     posts = owners.postsByText.values();
-  }
-
-  void startRoundTrips() {
-    startMillis = context.nowMillis;
   }
 
   /** Returns what does not hold yet. Posts from {@code firstProbeIndex} on also need receipts. */
@@ -210,7 +203,7 @@ final class ConvergenceChecker {
     List<String> answering = post.author.peers.stream().map(peer -> peer.owner).toList();
     return post.group != null
         && !post.author.peers.contains(post.group.creator)
-        && startMillis < post.author.restoreMillis + SimulationContext.DAY_MILLIS
+        && context.nowMillis < post.author.restoreMillis + SimulationContext.DAY_MILLIS
         && !answering.containsAll(post.author.getRoster(post.group));
   }
 

@@ -352,7 +352,6 @@ final class ConversationRun {
       // A device that is not yet a contact knows only the home zone.
       phones.forEach(phone -> trips.endTrip(phone.device));
     }
-    convergence.startRoundTrips();
     int deadline = DEADLINE_ROUND_TRIPS;
     for (int roundTrip = 1; ; roundTrip++) {
       context.count(Statistic.ROUND_TRIPS_TO_CONVERGE);

@@ -11,10 +11,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.driftpost.core.Node;
 import org.driftpost.core.NodeStatus;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.keys.EnrollmentStatus;
 import org.driftpost.core.model.RefusedException;
@@ -80,6 +82,8 @@ final class Device {
 
   /** How many of the run's messages had been sent when this device's backup was taken. */
   int backupMessageCount;
+
+  Set<Long> idsQueuedInBackup = Set.of();
 
   /** What the motion sensor reports. A moving phone's stay ends when its fixes do. */
   boolean moving;
@@ -151,11 +155,6 @@ final class Device {
 
   Optional<Contact> findContact(Device other) {
     return Optional.ofNullable(getMessenger().findContact(other.name));
-  }
-
-  /** A message has no name once damage has taken its contact's record. */
-  boolean isLabelOf(String label, Device other) {
-    return label.equals(other.name) || (damaged && label.isEmpty());
   }
 
   /** Calls the node. If it crashes or its disk fails, restarts it and returns false. */
@@ -381,6 +380,14 @@ final class Device {
   Node openNodeImage() {
     return Node.open(
         new Platform(storage.copy(), clock, context.createRandomSource(), NodeListener.NONE));
+  }
+
+  /** Returns the messages of which, by the files, no copy has left. */
+  Set<Long> listQueuedIds() {
+    return openNodeImage().getMessenger().listOutbox(null, Integer.MAX_VALUE).stream()
+        .filter(sent -> !sent.hasLeft())
+        .map(SentMessage::id)
+        .collect(Collectors.toSet());
   }
 
   private Platform createPlatform() {

@@ -12,7 +12,6 @@ import org.driftpost.core.Node;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Position;
-import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 
 /** The first part of a run: random sends, encounters and waits, most of them under a fault. */
@@ -210,6 +209,7 @@ final class FaultPhase {
       context.log("%s is backed up", device);
       backups.put(device, device.storage.copy());
       device.backupMessageCount = population.messagesByText.size();
+      device.idsQueuedInBackup = device.listQueuedIds();
     } else if (draw < 5 && backup != null) {
       context.recordEvent(Statistic.RESTORED_DISKS, "%s is restored", device);
       device.restoreFrom(backup);
@@ -252,24 +252,9 @@ final class FaultPhase {
   private void reconnectContact(Device device, Device contact) {
     List<String> invitations = new ArrayList<>();
     // A call fails if the contact finds its damaged region, and reloads.
-    long deadlineMillis = context.nowMillis + Messenger.MAX_TTL_SECONDS * 1000L + DAY_MILLIS;
     while (invitations.isEmpty()) {
       contact.moveTo(contact.homeSite);
-      try {
-        contact.callNode(node -> invitations.add(createInvitation(contact, device)));
-      } catch (RefusedException e) {
-        // The owner's unsent messages can fill a small store, until they expire.
-        failIf(
-            !e.getCode().equals("store_full")
-                || LivenessPhase.carriesEvictableEnvelope(contact)
-                || context.nowMillis > deadlineMillis,
-            "liveness",
-            "%s refuses a replacement: %s",
-            contact,
-            e.getMessage());
-        context.nowMillis += DAY_MILLIS;
-        contact.callNode(Node::runDueTasks);
-      }
+      contact.callNode(node -> invitations.add(createInvitation(contact, device)));
     }
     device.getMessenger().acceptInvitation(contact.name, invitations.get(0));
   }

@@ -23,9 +23,6 @@ final class GroupModel {
 
     boolean wasRemoved;
 
-    /** Whether the change is the worker's own leave. */
-    boolean isLeave;
-
     /** Whether a restored block causes the removal, which the creator may not have signed yet. */
     boolean removalAwaitsCatchUp;
 
@@ -50,7 +47,6 @@ final class GroupModel {
   void recordChange(Phone author, String owner, boolean member) {
     Entry entry = entries.computeIfAbsent(owner, Entry::new);
     entry.member = member;
-    entry.isLeave = author != creator;
     entry.additionPending |= member;
     entry.removalAwaitsCatchUp = false;
 
@@ -81,12 +77,6 @@ final class GroupModel {
     return entry == null
         ? member == owner.equals(creator.owner)
         : entry.member == member && !entry.witnesses.isEmpty();
-  }
-
-  /** Returns whether {@code phone} knows that its own leave is the latest change. */
-  boolean wasLeftBy(Phone phone) {
-    Entry entry = entries.get(phone.owner);
-    return entry != null && entry.isLeave && entry.witnesses.contains(phone);
   }
 
   boolean mustReach(Phone author, String owner) {

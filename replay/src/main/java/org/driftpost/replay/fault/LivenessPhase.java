@@ -110,7 +110,7 @@ record LivenessPhase(SimulationContext context, Population population) {
     }
     SentMessage sent = message.sender.getMessenger().findSentMessage(message.id);
     return context.countIf(
-        message.mayPrecedeSenderLoss()
+        message.mayAwaitResend()
             && sent != null
             && sent.state() == SentMessage.State.UNCONFIRMED
             && sent.canResend(),
@@ -192,8 +192,6 @@ record LivenessPhase(SimulationContext context, Population population) {
         Message probe = population.sendMessage(sender, recipient, Messenger.DEFAULT_TTL_SECONDS);
         if (probe.acknowledged) {
           probes.add(probe);
-        } else if (sender.damaged && String.valueOf(probe.refusal).contains("lost to damage")) {
-          context.count(Statistic.EXEMPT_CHANNEL_LOST_WITH_A_DISK);
         } else if (!String.valueOf(probe.refusal).contains("await a receipt")
             && carriesEvictableEnvelope(sender)) {
           // Only the owner's records and unsent envelopes may fill the space for sending.
@@ -204,7 +202,7 @@ record LivenessPhase(SimulationContext context, Population population) {
     return probes;
   }
 
-  static boolean carriesEvictableEnvelope(Device device) {
+  private static boolean carriesEvictableEnvelope(Device device) {
     // Commits the evictions that the refused send staged.
     device.getNode().close();
     device.cyclePower();

@@ -21,6 +21,9 @@ final class Message {
   /** 0 until the send returns or the message arrives. */
   long id;
 
+  /** What the sender stated at the send. It changes when that node finds damage. */
+  long senderRestoreSeconds;
+
   boolean acknowledged;
   @Nullable String refusal;
   boolean delivered;
@@ -41,6 +44,8 @@ final class Message {
 
   /** Set if the sender lost any data after the send, also if it kept this message. */
   boolean precedesSenderLoss;
+
+  boolean wasQueuedInRestoredBackup;
 
   /** Set if the recipient's latest record of it is a possible duplicate. */
   boolean possibleDuplicate;
@@ -69,6 +74,12 @@ final class Message {
   /** A node can find damage long after it has occurred. */
   boolean mayPrecedeSenderLoss() {
     return precedesSenderLoss || sender.damaged;
+  }
+
+  /** Returns whether it was queued in a restored backup, or precedes the finding of damage. */
+  boolean mayAwaitResend() {
+    return wasQueuedInRestoredBackup
+        || (sender.damaged && sender.getMessenger().getRestoreSeconds() != senderRestoreSeconds);
   }
 
   /** Returns the time from which the recipient neither delivers the message nor hands it out. */

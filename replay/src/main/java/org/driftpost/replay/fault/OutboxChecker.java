@@ -16,9 +16,11 @@ record OutboxChecker(Device device, Map<String, Message> messagesByText)
     messagesByText.values().stream()
         .skip(loss == Device.DataLoss.RESTORE ? device.backupMessageCount : 0)
         .forEach(message -> message.senderLostData |= message.sender == device);
-    messagesByText
-        .values()
-        .forEach(message -> message.precedesSenderLoss |= message.sender == device);
+    for (Message message : messagesByText.values()) {
+      message.precedesSenderLoss |= message.sender == device;
+      message.wasQueuedInRestoredBackup |=
+          loss == Device.DataLoss.RESTORE && device.idsQueuedInBackup.contains(message.id);
+    }
   }
 
   @Override
@@ -28,7 +30,7 @@ record OutboxChecker(Device device, Map<String, Message> messagesByText)
       Message message = messagesByText.get(new String(sent.text(), UTF_8));
       if (message == null
           || message.sender != device
-          || !device.isLabelOf(sent.to(), message.recipient)
+          || !message.recipient.name.equals(sent.to())
           || (message.acknowledged && message.id != sent.id())) {
         throw new Violation("P1", "%s lists message %s, never sent so", device, sent.id());
       }

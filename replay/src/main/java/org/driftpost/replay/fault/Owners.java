@@ -210,10 +210,7 @@ final class Owners {
   /** Accepts every introduction, group, replacement and restore that awaits a decision. */
   void confirmContacts(Phone phone) {
     for (Contact contact : phone.getMessenger().listContacts()) {
-      if (contact.state() == Contact.State.INTRODUCED && isReofferedGroup(phone, contact)) {
-        context.log("%s declines %s", phone, contact.name());
-        phone.change(messenger -> messenger.declineContact(contact.id()));
-      } else if (contact.state() == Contact.State.INTRODUCED
+      if (contact.state() == Contact.State.INTRODUCED
           || contact.problem() == Contact.Problem.REPLACEMENT_OFFERED
           || contact.problem() == Contact.Problem.RECONNECT_REQUESTED
           || contact.problem() == Contact.Problem.RESTORE_UNCONFIRMED) {
@@ -221,13 +218,6 @@ final class Owners {
         phone.change(messenger -> messenger.confirmContact(contact.id()));
       }
     }
-  }
-
-  /** A restored creator signs an addition again that its backup had pending. The leave stands. */
-  private boolean isReofferedGroup(Phone phone, Contact contact) {
-    return groups.stream()
-        .filter(group -> group.name.equals(Phone.getBaseName(contact.name())))
-        .anyMatch(group -> group.creator.restoreMillis > 0 && group.wasLeftBy(phone));
   }
 
   void createGroup(Phone creator) {

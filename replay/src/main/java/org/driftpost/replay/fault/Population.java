@@ -93,7 +93,10 @@ final class Population {
     messagesByText.put(message.text, message);
     byte[] text = message.text.getBytes(UTF_8);
     Runnable send =
-        () -> message.id = sender.getMessenger().send(recipient.name, text, ttlSeconds, null);
+        () -> {
+          message.id = sender.getMessenger().send(recipient.name, text, ttlSeconds, null);
+          message.senderRestoreSeconds = sender.getMessenger().getRestoreSeconds();
+        };
     boolean batched = messagesByText.size() % 3 == 0;
     try {
       message.acknowledged =
