@@ -26,9 +26,9 @@ It put each doubtful limit or assertion of a unit test back, and ran that class.
 | `MigrationTest` accepted marks in all 7 stages of 0.2.0 | Restored for 10 of the 14 recipients. The others are restored nodes in the middle of a reset |
 | `DeferredLeaveTest` accepted a mark on a new message | Passes; restored |
 | `HistoryDataTest` did not compare an offered contact's safety number | Passes; compared |
-| **[GR153](bugs/GR153.md).** `ContactIdentityTest` waited 54 h for a message that was lost before a merge, not 48 | Fixed |
-| **[GR152](bugs/GR152.md).** `MessageIdentityTest` waited 72 h for the repeat of an expired cancellation, not 2. The recipient shows a false gap meanwhile | Fixed |
-| **[GR154](bugs/GR154.md).** `RestoreRepeatTest` no longer restored within another clock's lead. The new team message then precedes those of the lost disk | Expected to fail; the price of the fix of PG43 |
+| **[GR149](bugs/GR149.md).** `ContactIdentityTest` waited 54 h for a message that was lost before a merge, not 48 | Fixed |
+| **[GR148](bugs/GR148.md).** `MessageIdentityTest` waited 72 h for the repeat of an expired cancellation, not 2. The recipient shows a false gap meanwhile | Fixed |
+| **[GR150](bugs/GR150.md).** `RestoreRepeatTest` no longer restored within another clock's lead. The new team message then precedes those of the lost disk | Expected to fail; the price of the fix of PG43 |
 | **V5.** `StoredDataTest` expected `connecting` after the upgrade, for an established contact with a connecting duplicate | Fixed |
 | `assertChannelWorks` and `assertRecoversWithin` accepted marks in each of their 50 uses, also without a restore | Of the former's, only 4 need one. A further message after a recovery never does |
 
@@ -58,7 +58,7 @@ None keeps an expected failure. The README lists what remains of K25, GR112 and 
 | GR112 | `InactiveMemberDeviceTest.nextHolderOfA…`, two tests | Same | **In part:** not in a team that never had the former user |
 | GR137 | `InactiveMemberDeviceTest.holdEndsWhenTheTeamAdds…` | Same | Yes |
 | ST58 | `MessageIdentityTest.resendKeepsTheAcknowledgmentOfASendThatTheRetentionErased` | Same | Yes |
-| K28 | `MessageIdentityTest.lostResendOfACancelledMessageIsAGap` | Rewritten: the void is repeated first | Yes, with GR152 |
+| K28 | `MessageIdentityTest.lostResendOfACancelledMessageIsAGap` | Rewritten: the void is repeated first | Yes, with GR148 |
 | GR140 | `GroupResendStateTest.cancelledResendOfAQueuedListMessage…` | Same | Yes |
 | GR32 | `OpenContactBugTest.mergeKeepsTheOrderOfWriting` | Same | Yes, but not within one second |
 | GR95 | `SendStreamTest.keysGrowAcrossStreams…` | A unit test without handshakes | **By construction only** |
@@ -89,7 +89,7 @@ None keeps an expected failure. The README lists what remains of K25, GR112 and 
 | ST50 | `ResendMigrationTest.messageThatAnEarlierReleaseForgot…` | Rewritten | Yes |
 | ST51 | `ResendMigrationTest.teamMessageThatWasDeletedWithoutItsTeam…` | Rewritten | Yes |
 | PG41 | `OwnerDecisionTest.deviceThatIsDeclinedAndThenIntroduced…` | New | Yes |
-| PG43 | `RestoreRepeatTest.newMembersMessageFollows…` | New | Yes, at the price of GR154 |
+| PG43 | `RestoreRepeatTest.newMembersMessageFollows…` | New | Yes, at the price of GR150 |
 | PG44 | `UncertainMessageTest.messageOnAUsedInvitationNamesThatCause` | The page's text; only read | Yes |
 | PG45 | `UncertainMessageTest.invitationUnderANameInUse…` | The page's text; only read | Yes |
 | PG46 | `UncertainMessageTest.lastMemberOfATeam…` | The page's text; only read | **In part:** no conversation shows who joined or left |

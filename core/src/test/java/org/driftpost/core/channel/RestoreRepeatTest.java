@@ -443,7 +443,7 @@ class RestoreRepeatTest extends GroupFixture {
 
   @Test
   @ExpectedToFail(
-      value = "GR154: the backup lacks the other clock's lead, and a margin for it causes PG43",
+      value = "GR150: the backup lacks the other clock's lead, and a margin for it causes PG43",
       withExceptions = AssertionError.class)
   void teamMessageFollowsThoseOfTheLostDiskAfterARestoreWithinAnotherClocksLead() {
     assertTeamMessageFollowsThoseOfTheLostDisk(30, 5);

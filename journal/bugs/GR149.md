@@ -1,4 +1,4 @@
-# GR153: a message that was lost before a merge of two contacts takes over 48 h
+# GR149: a message that was lost before a merge of two contacts takes over 48 h
 
 **Found by.** The [audit of the tests](../test-audit.md), by a model.
 

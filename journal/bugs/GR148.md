@@ -1,4 +1,4 @@
-# GR152: a lost cancellation is not repeated when its envelope expires
+# GR148: a lost cancellation is not repeated when its envelope expires
 
 **Found by.** The [audit of the tests](../test-audit.md), by a model.
 
