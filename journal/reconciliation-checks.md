@@ -8,17 +8,18 @@ restore undid. The new layer also depends on a rule that no check saw: every cha
 Four are gone, with no replacement: a repeat after a loss of data and a clock that was set back; a resend shown again after a restore; a cancellation, and an exclusion, that a restore undid.
 So are the accepted refusals, and the wait of 15 minutes or 4 hours before the liveness phase. A repeat must now have the mark, and the mark must have a cause.
 
-Five expectations changed with the design:
+Three expectations changed with the design:
 
 | Expectation | Reason |
 |---|---|
 | A message that was queued in a backup may be `unconfirmed`, if it can be resent | The proposal. In a conversation the owner resends it, and it must then arrive |
 | The sender's restore also justifies a mark | My first check allowed only the recipient's, and failed 32 of 1,200 runs. I took that for a bug. The message model shows a repeat under that rule: the recipient's own backup may run elsewhere |
 | The owner confirms the holder of a restored invitation | GR60 |
-| A member that has left declines when a restored creator offers the group again | The creator's backup had the addition pending, so it signs it again (seed 307 of that day). Accepting, as the simulated owner did with every offer, is a new consent |
-| A damaged contact's messages stay without a name, and a damaged device record refuses a send | The two are separate records. Both used to vanish with the channel, under the same exemption |
 
-The wait for a restored node's catch-up was judged at the end of the round trips. It is now judged at their start, since a timeout during the last one left no time to deliver.
+I had also added five allowances while making the first runs pass, and removed them after an [audit](test-audit.md): an empty name after damage; a send that is refused as lost to damage; a wait
+for a full store before a replacement; an owner who declines a group that a restored creator offers again; and a later start of the wait for a catch-up. The first two hid the loss of a contact to one sector.
+
+The fault test of real daemons now accepts a team's member as `NAME-2` while the invitation `NAME` is unanswered, since the node cannot yet know that they are one device. One run showed that for a second.
 
 ## The full reconciliation
 

@@ -15,12 +15,15 @@ def check_contacts(histories, report):
         # Earlier calls on this path accept the invitations.
         listings = [call for call in listings if call.start > history.get_set_up()["time"]]
         for listing in listings:
-            names = {contact["name"] for contact in listing.response}
+            invited_names = {one["name"] for one in listing.response if one["state"] == "invited"}
+            # Until an invitation is answered, nothing shows that a team's member is its holder.
+            aliases = {f"{name}-2": name for name in invited_names & optional_names}
+            names = {aliases.get(each["name"], each["name"]) for each in listing.response}
             if not expected_names <= names <= expected_names | optional_names:
                 report.add_violation("contact", f"{history.name} lists {names} at {listing.start}")
             for contact in listing.response:
                 if contact["safety_number"]:
-                    pair = frozenset((history.name, contact["name"]))
+                    pair = frozenset((history.name, aliases.get(contact["name"], contact["name"])))
                     safety_numbers[pair].add(contact["safety_number"])
         for contact in listings[-1].response:
             if contact["name"] in expected_names and contact["state"] != "established":

@@ -444,6 +444,18 @@ class GroupTest(CheckerTestCase):
         self.alice.add_audit_logs("sealed e 2\ncommit\nremoved VACCINATED e 21000\n")
         self.assert_violations("duplicate")
 
+    def list_second_contact_of_member(self, first_state):
+        first = {**self.alice.contact, "state": first_state, "safety_number": None}
+        self.alice.add_call(5, "contacts", [first, {**self.alice.contact, "name": "bob-2"}])
+
+    def test_member_beside_its_unanswered_invitation_passes(self):
+        self.list_second_contact_of_member("invited")
+        self.assert_violations()
+
+    def test_second_contact_of_connected_member_fails(self):
+        self.list_second_contact_of_member("established")
+        self.assert_violations("contact")
+
     def test_team_message_in_private_conversation_fails(self):
         self.received["from"] = "alice"
         self.assert_violations("altered", "false_receipt", "undelivered")
