@@ -15,4 +15,4 @@ that contact seals only for the copy. So the sign always follows the last envelo
 
 **Test.** `RestoreRepeatTest.originalAndItsCopyShowAMessageOnlyOnceInAll`, expected to fail.
 
-**Outcome.** Fixed by [message identities](../message-identity.md). Only the incarnation that a copy was sealed for hands it out; the restored copy lists it as a possible duplicate. Test: `RestoreRepeatTest.originalAndItsCopyHandAMessageOutOnlyOnceInAll`. Open for lists, whose key both have: `originalAndItsCopyHandAListMessageOutOnlyOnceInAll` is expected to fail ([audit](../test-audit.md)).
+**Outcome.** Fixed by [message identities](../message-identity.md). Only the incarnation that a copy was sealed for hands it out; the restored copy lists it as a possible duplicate. Test: `RestoreRepeatTest.originalAndItsCopyHandAMessageOutOnlyOnceInAll`. For lists, whose key both had, the owner now replaces the key when it learns of a member's restore. That costs one notice to each member, as a removal does. Marking the member's shared envelopes instead would have withheld them until the next removal. Test: `originalAndItsCopyHandAListMessageOutOnlyOnceInAll`.

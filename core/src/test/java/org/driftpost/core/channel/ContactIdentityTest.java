@@ -129,7 +129,7 @@ class ContactIdentityTest extends GroupFixture {
 
   @Test
   @ExpectedToFail(
-      value = "V1: the merged device repeats its message only at the default timeout of 51 h",
+      value = "GR149: the merged device repeats its message only at the default timeout of 51 h",
       withExceptions = AssertionError.class)
   void lostEnvelopesAreSentAgainWithinTwoDaysOfAMerge() {
     assertLostEnvelopesArriveAfterAMerge(48);

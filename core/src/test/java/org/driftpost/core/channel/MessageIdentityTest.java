@@ -471,7 +471,7 @@ class MessageIdentityTest extends UnconfirmedMessageFixture {
 
   @Test
   @ExpectedToFail(
-      value = "V2: only the dispatcher's timeout repeats a void, and not its expiry",
+      value = "GR148: only the dispatcher's timeout repeats a void, and not its expiry",
       withExceptions = AssertionError.class)
   void lostCancellationIsRepeatedWithinTwoHoursOfItsExpiry() {
     assertLostCancellationIsRepeated("bob", 2);

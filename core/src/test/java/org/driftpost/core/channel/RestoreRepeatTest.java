@@ -305,9 +305,6 @@ class RestoreRepeatTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K25: a member's restore does not change the list's key",
-      withExceptions = AssertionError.class)
   void originalAndItsCopyHandAListMessageOutOnlyOnceInAll() {
     addContact("carol");
     addContact("dawa");
@@ -446,7 +443,7 @@ class RestoreRepeatTest extends GroupFixture {
 
   @Test
   @ExpectedToFail(
-      value = "V3: the backup lacks the other clock's lead, and a margin for it causes PG43",
+      value = "GR150: the backup lacks the other clock's lead, and a margin for it causes PG43",
       withExceptions = AssertionError.class)
   void teamMessageFollowsThoseOfTheLostDiskAfterARestoreWithinAnotherClocksLead() {
     assertTeamMessageFollowsThoseOfTheLostDisk(30, 5);

@@ -200,7 +200,7 @@ public final class ListPublisher {
   private void dropKeyIfExposed(OwnedList list, Set<Device> members) {
     Set<KeyHolder> obsolete = new LinkedHashSet<>(list.listHolders());
     obsolete.removeIf(holder -> members.contains(devices.find(holder.deviceId())));
-    if (obsolete.isEmpty() && !members.isEmpty()) {
+    if (obsolete.isEmpty() && !members.isEmpty() && !hasFormerSession(list)) {
       return;
     }
     for (KeyHolder holder : list.listHolders()) {
@@ -215,6 +215,15 @@ public final class ListPublisher {
         .forEach(shared -> withdraw(list, shared));
     obsolete.forEach(holder -> changes.markDevice(holder.deviceId()));
     store.removeInParts(new ArrayList<>(obsolete), list::removeHolder);
+  }
+
+  /** The original of a restored member may keep running, and would show each message too. */
+  private boolean hasFormerSession(OwnedList list) {
+    return list.getKey() != null
+        && list.listHolders().stream()
+            .anyMatch(
+                holder ->
+                    !holder.isCurrent(Objects.requireNonNull(devices.find(holder.deviceId()))));
   }
 
   private ListKey createKey(OwnedList list) {
