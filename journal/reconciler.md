@@ -58,4 +58,16 @@ Thread CPU in ms on a busy 32-core server, one run each, with in-memory storage 
 A list's send first took 280 to 380 ms, because each pass computed every pending message's recipients, and every member got a transmission before the shared envelope suppressed it.
 What remains is several passes over the members, in which each one's standing is computed from facts and contacts.
 
+`highlands`, seed 7, `--hardware android`, on 32 idle AMD EPYC cores. The new commit also has the finer size classes and the release's changes to routing, so no difference is this layer's alone.
+
+| Replay | 4d300bdd | eb946a57 |
+|---|---|---|
+| Scale 0.05, first 48 h, the first day's messages: percent within 24 h / by the end | 67.48 / 85.75 | 67.58 / 85.90 |
+| Its CPU ms per encounter, in three alternating runs | 5.20, 4.91, 4.60 | 5.39, 4.94, 5.12 |
+| Scale 0.1, the week, one run: percent within 24 h / 72 h | Stopped at 1,200 s; 0.4.0 published 46.3 / 86.3 | 46.63 / 86.44 |
+| The same between districts | 0.4.0 published 11.2 / 71.7 | 11.34 / 71.71 |
+| Its wall time | 90% after 1,054 s, and unfinished at 1,200 s | 1,146 s, at 18.95 ms per encounter |
+
+Delivery is no worse. CPU is not settled: the short replay's median is 4% higher, inside 0.4.0's range but higher in each pair, while the week finished sooner.
+
 The layer did not get smaller: `core/channel` has about 33,100 lines, where 0.4.0 had 24,226.
