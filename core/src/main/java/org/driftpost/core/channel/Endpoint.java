@@ -233,7 +233,16 @@ public final class Endpoint {
 
     contacts =
         new ContactBook(
-            store, changes, identity, clock, random, devices, invitations, connections, zones);
+            store,
+            changes,
+            identity,
+            clock,
+            random,
+            devices,
+            invitations,
+            connections,
+            zones,
+            carrier);
     directory = contacts.getDirectory();
     Mailbox mailbox =
         new Mailbox(

@@ -12,6 +12,7 @@ import org.driftpost.core.carry.Label;
 import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.model.RemovalReason;
+import org.driftpost.core.model.Role;
 import org.driftpost.core.policy.CopyRules;
 import org.driftpost.core.policy.CountedEviction;
 import org.driftpost.core.policy.Policies;
@@ -135,6 +136,11 @@ final class OwnCopies implements Carrier {
   @Override
   public boolean needsPosition() {
     return node.movement.needsPosition();
+  }
+
+  @Override
+  public boolean isRelay() {
+    return node.role == Role.RELAY;
   }
 
   @Override

@@ -53,6 +53,7 @@ final class TestEndpoint implements Carrier, NodeListener {
   final List<Long> deliveredIds = new ArrayList<>();
   MemoryStorage storage = new MemoryStorage();
   boolean diskFull;
+  boolean isRelay;
   long bytesPerSecond = 1_000_000;
 
   /** Whether {@link #bytesPerSecond} is the budgeted rate of a faster gateway link. */
@@ -340,6 +341,11 @@ final class TestEndpoint implements Carrier, NodeListener {
   @Override
   public int getHomeZone() {
     return homeZone;
+  }
+
+  @Override
+  public boolean isRelay() {
+    return isRelay;
   }
 
   @Override

@@ -13,6 +13,7 @@ import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.protocol.Connections;
 import org.driftpost.core.channel.protocol.Reconcilable;
 import org.driftpost.core.channel.protocol.Traffic;
+import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
@@ -27,6 +28,7 @@ public final class ContactBook {
   private final ContactStore contacts;
   private final GroupStore groups;
   private final FactStore facts;
+  private final PeerLogStore peers;
   private final Function<LongUnaryOperator, ContactViews> viewFactory;
   private final StoredDirectory directory;
   private final KeyRules keyRules;
@@ -43,13 +45,14 @@ public final class ContactBook {
       Devices devices,
       Invitations invitations,
       Connections connections,
-      ZoneResolver zones) {
+      ZoneResolver zones,
+      Carrier carrier) {
     this.changes = changes;
     ownId = Device.computeId(identity.getPublicKey());
     contacts = new ContactStore(store, changes, this::markContact);
     groups = new GroupStore(store, this::markGroup);
     facts = new FactStore(store, this::markFacts);
-    PeerLogStore peers = new PeerLogStore(store);
+    peers = new PeerLogStore(store);
     DeviceRules rules = new DeviceRules(facts.getIndex(), contacts, ownId);
     GroupSigner signer = new GroupSigner(identity, clock, zones, devices, rules);
     EarlyNotices early = new EarlyNotices(store);
@@ -107,12 +110,13 @@ public final class ContactBook {
             signer,
             groupReconciler,
             directory);
-    keyRules = new KeyRules(devices, groups, rules, binder);
+    keyRules = new KeyRules(identity, devices, groups, rules, binder);
     traffic = new FactTraffic(sender, inventories, receiver);
     reconciler =
         new ContactReconciler(
             store,
             changes,
+            identity,
             clock,
             invitations,
             contacts,
@@ -122,7 +126,8 @@ public final class ContactBook {
             sender,
             receiver,
             memberContacts,
-            groupReconciler);
+            groupReconciler,
+            new LostContacts(store, random, carrier, devices, contacts, keyRules));
     commands =
         new ContactCommands(
             store,
@@ -196,6 +201,6 @@ public final class ContactBook {
   }
 
   private Dependents getDependents() {
-    return new Dependents(changes, facts.getIndex(), contacts, groups, ownId);
+    return new Dependents(changes, facts.getIndex(), contacts, groups, peers, ownId);
   }
 }

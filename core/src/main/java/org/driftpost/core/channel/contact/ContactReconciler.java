@@ -9,12 +9,14 @@ import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.protocol.Reconcilable;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.time.NodeClock;
 
 /** The part of the reconciliation that concerns contacts and groups. */
 record ContactReconciler(
     ChannelStore store,
     Changes changes,
+    Identity identity,
     NodeClock clock,
     Invitations invitations,
     ContactStore contacts,
@@ -24,14 +26,15 @@ record ContactReconciler(
     FactSender sender,
     FactReceiver receiver,
     MemberContacts memberContacts,
-    GroupReconciler groupReconciler)
+    GroupReconciler groupReconciler,
+    LostContacts lostContacts)
     implements Reconcilable {
   @Override
   public void markAll() {
     contacts.getAll().forEach(contact -> changes.markContact(contact.id));
     groups.getAll().forEach(group -> changes.markGroup(group.id));
     for (PendingInvitation invitation : invitations.list()) {
-      if (contacts.find(invitation.getContactId()) == null) {
+      if (contacts.find(invitation.getContactId()) == null && !identity.isRestorePending()) {
         // Damage has lost its contact.
         invitations.remove(invitation);
       }
@@ -99,6 +102,7 @@ record ContactReconciler(
 
   @Override
   public void handleRestore() {
+    lostContacts.recreateAll();
     long nowSeconds = clock.getNowSeconds();
     for (GroupRecord group : new ArrayList<>(groups.getAll())) {
       store.prepareRewrite();

@@ -13,7 +13,12 @@ import org.driftpost.core.channel.state.Changes;
 
 /** Marks the contacts, groups and devices whose computed state a change of a record can affect. */
 record Dependents(
-    Changes changes, FactIndex facts, ContactStore contacts, GroupStore groups, long ownId) {
+    Changes changes,
+    FactIndex facts,
+    ContactStore contacts,
+    GroupStore groups,
+    PeerLogStore peers,
+    long ownId) {
   /** Follows a change of the contact, which has or had the devices, or names a group. */
   void markContact(ContactRecord contact, Set<Long> deviceIds) {
     GroupRecord group = groups.find(contact.id);
@@ -79,12 +84,13 @@ record Dependents(
   /** Follows a change of the group's record, and marks every device that it names. */
   void markGroup(GroupRecord group) {
     markLog(group.logId);
-    changes.markDevice(group.sourceDeviceId);
     markMemberDevices(group);
   }
 
   private void markMemberDevices(GroupRecord group) {
     changes.markDevice(group.logId.issuerId());
+    changes.markDevice(group.sourceDeviceId);
+    peers.listDevices(group.logId).forEach(changes::markDevice);
     for (Member member : facts.getLog(group.logId).getMembers()) {
       member.getFacts().forEach(fact -> changes.markDevice(fact.getDeviceId()));
     }

@@ -89,7 +89,6 @@ record FactReceiver(
 
   /** Returns false, with nothing changed, if a later notice can make it valid. */
   private boolean apply(Notice notice) {
-
     Device device = devices.find(notice.senderId());
     if (device == null) {
       return true;
@@ -175,7 +174,8 @@ record FactReceiver(
       applyProvisionalLeave(device, log);
       return true;
     }
-    if (!log.contains(fact)) {
+    boolean isNew = !log.contains(fact);
+    if (isNew) {
       Fact bind = fact.getKind() == Fact.Kind.LEAVE ? log.findLeftBind(fact) : null;
       if (fact.getKind() == Fact.Kind.LEAVE && bind == null) {
         return false;
@@ -198,6 +198,9 @@ record FactReceiver(
     }
     if (notice.arrival().peerIncarnation() == device.getPeerIncarnation()) {
       inventories.recordPossession(device, fact);
+    } else if (isNew) {
+      // It is from a lost disk, so its sender may lack it now.
+      inventories.request(device, group.logId);
     }
     return true;
   }

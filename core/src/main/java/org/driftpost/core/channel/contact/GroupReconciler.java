@@ -69,27 +69,39 @@ record GroupReconciler(
   }
 
   /** A device without keys cannot answer. */
+  private List<Device> listAwaitedDevices(Roster roster) {
+    Set<Long> deviceIds =
+        new LinkedHashSet<>(List.of(roster.getCreatorId(), roster.group().sourceDeviceId));
+    roster.log().getMembers().forEach(member -> deviceIds.add(getActiveDeviceId(member)));
+    List<Device> awaited = new ArrayList<>();
+    for (long deviceId : deviceIds) {
+      Device device = devices.find(deviceId);
+      if (device != null && device.hasKeys()) {
+        awaited.add(device);
+      }
+    }
+    return awaited;
+  }
+
+  private boolean hasAnswered(Roster roster, Device device) {
+    PeerLog peer = peers.get(device, roster.group().logId);
+    return peer.answeredIncarnation == identity.getIncarnation()
+        && roster.log().getInventory().containsAll(peer.acknowledged);
+  }
+
   private void finishCatchUp(Roster roster) {
     GroupRecord group = roster.group();
     if (!group.isCatchingUp()) {
       return;
     }
-    Set<Long> deviceIds = new LinkedHashSet<>(List.of(roster.getCreatorId(), group.sourceDeviceId));
-    roster.log().getMembers().forEach(member -> deviceIds.add(getActiveDeviceId(member)));
     boolean hasAnswer = false;
     boolean awaitsAnswer = false;
-    for (long deviceId : deviceIds) {
-      Device device = devices.find(deviceId);
-      if (device != null && device.hasKeys()) {
-        PeerLog peer = peers.get(device, group.logId);
-        boolean isAnswered =
-            peer.answeredIncarnation == identity.getIncarnation()
-                && roster.log().getInventory().containsAll(peer.acknowledged);
-        hasAnswer |= isAnswered;
-        awaitsAnswer |= !isAnswered;
-        if (isAnswered && deviceId == roster.getCreatorId()) {
-          break;
-        }
+    for (Device device : listAwaitedDevices(roster)) {
+      boolean isAnswered = hasAnswered(roster, device);
+      hasAnswer |= isAnswered;
+      awaitsAnswer |= !isAnswered;
+      if (isAnswered && device.getId() == roster.getCreatorId()) {
+        break;
       }
     }
     long timeoutSeconds = hasAnswer ? CATCH_UP_SECONDS : UNANSWERED_CATCH_UP_SECONDS;
@@ -182,14 +194,27 @@ record GroupReconciler(
     } else if (change == RosterChange.SUSPEND) {
       signer.suspend(issuer, subject, contact);
     } else if (change == RosterChange.BIND
-        // A Leave that a restore has lost would end the membership of the earlier device.
-        && !(group.isCatchingUp() && member.isPresent() && member.findLatestBind() != null)
+        && !mayLackLeave(roster, member)
         && (group.isList || roster.log().getFacts().size() < MAX_TEAM_FACTS_FOR_BIND)) {
       signer.bind(issuer, group, subject, contact);
     } else {
       return false;
     }
     return true;
+  }
+
+  /**
+   * Returns whether a Leave that a restore has lost may yet end the membership of the member's
+   * earlier device. Only a team's other members can return it, and the first answer suffices.
+   */
+  private boolean mayLackLeave(Roster roster, Member member) {
+    if (roster.group().isList
+        || !roster.group().isCatchingUp()
+        || !member.isPresent()
+        || member.findLatestBind() == null) {
+      return false;
+    }
+    return listAwaitedDevices(roster).stream().noneMatch(device -> hasAnswered(roster, device));
   }
 
   private ContactState getContactState(GroupRecord group, Member member, ContactRecord contact) {

@@ -7,13 +7,29 @@ import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.device.KeyPolicy;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.Member;
+import org.driftpost.core.channel.state.Identity;
 
 /** Computes which devices need keys. */
-record KeyRules(Devices devices, GroupStore groups, DeviceRules rules, ContactBinder binder) {
+record KeyRules(
+    Identity identity,
+    Devices devices,
+    GroupStore groups,
+    DeviceRules rules,
+    ContactBinder binder) {
   /** How long after a leave the leaver and the members stay connected for its last messages. */
   static final int LEAVER_SECONDS = Messenger.DEFAULT_TTL_SECONDS;
 
+  /** A pending restore may yet give the device a contact, if damage has lost its record. */
   KeyPolicy getPolicy(long deviceId) {
+    KeyPolicy policy = getNeededPolicy(deviceId);
+    return policy == KeyPolicy.ERASE
+            && identity.isRestorePending()
+            && rules.contacts().listUsers(deviceId).isEmpty()
+        ? KeyPolicy.PAUSE
+        : policy;
+  }
+
+  KeyPolicy getNeededPolicy(long deviceId) {
     KeyPolicy policy = KeyPolicy.ERASE;
     for (ContactRecord contact : rules.contacts().listByDevice(deviceId)) {
       if (contact.isAccepted() && binder.findRejectedInvitation(contact) == null) {

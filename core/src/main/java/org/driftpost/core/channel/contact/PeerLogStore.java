@@ -4,7 +4,9 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.fact.LogId;
 import org.driftpost.core.channel.state.ChannelStore;
@@ -17,6 +19,7 @@ final class PeerLogStore {
 
   private final ChannelStore store;
   private final Map<Long, Map<LogId, Entry>> byDevice = new HashMap<>(0);
+  private final Map<LogId, Set<Long>> deviceIdsByLog = new HashMap<>(0);
 
   PeerLogStore(ChannelStore store) {
     this.store = store;
@@ -26,6 +29,11 @@ final class PeerLogStore {
   /** Returns the logs for which any incarnation of the device has a record. */
   Collection<LogId> listLogs(long deviceId) {
     return getEntries(deviceId).keySet();
+  }
+
+  /** Returns the devices that have a record for the log, whether or not a fact names them. */
+  Set<Long> listDevices(LogId logId) {
+    return deviceIdsByLog.getOrDefault(logId, Collections.emptySet());
   }
 
   /** Returns the record of the device's present incarnation; a new one has nothing. */
@@ -49,6 +57,7 @@ final class PeerLogStore {
   }
 
   private void index(PeerLog peer, int recordId) {
+    deviceIdsByLog.computeIfAbsent(peer.logId, logId -> new TreeSet<>()).add(peer.deviceId);
     byDevice
         .computeIfAbsent(peer.deviceId, deviceId -> new TreeMap<>())
         .put(peer.logId, new Entry(recordId, peer));

@@ -47,6 +47,11 @@ public interface Carrier {
     return false;
   }
 
+  /** Returns whether this node is a relay, whose only contact is its operator. */
+  default boolean isRelay() {
+    return false;
+  }
+
   /** Returns false for a node that only sends, and so never gets an answer. */
   default boolean receivesEnvelopes() {
     return true;
