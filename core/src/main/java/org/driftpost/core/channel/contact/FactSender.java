@@ -156,6 +156,12 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
         || (!roster.group().isList && roster.findActiveMember(peer.deviceId) != null)) {
       roster.listOwnLeaves().stream().filter(leave -> !facts.contains(leave)).forEach(facts::add);
     }
+    if (isForCreator && !roster.listOwnLeaves().isEmpty()) {
+      // A restored creator that gets only the Leave does not ask for the addition that followed it.
+      roster.listOwnBinds().stream()
+          .filter(bind -> !bind.isProvisional() && !facts.contains(bind))
+          .forEach(facts::add);
+    }
     facts.removeIf(peer.acknowledged::contains);
     return facts;
   }
