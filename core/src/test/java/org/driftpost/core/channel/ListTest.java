@@ -60,6 +60,20 @@ class ListTest extends GroupFixture {
   }
 
   @Test
+  void deviceThatReplacesAnotherAfterTheOwnersRestoreIsAMember() {
+    createGroup(true, "ben", "carol");
+    setMembers("carol");
+    setMembers("ben", "carol");
+    exchangeAll(4);
+    restore(alice, alice.storage.copy());
+    exchangeAll(4);
+    TestEndpoint newBen = replaceDevice("ben");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(listMemberNames(newBen)).containsExactly("alice");
+  }
+
+  @Test
   void pendingMessageSurvivesAChangeOfKeyAndAMove() {
     addContact("dawa");
     createGroup(true, "ben", "carol", "dawa");

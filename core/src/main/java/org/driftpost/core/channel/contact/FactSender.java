@@ -175,14 +175,14 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
     }
     List<Fact> facts = new ArrayList<>();
     for (Member member : log.listMembers(deviceId)) {
-      if (member.findFirstBind(deviceId) != null) {
+      Fact addition = member.findFirstBind(deviceId);
+      if (addition != null) {
         facts.addAll(
             member.select(
                 fact ->
                     !fact.isProvisional()
-                        && (fact.getKind() == Fact.Kind.REMOVE
-                            || fact.isRetire()
-                            || isOfDevice(log, fact, deviceId))));
+                        && (isOfDevice(log, fact, deviceId)
+                            || isRelevantEnd(member, fact, addition))));
       }
     }
     if (active != null && isWitness(log, active)) {
@@ -192,6 +192,14 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
           .forEach(facts::add);
     }
     return facts;
+  }
+
+  /** Without the Bind of another device that continues it, an earlier end would count as a head. */
+  private static boolean isRelevantEnd(Member member, Fact fact, Fact addition) {
+    return (fact.getKind() == Fact.Kind.REMOVE || fact.isRetire())
+        && (fact.getPosition() > addition.getPosition()
+            || addition.hasParent(fact)
+            || member.getHeads().contains(fact));
   }
 
   private static boolean isOfDevice(FactLog log, Fact fact, long deviceId) {
