@@ -3,11 +3,30 @@ package org.driftpost.core.channel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restored node's catch-up ends by its members' answers, whatever has replaced their keys. */
 class RestoredCatchUpTest extends GroupFixture {
+  @Test
+  void additionThatFollowedALeaveReturnsToARestoredCreator() {
+    TestEndpoint ben = addContact("ben");
+    createGroup(false, "ben");
+    MemoryStorage backup = alice.storage.copy();
+    ben.getMessenger().leaveGroup("group");
+    exchangeAll(4);
+    restore(alice, alice.storage.copy());
+    exchangeAll(4);
+    setMembers("ben");
+    ben.fetch(alice.takeEnvelopes());
+    restore(alice, backup);
+    exchangeAll(2 * RECEIPT_HOURS);
+    acceptGroup(ben);
+
+    assertThat(listMemberNames(alice)).containsExactly("ben");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void messageOutlastsAnEndAndAnAdditionThatTheBackupLacks(boolean isOwnLeave) {

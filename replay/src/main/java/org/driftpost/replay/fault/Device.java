@@ -153,9 +153,10 @@ final class Device {
     return Optional.ofNullable(getMessenger().findContact(other.name));
   }
 
-  /** A message has no name once damage has taken its contact's record. */
+  /** Once damage has taken a contact's record, its messages have no name or a generated one. */
   boolean isLabelOf(String label, Device other) {
-    return label.equals(other.name) || (damaged && label.isEmpty());
+    return label.equals(other.name)
+        || (damaged && (label.isEmpty() || label.startsWith("recovered")));
   }
 
   /** Calls the node. If it crashes or its disk fails, restarts it and returns false. */

@@ -168,6 +168,7 @@ public final class Mailbox implements Reconcilable {
   @Override
   public void runDailyTasks() {
     removeOldMessages();
+    held.listDeviceIds().forEach(receiver::removeExpiredHeld);
     held.listDeviceIds().forEach(changes::markDevice);
   }
 

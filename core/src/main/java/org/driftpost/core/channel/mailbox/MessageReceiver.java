@@ -52,15 +52,20 @@ record MessageReceiver(
         : Outcome.DEFERRED;
   }
 
-  /** Applies the device's held messages that have become valid, and drops the expired ones. */
+  /** Applies the device's held messages that have become valid. */
   void releaseHeld(long deviceId) {
     Device author = devices.find(deviceId);
     held.release(
         deviceId,
         (packet, opensWithKeyFromBackup) ->
-            author == null
-                || packet.getMessage().expirySeconds() <= clock.getConfirmedSeconds()
-                || tryRelease(author, packet, opensWithKeyFromBackup));
+            author == null || tryRelease(author, packet, opensWithKeyFromBackup));
+  }
+
+  void removeExpiredHeld(long deviceId) {
+    held.release(
+        deviceId,
+        (packet, opensWithKeyFromBackup) ->
+            packet.getMessage().expirySeconds() <= clock.getConfirmedSeconds());
   }
 
   private boolean tryRelease(Device author, Packet packet, boolean opensWithKeyFromBackup) {
