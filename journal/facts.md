@@ -43,6 +43,9 @@ upgrade. Each row removes one part; "test" means that only a directed test cover
 The repeated addition has a cost, in 117 states: a Leave that crosses it does not cover it, and the member is asked again. Its first version was wrong twice, and the model showed both: a list's
 owner removed the member when the lost Bind returned, and an addition over two conflicting Bind facts did not count as a command.
 
+A list's new device sees no Bind of the earlier one, so after the owner's restore an earlier Remove or Retire looked like a second head, and the member showed `removed`.
+It now gets only the ends that are heads, parents of its Bind, or later. A restored team creator delays a Bind for a replaced member until the first answer, which can return a lost Leave; a list's owner does not.
+
 ## Other choices
 
 | Question | Choice | Rejected |

@@ -14,7 +14,7 @@ class RestoredCatchUpTest extends GroupFixture {
     TestEndpoint ben = addContact("ben");
     createGroup(false, "ben");
     MemoryStorage backup = alice.storage.copy();
-    ben.getMessenger().leaveGroup("group");
+    ben.getMessenger().leaveGroup(ben.getContact("group").id());
     exchangeAll(4);
     restore(alice, alice.storage.copy());
     exchangeAll(4);
