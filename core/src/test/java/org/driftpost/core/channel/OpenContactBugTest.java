@@ -34,8 +34,9 @@ class OpenContactBugTest extends GroupFixture {
       acceptGroup(member);
     }
     ben.getMessenger().acceptInvitation("Cai Wen", cai.getMessenger().createInvitation("Ben Oti"));
+    cai.fetch(ben.takeEnvelopes());
     for (int meeting = 0; meeting < 8; meeting++) {
-      TestEndpoint.exchangeDirectly(ben, cai);
+      TestEndpoint.exchangeDirectly(cai, ben);
       clock.advanceSeconds(6 * TestEndpoint.HOUR_SECONDS);
     }
 
