@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.function.ObjIntConsumer;
 import org.driftpost.core.channel.api.MessageQuery;
@@ -37,6 +38,47 @@ class LargeUpgradeTest extends EndpointPairFixture {
 
     assertThat(alice.getMessenger().listInbox(null, Integer.MAX_VALUE)).hasSize(2 + inboxCount);
     assertThat(alice.getMessenger().listOutbox(null, Integer.MAX_VALUE)).hasSize(4 + outboxCount);
+  }
+
+  /** The heap of 64 MB also holds the host, and the buffers of a listing. */
+  @Test
+  void messagesOfAFull32MbStoreTakeAtMost45MbOfHeap() throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx256m",
+                "-XX:+UseSerialGC",
+                "-XX:MarkSweepAlwaysCompactCount=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                LargeUpgradeTest.class.getName())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+
+  /** Measures what a second endpoint on the full store retains, in a JVM that does nothing else. */
+  public static void main(String[] arguments) {
+    LargeUpgradeTest test = new LargeUpgradeTest();
+    test.addCopies(test.node, RecordType.INBOX, 0.5, (body, index) -> body.putLong(9, index));
+    test.addCopies(test.node, RecordType.OUTBOX, 0.75, (body, index) -> body.putLong(9, index));
+    test.openStorage();
+    long bytesBefore = measureHeapBytes();
+
+    test.bob.storage = test.storage;
+    test.bob.restart();
+
+    long addedBytes = measureHeapBytes() - bytesBefore;
+    assertThat(addedBytes * (32_000_000 / CAPACITY_BYTES)).isBetween(1_000_000L, 45_000_000L);
+    // This use keeps both endpoints reachable during the measurement.
+    assertThat(test.bob.getOutboxStates()).isEqualTo(test.alice.getOutboxStates());
+  }
+
+  private static long measureHeapBytes() {
+    System.gc();
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 
   @Test

@@ -35,8 +35,15 @@ public final class Deliveries {
 
   static final int STATE_SLOT_COUNT = 5;
 
+  private static final byte[] NO_FLAGS = new byte[0];
+
   private final RecipientTable table;
-  private byte[] flags = new byte[0];
+
+  /** One byte for each of the first {@link #STATE_SLOT_COUNT} slots, lowest first. */
+  private long stateFlags;
+
+  /** One byte for each further slot. */
+  private byte[] bodyFlags = NO_FLAGS;
 
   /** Whether a slot beyond the state word has changed since the record was written. */
   private boolean isBodyOutdated;
@@ -58,7 +65,7 @@ public final class Deliveries {
   }
 
   void clearAll(int clearedFlags) {
-    for (int index = 0; index < flags.length; index++) {
+    for (int index = 0; index < getSlotCount(); index++) {
       set(index, get(index) & ~clearedFlags);
     }
   }
@@ -88,8 +95,8 @@ public final class Deliveries {
   }
 
   boolean hasAny(int anyFlags) {
-    for (byte slotFlags : flags) {
-      if ((slotFlags & anyFlags) != 0) {
+    for (int index = 0; index < getSlotCount(); index++) {
+      if ((get(index) & anyFlags) != 0) {
         return true;
       }
     }
@@ -119,43 +126,47 @@ public final class Deliveries {
   }
 
   long encodeState() {
-    long state = 0;
-    for (int index = STATE_SLOT_COUNT - 1; index >= 0; index--) {
-      state = state << Byte.SIZE | get(index);
-    }
-    return state;
+    return stateFlags;
   }
 
   void encodeBody(ByteBuffer output) {
-    if (flags.length > STATE_SLOT_COUNT) {
-      output.put(flags, STATE_SLOT_COUNT, flags.length - STATE_SLOT_COUNT);
-    }
+    output.put(bodyFlags);
   }
 
   /** Reads the rest of {@code input}. */
   void decode(ByteBuffer input, long state) {
-    if (input.hasRemaining()) {
-      byte[] rest = Fields.getBytes(input, input.remaining());
-      flags = new byte[STATE_SLOT_COUNT + rest.length];
-      System.arraycopy(rest, 0, flags, STATE_SLOT_COUNT, rest.length);
-    }
-    for (int index = 0; index < STATE_SLOT_COUNT; index++) {
-      set(index, (int) (state >>> (index * Byte.SIZE)) & 0xff);
-    }
-    table.reserveIndexes(flags.length);
+    stateFlags = state;
+    bodyFlags = input.hasRemaining() ? Fields.getBytes(input, input.remaining()) : NO_FLAGS;
+    table.reserveIndexes(getSlotCount());
+  }
+
+  /** Returns an index from which no slot has a flag. */
+  private int getSlotCount() {
+    return bodyFlags.length > 0
+        ? STATE_SLOT_COUNT + bodyFlags.length
+        : Long.BYTES - Long.numberOfLeadingZeros(stateFlags) / Byte.SIZE;
   }
 
   private int get(int index) {
-    return index < flags.length ? flags[index] & 0xff : 0;
+    if (index < STATE_SLOT_COUNT) {
+      return (int) (stateFlags >>> (index * Byte.SIZE)) & 0xff;
+    }
+    return index < getSlotCount() ? bodyFlags[index - STATE_SLOT_COUNT] & 0xff : 0;
   }
 
   private boolean set(int index, int slotFlags) {
-    if (get(index) == slotFlags) {
+    int changedFlags = get(index) ^ slotFlags;
+    if (changedFlags == 0) {
       return false;
     }
-    flags = index < flags.length ? flags : Arrays.copyOf(flags, index + 1);
-    flags[index] = (byte) slotFlags;
-    isBodyOutdated |= index >= STATE_SLOT_COUNT;
+    if (index < STATE_SLOT_COUNT) {
+      stateFlags ^= (long) changedFlags << (index * Byte.SIZE);
+      return true;
+    }
+    int offset = index - STATE_SLOT_COUNT;
+    bodyFlags = offset < bodyFlags.length ? bodyFlags : Arrays.copyOf(bodyFlags, offset + 1);
+    bodyFlags[offset] = (byte) slotFlags;
+    isBodyOutdated = true;
     return true;
   }
 }

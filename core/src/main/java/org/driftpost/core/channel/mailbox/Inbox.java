@@ -1,7 +1,7 @@
 package org.driftpost.core.channel.mailbox;
 
 import com.carrotsearch.hppc.BitMixer;
-import com.carrotsearch.hppc.LongObjectHashMap;
+import com.carrotsearch.hppc.LongHashSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -61,8 +61,10 @@ final class Inbox {
   /** Those that may be receivable. Others are dropped daily. */
   private final List<InboxEntry> possibleDuplicates = new ArrayList<>(0);
 
-  /** Keyed by {@link #computeIdentityKey}. Never iterated. */
-  private final LongObjectHashMap<InboxEntry> byIdentity = new LongObjectHashMap<>();
+  /** The {@link #computeIdentityKey} of each entry. Never iterated. */
+  private final LongHashSet identityKeys = new LongHashSet();
+
+  private final Map<InboxEntry.Origin, InboxEntry.Origin> origins = new HashMap<>(0);
 
   private final long identitySalt;
 
@@ -99,7 +101,7 @@ final class Inbox {
 
   /** Returns whether the device's message has arrived, also if it was deleted since. */
   boolean contains(long deviceId, long firstId) {
-    return byIdentity.containsKey(computeIdentityKey(deviceId, firstId));
+    return identityKeys.contains(computeIdentityKey(deviceId, firstId));
   }
 
   /** Stages an unread message, and returns false if there is no space for it. */
@@ -312,7 +314,7 @@ final class Inbox {
   private void forget(InboxEntry entry) {
     InboxEntry.Header header = entry.getHeader();
     entry.remove(store);
-    byIdentity.remove(computeIdentityKey(header.deviceId(), header.firstId()));
+    identityKeys.remove(computeIdentityKey(header.deviceId(), header.firstId()));
     state.raiseFloors(header.expirySeconds(), header.writtenSeconds());
     state.handleRemoval(entry.getListNumber());
   }
@@ -327,7 +329,8 @@ final class Inbox {
 
   private void index(InboxEntry entry) {
     InboxEntry.Header header = entry.getHeader();
-    byIdentity.put(computeIdentityKey(header.deviceId(), header.firstId()), entry);
+    identityKeys.add(computeIdentityKey(header.deviceId(), header.firstId()));
+    entry.internOrigin(origins);
     state.raiseListNumber(entry.getListNumber());
     quota.add(entry);
     History history = getHistory(entry);

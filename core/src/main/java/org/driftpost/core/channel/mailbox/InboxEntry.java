@@ -1,6 +1,7 @@
 package org.driftpost.core.channel.mailbox;
 
 import java.nio.ByteBuffer;
+import java.util.Map;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.MessageHeader;
@@ -96,7 +97,19 @@ public final class InboxEntry implements NumberedList.Element {
     EXPIRED_TOMBSTONE
   }
 
-  private final Header header;
+  /** The conversation and the author, which the entries of an {@link Inbox} share. */
+  record Origin(long conversationId, long deviceId) {}
+
+  // The header's fields, with the times as unsigned ints: an inbox can have millions of entries.
+  private Origin origin;
+  private final long firstId;
+  private final long id;
+  private final long orderKey;
+  private final int writtenSeconds;
+  private final int attemptSeconds;
+  private final int expirySeconds;
+  private final int deliveredSeconds;
+
   private long state;
   private Claim claim = Claim.PINNED;
 
@@ -104,7 +117,14 @@ public final class InboxEntry implements NumberedList.Element {
   private int recordId = -1;
 
   public InboxEntry(Header header, long listNumber, int flags) {
-    this.header = header;
+    origin = new Origin(header.conversationId(), header.deviceId());
+    firstId = header.firstId();
+    id = header.id();
+    orderKey = header.orderKey();
+    writtenSeconds = (int) header.writtenSeconds();
+    attemptSeconds = (int) header.attemptSeconds();
+    expirySeconds = (int) header.expirySeconds();
+    deliveredSeconds = (int) header.deliveredSeconds();
     state = listNumber << FLAG_BITS | flags;
   }
 
@@ -114,8 +134,27 @@ public final class InboxEntry implements NumberedList.Element {
     return expirySeconds - Math.min(MAX_EXPIRY_MARGIN_SECONDS, marginSeconds);
   }
 
+  /** Returns a new header. */
   Header getHeader() {
-    return header;
+    return new Header(
+        origin.conversationId(),
+        origin.deviceId(),
+        firstId,
+        id,
+        orderKey,
+        Integer.toUnsignedLong(writtenSeconds),
+        Integer.toUnsignedLong(attemptSeconds),
+        getExpirySeconds(),
+        Integer.toUnsignedLong(deliveredSeconds));
+  }
+
+  /** Replaces the origin by its equal in {@code origins}, or adds it there. */
+  void internOrigin(Map<Origin, Origin> origins) {
+    origin = origins.computeIfAbsent(origin, key -> key);
+  }
+
+  long getExpirySeconds() {
+    return Integer.toUnsignedLong(expirySeconds);
   }
 
   Claim getClaim() {
@@ -127,7 +166,7 @@ public final class InboxEntry implements NumberedList.Element {
   }
 
   long getOrderKey() {
-    return header.orderKey();
+    return orderKey;
   }
 
   @Override
@@ -147,7 +186,8 @@ public final class InboxEntry implements NumberedList.Element {
   boolean isReceivable(long nowSeconds) {
     return isListed()
         && !hasAnyFlag(RETURNED | FROM_BACKUP)
-        && nowSeconds < getDeadlineSeconds(header.attemptSeconds(), header.expirySeconds());
+        && nowSeconds
+            < getDeadlineSeconds(Integer.toUnsignedLong(attemptSeconds), getExpirySeconds());
   }
 
   /** Returns whether the owner or a program has had it. */
@@ -158,7 +198,7 @@ public final class InboxEntry implements NumberedList.Element {
   /** Returns the time from which no attempt of the message can arrive. */
   long getObsoleteSeconds() {
     return Math.max(
-        header.expirySeconds(), header.writtenSeconds() + MessageHeader.MAX_AGE_SECONDS);
+        getExpirySeconds(), Integer.toUnsignedLong(writtenSeconds) + MessageHeader.MAX_AGE_SECONDS);
   }
 
   boolean hasAnyFlag(int flags) {
@@ -188,7 +228,7 @@ public final class InboxEntry implements NumberedList.Element {
     return Fields.encode(
         output -> {
           Fields.putVariable(output.put((byte) VERSION), text);
-          header.encode(output);
+          getHeader().encode(output);
         });
   }
 

@@ -40,7 +40,7 @@ final class InboxQuota {
   private final PriorityQueue<InboxEntry> released =
       new PriorityQueue<>(1, Comparator.comparingLong(InboxEntry::getListNumber));
   private final PriorityQueue<InboxEntry> awaitingExpiry =
-      new PriorityQueue<>(1, Comparator.comparingLong(entry -> entry.getHeader().expirySeconds()));
+      new PriorityQueue<>(1, Comparator.comparingLong(InboxEntry::getExpirySeconds));
   private final ArrayDeque<InboxEntry> expiredTombstones = new ArrayDeque<>(0);
   private long releasedBytes;
   private long expiredTombstoneBytes;
@@ -53,7 +53,7 @@ final class InboxQuota {
 
   /** Counts a stored entry. Call {@link #subtract} before it changes, and this again after. */
   void add(InboxEntry entry) {
-    boolean isExpired = entry.getHeader().expirySeconds() <= clock.getEvictionSeconds();
+    boolean isExpired = entry.getExpirySeconds() <= clock.getEvictionSeconds();
     boolean awaitsExpiry =
         !isExpired
             && (!entry.isListed()
@@ -159,8 +159,7 @@ final class InboxQuota {
 
   private void unpinExpired() {
     long nowSeconds = clock.getEvictionSeconds();
-    while (!awaitingExpiry.isEmpty()
-        && awaitingExpiry.element().getHeader().expirySeconds() <= nowSeconds) {
+    while (!awaitingExpiry.isEmpty() && awaitingExpiry.element().getExpirySeconds() <= nowSeconds) {
       InboxEntry entry = awaitingExpiry.remove();
       if (has(entry, InboxEntry.Claim.UNTIL_EXPIRY)) {
         subtract(entry);

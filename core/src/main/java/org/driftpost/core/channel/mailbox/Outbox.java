@@ -3,6 +3,7 @@ package org.driftpost.core.channel.mailbox;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -39,9 +40,9 @@ final class Outbox {
       Comparator.comparingLong(entry -> entry.getLatest().listNumber());
 
   /** One attempt, as the owner's listing has it. */
-  record Row(OutboxEntry entry, long id, long listNumber) implements NumberedList.Element {
+  record Row(OutboxEntry entry, long listNumber) implements NumberedList.Element {
     static Row create(OutboxEntry entry, Attempt attempt) {
-      return new Row(entry, attempt.id(), attempt.listNumber());
+      return new Row(entry, attempt.listNumber());
     }
 
     @Override
@@ -51,26 +52,29 @@ final class Outbox {
 
     @Override
     public boolean isListed() {
-      return entry.isListed() && listNumber >= entry.getAttempts().get(0).listNumber();
+      return entry.isListed() && listNumber >= entry.getOldest().listNumber();
     }
 
     Attempt getAttempt() {
-      return entry.getAttempts().stream().filter(each -> each.id() == id).findFirst().get();
+      return entry.getAttempts().stream()
+          .filter(each -> each.listNumber() == listNumber)
+          .findFirst()
+          .get();
     }
 
     boolean isLatest() {
-      return id == entry.getLatest().id();
+      return listNumber == entry.getLatest().listNumber();
     }
   }
 
   /** The messages that were written under one conversation ID. */
   private static final class History {
-    final Set<OutboxEntry> entries = new LinkedHashSet<>(2);
+    final NumberedList<OutboxEntry> listed = new NumberedList<>();
 
     /** Includes each one that can be due, by the list number of its latest attempt. */
     final Set<OutboxEntry> running = new LinkedHashSet<>(2);
 
-    /** Those whose numbers have been voided. */
+    /** Those whose numbers have been voided, and any other that is stored but not listed. */
     final Set<OutboxEntry> voided = new LinkedHashSet<>(0);
 
     long latestKey;
@@ -125,6 +129,9 @@ final class Outbox {
     loaded.sort(ORDER);
     for (OutboxEntry entry : loaded) {
       recordBytes += entry.getRecordBytes(store);
+      if (entry.isListed()) {
+        getHistory(entry).listed.add(entry);
+      }
       entry.getAttempts().forEach(attempt -> index(entry, attempt));
     }
     rows.sort();
@@ -181,7 +188,7 @@ final class Outbox {
   @Nullable Row findRow(@Nullable String idempotencyKey) {
     OutboxEntry entry =
         idempotencyKey == null ? null : byIdempotencyHash.get(OutboxEntry.hashKey(idempotencyKey));
-    return entry == null ? null : findRow(entry.getAttempts().get(0).id());
+    return entry == null ? null : findRow(entry.getOldest().id());
   }
 
   boolean isIdAvailable(long id) {
@@ -190,14 +197,12 @@ final class Outbox {
 
   /** Returns the listed messages of the conversation. */
   List<OutboxEntry> listMessages(long conversationId) {
-    List<OutboxEntry> entries = select(conversationId, history -> history.entries);
-    entries.removeIf(entry -> !entry.isListed());
-    return entries;
+    return select(conversationId, history -> history.listed.select(entry -> true));
   }
 
   boolean hasMessages(long conversationId) {
     return Aliases.selectValues(directory, histories, conversationId).stream()
-        .anyMatch(history -> history.entries.stream().anyMatch(OutboxEntry::isListed));
+        .anyMatch(history -> history.listed.findFirst() != null);
   }
 
   /** Returns the conversation's messages that can be due, and some that have ended. */
@@ -213,13 +218,18 @@ final class Outbox {
   }
 
   List<OutboxEntry> listVoided(long conversationId) {
-    return select(conversationId, history -> history.voided);
+    List<OutboxEntry> entries = select(conversationId, history -> history.voided);
+    entries.removeIf(entry -> !entry.hasVoid());
+    return entries;
   }
 
   /** Returns every message, also the deleted ones. */
   List<OutboxEntry> listAll() {
     List<OutboxEntry> entries = new ArrayList<>();
-    histories.values().forEach(history -> entries.addAll(history.entries));
+    for (History history : histories.values()) {
+      entries.addAll(history.listed.select(entry -> true));
+      history.voided.stream().filter(entry -> !entry.isListed()).forEach(entries::add);
+    }
     return entries;
   }
 
@@ -309,7 +319,11 @@ final class Outbox {
 
   /** Stages a new message, or one with a new attempt. The caller has reserved space. */
   void saveAttempt(OutboxEntry entry, byte[] text) {
+    boolean isNew = !entry.isStored();
     saveBody(entry, text);
+    if (isNew) {
+      getHistory(entry).listed.add(entry);
+    }
     getHistory(entry).running.remove(entry);
     index(entry, entry.getLatest());
     markChanged(entry);
@@ -348,7 +362,7 @@ final class Outbox {
   /** Erases all but the {@code keptCount} latest attempts, which the caller then saves. */
   void removeOldAttempts(OutboxEntry entry, int keptCount) {
     while (entry.getAttempts().size() > keptCount) {
-      Attempt oldest = entry.getAttempts().get(0);
+      Attempt oldest = entry.getOldest();
       byIdempotencyHash.remove(entry.getIdempotencyHash());
       entry.removeOldestAttempt();
       if ((int) oldest.id() != (int) entry.getId()) {
@@ -365,9 +379,8 @@ final class Outbox {
       return;
     }
     removeOldAttempts(entry, 1);
-    byIdempotencyHash.remove(entry.getIdempotencyHash());
     entry.addFlags(OutboxEntry.DELETED);
-    rows.handleRemoval();
+    handleUnlisted(entry);
     saveBody(entry, new byte[0]);
     updateSets(entry);
     markChanged(entry);
@@ -410,8 +423,7 @@ final class Outbox {
     recordBytes -= entry.getRecordBytes(store);
     entry.remove(store);
     if (wasListed) {
-      rows.handleRemoval();
-      byIdempotencyHash.remove(entry.getIdempotencyHash());
+      handleUnlisted(entry);
     }
     byShortId.remove((int) entry.getId());
     byShortId.remove((int) entry.getLatest().id());
@@ -419,8 +431,7 @@ final class Outbox {
     state.handleRemoval(entry.getLatest().listNumber());
     updateSets(entry);
     History history = getHistory(entry);
-    history.entries.remove(entry);
-    if (history.entries.isEmpty()) {
+    if (history.listed.findFirst() == null && history.voided.isEmpty()) {
       getTable(entry.getConversationId()).remove(store);
       tables.remove(entry.getConversationId());
     }
@@ -429,6 +440,12 @@ final class Outbox {
       // Its void, or a query about it, may be due.
       listDeviceIds(entry).forEach(changes::markDevice);
     }
+  }
+
+  private void handleUnlisted(OutboxEntry entry) {
+    rows.handleRemoval();
+    getHistory(entry).listed.handleRemoval();
+    byIdempotencyHash.remove(entry.getIdempotencyHash());
   }
 
   /** Returns the devices to which the message or its void can be due. */
@@ -453,7 +470,6 @@ final class Outbox {
       }
     }
     History history = getHistory(entry);
-    history.entries.add(entry);
     history.latestKey = Math.max(history.latestKey, entry.getHeader().orderKey());
     updateSets(entry);
   }
@@ -466,18 +482,21 @@ final class Outbox {
     } else {
       history.running.remove(entry);
     }
-    if (entry.isStored() && entry.hasVoid()) {
+    if (entry.isStored() && (entry.hasVoid() || !entry.isListed())) {
       history.voided.add(entry);
-      byVoidId.put((int) computeVoidId(entry), entry);
     } else {
       history.voided.remove(entry);
     }
+    if (entry.isStored() && entry.hasVoid()) {
+      byVoidId.put((int) computeVoidId(entry), entry);
+    }
   }
 
-  private List<OutboxEntry> select(long conversationId, Function<History, Set<OutboxEntry>> set) {
+  private List<OutboxEntry> select(
+      long conversationId, Function<History, Collection<OutboxEntry>> selector) {
     List<OutboxEntry> entries = new ArrayList<>(0);
     List<History> merged = Aliases.selectValues(directory, histories, conversationId);
-    merged.forEach(history -> entries.addAll(set.apply(history)));
+    merged.forEach(history -> entries.addAll(selector.apply(history)));
     if (merged.size() > 1) {
       entries.sort(ORDER);
     }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * state word, which changes also on a full disk, holds the first deliveries above the void counter
  * and the flags.
  */
-public final class OutboxEntry {
+public final class OutboxEntry implements NumberedList.Element {
   /** A copy of the latest attempt has left. */
   public static final int LEFT = 1;
 
@@ -114,8 +114,10 @@ public final class OutboxEntry {
   private Header header;
   private final Deliveries deliveries;
 
-  /** Oldest first, and never empty. */
-  private final List<Attempt> attempts;
+  private Attempt latest;
+
+  /** Oldest first. The list is replaced, never changed. */
+  private List<Attempt> earlier = Collections.emptyList();
 
   /** The state of the group whose members the message is for; null in a private one. */
   private final @Nullable GroupHead audience;
@@ -142,7 +144,10 @@ public final class OutboxEntry {
       int flags,
       int voidCounter) {
     this.header = header;
-    this.attempts = new ArrayList<>(attempts);
+    latest = attempts.get(attempts.size() - 1);
+    if (attempts.size() > 1) {
+      earlier = new ArrayList<>(attempts.subList(0, attempts.size() - 1));
+    }
     this.audience = audience;
     this.deliveries = deliveries;
     this.idempotencyHash = idempotencyHash;
@@ -171,12 +176,19 @@ public final class OutboxEntry {
     return deliveries;
   }
 
+  /** Returns a copy, oldest first. */
   List<Attempt> getAttempts() {
-    return Collections.unmodifiableList(attempts);
+    List<Attempt> attempts = new ArrayList<>(earlier);
+    attempts.add(latest);
+    return attempts;
+  }
+
+  Attempt getOldest() {
+    return earlier.isEmpty() ? latest : earlier.get(0);
   }
 
   Attempt getLatest() {
-    return attempts.get(attempts.size() - 1);
+    return latest;
   }
 
   boolean isToGroup() {
@@ -226,7 +238,13 @@ public final class OutboxEntry {
     return (flags & anyFlags) != 0;
   }
 
-  boolean isListed() {
+  @Override
+  public long getListNumber() {
+    return header.position();
+  }
+
+  @Override
+  public boolean isListed() {
     return isStored() && !hasAnyFlag(DELETED);
   }
 
@@ -313,8 +331,9 @@ public final class OutboxEntry {
       // A recipient remembers the ID by this time, so one from a clock that was ahead is corrected.
       header = header.withWrittenSeconds(attempt.createdSeconds());
     }
-    attempts.set(attempts.size() - 1, getLatest().finish(state));
-    attempts.add(attempt);
+    latest = latest.finish(state);
+    earlier = getAttempts();
+    latest = attempt;
     flags &= ~(LEFT | STOPPED | REJECTED);
     deliveries.clearAll(Deliveries.LEFT_IN_ATTEMPT | Deliveries.REFUSED | Deliveries.ADDRESSED);
     if (isCancelled()) {
@@ -324,7 +343,7 @@ public final class OutboxEntry {
 
   /** Forgets the oldest attempt, and the idempotency key that names it. */
   void removeOldestAttempt() {
-    attempts.remove(0);
+    earlier = new ArrayList<>(earlier.subList(1, earlier.size()));
     idempotencyHash = 0;
   }
 
@@ -372,8 +391,8 @@ public final class OutboxEntry {
           Fields.putVariable(output.put((byte) VERSION), text);
           header.encode(output);
           Attempt.encodeHead(audience, output);
-          Fields.putVarints(output, idempotencyHash, attempts.size());
-          attempts.forEach(attempt -> attempt.encode(output, header));
+          Fields.putVarints(output, idempotencyHash, earlier.size() + 1);
+          getAttempts().forEach(attempt -> attempt.encode(output, header));
           deliveries.encodeBody(output);
         });
   }
