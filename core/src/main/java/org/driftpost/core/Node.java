@@ -64,8 +64,11 @@ public final class Node implements AutoCloseable {
   /** The commits of the stores that a reload has replaced. */
   private long earlierCommitCount;
 
-  /** Set when the stored network file or enrollment is newer than that of {@link #loaded}. */
-  private boolean networkUpdated;
+  /**
+   * Set when the stored network file, enrollment or carry limit is newer than that of {@link
+   * #loaded}.
+   */
+  private boolean reloadNeeded;
 
   private Node(Platform platform, SharedStorage storage, RecordStore records, boolean create) {
     this.platform = platform;
@@ -144,12 +147,12 @@ public final class Node implements AutoCloseable {
     } else {
       enroller.stageMissedFile(file);
       loaded.commit();
-      networkUpdated = true;
+      reloadNeeded = true;
     }
   }
 
   private void runUnlessUpdated(Runnable action) {
-    if (!networkUpdated) {
+    if (!reloadNeeded) {
       action.run();
     }
   }
@@ -157,7 +160,7 @@ public final class Node implements AutoCloseable {
   /** Reloads the node if it is out of date, reads the clock, and returns it. */
   private LoadedNode refreshNode() {
     LoadedNode previous = loaded;
-    if (previous.isFailed() || networkUpdated) {
+    if (previous.isFailed() || reloadNeeded) {
       previous.close();
       if (previous.isFailed()) {
         SharedStorage storage = new SharedStorage(platform.storage());
@@ -167,7 +170,7 @@ public final class Node implements AutoCloseable {
         load(previous.storage, previous.records, false);
       }
       loaded.copyTransientState(previous);
-      networkUpdated = false;
+      reloadNeeded = false;
     }
     loaded.clock.update();
     return loaded;
@@ -240,6 +243,20 @@ public final class Node implements AutoCloseable {
       node.records.raiseCapacity(storageBytes);
       refreshNode();
     }
+  }
+
+  /**
+   * Limits what others' copies take of the store, and so the heap for their index. Without a limit
+   * they can fill it. Ends the open encounters.
+   */
+  public void limitCarriedBytes(long maxCarriedBytes) {
+    if (maxCarriedBytes <= 0) {
+      throw new RefusedException("maxCarriedBytes must be positive, but is " + maxCarriedBytes);
+    }
+    LoadedNode node = refreshNode();
+    node.setPreferences(node.getPreferences().withMaxCarriedBytes(maxCarriedBytes));
+    reloadNeeded = true;
+    refreshNode();
   }
 
   /** Gives a relay its credential, and with it its position. */
@@ -362,7 +379,7 @@ public final class Node implements AutoCloseable {
       node.movement.clearHome();
     }
     node.commit();
-    networkUpdated = true;
+    reloadNeeded = true;
   }
 
   /**
@@ -377,7 +394,7 @@ public final class Node implements AutoCloseable {
       node.movement.clearHome();
     }
     node.commit();
-    networkUpdated = true;
+    reloadNeeded = true;
   }
 
   /** Returns a code with which one phone can enroll in this phone's village, within an hour. */
@@ -393,7 +410,7 @@ public final class Node implements AutoCloseable {
    * Any other call on the node does so too, but a host whose peers all stay in range may make none.
    */
   public void applyNetworkUpdate() {
-    if (networkUpdated) {
+    if (reloadNeeded) {
       refreshNode();
     }
   }

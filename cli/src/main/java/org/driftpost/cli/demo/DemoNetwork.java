@@ -77,7 +77,7 @@ final class DemoNetwork implements AutoCloseable {
         dataDirectory,
         null,
         role,
-        role == Role.RELAY ? InitCommand.RELAY_STORAGE_BYTES : InitCommand.PHONE_STORAGE_BYTES,
+        role == Role.RELAY ? InitCommand.RELAY_STORAGE_BYTES : InitCommand.CARRIED_BYTES,
         network,
         node -> {
           node.setPosition(home.getPosition());

@@ -29,13 +29,16 @@ import picocli.CommandLine.Option;
 
 @Command(name = "init", description = "Create a node with a new identity in a data directory.")
 public final class InitCommand extends CommandSupport implements Callable<Integer> {
-  /** An office that leaves 42,000 reports a day unread for the retention fills 0.4 GB of it. */
-  public static final long PHONE_STORAGE_BYTES = 1_000_000_000;
-
-  /** A gateway fills its store with copies, whose index must fit the service's heap of 64 MB. */
-  public static final long COURIER_STORAGE_BYTES = 32_000_000;
+  /** A courier's or gateway's default capacity, and what another phone carries of its default. */
+  public static final long CARRIED_BYTES = 32_000_000;
 
   public static final long RELAY_STORAGE_BYTES = 8_000_000;
+
+  /** An office that leaves 42,000 reports a day unread for the retention fills 0.4 GB of it. */
+  private static final long MAX_PHONE_STORAGE_BYTES = 1_000_000_000;
+
+  /** A store that the shortest messages fill takes about two of these; the rest is for listings. */
+  private static final int HEAP_BYTES_PER_STORAGE_BYTE = 3;
 
   private static final String CARRY_EXPLANATION =
       "Messages reach other villages only because phones like this one carry them there.\n"
@@ -66,7 +69,9 @@ public final class InitCommand extends CommandSupport implements Callable<Intege
       names = "--storage-bytes",
       paramLabel = "N",
       description =
-          "The store's hard cap. Default: 1000000000 for a phone, 32000000 for a courier or gateway, 8000000 for a relay.")
+          "The store's hard cap. Default: 8000000 for a relay, 32000000 for a courier or gateway,"
+              + " and for another phone a third of the Java heap, from 32000000 to 1000000000, of"
+              + " which others' messages take at most 32000000.")
   private @Nullable Long storageBytes;
 
   @Option(
@@ -128,12 +133,16 @@ public final class InitCommand extends CommandSupport implements Callable<Intege
   private void createNode(NetworkFile network, @Nullable EnrollmentCode code, Default fallback)
       throws IOException {
     long phoneBytes =
-        code != null && code.isForCourier() ? COURIER_STORAGE_BYTES : PHONE_STORAGE_BYTES;
+        code != null && code.isForCourier()
+            ? CARRIED_BYTES
+            : computePhoneStorageBytes(Runtime.getRuntime().maxMemory());
     long defaultBytes = role == Role.RELAY ? RELAY_STORAGE_BYTES : phoneBytes;
     long capacityBytes = storageBytes == null ? defaultBytes : storageBytes;
+    boolean limitsCarrying = storageBytes == null && capacityBytes > CARRIED_BYTES;
     Path path = options.getPath();
     byte[] secret = encryption.chooseSecret(options, fallback);
-    HostedNode.create(path, secret, role, capacityBytes, network, node -> setUpNode(node, code));
+    HostedNode.create(
+        path, secret, role, capacityBytes, network, node -> setUpNode(node, code, limitsCarrying));
     String kind = (secret == null ? "a " : "an encrypted ") + role.name().toLowerCase(Locale.ROOT);
     printFormatted(
         "Created %s in %s%s.", kind, path, network.isAdHoc() ? ", on the ad hoc network" : "");
@@ -142,7 +151,16 @@ public final class InitCommand extends CommandSupport implements Callable<Intege
     }
   }
 
-  private void setUpNode(Node node, @Nullable EnrollmentCode code) {
+  /** The launchers give {@code init} and {@code run} the same heap. */
+  static long computePhoneStorageBytes(long heapBytes) {
+    return Math.max(
+        CARRIED_BYTES, Math.min(MAX_PHONE_STORAGE_BYTES, heapBytes / HEAP_BYTES_PER_STORAGE_BYTE));
+  }
+
+  private void setUpNode(Node node, @Nullable EnrollmentCode code, boolean limitsCarrying) {
+    if (limitsCarrying) {
+      node.limitCarriedBytes(CARRIED_BYTES);
+    }
     // Only a node without a home checks that the position is near a relay.
     if (position != null) {
       StatedPosition.setPosition(node, position.latitude(), position.longitude());

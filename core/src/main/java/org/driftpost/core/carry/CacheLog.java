@@ -69,6 +69,7 @@ final class CacheLog {
 
   private final SharedStorage storage;
   private final List<CopyIndex> indexes;
+  private final long maxBytes;
   private final int segmentBytes;
   private final boolean withHeaders;
 
@@ -83,12 +84,14 @@ final class CacheLog {
   private long nextSequence;
 
   /** {@code indexes} hold the locations, which compaction changes. */
-  CacheLog(SharedStorage storage, long capacityBytes, List<CopyIndex> indexes) {
+  CacheLog(
+      SharedStorage storage, long capacityBytes, long maxCarriedBytes, List<CopyIndex> indexes) {
     this.storage = storage;
     this.indexes = indexes;
-    int targetBytes = (int) (Math.min(MAX_BYTES, capacityBytes) / SEGMENTS_PER_CAPACITY);
+    maxBytes = Math.min(MAX_BYTES, maxCarriedBytes);
+    int targetBytes = (int) (Math.min(maxBytes, capacityBytes) / SEGMENTS_PER_CAPACITY);
     segmentBytes = Math.max(4 * CacheItem.MAX_BYTES, targetBytes);
-    withHeaders = capacityBytes >= MIN_CAPACITY_WITH_HEADERS;
+    withHeaders = Math.min(maxBytes, capacityBytes) >= MIN_CAPACITY_WITH_HEADERS;
     marginBytes = Math.min(capacityBytes / 8, 80_000 + capacityBytes / 64);
   }
 
@@ -305,7 +308,7 @@ final class CacheLog {
   }
 
   private long getLimitBytes(long bytesBesideLog) {
-    return Math.min(MAX_BYTES, bytesBesideLog - marginBytes);
+    return Math.min(maxBytes, bytesBesideLog - marginBytes);
   }
 
   /** Frees space for a whole segment if compaction can, and returns whether it is there. */

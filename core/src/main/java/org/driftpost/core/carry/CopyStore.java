@@ -42,6 +42,7 @@ public final class CopyStore {
   private final NodeClock clock;
   private final ZoneMap zones;
   private final Counters counters;
+  private final long maxCarriedBytes;
   private int scannedConfirmedHour;
   private int scannedHour;
 
@@ -52,7 +53,9 @@ public final class CopyStore {
       NodeClock clock,
       ZoneMap zones,
       Platform platform,
-      Counters counters) {
+      Counters counters,
+      long maxCarriedBytes) {
+    this.maxCarriedBytes = maxCarriedBytes;
     this.storage = storage;
     this.records = records;
     this.clock = clock;
@@ -63,8 +66,13 @@ public final class CopyStore {
     long seed = platform.random().nextLong();
     indexes =
         List.of(new CopyIndex(seed), new CopyIndex(seed), new CopyIndex(seed), new CopyIndex(seed));
-    log = new CacheLog(storage, records.getCapacityBytes(), indexes);
+    log = new CacheLog(storage, records.getCapacityBytes(), maxCarriedBytes, indexes);
     stateLog = new StateLog(storage);
+  }
+
+  /** Returns the limit on the cache, and on others' counted copies, in a store of any capacity. */
+  public long getMaxCarriedBytes() {
+    return maxCarriedBytes;
   }
 
   /** Returns the envelopes of {@code label}. */

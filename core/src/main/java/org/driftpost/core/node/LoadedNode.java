@@ -102,7 +102,15 @@ public final class LoadedNode implements EncounterHost {
     keyring = new Keyring(records, network, role, platform.random());
     movement = new MovementTracker(network, role, records, clock, platform.clock());
     restorePosition();
-    copies = new CopyStore(storage, records, clock, network.getZoneMap(), platform, counters);
+    copies =
+        new CopyStore(
+            storage,
+            records,
+            clock,
+            network.getZoneMap(),
+            platform,
+            counters,
+            preferences.maxCarriedBytes());
     boolean blindRelay = Policies.isBlindRelay(network, role);
     byte[] stayState = CopyLoader.load(copies, movement.getStayId(), blindRelay);
     usage = new UsageMeter(platform.clock(), role == Role.PHONE && !keyring.isCourier());

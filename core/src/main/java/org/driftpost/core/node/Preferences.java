@@ -13,15 +13,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param travelChosen whether the owner has set {@code privateTravel}, to either value
  * @param stationaryPosition where the owner has declared that the device stays, or null
+ * @param maxCarriedBytes what others' copies may take of the capacity, or {@link #UNLIMITED}
  */
 public record Preferences(
     boolean privateTravel,
     boolean travelChosen,
     UsageLimits limits,
-    @Nullable Position stationaryPosition) {
+    @Nullable Position stationaryPosition,
+    long maxCarriedBytes) {
+  static final long UNLIMITED = Long.MAX_VALUE;
+
   static final int RECORD_BYTES = 3 + 4 * Integer.BYTES + Long.BYTES;
   private static final Preferences DEFAULT =
-      new Preferences(false, false, UsageLimits.DEFAULT, null);
+      new Preferences(false, false, UsageLimits.DEFAULT, null, UNLIMITED);
   private static final byte PRIVATE_TRAVEL = 1;
   private static final byte CARRYING = 2;
   private static final byte VERSION = 2;
@@ -30,15 +34,20 @@ public record Preferences(
   private static final long VERSION_1_DEFAULT_FLASH_BYTES = 50_000_000;
 
   public Preferences withPrivateTravel(boolean enabled) {
-    return new Preferences(enabled, true, limits, stationaryPosition);
+    return new Preferences(enabled, true, limits, stationaryPosition, maxCarriedBytes);
   }
 
   public Preferences withLimits(UsageLimits newLimits) {
-    return new Preferences(privateTravel, travelChosen, newLimits, stationaryPosition);
+    return new Preferences(
+        privateTravel, travelChosen, newLimits, stationaryPosition, maxCarriedBytes);
   }
 
   Preferences withStationaryPosition(@Nullable Position position) {
-    return new Preferences(privateTravel, travelChosen, limits, position);
+    return new Preferences(privateTravel, travelChosen, limits, position, maxCarriedBytes);
+  }
+
+  public Preferences withMaxCarriedBytes(long bytes) {
+    return new Preferences(privateTravel, travelChosen, limits, stationaryPosition, bytes);
   }
 
   static Preferences load(RecordStore records) {
@@ -56,16 +65,21 @@ public record Preferences(
               limits.radioSeconds(), limits.wifiSeconds(), UsageLimits.DEFAULT.flashBytes());
     }
     Position position = body.get() == 1 ? new Position(body.getInt(), body.getInt()) : null;
-    return new Preferences(travel == PRIVATE_TRAVEL, travel != 0, limits, position);
+    long maxCarriedBytes =
+        bytes.length > RECORD_BYTES ? ByteBuffer.wrap(bytes).getLong(RECORD_BYTES) : UNLIMITED;
+    return new Preferences(
+        travel == PRIVATE_TRAVEL, travel != 0, limits, position, maxCarriedBytes);
   }
 
   byte[] encode() {
-    ByteBuffer body = ByteBuffer.allocate(RECORD_BYTES).put(VERSION);
+    boolean hasCarryLimit = maxCarriedBytes != UNLIMITED;
+    ByteBuffer body =
+        ByteBuffer.allocate(RECORD_BYTES + (hasCarryLimit ? Long.BYTES : 0)).put(VERSION);
     body.put(privateTravel ? PRIVATE_TRAVEL : travelChosen ? CARRYING : 0);
     body.putInt(limits.radioSeconds()).putInt(limits.wifiSeconds()).putLong(limits.flashBytes());
     if (stationaryPosition != null) {
       body.put((byte) 1).putInt(stationaryPosition.xMetres()).putInt(stationaryPosition.yMetres());
     }
-    return body.array();
+    return (hasCarryLimit ? body.putLong(RECORD_BYTES, maxCarriedBytes) : body).array();
   }
 }

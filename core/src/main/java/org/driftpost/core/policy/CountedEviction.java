@@ -39,7 +39,17 @@ public record CountedEviction(RecordStore records, CopyStore copies) {
   }
 
   /** Returns the most that live records may take after a peer's is added. */
-  long getPeerLimitBytes() {
+  private long getPeerLimitBytes() {
+    long ownerBytes = records.getLiveBytes() - copies.getCountedBytes();
+    return Math.min(getUnreservedBytes(), ownerBytes + getMaxCountedBytes());
+  }
+
+  /** Returns the most that others' counted copies may take of an otherwise empty store. */
+  long getMaxCountedBytes() {
+    return Math.min(getUnreservedBytes(), copies.getMaxCarriedBytes());
+  }
+
+  private long getUnreservedBytes() {
     return records.getLiveLimitBytes() - records.getLiveLimitBytes() / OWNER_RESERVE_DIVISOR;
   }
 

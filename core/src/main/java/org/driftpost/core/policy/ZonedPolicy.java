@@ -252,7 +252,7 @@ final class ZonedPolicy implements RoutingPolicy {
   }
 
   private long getCountedLimitBytes() {
-    return eviction.getPeerLimitBytes() / COUNTED_DIVISOR;
+    return eviction.getMaxCountedBytes() / COUNTED_DIVISOR;
   }
 
   private int getZone() {

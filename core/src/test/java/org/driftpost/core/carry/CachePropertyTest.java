@@ -174,7 +174,8 @@ class CachePropertyTest {
             clock,
             network.file.getZoneMap(),
             new Platform(disk, network.clock, random, NodeListener.NONE),
-            new Counters());
+            new Counters(),
+            Long.MAX_VALUE);
     CopyLoader.load(store, stayId, false);
   }
 

@@ -140,7 +140,8 @@ class CopyLoaderTest {
             clock,
             network.file.getZoneMap(),
             new Platform(disk, network.clock, network.random, NodeListener.NONE),
-            new Counters());
+            new Counters(),
+            Long.MAX_VALUE);
     CopyLoader.load(store, 0, false);
   }
 }

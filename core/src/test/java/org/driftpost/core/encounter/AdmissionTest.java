@@ -7,12 +7,15 @@ import java.util.Map;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.network.Design;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.testing.ScriptedPeer;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionTest {
   private static final int CAPACITY_BYTES = 400_000;
@@ -43,6 +46,26 @@ class AdmissionTest {
     assertThat(phone.node.getCounters().get(Counter.ENVELOPES_EVICTED)).isPositive();
     assertThat(phone.getCounts()).containsAllEntriesOf(counted);
     assertThat(phone.storage.getPeakBytes()).isLessThanOrEqualTo(CAPACITY_BYTES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ZONED, 0", "ZONED, 1", "BASELINE, 1"})
+  void carryLimitBoundsTheCopiesOfALargeStoreAlsoAfterARestart(Design design, int givenCount) {
+    TestNetwork limited =
+        new TestNetwork(TestNetwork.createBuilder(2).setDesign(design).build(), 1);
+    TestDevice phone = limited.addDevice(Role.PHONE, 0, 1_000_000_000, NodeListener.NONE);
+    phone.node.limitCarriedBytes(CAPACITY_BYTES);
+    phone.restart();
+
+    for (int visit = 0; visit < 12; visit++) {
+      new ScriptedPeer(limited, Role.PHONE, TestLink.WIFI)
+          .offer(limited.createEnvelopes(1500, 6, limited.getZone(0)), givenCount)
+          .visit(phone);
+    }
+
+    int envelopeBytes = limited.createEnvelopes(1, 6, 0).get(0).length;
+    assertThat(phone.getCounts().size() * envelopeBytes)
+        .isBetween(CAPACITY_BYTES / 4, CAPACITY_BYTES);
   }
 
   @Test

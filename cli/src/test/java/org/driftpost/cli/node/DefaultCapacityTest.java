@@ -1,0 +1,27 @@
+package org.driftpost.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DefaultCapacityTest {
+  @ParameterizedTest
+  @CsvSource({"64000000, 32000000", "1200000000, 400000000", "8000000000, 1000000000"})
+  void defaultCapacityFollowsTheHeap(long heapBytes, long expectedBytes) {
+    assertThat(InitCommand.computePhoneStorageBytes(heapBytes)).isEqualTo(expectedBytes);
+  }
+
+  @Test
+  void serviceHasTheHeapForWhichInitSizesTheStore() throws IOException {
+    assertThat(Files.readAllLines(Path.of("../packaging/debian/driftpost.service")))
+        .filteredOn(line -> line.contains("JAVA_OPTS"))
+        .singleElement()
+        .asString()
+        .doesNotContain("-Xmx", "MaxRAM");
+  }
+}
