@@ -50,7 +50,7 @@ public record Preferences(
     return new Preferences(privateTravel, travelChosen, limits, stationaryPosition, bytes);
   }
 
-  static Preferences load(RecordStore records) {
+  public static Preferences load(RecordStore records) {
     return records.readSingle(RecordType.PREFERENCES, Preferences::decode).orElse(DEFAULT);
   }
 

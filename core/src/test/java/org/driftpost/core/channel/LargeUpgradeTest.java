@@ -49,6 +49,7 @@ class LargeUpgradeTest extends EndpointPairFixture {
                 "-Xmx256m",
                 "-XX:+UseSerialGC",
                 "-XX:MarkSweepAlwaysCompactCount=1",
+                "-XX:-UseTLAB",
                 "-cp",
                 System.getProperty("java.class.path"),
                 LargeUpgradeTest.class.getName())
