@@ -268,6 +268,22 @@ class MemberStateTest extends GroupFixture {
   }
 
   @Test
+  void sentMessageFromTheBackupStopsAfterALeaveOnTheLostDisk() {
+    long id = bob.send("group", "hello");
+    bob.takeEnvelopes();
+    MemoryStorage backup = bob.storage.copy();
+    bob.getMessenger().leaveGroup(bob.getContact("group").id());
+    exchangeAll(2);
+    restore(bob, backup);
+
+    exchangeAll(TTL_SECONDS / HOUR_SECONDS);
+
+    assertThat(getState(bob, id)).isEqualTo(State.UNCONFIRMED);
+    assertThat(carol.receiveAllTexts()).isEmpty();
+    assertThat(alice.receiveAllTexts()).isEmpty();
+  }
+
+  @Test
   void memberWhoseEarlierAdditionWasUnknownIsListedAndGetsAResend() {
     TestEndpoint dana = addContact("dana");
     setMembers("bob", "carol", "dana");

@@ -196,18 +196,29 @@ public final class ListPublisher {
     return members;
   }
 
-  /** Each message that has not left is sealed again, so that the old key does not open it. */
+  /** Only the present incarnations of {@code members} may have the key. */
   private void dropKeyIfExposed(OwnedList list, Set<Device> members) {
-    Set<KeyHolder> obsolete = new LinkedHashSet<>(list.listHolders());
-    obsolete.removeIf(holder -> members.contains(devices.find(holder.deviceId())));
-    if (obsolete.isEmpty() && !members.isEmpty() && !hasFormerSession(list)) {
-      return;
+    List<KeyHolder> formerHolders = list.listHolders();
+    formerHolders.removeIf(
+        holder -> {
+          Device device = devices.find(holder.deviceId());
+          return device != null && members.contains(device) && holder.isCurrent(device);
+        });
+    if (!formerHolders.isEmpty() || members.isEmpty()) {
+      dropKey(list, formerHolders);
     }
-    for (KeyHolder holder : list.listHolders()) {
+  }
+
+  /**
+   * Each message that has not left is sealed again, so that {@code formerHolders} cannot open it.
+   */
+  void dropKey(OwnedList list, List<KeyHolder> formerHolders) {
+    Set<KeyHolder> obsolete = new LinkedHashSet<>(formerHolders);
+    if (list.getKey() != null) {
       // The key's notice is not repeated any more, so such a holder may never open what has left.
-      if (list.getKey() != null && !list.hasAcknowledged(holder)) {
-        obsolete.add(holder);
-      }
+      list.listHolders().stream()
+          .filter(holder -> !list.hasAcknowledged(holder))
+          .forEach(obsolete::add);
     }
     list.removeKey();
     list.listEnvelopes().stream()
@@ -215,15 +226,6 @@ public final class ListPublisher {
         .forEach(shared -> withdraw(list, shared));
     obsolete.forEach(holder -> changes.markDevice(holder.deviceId()));
     store.removeInParts(new ArrayList<>(obsolete), list::removeHolder);
-  }
-
-  /** The original of a restored member may keep running, and would show each message too. */
-  private boolean hasFormerSession(OwnedList list) {
-    return list.getKey() != null
-        && list.listHolders().stream()
-            .anyMatch(
-                holder ->
-                    !holder.isCurrent(Objects.requireNonNull(devices.find(holder.deviceId()))));
   }
 
   private ListKey createKey(OwnedList list) {
@@ -246,8 +248,7 @@ public final class ListPublisher {
   private void distributeKey(OwnedList list, Set<Device> members) {
     ListKey key = list.getKey();
     for (Device device : members) {
-      KeyHolder holder = list.findHolder(device.getId());
-      if (key != null && (holder == null || !holder.isCurrent(device))) {
+      if (key != null && list.findHolder(device.getId()) == null) {
         store.commitIfStagingIsFull();
         store.requireSpace(0);
         list.putHolder(
@@ -335,7 +336,7 @@ public final class ListPublisher {
     markHolders(list, shared);
   }
 
-  /** Stages that the envelope to one zone has left, for every holder there that can open it. */
+  /** Stages that the envelope to one zone has left. A holder of any zone may have moved there. */
   void handleEnvelopeSent(OwnedList list, SharedEnvelopes shared, long address) {
     int zone =
         shared.envelopes().stream()
@@ -344,13 +345,13 @@ public final class ListPublisher {
             .orElseThrow(IllegalArgumentException::new)
             .zone();
     List<Device> readers = listHolderDevices(list);
-    readers.removeIf(
-        device ->
-            !canOpen(list, shared, device)
-                || Arrays.stream(zones.getDestinations(device))
-                    .noneMatch(own -> isSameSpace(own, zone)));
+    readers.removeIf(device -> !canOpen(list, shared, device));
     list.markLeft(shared);
-    messages.handleSharedDeparture(shared.itemId(), readers);
+    messages.handleSharedDeparture(
+        shared.itemId(),
+        readers,
+        device ->
+            Arrays.stream(zones.getDestinations(device)).anyMatch(own -> isSameSpace(own, zone)));
   }
 
   private List<Device> listHolderDevices(OwnedList list) {
