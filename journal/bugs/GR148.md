@@ -1,7 +1,16 @@
-# GR148: a lost cancellation is repeated only by the ordinary timeouts (open)
+# GR148: a lost cancellation is not repeated when its envelope expires
 
-**Found by.** The [audit](../test-audit.md) of the rewritten tests, by a model.
+**Found by.** The [audit of the tests](../test-audit.md), by a model.
 
-**Cause.** Its notice no longer has an expiry of its own, after which 0.4.0 repeated it within an hour. It is sealed again like a message: at each timeout, and when its envelope ends. The recipient shows a gap meanwhile, for up to 72 h.
+**Symptom.** The recipient of a later message showed a false gap. Release 0.4.0 closed it within 2 h of the cancellation's expiry.
 
-**Test.** `MessageIdentityTest.lostCancellationIsRepeatedWithinTwoHoursOfItsExpiry` is expected to fail.
+**Cause.** The dispatcher did replace an expired envelope, but counted the 72 h from the latest one. A re-send after a timeout therefore postponed the renewal, and doubled the next timeout.
+
+**Fix.** Each item is renewed every 72 h from its first sealing. Re-sends after a timeout or a move do not postpone that.
+
+An end time for voids alone would make their due items depend on the wall clock. Repeating a void with each later message would make a send cost as much as there are voids.
+
+**Cost.** 4 bytes in each transmission's record, and an earlier repeat of an item that is unacknowledged after 72 h. A message with the default TTL ends first. The airtime was not measured.
+The gap still shows from the later message's arrival until the next repeat.
+
+**Test.** `MessageIdentityTest.lostCancellationIsRepeatedWithinTwoHoursOfItsExpiry`.
