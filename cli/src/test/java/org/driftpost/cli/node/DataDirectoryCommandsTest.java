@@ -8,10 +8,13 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.driftpost.cli.Main;
 import org.driftpost.cli.demo.DaemonProcess;
+import org.driftpost.cli.node.TestNode.Result;
 import org.driftpost.daemon.Daemon;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,6 +125,50 @@ class DataDirectoryCommandsTest {
 
     assertThat(node.run("status")).contains("is a copy");
     assertThat(node.listField("text", "outbox")).containsExactly(expectedText);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void copyOverAnotherNodeIsRefusedWithARemedyThatOpensEach(
+      boolean isSourceEncrypted, boolean isTargetEncrypted) throws Exception {
+    String key = "--passphrase-file=" + Files.writeString(root.resolve("passphrase"), "secret");
+    Map<String, String> patternsByName = new HashMap<>();
+    for (String name : List.of("source", "target")) {
+      boolean isEncrypted = name.equals("source") ? isSourceEncrypted : isTargetEncrypted;
+      TestNode node = TestNode.create(root, name, isEncrypted ? key : "--no-encrypt");
+      node.run("invite", "create", "b", key);
+      node.run("send", "b", "from " + name, key);
+      Path segment = listFiles(node.directory().resolve("store"), "v1-.*").get(0);
+      patternsByName.put(
+          name, "*-" + String.valueOf(segment.getFileName()).split("-", -1)[2] + "-*");
+    }
+    runShell("cp -a target mixed; cp -a source/. mixed; cp -a mixed unchanged");
+    TestNode mixed = new TestNode(root.resolve("mixed"));
+
+    for (Result result :
+        List.of(mixed.tryRun("outbox", key), mixed.tryRun("store", "states", key))) {
+      assertThat(result.exitStatus()).isEqualTo(1);
+      assertThat(result.err())
+          .contains(patternsByName.values())
+          .contains("copy the data directory");
+    }
+    runShell("diff -r mixed/store unchanged/store");
+    for (String name : patternsByName.keySet()) {
+      String otherPattern = patternsByName.get(name.equals("source") ? "target" : "source");
+      runShell("rm -rf copy; cp -a mixed copy; rm copy/store/" + otherPattern);
+      // The key files may be the other node's.
+      runShell("rm -f copy/store/.encryption-key*");
+      if (name.equals("source") ? isSourceEncrypted : isTargetEncrypted) {
+        runShell("cp " + name + "/store/.encryption-key* copy/store");
+      }
+      TestNode copy = new TestNode(root.resolve("copy"));
+      copy.checkFailure(1, "driftpost store states", "outbox", key);
+      List<String> stateIds = copy.listField("state", "store", "states", key);
+      assertThat(copy.run("store", "states", key)).hasLineCount(1).contains("whole; contacts 1");
+      copy.run("store", "select", stateIds.get(0), key);
+
+      assertThat(copy.listField("text", "outbox", key)).containsExactly("from " + name);
+    }
   }
 
   @Test

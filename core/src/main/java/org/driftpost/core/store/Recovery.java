@@ -47,7 +47,17 @@ final class Recovery {
         continue;
       }
       Segment first = found.isEmpty() ? segment : found.get(0);
-      if (segment.salt != first.salt || !sequences.add(segment.sequence)) {
+      if (segment.salt != first.salt) {
+        throw new StorageException(
+            String.format(
+                "The files *-%08x-* and *-%08x-* belong to different stores, as after copying one"
+                    + " node over another, and nothing was changed. To open one of the nodes, copy"
+                    + " the data directory, and delete the other's files from 'store' in the copy."
+                    + " An encrypted node also needs its own .encryption-key files",
+                first.salt, segment.salt),
+            null);
+      }
+      if (!sequences.add(segment.sequence)) {
         throw new StorageException(
             "Files " + first.name + " and " + name + " belong to different stores", null);
       }
