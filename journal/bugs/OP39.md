@@ -6,9 +6,9 @@
 
 **Cause.** Every repeated rotation started at the copy's newest start, so the generation that had already started was dropped.
 
-**Fix.** If the later file lacks the copy's completed switch, the merge adds a generation that starts at once, and then the pending one. Comparing start times missed a switch
-that preceded the later file's own, so the history of updates ([OP40](OP40.md)) now records which update added each generation.
+**Fix.** If the later file lacks the copy's completed switch, the merge adds a generation that starts at once. It excludes every revoked holder, so the pending switch is not repeated.
+A pending switch without a completed one keeps its time. Comparing only start times had missed a switch that preceded the later file's own.
 
 **Cost.** That generation has new keys, so phones need the merged file at once, and the holder of the pending revocation loses its overlap.
 
-**Test.** `DirectoryRestoreTest.catchUpKeepsACompletedKeySwitchBeforeAPendingOne`, `catchUpKeepsACompletedKeySwitchThatPrecedesOneOfTheLaterFile`
+**Test.** `DirectoryRestoreTest.catchUpKeepsACompletedKeySwitchBeforeAPendingOne`, `catchUpKeepsACompletedKeySwitchThatPrecedesOneOfTheLaterFile`, `mergeKeepsTheTimeOfAPendingKeySwitch`

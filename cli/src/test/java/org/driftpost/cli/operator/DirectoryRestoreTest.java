@@ -16,9 +16,11 @@ import java.util.List;
 import org.driftpost.cli.node.TestNode;
 import org.driftpost.cli.node.TestNode.Result;
 import org.driftpost.core.network.KeyGeneration;
+import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.KeySchedule;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.OperatorSecrets;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.network.Village;
 import org.driftpost.daemon.Daemon;
@@ -29,6 +31,7 @@ import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.host.storage.SecretSource;
 import org.driftpost.operator.directory.OperatorState;
+import org.driftpost.operator.directory.RelayEntry;
 import org.driftpost.operator.plan.RelayRow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -403,6 +406,60 @@ class DirectoryRestoreTest {
     courier.run("position", "set", "-3.37,36.68");
     assertThat(courier.runJson("status").get(0).findValuesAsText("code"))
         .doesNotContain("zone_key_missing");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, Market, Ford", "2, Ford, Market"})
+  void correctedPositionDoesNotConflictWithARouteOrTheOffice(
+      int extraUpdateCount, String expectedStop, String expectedOffice) throws IOException {
+    TestNode bus = createCourierPhone("bus", "bus");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    String rows = moveFord(ROWS).replace("36.68", "36.681");
+    operator.run("network", "update", operator.writeSpreadsheet(rows), "--yes");
+    List<RelayRow> correctedRows = readState().listRows();
+    // The missed file then has the lower or the higher serial number.
+    signSettingUpdates(extraUpdateCount);
+    byte[] missedFile = restoreOldCopy(backup);
+    operator.enrollCourier("bus", "Market");
+    operator.run("network", "update", "--office=Ford");
+
+    String output = supplyFile(missedFile, operator.writeSpreadsheet(rows));
+
+    assertThat(readState().listRows()).isEqualTo(correctedRows);
+    assertThat(readState().findCourier("bus").orElseThrow().stops()).containsExactly(expectedStop);
+    assertThat(readState().office()).isEqualTo(expectedOffice);
+    assertThat(operator.installUpdate(bus)).startsWith("enrolled");
+    assertThat(output)
+        .contains("bus: route " + expectedStop, "Your node moves to " + expectedOffice)
+        .doesNotContain("is revoked");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', Ford", "'Pass,-3.2,36.6,150', Pass"})
+  void mergeAccountsForAMissedUpdateWithoutASnapshot(String missedRow, String missedVillage)
+      throws IOException {
+    byte[] backup = Files.readAllBytes(getStateFile());
+    String spreadsheet = operator.writeSpreadsheet(ROWS + missedRow);
+    operator.run("network", "update", spreadsheet, "--set=night_hour_utc=4");
+    TestNode missedPhone = operator.createPhone("missed", missedVillage);
+    List<RelayRow> missedRows = readState().listRows();
+    signWithoutSnapshot();
+    operator.run("network", "update", spreadsheet, "--yes");
+    byte[] laterFile = restoreOldCopy(backup);
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS + MILL_ROW));
+    TestNode millPhone = operator.createPhone("mill", "Mill");
+    Files.write(operator.getNetworkPath(), laterFile);
+    assertRefused(operator.tryRun("network", "update", "--yes"), "give the spreadsheet");
+    assertRefused(
+        operator.tryRun("network", "update", operator.writeSpreadsheet(ROWS + missedRow), "--yes"),
+        "(Mill)");
+
+    supplyFile(laterFile, operator.writeSpreadsheet(ROWS + MILL_ROW + missedRow));
+
+    assertThat(readState().listRows()).hasSize(missedRows.size() + 1).containsAll(missedRows);
+    assertThat(operator.readNetwork().get(Setting.NIGHT_HOUR_UTC)).isEqualTo(4);
+    assertThat(operator.installUpdate(missedPhone)).isEqualTo("enrolled " + missedVillage);
+    assertThat(operator.installUpdate(millPhone)).isEqualTo("enrolled Mill");
   }
 
   @Test
@@ -915,6 +972,7 @@ class DirectoryRestoreTest {
 
   @Test
   void catchUpKeepsACompletedKeySwitchBeforeAPendingOne() throws IOException {
+    OperatorState original = readState();
     byte[] backup = Files.readAllBytes(getStateFile());
     for (String name : List.of("bus", "truck", "van")) {
       operator.enrollCourier(name, "Ford");
@@ -927,8 +985,37 @@ class DirectoryRestoreTest {
     supplyFile(laterFile);
 
     KeySchedule after = operator.readNetwork().getKeySchedule();
-    assertThat(after.getCurrentGeneration(Instant.now().getEpochSecond()).number())
-        .isGreaterThan(before.getNewestNumber());
+    KeyGeneration current = after.getCurrentGeneration(Instant.now().getEpochSecond());
+    assertThat(current.number()).isGreaterThan(before.getNewestNumber());
+    // The pending switch is redundant, since the current keys exclude both revoked codes.
+    assertThat(after.generations()).containsExactly(current);
+    assertThat(listVillagesWithKeys(original, current)).isEmpty();
+    assertThat(listVillagesWithKeys(readState(), current)).containsExactly("Market", "Ford");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "3, false", "3, true"})
+  void mergeKeepsTheTimeOfAPendingKeySwitch(int extraUpdateCount, boolean isInMissedFile)
+      throws IOException {
+    OperatorState original = readState();
+    byte[] backup = Files.readAllBytes(getStateFile());
+    String[] revocation = {"network", "revoke", "Market", "--overlap=3d"};
+    String[] otherUpdate = {"network", "update", "--set=night_hour_utc=9"};
+    operator.run(isInMissedFile ? revocation : otherUpdate);
+    // The missed file then has the lower or the higher serial number.
+    signSettingUpdates(extraUpdateCount);
+    List<Long> missedStarts = listKeyGenerationStarts();
+    byte[] missedFile = restoreOldCopy(backup);
+    signSettingUpdates(1);
+    operator.run(isInMissedFile ? otherUpdate : revocation);
+    List<Long> expectedStarts = isInMissedFile ? missedStarts : listKeyGenerationStarts();
+    operator.getNode().run("clock", "set", Instant.now().plusSeconds(600).toString());
+
+    assertThat(supplyFile(missedFile)).contains("merges network file");
+
+    assertThat(listKeyGenerationStarts()).hasSize(2).isEqualTo(expectedStarts);
+    KeyGeneration pending = operator.readNetwork().getKeySchedule().generations().get(1);
+    assertThat(listVillagesWithKeys(original, pending)).containsExactly("Ford");
   }
 
   @Test
@@ -1066,6 +1153,19 @@ class DirectoryRestoreTest {
     return operator.readNetwork().getKeySchedule().generations().stream()
         .map(KeyGeneration::startSeconds)
         .toList();
+  }
+
+  /** Returns the villages whose code in {@code state} opens the keys of {@code generation}. */
+  private static List<String> listVillagesWithKeys(OperatorState state, KeyGeneration generation) {
+    OperatorSecrets secrets = new OperatorSecrets(state.signingKey());
+    List<String> names = new ArrayList<>();
+    for (RelayEntry village : state.relays()) {
+      KeyHolder holder = new KeyHolder(village.villageHolder(), KeyHolder.Kind.VILLAGE, List.of());
+      if (generation.openRecord(holder.number(), secrets.deriveHolderKey(holder)) != null) {
+        names.add(village.name());
+      }
+    }
+    return names;
   }
 
   private static String moveFord(String rows) {
