@@ -1,5 +1,6 @@
 package org.driftpost.cli.compatibility;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.cli.compatibility.FixtureGenerator.getPassphraseOption;
 import static org.driftpost.cli.compatibility.FixtureGenerator.runOperatorCommand;
@@ -59,6 +60,30 @@ class StoredDataTest {
         }
       }
       assertThat(commitCount).isGreaterThan(1);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listReleases")
+  void copyThatIsPutBackOverItsUpgradedNodeIsRefusedAndOffersItsState(Path release)
+      throws IOException {
+    FixtureNode.copyRelease(release, root);
+    Path store = Path.of("plain-phone", "store");
+    TestNode phone = new TestNode(root.resolve("plain-phone"));
+    phone.run("invite", "create", "after the upgrade");
+    try (Stream<Path> files = Files.list(release.resolve(store))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, root.resolve(store).resolve(file.getFileName()), REPLACE_EXISTING);
+      }
+    }
+
+    phone.checkFailure(1, "driftpost store states", "inbox");
+    List<String> stateIds = phone.listField("state", "store", "states");
+    assertThat(stateIds).hasSize(2);
+    phone.run("store", "select", stateIds.get(0));
+
+    try (FixtureNode node = FixtureNode.openCopy(root, "plain-phone")) {
+      assertThat(node.describeContent()).isEqualTo(readExpectedContent(release, "plain-phone"));
     }
   }
 

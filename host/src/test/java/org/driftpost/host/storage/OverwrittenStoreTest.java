@@ -63,6 +63,21 @@ class OverwrittenStoreTest {
     }
   }
 
+  /** Each script gives a directory the metadata files that the release wrote. */
+  enum Release {
+    /** Its watermark file equals the current one. */
+    V0_3_0(""),
+    V0_4_0(
+        "for file in $1/.watermark-*; do name=${file##*/}; printf ' history' >> $file;"
+            + " printf '%s %s' ${name%-*-*}- $(echo $name | cut -d- -f5) > $1/.history; done; ");
+
+    final String script;
+
+    Release(String script) {
+      this.script = script;
+    }
+  }
+
   private final KeyWrapper wrapper = new MockKeyWrapper();
   private final Set<List<String>> committedStates = new HashSet<>();
   @TempDir Path root;
@@ -477,6 +492,60 @@ class OverwrittenStoreTest {
         default -> {}
       }
     }
+  }
+
+  @CartesianTest
+  void laterCopyOfAnEarlierReleaseReplacesACheckedCopy(
+      @CartesianTest.Enum Release release, @Values(booleans = {false, true}) boolean opensDuplicate)
+      throws Exception {
+    createStore(0, false);
+    insertRecords(5);
+    copyAsRelease(release, "node", "backup");
+    runCommand("backup");
+    insertRecords(5);
+    List<String> records = eraseFirstRecord();
+
+    copyAsRelease(release, "node", "backup");
+
+    copyFiles(REPLACE_SCRIPT, "backup", "restored");
+    assertRecords(opensDuplicate ? "restored" : "backup", records);
+  }
+
+  @CartesianTest
+  void randomBackupsAcrossUpgradesKeepTheLastCopy(
+      @IntRangeSource(from = 0, to = 10) int seed,
+      @Values(booleans = {false, true}) boolean encrypted)
+      throws Exception {
+    createStore(seed, encrypted);
+    String script = CopyTool.CP_ARCHIVE.script;
+    int firstUpgradeStep = 1 + random.nextInt(3);
+    int secondUpgradeStep = firstUpgradeStep + random.nextInt(3);
+    for (int step = 0; step < 6; step++) {
+      List<String> records = changeStore();
+      if (step < secondUpgradeStep) {
+        copyAsRelease(step < firstUpgradeStep ? Release.V0_3_0 : Release.V0_4_0, "node", "backup");
+      } else {
+        copyFiles(script, "node", "backup");
+      }
+      copyFiles(REPLACE_SCRIPT, "backup", "restored");
+      assertRecords("restored", records);
+      switch (random.nextInt(4)) {
+        case 0 -> assertRecords("backup", records);
+        case 1 -> {
+          if (random.nextBoolean()) {
+            changeStore();
+          }
+          copyFiles(script, "backup", "node");
+          assertRecords("node", records);
+        }
+        default -> {}
+      }
+    }
+  }
+
+  private void copyAsRelease(Release release, String source, String destination) throws Exception {
+    copyFiles(REPLACE_SCRIPT, source, "converted");
+    copyFiles(release.script + CopyTool.CP_ARCHIVE.script, "converted", destination);
   }
 
   /** Erases one record of the store {@code node}, which retires its segment. Returns the others. */
