@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -195,6 +196,40 @@ class MessageCommandsTest {
 
     assertThat(a.run("message", "resend", "--all").lines()).hasSize(2);
     assertThat(a.run("message", "resend", "--all")).isEmpty();
+
+    assertThat(a.listField("resent", "outbox")).startsWith("true", "false", "true");
+    deliverMessages(2);
+    assertThat(b.listField("text", "inbox")).containsExactly("before", "after");
+  }
+
+  @Test
+  void resendOfAllContinuesAfterAMessageWhoseResendIsRefused() throws Exception {
+    String key = "--passphrase-file=" + Files.writeString(root.resolve("passphrase"), "secret");
+    TestNode c = TestNode.create(root, "c");
+    a.establishWith(c);
+    List<TestNode> restoredNodes = new ArrayList<>();
+    for (TestNode node : List.of(c, b)) {
+      String backup = root.resolve(node.getName() + ".backup").toString();
+      node.run("backup", "export", backup, key);
+      a.run("send", node.getName(), "to " + node.getName());
+      a.meetUntil(
+          node, () -> a.listField("state", "outbox").stream().allMatch("delivered"::equals));
+      TestNode restored = new TestNode(root.resolve(node.getName() + "-restored"));
+      restored.run("backup", "restore", backup, key);
+      restoredNodes.add(restored);
+      a.meetUntil(
+          restored, () -> a.run("status").contains(restoredNodes.size() + " of your messages"));
+    }
+    b = restoredNodes.get(1);
+    a.run("contact", "remove", "c");
+    a.checkFailure(1, "removed", "message", "resend", a.listField("id", "outbox").get(0));
+
+    assertThat(a.run("message", "resend", "--all")).hasLineCount(1);
+    assertThat(a.run("message", "resend", "--all")).isEmpty();
+
+    assertThat(a.listField("resent", "outbox")).startsWith("false", "true");
+    deliverMessages(1);
+    assertThat(b.listField("text", "inbox")).containsExactly("to b");
   }
 
   @Test
