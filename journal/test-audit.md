@@ -41,7 +41,7 @@ These changes show a cost or a choice that the design does not ask for:
 - Both ends of an introduction send a handshake, and a list's removal takes two envelopes.
 - An attempt that was resent lists the deliveries of the whole message, so an `unconfirmed` one can have recipients that are `delivered`.
 - The operator's merge no longer combines two copies' settings, rows and routes, also if both files have a history. Eleven tests of it were deleted or rewritten, and one no longer checks the start of a pending key switch.
-- The fountain code may need a sixtieth more symbols than blocks, not 20. `RadioRelayAirtimeTest` takes the median of 21 seeds, since its one seed had passed by chance.
+- The fountain code may need a sixtieth more symbols than blocks, not 20. `RadioRelayAirtimeTest` bounds the lost visits of 200 seeds, since its one seed had passed by chance.
 
 ## The known issues
 

@@ -13,19 +13,31 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RadioChannelTest {
   private static final int HOUR_MILLIS = 3_600_000;
   private static final int TEN_PERCENT_MILLIS = HOUR_MILLIS / 10;
-  private static final int SEED_COUNT = 11;
+  private static final int SEED_COUNT = 40;
 
   private SimulatedChannel channel = new SimulatedChannel(1);
   private final List<BulkSource> sources = new ArrayList<>();
 
   /**
-   * The stations stand on a circle, and each hears those within {@code range} steps. What the least
-   * served one gets varies from 0 to 33 kB between seeds, so the median is compared.
+   * The stations stand on a circle, and each hears those within {@code range} steps. The least
+   * served one gets under 10 kB in 6% of the seeds at range 10 and 1% at range 7, and {@code
+   * maxStarvedCount} is the binomial 99% quantile at that rate. Each {@code minMeanBytes} is three
+   * standard errors below the mean.
    */
   @ParameterizedTest
-  @CsvSource({"2, 1, 100000, 0.6", "20, 10, 20, 0.4", "20, 7, 20, 0.4"})
+  @CsvSource({
+    "2, 1, 100000, 0.6, 0, 722000",
+    "20, 10, 20, 0.4, 6, 17000",
+    "20, 7, 20, 0.4, 2, 29000"
+  })
   void goodputStaysAboveAMinimumOnASaturatedChannel(
-      int stationCount, int range, int recordsPerLink, double minShare) throws IOException {
+      int stationCount,
+      int range,
+      int recordsPerLink,
+      double minShare,
+      int maxStarvedCount,
+      double minMeanBytes)
+      throws IOException {
     long[] minBytesBySeed = new long[SEED_COUNT];
     for (int i = 0; i < SEED_COUNT; i++) {
       channel = new SimulatedChannel(i + 1);
@@ -33,7 +45,9 @@ class RadioChannelTest {
       minBytesBySeed[i] = runSaturatedChannel(stationCount, range, recordsPerLink, minShare);
     }
     Arrays.sort(minBytesBySeed);
+    assertThat(minBytesBySeed[maxStarvedCount]).isGreaterThan(10_000);
     assertThat(minBytesBySeed[SEED_COUNT / 2]).isGreaterThan(15_000);
+    assertThat(Arrays.stream(minBytesBySeed).average().orElseThrow()).isGreaterThan(minMeanBytes);
   }
 
   /** Returns the bytes that the least served station has received. */

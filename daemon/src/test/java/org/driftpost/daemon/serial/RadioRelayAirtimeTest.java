@@ -19,25 +19,27 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RadioRelayAirtimeTest {
   private static final int AIRTIME_LIMIT_MILLIS = 36_000;
   private static final int VISIT_COUNT = 4;
-  private static final int SEED_COUNT = 21;
+  private static final int SEED_COUNT = 200;
   private static final int PHONE_INDEX = 0;
   private static final int VISITOR_INDEX = 2;
 
-  private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+  private TestNetwork network = createNetwork();
   private SimulatedChannel channel = new SimulatedChannel(1);
 
-  /** One visit fails in about a quarter of the seeds, so the median is compared. */
+  /** One visit fails in 31% of the seeds. The limit is the binomial 99% quantile at that rate. */
   @Test
   void everyVisitUsuallyDeliversBesideAnIdlePhone() throws IOException {
     int[] counts = new int[SEED_COUNT];
     for (int i = 0; i < SEED_COUNT; i++) {
+      network = createNetwork();
       channel = new SimulatedChannel(i + 1);
       counts[i] = countDeliveringVisits(network.addPhone(0));
     }
 
-    Arrays.sort(counts);
-    assertThat(counts[0]).isGreaterThanOrEqualTo(VISIT_COUNT - 1);
-    assertThat(counts[SEED_COUNT / 2]).isEqualTo(VISIT_COUNT);
+    assertThat(Arrays.stream(counts)).allMatch(count -> count >= VISIT_COUNT - 1);
+    assertThat(Arrays.stream(counts).filter(count -> count < VISIT_COUNT).count())
+        .as("seeds with a lost visit")
+        .isLessThanOrEqualTo(77);
   }
 
   @Test
@@ -63,6 +65,10 @@ class RadioRelayAirtimeTest {
     runChannel(60, false);
 
     assertThat(channel.getPeakHourMillis()).isLessThan(AIRTIME_LIMIT_MILLIS / 2);
+  }
+
+  private static TestNetwork createNetwork() {
+    return new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
   }
 
   /** After an idle hour, a visit starts every 15 minutes, and ends on delivery or after 5. */
