@@ -203,7 +203,7 @@ final class DeliveryChecker implements Device.Observer {
     if (message == null
         || message.refusal != null
         || message.recipient != device
-        || !device.isLabelOf(received.from(), message.sender)
+        || !message.sender.name.equals(received.from())
         || (message.id != 0 && message.id != received.id())
         || received.expirySeconds() != message.getExpirySeconds()) {
       throw new Violation("P3", "%s has message %s, never sent so", device, received.id());

@@ -157,12 +157,6 @@ final class Device {
     return Optional.ofNullable(getMessenger().findContact(other.name));
   }
 
-  /** Once damage has taken a contact's record, its messages have no name or a generated one. */
-  boolean isLabelOf(String label, Device other) {
-    return label.equals(other.name)
-        || (damaged && (label.isEmpty() || label.startsWith("recovered")));
-  }
-
   /** Calls the node. If it crashes or its disk fails, restarts it and returns false. */
   boolean callNode(Consumer<Node> action) {
     try {

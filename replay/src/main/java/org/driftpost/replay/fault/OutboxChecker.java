@@ -30,7 +30,7 @@ record OutboxChecker(Device device, Map<String, Message> messagesByText)
       Message message = messagesByText.get(new String(sent.text(), UTF_8));
       if (message == null
           || message.sender != device
-          || !device.isLabelOf(sent.to(), message.recipient)
+          || !message.recipient.name.equals(sent.to())
           || (message.acknowledged && message.id != sent.id())) {
         throw new Violation("P1", "%s lists message %s, never sent so", device, sent.id());
       }
