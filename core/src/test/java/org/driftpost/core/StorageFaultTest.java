@@ -2,12 +2,14 @@ package org.driftpost.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.carry.SharedStorage;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Role;
@@ -22,6 +24,8 @@ import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Storage faults that users of other mesh messengers reported, on whole nodes. */
@@ -107,6 +111,7 @@ class StorageFaultTest {
     network.connect(alice, "alice", bob, "bob");
     List<Long> ids = new ArrayList<>();
     sendUntilFailure(alice.node, 20, ids);
+    alice.storage.deleteParity();
     for (String name : alice.storage.listFiles()) {
       for (int start = 0; start + 64 < alice.storage.getSize(name); start += 32) {
         MemoryStorage storage = alice.storage.copy();
@@ -116,6 +121,33 @@ class StorageFaultTest {
         Node node = open(storage);
         assertThat(node.getStatus().damagedRegionCount()).isPositive();
         assertThat(listOutboxIds(node)).isSubsetOf(ids).hasSizeGreaterThanOrEqualTo(19);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void contactKeepsItsNameAndKeysAfterTheLossOfAnySector(boolean isCompacted) throws IOException {
+    byte[] secret = network.random.nextBytes(32);
+    alice.node.getMessenger().importChannel("bob", secret, true, 0);
+    alice.node.getMessenger().createInvitation("carol");
+    long id = alice.send("bob", "deleted");
+    if (isCompacted) {
+      alice.node.getMessenger().deleteMessage(id);
+    }
+    List<Contact> contacts = alice.node.getMessenger().listContacts();
+    for (String name : alice.storage.listFiles()) {
+      for (int start = 0; start < alice.storage.getSize(name); start += 512) {
+        MemoryStorage storage = alice.storage.copy();
+        for (int offset = start; offset < Math.min(start + 512, storage.getSize(name)); offset++) {
+          storage.corruptByte(name, offset);
+        }
+        Messenger messenger = open(storage).getMessenger();
+        assertThat(messenger.listContacts())
+            .extracting(Contact::name, Contact::safetyNumber)
+            .isEqualTo(
+                contacts.stream().map(each -> tuple(each.name(), each.safetyNumber())).toList());
+        assertThat(messenger.send("bob", new byte[1], 3600, null)).isNotZero();
       }
     }
   }

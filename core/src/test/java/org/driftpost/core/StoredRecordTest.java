@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import org.driftpost.core.carry.SharedStorage;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.model.ChannelFailureException;
 import org.driftpost.core.model.StorageException;
@@ -136,12 +135,13 @@ class StoredRecordTest {
     network.connect(alice, "alice", bob, "bob");
     String segment =
         alice.storage.listFiles().stream()
-            .filter(name -> !name.startsWith(SharedStorage.CACHE_PREFIX))
+            .filter(name -> name.startsWith("v1-"))
             .findFirst()
             .orElseThrow();
     long channelRecordPosition = alice.storage.getSize(segment) + 80;
     alice.node.getMessenger().createInvitation("damaged");
     alice.node.getMessenger().createInvitation("intact");
+    alice.storage.deleteParity();
     alice.storage.corruptByte(segment, (int) channelRecordPosition);
     assertThat(RecordStore.open(alice.storage.copy(), NodeListener.NONE).isRollbackPossible())
         .isTrue();

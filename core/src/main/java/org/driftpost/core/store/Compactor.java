@@ -114,7 +114,7 @@ final class Compactor {
             + reserve.getSizeBytes()
             + commitBytes
             + copyBytes
-            + budget.markerReserveBytes
+            + budget.overheadReserveBytes
         <= budget.capacityBytes;
   }
 
@@ -152,12 +152,11 @@ final class Compactor {
     if (segment == segments.getHead()) {
       writer.startSegment();
     }
-    if (!isOldest || segment.liveBytes > 0) {
-      copyEntries(segment, isOldest);
-    }
+    byte[] bytes = segments.readSegment(segment, new byte[segment.sizeBytes]);
+    copyEntries(segment, bytes, isOldest);
     writer.writeRetire(findGap(segment.sequence, segment));
     writer.endCommit(1, rollbackPending);
-    segments.delete(segment);
+    segments.parity.deleteSegment(segment, bytes);
   }
 
   /** Returns the unused sequences around {@code sequence} once {@code compacted} is deleted. */
@@ -175,8 +174,7 @@ final class Compactor {
     throw new IllegalStateException("No segment follows sequence " + sequence);
   }
 
-  private void copyEntries(Segment segment, boolean isOldest) throws IOException {
-    byte[] bytes = segments.readSegment(segment, new byte[segment.sizeBytes]);
+  private void copyEntries(Segment segment, byte[] bytes, boolean isOldest) throws IOException {
     EntryScanner scanner = new EntryScanner(segment, bytes, segment.sizeBytes);
     BitSet updatedIds = new BitSet();
     List<RetiredRange> retiredRanges = new ArrayList<>();

@@ -41,6 +41,16 @@ final class EntryScanner {
     maxId = segment.capacityBytes / EntryFormat.PUT_OVERHEAD_BYTES;
   }
 
+  /** Returns the first offset from {@code start} without a valid entry, or at most {@code end}. */
+  static int findDamage(Segment segment, byte[] bytes, int start, int end) {
+    EntryScanner scanner = new EntryScanner(segment, bytes, 0);
+    scanner.start = start;
+    for (int length; scanner.start < end && (length = scanner.getValidLength()) > 0; ) {
+      scanner.start += length;
+    }
+    return Math.min(scanner.start, end);
+  }
+
   /** Moves to the next valid entry, and returns false at the end of the segment. */
   boolean moveToNext() {
     int length = 0;

@@ -74,7 +74,11 @@ final class LogWriter {
   void writePut(int id, int typeCode, long state, byte[] body, int offset, int length)
       throws IOException {
     reserveInHead(budget.getStoredBytes(typeCode, length));
-    index.put(id, typeCode, length, state, head, head.sizeBytes + bufferedBytes);
+    int entryOffset = head.sizeBytes + bufferedBytes;
+    if (RecordType.needsParity(typeCode) && !index.hasType(id, typeCode)) {
+      segments.parity.requireCoverage(head.toPosition(entryOffset));
+    }
+    index.put(id, typeCode, length, state, head, entryOffset);
     writeBodyEntry(EntryFormat.PUT, id, body, offset);
     if (RecordType.isMirrored(typeCode)) {
       beginEntry(EntryFormat.PADDING, budget.mirrorGapBytes);
@@ -243,6 +247,7 @@ final class LogWriter {
       headNameSynced = true;
     }
     syncedBytes = head.sizeBytes;
+    head.unsyncedBytes = 0;
   }
 
   private void flushBuffer() throws IOException {
@@ -250,7 +255,9 @@ final class LogWriter {
       throw new IOException("The write would exceed the capacity of " + budget.capacityBytes);
     }
     storage.append(head.name, buffer, 0, bufferedBytes);
+    segments.parity.addBytes(head.sizeBytes, buffer, bufferedBytes);
     head.sizeBytes += bufferedBytes;
+    head.unsyncedBytes += bufferedBytes;
     bufferedBytes = 0;
   }
 }

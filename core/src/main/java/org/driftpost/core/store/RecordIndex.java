@@ -43,6 +43,10 @@ final class RecordIndex {
     return (int) locations[id] & ((1 << TYPE_BITS) - 1);
   }
 
+  boolean hasType(int id, int typeCode) {
+    return contains(id) && getTypeCode(id) == typeCode;
+  }
+
   int getLength(int id) {
     return (int) (locations[id] >>> TYPE_BITS) & ((1 << LENGTH_BITS) - 1);
   }

@@ -74,6 +74,18 @@ public enum RecordType {
         || code == RELAY_CREDENTIAL.code;
   }
 
+  /**
+   * Returns whether other records refer to this one, and no peer can replace it. The {@link Parity}
+   * then covers it from its first commit.
+   */
+  static boolean needsParity(int code) {
+    return code == DEVICE.code
+        || code == INVITATION.code
+        || code == CONTACT.code
+        || code == GROUP_STATE.code
+        || code == FACT.code;
+  }
+
   /** Returns whether the loss of a change to the record must be reported as a rollback. */
   static boolean isProtected(int code) {
     return code != ENVELOPE.code;

@@ -74,6 +74,7 @@ final class Recovery {
 
   /** Recovers the log. Returns false, and changes no file, if the log has no commit. */
   boolean recoverLog() throws IOException {
+    segments.parity.loadCheckpoints();
     if (!discardUncommittedTail()) {
       return false;
     }
@@ -81,6 +82,7 @@ final class Recovery {
     for (Segment segment : segments.getAll()) {
       replaySegment(segment);
     }
+    segments.parity.finishRecovery();
     indexStale =
         headDurable && hasRevivedSegments() && new LogStates(segments).tryDeleteRevivedSegments();
     if (indexStale) {
@@ -91,7 +93,8 @@ final class Recovery {
     for (Segment segment : retiredSegments) {
       // A damaged copy leaves the original in use.
       if (damagedRegionCount == 0 && headDurable && segment.liveBytes == 0) {
-        segments.delete(segment);
+        buffer = segments.readSegment(segment, buffer);
+        segments.parity.deleteSegment(segment, buffer);
       }
     }
     // A retired segment that a copy has brought back does not replace a missing one.
@@ -214,9 +217,11 @@ final class Recovery {
         previousPutId = kind == EntryFormat.PUT ? scanner.getId() : -1;
       }
     }
+    segments.parity.addBytes(0, buffer, segment.sizeBytes);
     int regionCount =
         Math.max(scanner.getDamagedRegionCount(), complete ? 0 : 1)
-            + scanner.getCorrectedEntryCount();
+            + scanner.getCorrectedEntryCount()
+            + (segment.repair == null ? 0 : 1);
     segment.damaged = regionCount > 0;
     damagedRegionCount += regionCount;
     protectedEntryLost |= !complete;
@@ -247,6 +252,9 @@ final class Recovery {
       default -> {
         int length = scanner.getBodyLength();
         int offset = scanner.getStart();
+        if (RecordType.needsParity(scanner.getTypeCode())) {
+          segments.parity.requireCoverage(segment.toPosition(offset));
+        }
         index.put(id, scanner.getTypeCode(), length, scanner.getPutState(), segment, offset);
       }
     }
@@ -262,6 +270,7 @@ final class Recovery {
 
   private EntryScanner scanSegment(Segment segment, long durableBytes) throws IOException {
     buffer = segments.readSegment(segment, buffer);
+    segments.parity.repairSegment(segment, buffer);
     return new EntryScanner(segment, buffer, durableBytes);
   }
 }

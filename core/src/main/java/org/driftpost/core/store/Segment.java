@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * no header whose loss would make the rest unreadable.
  */
 final class Segment {
+  /** The true {@code bytes} at {@code offset}, which replace those of the file. */
+  record Repair(int offset, byte[] bytes) {}
+
   private static final int FORMAT_VERSION = 1;
   private static final Pattern VERSIONED_NAME = Pattern.compile("v([0-9]{1,6})-(.*)\\.log");
   private static final Pattern NAME_FIELDS =
@@ -36,6 +39,11 @@ final class Segment {
   int protectedEntryCount;
   boolean hasDeadSecrets;
   boolean damaged;
+
+  /** The length of a seal at its end that no sync has followed. */
+  int unsyncedBytes;
+
+  @Nullable Repair repair;
 
   private Segment(String name, long capacityBytes, int salt, long sequence) {
     this.name = name;

@@ -42,6 +42,7 @@ final class SegmentLog {
       storage.syncDirectory();
     }
     segments.add(Segment.create(capacityBytes, salt, 0));
+    segments.parity.loadCheckpoints();
     return new SegmentLog(segments, 0);
   }
 
@@ -124,6 +125,7 @@ final class SegmentLog {
   void collectGarbage() {
     try {
       compactor.collectGarbage();
+      segments.parity.writeCheckpointIfDue();
     } catch (IOException e) {
       failure = recordFailure(e);
     }
@@ -178,7 +180,7 @@ final class SegmentLog {
   }
 
   long getDiskBytes() {
-    return segments.getDiskBytes() + reserve.getSizeBytes();
+    return segments.getDiskBytes() + reserve.getSizeBytes() + segments.parity.getDiskBytes();
   }
 
   boolean isRollbackPossible() {

@@ -103,7 +103,7 @@ final class SegmentRewriter {
         && EntryFormat.hasValidChecksum(new CRC32(), copy, 0, length, 0);
   }
 
-  private static byte[] readFile(Storage storage, String name) throws IOException {
+  static byte[] readFile(Storage storage, String name) throws IOException {
     byte[] bytes = new byte[(int) Math.min(storage.getSize(name), 1 << RecordIndex.OFFSET_BITS)];
     if (bytes.length > 0) {
       storage.read(name, 0, bytes, 0, bytes.length);

@@ -12,6 +12,7 @@ final class SegmentTable {
   final Storage storage;
   final SpaceBudget budget;
   final RecordIndex index;
+  final Parity parity;
 
   private final List<Segment> ordered = new ArrayList<>();
   private final List<@Nullable Segment> slots = new ArrayList<>();
@@ -20,6 +21,7 @@ final class SegmentTable {
     this.storage = storage;
     budget = new SpaceBudget(capacityBytes);
     index = new RecordIndex(budget, this);
+    parity = new Parity(this);
   }
 
   /** Returns the segments in {@code storage}, with an empty index. */
@@ -71,6 +73,10 @@ final class SegmentTable {
         buffer.length >= segment.sizeBytes ? buffer : new byte[segment.sizeBytes * 9 / 8];
     if (segment.sizeBytes > 0) {
       storage.read(segment.name, 0, target, 0, segment.sizeBytes);
+    }
+    Segment.Repair repair = segment.repair;
+    if (repair != null) {
+      System.arraycopy(repair.bytes(), 0, target, repair.offset(), repair.bytes().length);
     }
     return target;
   }

@@ -4,13 +4,13 @@ import org.driftpost.core.model.RefusedException;
 
 /**
  * Divides the capacity so that any accepted commit fits after compaction: live records, one commit,
- * a copy of one segment, and markers.
+ * a copy of one segment, markers, and the parity.
  */
 final class SpaceBudget {
   static final long MIN_CAPACITY_BYTES = 32_000;
   static final long MAX_CAPACITY_BYTES = 64L << 30;
 
-  private static final int SECTOR_BYTES = 512;
+  static final int SECTOR_BYTES = 512;
   private static final int BLOCK_BYTES = 4096;
   private static final int PREFERRED_SEGMENT_BYTES = 64 * 1024;
   private static final int MAX_SEGMENT_BYTES = 4 << 20;
@@ -24,7 +24,6 @@ final class SpaceBudget {
   final long capacityBytes;
   final int minSegmentBytes;
   final int maxSegmentBytes;
-  final long markerReserveBytes;
 
   /** The new bodies that one commit may hold while the store is at its live limit. */
   final long commitReserveBytes;
@@ -33,6 +32,12 @@ final class SpaceBudget {
 
   /** The distance between a record and its mirror, so that one bad block spares one of them. */
   final int mirrorGapBytes;
+
+  /** One sector more than the longest run of bad bytes that the {@link Parity} restores. */
+  final int parityWidthBytes;
+
+  /** The space for the markers of compactions, and for the parity's files. */
+  final long overheadReserveBytes;
 
   SpaceBudget(long capacityBytes) {
     if (capacityBytes < MIN_CAPACITY_BYTES || capacityBytes > MAX_CAPACITY_BYTES) {
@@ -50,10 +55,13 @@ final class SpaceBudget {
         roundToBlocks(
             Math.min(Math.max(capacityBytes / 64, smallStoreSegmentBytes), MAX_SEGMENT_BYTES));
     minSegmentBytes = Math.min(maxSegmentBytes, PREFERRED_SEGMENT_BYTES);
-    markerReserveBytes = COMPACTION_OVERHEAD_BYTES * (2 * capacityBytes / minSegmentBytes + 2);
-    commitReserveBytes = Math.max(Math.max(maxSegmentBytes, capacityBytes / 64), MIN_COMMIT_BYTES);
-    liveLimitBytes = capacityBytes - maxSegmentBytes - commitReserveBytes - 2 * markerReserveBytes;
     mirrorGapBytes = capacityBytes >= 1_000_000 ? BLOCK_BYTES : SECTOR_BYTES;
+    parityWidthBytes = mirrorGapBytes + SECTOR_BYTES;
+    long markerBytes = COMPACTION_OVERHEAD_BYTES * (2 * capacityBytes / minSegmentBytes + 2);
+    overheadReserveBytes = markerBytes + 2L * (parityWidthBytes + Parity.CHECKPOINT_OVERHEAD_BYTES);
+    commitReserveBytes = Math.max(Math.max(maxSegmentBytes, capacityBytes / 64), MIN_COMMIT_BYTES);
+    liveLimitBytes =
+        capacityBytes - maxSegmentBytes - commitReserveBytes - overheadReserveBytes - markerBytes;
   }
 
   /** Returns the size at which a segment is closed. It follows the live size, not the cap. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Contact.Membership;
 import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.testing.MemoryStorage;
@@ -56,6 +57,22 @@ class DeferredLeaveTest extends GroupFixture {
     assertThat(getState(bob, id)).isEqualTo(State.DELIVERED);
     assertThat(getMembership(bob)).isEqualTo(Membership.LEFT);
     assertThat(listMemberNames(alice)).containsExactly("carol");
+  }
+
+  @Test
+  void leaveInABackupDoesNotEndALaterAddition() {
+    restore(bob, bob.storage.copy());
+    leaveGroup(bob);
+    MemoryStorage backup = bob.storage.copy();
+    exchangeAll(2 * RECEIPT_HOURS);
+    assertThat(listMemberNames(alice)).doesNotContain("bob");
+    setMembers("bob", "carol", "dana");
+
+    restore(bob, backup);
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(listMemberNames(alice)).contains("bob");
+    assertThat(bob.getContact("group").state()).isEqualTo(Contact.State.INTRODUCED);
   }
 
   @Test

@@ -132,6 +132,33 @@ class PairHandshakeTest extends GroupFixture {
     assertEstablished();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void handshakeThatFollowsAnAnswerAndArrivesBeforeItIsAnswered(boolean swapsRoles) {
+    TestEndpoint initiator = swapsRoles ? ben : alice;
+    TestEndpoint responder = swapsRoles ? alice : ben;
+    blockAndUnblock(initiator);
+    responder.fetch(initiator.takeEnvelopes());
+    List<byte[]> answer = responder.takeEnvelopes();
+    blockAndUnblock(responder);
+
+    initiator.fetch(responder.takeEnvelopes());
+    initiator.eraseEnvelopes();
+    initiator.carry(answer);
+    initiator.eraseEnvelopes();
+    TestEndpoint.exchangeEnvelopes(initiator, responder, 2 * RECEIPT_HOURS);
+
+    assertEstablished();
+    assertThat(ben.getContact("alice").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+
+  private void blockAndUnblock(TestEndpoint endpoint) {
+    clock.advanceSeconds(60);
+    Contact contact = endpoint.getMessenger().listContacts().get(0);
+    endpoint.getMessenger().removeContact(contact.name());
+    endpoint.getMessenger().unblockContact(contact.id());
+  }
+
   private void exchangePromptly() {
     for (int roundTrip = 0; roundTrip < MAX_ROUND_TRIPS; roundTrip++) {
       clock.advanceSeconds(60);

@@ -76,6 +76,16 @@ public final class MemoryStorage implements Storage {
     getFile(name).bytes[position] ^= (byte) 0xff;
   }
 
+  /** Deletes the log's parity, so that damage loses the records that it touches. */
+  public void deleteParity() throws IOException {
+    for (String name : listFiles()) {
+      if (name.startsWith("parity-")) {
+        delete(name);
+      }
+    }
+    syncDirectory();
+  }
+
   /** Returns whether any file contains {@code pattern}. */
   public boolean containsBytes(byte[] pattern) {
     for (File file : files.values()) {

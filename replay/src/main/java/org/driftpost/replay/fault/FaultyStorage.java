@@ -5,7 +5,6 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.driftpost.core.carry.SharedStorage;
@@ -94,8 +93,10 @@ final class FaultyStorage implements Storage {
 
   /** Overwrites part of a log file, short of its last commit. Returns false if it has none. */
   boolean damageRegion() {
-    FaultyFile file = Objects.requireNonNull(files.get(context.drawElement(listFiles(false))));
-    return file.damagePrefix(file.settledBytes, context);
+    List<FaultyFile> candidates =
+        listFiles(false).stream().map(files::get).filter(file -> file.settledBytes > 0).toList();
+    FaultyFile file = candidates.isEmpty() ? null : context.drawElement(candidates);
+    return file != null && file.damagePrefix(file.settledBytes, context);
   }
 
   /** Overwrites part of a cache file. Returns false if there is none. */

@@ -94,8 +94,10 @@ final class Population {
     byte[] text = message.text.getBytes(UTF_8);
     Runnable send =
         () -> {
-          message.id = sender.getMessenger().send(recipient.name, text, ttlSeconds, null);
-          message.senderRestoreSeconds = sender.getMessenger().getRestoreSeconds();
+          // A second getMessenger would reload a node whose send has just found damage.
+          Messenger messenger = sender.getMessenger();
+          message.id = messenger.send(recipient.name, text, ttlSeconds, null);
+          message.senderRestoreSeconds = messenger.getRestoreSeconds();
         };
     boolean batched = messagesByText.size() % 3 == 0;
     try {

@@ -11,7 +11,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulatorTest {
   /**
@@ -27,9 +26,6 @@ class SimulatorTest {
           Statistic.EXEMPT_FIRST_FIX_ON_A_FULL_DISK,
           Statistic.EXEMPT_DELAYED_A_DAY_AFTER_A_RESTORE,
           Statistic.EXEMPT_NOT_HANDED_OUT_UNDER_A_WRONG_CLOCK);
-
-  /** The fixed seed that shows the known issue ST61. */
-  private static final long LOST_CONTACT_SEED = 723;
 
   private static final Set<Simulator.Kind> ALL_KINDS = EnumSet.allOf(Simulator.Kind.class);
   private static final Map<Simulator.Kind, Simulator.Result> RESULTS =
@@ -57,15 +53,8 @@ class SimulatorTest {
   @EnumSource
   void fixedSeedsBreakNoPromise(Simulator.Kind kind) throws InterruptedException {
     assertThat(getResult(kind).failures().entrySet())
-        .filteredOn(failure -> failure.getKey() != LOST_CONTACT_SEED)
         .map(failure -> Simulator.describeFailure(failure.getKey(), failure.getValue()))
         .isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail("ST61: damage to a contact's only record loses the name of its messages")
-  void messagesKeepTheirContactNameAfterDamage() throws InterruptedException {
-    assertThat(getResult(Simulator.Kind.STORAGE).failures()).doesNotContainKey(LOST_CONTACT_SEED);
   }
 
   @Test

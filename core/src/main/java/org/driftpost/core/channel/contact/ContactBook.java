@@ -117,7 +117,6 @@ public final class ContactBook {
             store,
             changes,
             identity,
-            clock,
             invitations,
             contacts,
             groups,

@@ -10,14 +10,12 @@ import org.driftpost.core.channel.protocol.Reconcilable;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
-import org.driftpost.core.time.NodeClock;
 
 /** The part of the reconciliation that concerns contacts and groups. */
 record ContactReconciler(
     ChannelStore store,
     Changes changes,
     Identity identity,
-    NodeClock clock,
     Invitations invitations,
     ContactStore contacts,
     GroupStore groups,
@@ -103,11 +101,9 @@ record ContactReconciler(
   @Override
   public void handleRestore() {
     lostContacts.recreateAll();
-    long nowSeconds = clock.getNowSeconds();
     for (GroupRecord group : new ArrayList<>(groups.getAll())) {
       store.prepareRewrite();
-      group.catchUpSeconds = nowSeconds;
-      groups.save(group);
+      groupReconciler.handleRestore(group);
     }
   }
 }

@@ -59,6 +59,19 @@ record GroupReconciler(
     }
   }
 
+  /**
+   * Starts the catch-up. A leave that the backup has deferred covers only the backup's Bind facts:
+   * the lost disk may have sent it, and a later Bind is then a new addition.
+   */
+  void handleRestore(GroupRecord group) {
+    group.catchUpSeconds = 0;
+    if (!getRoster(group).isOwned()) {
+      issueLeaves(getRoster(group));
+    }
+    group.catchUpSeconds = clock.getNowSeconds();
+    groups.save(group);
+  }
+
   /** Returns whether the creator has yet to sign a member anew. */
   static boolean hasUnsignedMember(Roster roster) {
     return roster.group().importedPrivateKey.length == 0 && roster.log().hasProvisionalMember();
@@ -95,7 +108,9 @@ record GroupReconciler(
       return;
     }
     boolean hasAnswer = false;
-    boolean awaitsAnswer = false;
+    // A member that is still invited here may have connected to the lost disk.
+    boolean awaitsAnswer =
+        roster.isOwned() && roster.log().getMembers().stream().anyMatch(this::isInvitedInBackup);
     for (Device device : listAwaitedDevices(roster)) {
       boolean isAnswered = hasAnswered(roster, device);
       hasAnswer |= isAnswered;
@@ -112,6 +127,13 @@ record GroupReconciler(
       group.catchUpSeconds = 0;
       groups.save(group);
     }
+  }
+
+  private boolean isInvitedInBackup(Member member) {
+    return member.getStatus() == Member.Status.AWAITING_DEVICE
+        && member.findLatestBind() == null
+        && Position.getIncarnation(member.getHeads().get(0).getPosition())
+            < identity.getIncarnation();
   }
 
   static long getActiveDeviceId(Member member) {

@@ -223,8 +223,7 @@ public record Connections(
                 && handshaker.isLaterSession(device, packet));
     if (reply != null && reply.sessionId == sessionId) {
       handshaker.queueHandshake(session, reply);
-    } else if (isStale
-        || (own == null && session.findReceiveChain(Kind.EARLY, sessionId) != null)) {
+    } else if (isStale || (own == null && isSettledHandshake(device, packet, sessionId))) {
       if (own != null && packet.sealedSeconds() == staleSeconds) {
         // If both have unblocked in that second, the device takes this node's for stale too.
         handshaker.queueHandshake(session, own);
@@ -253,6 +252,15 @@ public record Connections(
       delayHandshakes(device.getSession());
     }
     return true;
+  }
+
+  /**
+   * Returns whether this node has answered that message 1, or the device has given it up for this
+   * node's. A device that began it after its answer to this node's states a higher count.
+   */
+  private boolean isSettledHandshake(Device device, Packet packet, long sessionId) {
+    return device.getSession().findReceiveChain(Kind.EARLY, sessionId) != null
+        && !handshaker.isLaterSession(device, packet);
   }
 
   /** The static key alone must not do what a backup of that age cannot do by a recovery. */
