@@ -127,8 +127,8 @@ class Encounter:
         round_number = encode_integer(self.round_number, 4)
         return compute_sha256(self.link.handshake_hash, purpose, initiator, round_number)
 
-    def compute_offer_value(self, envelope, offer_number, is_own):
-        salt = compute_sha256(self.derive_salt(b"o", is_own), encode_integer(offer_number, 4))
+    def compute_offer_value(self, envelope, is_own):
+        salt = compute_sha256(self.derive_salt(b"o", is_own), bytes(4))
         return encode_integer(compute_prf(salt, get_address(envelope)) >> 32, 4)
 
     def _compute_own_value(self, envelope):

@@ -81,11 +81,11 @@ class ZonedPhoneTest(DaemonTestCase):
         [missing] = create_envelopes(1, self.zone)
         encounter = self.start_encounter()
         offer = encounter.receive_record(OFFER)
-        values = [encounter.compute_offer_value(each, 0, is_own=True) for each in (missing, held[0])]
+        values = [encounter.compute_offer_value(each, is_own=True) for each in (missing, held[0])]
         encounter.send_record(OFFER, bytes([40, 40]), *values)
         self.assertEqual(encounter.receive_record(ANSWER), bytes([0b0100]))
         _, first_taken = encounter.run_until(lambda: encounter.taken)[0]
-        self.assertIn(encounter.compute_offer_value(first_taken, 0, is_own=False), offer)
+        self.assertIn(encounter.compute_offer_value(first_taken, is_own=False), offer)
 
     def test_inadmissible_items_are_declined(self):
         valid = create_envelopes(2, self.zone)

@@ -8,6 +8,8 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import org.driftpost.core.crypto.AddressPrf;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies by address, as dense parallel arrays, so that planning an encounter is a sequential scan.
@@ -56,6 +58,7 @@ public final class CopyIndex {
   private static final int MAX_BACKOFF = 7;
   private static final int MIN_SPARE_COUNT = 16;
   private static final int MAX_SHARED_PREFIX_COUNT = 4;
+  private static final int LOGGED_REMOVAL_COUNT = 256;
 
   /** Above what a relay's stream gives a copy, so few copies of a large store are this heavy. */
   private static final int HEAVY_WEIGHT_CODE = Weight.encode(0.6f);
@@ -95,6 +98,11 @@ public final class CopyIndex {
   private long[] recentBits = new long[0];
 
   private final Set<Long> urgentAddresses = new LinkedHashSet<>();
+
+  /** A ring of the slots that the latest removals have freed. */
+  private final int[] removedSlots = new int[LOGGED_REMOVAL_COUNT];
+
+  private int removalCount;
   private int size;
   private long urgentBytes;
 
@@ -312,6 +320,39 @@ public final class CopyIndex {
     return find(address) != ABSENT;
   }
 
+  /** Writes the hashes of {@code count} addresses from {@code firstSlot} to {@code hashes}. */
+  void hashAddresses(AddressPrf salt, int firstSlot, int count, long[] hashes) {
+    salt.apply(addresses, firstSlot, count, hashes, 0);
+  }
+
+  /** Returns the number of removals, modulo 2^32. */
+  int getRemovalCount() {
+    return removalCount;
+  }
+
+  /**
+   * Returns the slots whose addresses may have changed since the index had {@code oldSize} and
+   * {@code oldRemovalCount}, or null if that was too many removals ago.
+   */
+  @Nullable IntArrayList listChangedSlots(int oldSize, int oldRemovalCount) {
+    int removedCount = removalCount - oldRemovalCount;
+    if (removedCount < 0 || removedCount > LOGGED_REMOVAL_COUNT) {
+      return null;
+    }
+    int minSize = Math.max(0, oldSize - removedCount);
+    IntArrayList slots = new IntArrayList(removedCount + size - minSize);
+    for (int i = 0; i < removedCount; i++) {
+      int slot = removedSlots[(oldRemovalCount + i) & (LOGGED_REMOVAL_COUNT - 1)];
+      if (slot < minSize) {
+        slots.add(slot);
+      }
+    }
+    for (int slot = minSize; slot < size; slot++) {
+      slots.add(slot);
+    }
+    return slots;
+  }
+
   int getFlags(int slot) {
     return flagsAndLengths[slot] >>> LENGTH_BITS;
   }
@@ -372,6 +413,7 @@ public final class CopyIndex {
   }
 
   void remove(int slot) {
+    removedSlots[removalCount++ & (LOGGED_REMOVAL_COUNT - 1)] = slot;
     chargeBytes(slot, -1);
     removeFromTable(findTableIndex(slot));
     int last = --size;
@@ -394,6 +436,7 @@ public final class CopyIndex {
   }
 
   void clear() {
+    removalCount += LOGGED_REMOVAL_COUNT + 1;
     size = 0;
     cacheBytes = 0;
     countedBytes = 0;

@@ -28,8 +28,8 @@ final class OfferSender {
 
   private static final int MEAN_COPY_BYTES = 150;
 
-  private final LinkSession session;
-  private final int roundNumber;
+  private final AddressPrf salt;
+  private final OfferedEntries entries = new OfferedEntries();
   private final NodeParts node;
   private final HandoffGiver giver;
   private final Forwarding forwarding;
@@ -46,15 +46,18 @@ final class OfferSender {
   /** The positions of the unanswered offer, without its padding. */
   private @Nullable IntArrayList openPositions;
 
+  /** For each open position, its entry and the weight that it offers. */
+  private int[] openEntries = new int[0];
+
   private float[] openWeights = new float[0];
+  private int openEntryCount;
   private boolean padding;
   private int sentOfferCount;
   private int nextOfferCount;
   private long remainingBytes;
 
   OfferSender(LinkSession session, int roundNumber, Forwarding forwarding) {
-    this.session = session;
-    this.roundNumber = roundNumber;
+    salt = session.createOfferSalt(roundNumber, 0, true);
     this.forwarding = forwarding;
     node = session.node();
     giver = session.giver();
@@ -94,29 +97,38 @@ final class OfferSender {
     boolean disclosed = forwarding.disclosure().carriedCopies();
     boolean padded = padding || !disclosed;
     IntArrayList positions = queue.pollOffered(nextOfferCount, padded);
-    int count = padded ? nextOfferCount : positions.size();
-    long[] addresses = new long[count];
-    // As in an announcement, a padding entry is the value of its position.
-    Arrays.setAll(addresses, i -> i);
-    byte[] shares = new byte[count];
-    Arrays.fill(shares, Share.NONE.encode(node.random()));
-    openWeights = new float[count];
+    long[] addresses = new long[padded ? nextOfferCount : positions.size()];
+    byte[] shares = new byte[addresses.length];
+    openEntries = new int[positions.size()];
+    openWeights = new float[positions.size()];
+    openEntryCount = 0;
     Selection selection = queue.getSelection();
     for (int i = 0; i < positions.size(); i++) {
       int position = positions.get(i);
-      int slot = selection.findSlot(position);
-      CopyIndex index = selection.getIndex(position);
-      Share share =
-          slot == CopyIndex.ABSENT || !disclosed ? Share.NONE : forwarding.getShare(index, slot);
-      addresses[i] = selection.getAddresses()[position];
-      shares[i] = share.encode(node.random());
-      openWeights[i] = share.weight();
+      long address = selection.getAddresses()[position];
+      int newEntry = entries.getSize();
+      openEntries[i] = entries.findOrAdd(address);
+      if (openEntries[i] == newEntry) {
+        int slot = selection.findSlot(position);
+        CopyIndex index = selection.getIndex(position);
+        Share share =
+            slot == CopyIndex.ABSENT || !disclosed ? Share.NONE : forwarding.getShare(index, slot);
+        openWeights[i] = share.weight();
+        addresses[openEntryCount] = address;
+        shares[openEntryCount++] = share.encode(node.random());
+      }
+    }
+    for (; padded && openEntryCount < addresses.length; openEntryCount++) {
+      // As in an announcement, a padding entry is the value of its position.
+      addresses[openEntryCount] = (long) sentOfferCount * Offer.MAX_ENTRY_COUNT + openEntryCount;
+      shares[openEntryCount] = Share.NONE.encode(node.random());
     }
     openPositions = positions;
     padding = false;
+    sentOfferCount++;
     nextOfferCount = Math.min(Offer.MAX_ENTRY_COUNT, 2 * nextOfferCount);
-    AddressPrf salt = session.createOfferSalt(roundNumber, sentOfferCount++, true);
-    return new Offer(Offer.computeValues(salt, addresses), shares).encode();
+    int[] values = Offer.computeValues(salt, Arrays.copyOf(addresses, openEntryCount));
+    return new Offer(values, Arrays.copyOf(shares, openEntryCount)).encode();
   }
 
   void handleAnswer(ByteBuffer body) {
@@ -125,20 +137,24 @@ final class OfferSender {
       throw new MalformedDataException("answer without an open offer");
     }
     openPositions = null;
-    byte[] answers = Offer.decodeAnswers(body, openWeights.length);
+    int newEntry = entries.getAnsweredCount();
+    entries.addAnswers(Offer.decodeAnswers(body, openEntryCount));
     Selection selection = queue.getSelection();
     for (int i = 0; i < positions.size(); i++) {
       int position = positions.get(i);
-      if (answers[i] == Offer.WANTED) {
+      byte answer = entries.getAnswer(openEntries[i]);
+      boolean listed = openEntries[i] == newEntry;
+      newEntry += listed ? 1 : 0;
+      if (answer == Offer.WANTED) {
         if (!history.isWithheld(selection.getAddresses()[position])) {
           queue.handleWanted(position);
         }
-      } else if (answers[i] == Offer.VACCINATED) {
+      } else if (answer == Offer.VACCINATED) {
         queue.handleVaccinated(position);
-      } else {
+      } else if (listed) {
         int slot = selection.findSlot(position);
         if (slot != CopyIndex.ABSENT) {
-          boolean atRelay = answers[i] == Offer.HELD_AT_RELAY;
+          boolean atRelay = answer == Offer.HELD_AT_RELAY;
           forwarding.handlePeerHolds(selection.getIndex(position), slot, openWeights[i], atRelay);
         }
       }

@@ -3,6 +3,7 @@ package org.driftpost.core.encounter;
 import java.nio.ByteBuffer;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Label;
+import org.driftpost.core.carry.SaltedLookup;
 import org.driftpost.core.carry.Share;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.Offer;
@@ -17,13 +18,13 @@ import org.jspecify.annotations.Nullable;
 /** What follows the claims between two carriers: fetching, offers, copies and vaccines. */
 final class PhoneExchange implements Round {
   private final LinkSession session;
-  private final int roundNumber;
   private final NodeParts node;
   private final HandoffReceiver handoffs;
   private final Forwarding forwarding;
   private final Fetcher fetcher;
   private final OfferSender offers;
   private final VaccineSender vaccines;
+  private final SaltedLookup lookup;
   private byte @Nullable [] answer;
   private int receivedOfferCount;
 
@@ -32,11 +33,11 @@ final class PhoneExchange implements Round {
 
   PhoneExchange(LinkSession session, int roundNumber, Role peerRole, Forwarding forwarding) {
     this.session = session;
-    this.roundNumber = roundNumber;
     this.forwarding = forwarding;
     node = session.node();
     handoffs = session.receiver();
     offers = new OfferSender(session, roundNumber, forwarding);
+    lookup = new SaltedLookup(node.copies(), session.createOfferSalt(roundNumber, 0, false));
     vaccines =
         new VaccineSender(
             node.copies(),
@@ -73,26 +74,24 @@ final class PhoneExchange implements Round {
     if (answer != null) {
       throw new MalformedDataException("offer before the answer to the previous one");
     }
+    if (receivedOfferCount == Offer.MAX_COUNT_PER_ROUND) {
+      throw new MalformedDataException("more than " + receivedOfferCount + " offers in one round");
+    }
+    receivedOfferCount++;
     byte[] codes = new byte[offer.values().length];
-    OfferMatcher matcher = createMatcher(offer);
-    vaccines.addOffered(matcher, codes);
-    for (Label label : forwarding.disclosure().labels()) {
-      mergeHeld(node.copies().getCopies(label), matcher, offer, codes);
+    if (forwarding.disclosure().carriedCopies()) {
+      SaltedLookup.Matches matches = lookup.findMatches(offer.values());
+      vaccines.addOffered(matches, codes);
+      for (Label label : Label.VALUES) {
+        CopyIndex index = node.copies().getCopies(label);
+        mergeHeld(index, matches.getSlots(index), offer, codes);
+      }
     }
     answer = Offer.encodeAnswers(codes);
   }
 
-  private OfferMatcher createMatcher(Offer offer) {
-    if (receivedOfferCount == Offer.MAX_COUNT_PER_ROUND) {
-      throw new MalformedDataException("more than " + receivedOfferCount + " offers in one round");
-    }
-    return new OfferMatcher(
-        offer.values(), session.createOfferSalt(roundNumber, receivedOfferCount++, false));
-  }
-
   /** Answers the wanted entries that {@code index} holds, and takes their weight. */
-  private void mergeHeld(CopyIndex index, OfferMatcher matcher, Offer offer, byte[] codes) {
-    int[] slots = matcher.findSlots(index);
+  private void mergeHeld(CopyIndex index, int[] slots, Offer offer, byte[] codes) {
     for (int i = 0; i < slots.length; i++) {
       if (slots[i] != CopyIndex.ABSENT
           && codes[i] == Offer.WANTED

@@ -7,6 +7,7 @@ import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
+import org.driftpost.core.carry.SaltedLookup;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.RecordBuilder;
@@ -37,10 +38,10 @@ final class VaccineSender {
   }
 
   /** Queues the vaccines for the offered envelopes, and marks those in {@code answers}. */
-  void addOffered(OfferMatcher matcher, byte[] answers) {
+  void addOffered(SaltedLookup.Matches matches, byte[] answers) {
     for (Label label : labels) {
       CopyIndex index = copies.getVaccines(label);
-      int[] slots = matcher.findSlots(index);
+      int[] slots = matches.getSlots(index);
       for (int i = 0; i < slots.length; i++) {
         if (slots[i] != CopyIndex.ABSENT && addVaccine(index, slots[i])) {
           answers[i] = Offer.VACCINATED;

@@ -113,7 +113,7 @@ public final class OfferQueue {
     return sampled && olderWantedCount >= MAX_SAMPLED_WANTED_COUNT;
   }
 
-  /** Takes over the round from {@code previous}, whose wanted copies are offered again. */
+  /** Takes over the round from {@code previous}, whose wanted copies become candidates again. */
   public OfferQueue continueFrom(OfferQueue previous) {
     floodBytes = previous.floodBytes;
     ordinaryBytes = previous.ordinaryBytes;

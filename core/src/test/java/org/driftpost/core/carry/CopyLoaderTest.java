@@ -33,7 +33,7 @@ class CopyLoaderTest {
 
   @Test
   void openingReadsFewPayloadsAndADamagedFileLosesNothing() throws IOException {
-    List<byte[]> envelopes = network.createEnvelopes(30_000, Envelope.SIZE_CLASS_COUNT - 1, 0);
+    List<byte[]> envelopes = network.createEnvelopes(90_000, Envelope.SIZE_CLASS_COUNT - 1, 0);
     envelopes.forEach(this::addCopy);
     store.getCopies(Label.LOCAL).setBackoff(0, 5);
     store.saveState(0, new byte[0]);
@@ -54,6 +54,13 @@ class CopyLoaderTest {
   }
 
   @Test
+  void smallCacheHasNoHeaderFiles() {
+    network.createEnvelopes(10_000, Envelope.SIZE_CLASS_COUNT - 1, 0).forEach(this::addCopy);
+
+    assertThat(listHeaderFiles()).isEmpty();
+  }
+
+  @Test
   void payloadThatIsDamagedWhileTheNodeRunsIsNotPassedOn() throws IOException {
     addCopy(network.createEnvelope(Envelope.SIZE_CLASS_COUNT - 1, 0));
     store.flush();
@@ -65,7 +72,7 @@ class CopyLoaderTest {
 
   @Test
   void payloadThatIsDamagedBehindItsHeaderFileIsNotPassedOn() throws IOException {
-    List<byte[]> envelopes = network.createEnvelopes(5_000, Envelope.SIZE_CLASS_COUNT - 1, 0);
+    List<byte[]> envelopes = network.createEnvelopes(50_000, Envelope.SIZE_CLASS_COUNT - 1, 0);
     envelopes.forEach(this::addCopy);
     store.saveState(0, new byte[0]);
     assertThat(listHeaderFiles()).contains("cache-0000000000.log.headers");

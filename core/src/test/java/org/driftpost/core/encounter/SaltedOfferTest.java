@@ -37,7 +37,7 @@ class SaltedOfferTest {
                 .toList());
   }
 
-  /** An envelope under both labels is offered twice, mostly in different offers. */
+  /** An envelope under both labels is a candidate twice, mostly for different offers. */
   @Test
   void offersOfOneRoundShareNoEntry() {
     List<byte[]> held = network.createEnvelopes(400, 0, network.getZone(0));
@@ -49,9 +49,26 @@ class SaltedOfferTest {
     List<Offer> offers = network.createPeer(0, 0).visit(phone).offers;
 
     assertThat(offers).hasSizeGreaterThan(1);
-    assertThat(offers.stream().flatMap(offer -> Arrays.stream(offer.values()).distinct().boxed()))
-        .hasSizeGreaterThan(held.size())
+    assertThat(offers.stream().flatMap(offer -> Arrays.stream(offer.values()).boxed()))
+        .hasSizeGreaterThanOrEqualTo(held.size())
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void passOverTheWholeStoreRepeatsNoEntryOfTheSampleAndSendsItsWantedCopies() {
+    List<byte[]> held = network.createEnvelopes(10_000, 0, network.getZone(0));
+    network.createPeer(0, 0).sendCopies(held, 0.5f).visit(phone);
+    phone.restart();
+    for (int round = 0; round < 20; round++) {
+      network.createPeer(0, 0).ignoreOffers().visit(phone);
+    }
+
+    ScriptedPeer peer = network.createPeer(0, 0).visit(phone);
+
+    assertThat(peer.offers.stream().flatMap(offer -> Arrays.stream(offer.values()).boxed()))
+        .hasSize(held.size())
+        .doesNotHaveDuplicates();
+    assertThat(peer.offeredEnvelopes).hasSameSizeAs(held);
   }
 
   @Test

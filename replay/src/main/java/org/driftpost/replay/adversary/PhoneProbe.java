@@ -92,7 +92,7 @@ final class PhoneProbe {
       List<ByteBuffer> offers = link.exchangeRecords(RecordKind.OFFER);
       for (int number = 0; !offers.isEmpty(); number++) {
         Offer offer = Offer.decode(offers.get(0));
-        recorder.addOffer(offer, Salt.deriveOfferSalt(link.handshakeHash, false, 0, number));
+        recorder.addOffer(offer, Salt.deriveOfferSalt(link.handshakeHash, false, 0, 0));
         link.outgoing.add(answerOffer(offer.shares(), number == 0 ? MAX_REQUEST_COUNT : 0));
         declineBatches(link);
         offers = link.exchangeRecords(RecordKind.OFFER);
@@ -161,18 +161,16 @@ final class PhoneProbe {
       for (int start = 0; start < recent.length; start += Offer.MAX_ENTRY_COUNT) {
         int end = Math.min(recent.length, start + Offer.MAX_ENTRY_COUNT);
         long[] addresses = Arrays.copyOfRange(recent, start, end);
-        findHeld(link, start / Offer.MAX_ENTRY_COUNT, addresses)
-            .forEach(i -> visit.heldTracers.add(addresses[i]));
+        findHeld(link, addresses).forEach(i -> visit.heldTracers.add(addresses[i]));
       }
     }
   }
 
   /** Offers {@code addresses}, and returns the indexes of those that the phone says it holds. */
-  private IntStream findHeld(ProbeLink link, int offerNumber, long[] addresses) {
+  private IntStream findHeld(ProbeLink link, long[] addresses) {
     byte[] shares = new byte[addresses.length];
     Arrays.fill(shares, Share.NONE.encode(random));
-    AddressPrf salt =
-        new AddressPrf(Salt.deriveOfferSalt(link.handshakeHash, true, 0, offerNumber));
+    AddressPrf salt = new AddressPrf(Salt.deriveOfferSalt(link.handshakeHash, true, 0, 0));
     link.outgoing.add(new Offer(Offer.computeValues(salt, addresses), shares).encode());
     List<ByteBuffer> bodies = link.exchangeRecords(RecordKind.OFFER_ANSWER);
     byte[] answers =

@@ -1,7 +1,6 @@
 package org.driftpost.core.encounter.wire;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.driftpost.core.carry.Share;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.model.MalformedDataException;
@@ -14,7 +13,7 @@ public record Offer(int[] values, byte[] shares) {
   public static final int MAX_ENTRY_COUNT = 1024;
   public static final int VALUE_BITS = Integer.SIZE;
 
-  /** Each offer makes its receiver hash the whole store. */
+  /** Bounds the memory and the work of a round. */
   public static final int MAX_COUNT_PER_ROUND = 128;
 
   public static final int ENTRY_BYTES = Integer.BYTES + 1;
@@ -33,7 +32,11 @@ public record Offer(int[] values, byte[] shares) {
   public static int[] computeValues(AddressPrf salt, long[] addresses) {
     long[] hashes = new long[addresses.length];
     salt.apply(addresses, 0, addresses.length, hashes, 0);
-    return Arrays.stream(hashes).mapToInt(hash -> Page.getValue(hash, VALUE_BITS)).toArray();
+    int[] values = new int[hashes.length];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = Page.getValue(hashes[i], VALUE_BITS);
+    }
+    return values;
   }
 
   public byte[] encode() {

@@ -12,7 +12,7 @@ public final class Salt {
     return derive(handshakeHash, 'a', initiator, round);
   }
 
-  /** Each offer has its own salt, since a round may offer an address twice. */
+  /** All offers of a round between phones have the {@code offerNumber} 0. */
   public static byte[] deriveOfferSalt(
       byte[] handshakeHash, boolean initiator, int round, int offerNumber) {
     return Sha256.hash(

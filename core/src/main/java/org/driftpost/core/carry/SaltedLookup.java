@@ -1,0 +1,136 @@
+package org.driftpost.core.carry;
+
+import com.carrotsearch.hppc.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.driftpost.core.crypto.AddressPrf;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds copies and vaccines by the top 32 bits of their addresses' hashes under one salt. The first
+ * search hashes the whole store, and a later one only the slots that have changed.
+ * journal/offer-matching.md explains why no index can avoid the first pass.
+ *
+ * <p>The hash table is borrowed from a cache of the thread, and rebuilt if another lookup has taken
+ * it. So concurrent links take bounded memory, and no result depends on the cache.
+ */
+public final class SaltedLookup {
+  private static final int MAX_TABLE_COUNT = 4;
+
+  /** The least recently used comes first. */
+  private static final ThreadLocal<List<SaltedTable>> TABLES =
+      ThreadLocal.withInitial(ArrayList::new);
+
+  private final List<CopyIndex> indexes;
+  private final AddressPrf salt;
+
+  /** The size and the removal count of each index when the table was last updated. */
+  private final int[] hashedSizes;
+
+  private final int[] removalCounts;
+  private @Nullable SaltedTable table;
+  private long tableGeneration;
+
+  /** The result of a search. */
+  public static final class Matches {
+    private final List<CopyIndex> indexes;
+    private final int[][] slots;
+
+    private Matches(List<CopyIndex> indexes, int valueCount) {
+      this.indexes = indexes;
+      slots = new int[indexes.size()][valueCount];
+      for (int[] indexSlots : slots) {
+        Arrays.fill(indexSlots, CopyIndex.ABSENT);
+      }
+    }
+
+    /** Returns for each value the highest matching slot of {@code index}, or absent. */
+    public int[] getSlots(CopyIndex index) {
+      return slots[indexes.indexOf(index)];
+    }
+  }
+
+  public SaltedLookup(CopyStore store, AddressPrf salt) {
+    this(store.indexes, salt);
+  }
+
+  SaltedLookup(List<CopyIndex> indexes, AddressPrf salt) {
+    this.indexes = indexes;
+    this.salt = salt;
+    hashedSizes = new int[indexes.size()];
+    removalCounts = new int[indexes.size()];
+  }
+
+  public Matches findMatches(int[] values) {
+    Matches matches = new Matches(indexes, values.length);
+    if (values.length == 0) {
+      return matches;
+    }
+    // The table has only some bits of each value, and keeps the entries of removed copies.
+    IntArrayList candidates = updateTable().findCandidates(values);
+    long[] hashes = new long[candidates.size() / 2];
+    for (int i = 0; i < hashes.length; i++) {
+      int key = candidates.buffer[2 * i + 1];
+      CopyIndex index = indexes.get(SaltedTable.getIndexNumber(key));
+      int slot = SaltedTable.getSlot(key);
+      hashes[i] = slot < index.getSize() ? index.getAddress(slot) : 0;
+    }
+    salt.apply(hashes, 0, hashes.length, hashes, 0);
+    for (int i = 0; i < hashes.length; i++) {
+      int position = candidates.buffer[2 * i];
+      int key = candidates.buffer[2 * i + 1];
+      int indexNumber = SaltedTable.getIndexNumber(key);
+      int slot = SaltedTable.getSlot(key);
+      if ((int) (hashes[i] >>> Integer.SIZE) == values[position]
+          && slot < hashedSizes[indexNumber]) {
+        matches.slots[indexNumber][position] = Math.max(slot, matches.slots[indexNumber][position]);
+      }
+    }
+    return matches;
+  }
+
+  private SaltedTable updateTable() {
+    SaltedTable current = borrowTable();
+    if (current != table || current.getGeneration() != tableGeneration || !tryAddChanges(current)) {
+      current.rebuild(indexes, salt);
+      table = current;
+      tableGeneration = current.getGeneration();
+    }
+    for (int i = 0; i < indexes.size(); i++) {
+      hashedSizes[i] = indexes.get(i).getSize();
+      removalCounts[i] = indexes.get(i).getRemovalCount();
+    }
+    return current;
+  }
+
+  /** The cache grows only once two lookups have competed for a table. */
+  private SaltedTable borrowTable() {
+    List<SaltedTable> tables = TABLES.get();
+    SaltedTable own = table;
+    boolean cached = own != null && tables.contains(own);
+    SaltedTable borrowed;
+    if (own != null && cached && own.getGeneration() == tableGeneration) {
+      tables.remove(own);
+      borrowed = own;
+    } else if (tables.isEmpty() || (cached && tables.size() < MAX_TABLE_COUNT)) {
+      borrowed = new SaltedTable();
+    } else {
+      borrowed = tables.remove(0);
+    }
+    tables.add(borrowed);
+    return borrowed;
+  }
+
+  /** Returns false if there are too many changes, and the table must be rebuilt. */
+  private boolean tryAddChanges(SaltedTable current) {
+    for (int i = 0; i < indexes.size(); i++) {
+      CopyIndex index = indexes.get(i);
+      IntArrayList slots = index.listChangedSlots(hashedSizes[i], removalCounts[i]);
+      if (slots == null || !current.tryAdd(i, index, slots, salt)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

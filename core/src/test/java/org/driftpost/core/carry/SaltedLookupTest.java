@@ -1,0 +1,70 @@
+package org.driftpost.core.carry;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.driftpost.core.crypto.AddressPrf;
+import org.driftpost.core.encounter.wire.Offer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SaltedLookupTest {
+  private final Random random = new Random(1);
+  private final List<CopyIndex> indexes = List.of(new CopyIndex(3), new CopyIndex(3));
+  private final List<Long> knownAddresses = new ArrayList<>();
+
+  /** Covers incremental updates, an overflow of the removal log, and more lookups than tables. */
+  @ParameterizedTest
+  @CsvSource({"1, 20", "1, 2000", "2, 100", "7, 100"})
+  void matchesEqualTheIndexesAfterAnyChanges(int lookupCount, int maxChangeCount) {
+    List<AddressPrf> salts = IntStream.range(0, lookupCount).mapToObj(i -> createSalt()).toList();
+    List<SaltedLookup> lookups =
+        salts.stream().map(salt -> new SaltedLookup(indexes, salt)).toList();
+    for (int step = 0; step < 100; step++) {
+      for (int i = random.nextInt(maxChangeCount); i >= 0; i--) {
+        changeIndex(indexes.get(random.nextInt(indexes.size())));
+      }
+      if (step == 60) {
+        indexes.get(0).clear();
+      }
+      long[] addresses =
+          knownAddresses.stream()
+              .skip(Math.max(0, knownAddresses.size() - 3000))
+              .mapToLong(Long::longValue)
+              .toArray();
+      int number = random.nextInt(lookupCount);
+
+      SaltedLookup.Matches matches =
+          lookups.get(number).findMatches(Offer.computeValues(salts.get(number), addresses));
+
+      for (CopyIndex index : indexes) {
+        int[] expected =
+            IntStream.range(0, addresses.length).map(i -> index.find(addresses[i])).toArray();
+        assertThat(matches.getSlots(index)).isEqualTo(expected);
+      }
+    }
+  }
+
+  private AddressPrf createSalt() {
+    byte[] key = new byte[16];
+    random.nextBytes(key);
+    return new AddressPrf(key);
+  }
+
+  private void changeIndex(CopyIndex index) {
+    if (index.getSize() > 0 && random.nextInt(5) < 2) {
+      index.remove(random.nextInt(index.getSize()));
+      return;
+    }
+    if (knownAddresses.isEmpty() || random.nextBoolean()) {
+      knownAddresses.add(random.nextLong());
+    }
+    long address = knownAddresses.get(knownAddresses.size() - 1);
+    if (!index.contains(address)) {
+      index.add(address, 0, 100, 0, 0, 0);
+    }
+  }
+}
