@@ -57,7 +57,7 @@ final class PhoneProbe {
     try (ProbeLink link = openLink(channel.phone, FULL_CLAIM)) {
       int day = visit.timeSeconds / Itinerary.DAY_SECONDS;
       int[] live = Cookies.listLiveMarkers(day);
-      findHeld(link, 0, Arrays.stream(live).mapToLong(Cookies::getAddress).toArray())
+      findHeld(link, Arrays.stream(live).mapToLong(Cookies::getAddress).toArray())
           .forEach(i -> visit.markersBefore.set(live[i]));
       if (visit.getTrait(Trait.CLAIMS_RESIDENCE) < 0) {
         return false;
