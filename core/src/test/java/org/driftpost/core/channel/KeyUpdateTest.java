@@ -156,6 +156,23 @@ class KeyUpdateTest extends EndpointPairFixture {
     assertDeliversAfterUpdate();
   }
 
+  @Test
+  void updateOfANodeThatWasCreatedUnderALeadKeepsTheKeysOfTheContactsDate() {
+    long leadMillis = clock.getWallMillis() + 2000L * DAY_SECONDS;
+    alice = new TestEndpoint(new SettableClock(leadMillis), NETWORK, 1);
+    bob = new TestEndpoint(new SettableClock(leadMillis), NETWORK, 2);
+    importChannel();
+    alice.clock.setWallMillis(clock.getWallMillis());
+    alice.nodeClock.confirmWallClock();
+    deliverKeyShareToBob();
+
+    bob.clock.setWallMillis(alice.clock.getWallMillis());
+    bob.nodeClock.confirmWallClock();
+    bob.store.commit();
+
+    assertDeliversAfterUpdate();
+  }
+
   /** Runs both endpoints for 8 days, after which a key update is due and a lead is confirmed. */
   private void deliverKeyShareToBob() {
     for (int hour = 0; hour < 8 * 24; hour++) {

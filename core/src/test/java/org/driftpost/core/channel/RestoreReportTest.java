@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,6 +56,25 @@ class RestoreReportTest extends EndpointPairFixture {
     assertThat(bob.receiveTexts()).isEmpty();
     assertThat(bob.receiveAllTexts()).isEqualTo(texts);
     assertThat(bob.getMessenger().getInboxStatus().possibleDuplicateCount()).isZero();
+  }
+
+  @Test
+  void queryIsRenewedWhenItsOldestMessageCanNoLongerBeResent() {
+    alice.send("bob", "old");
+    exchangeEnvelopes(RECEIPT_HOURS);
+    clock.advanceSeconds((Messenger.MAX_RESEND_DAYS - 2) * DAY_SECONDS);
+    MemoryStorage backup = bob.storage.copy();
+    alice.send("bob", "lost");
+    exchangeEnvelopes(RECEIPT_HOURS);
+    bob.restore(backup);
+    alice.fetch(bob.takeEnvelopes());
+    alice.takeEnvelopes();
+
+    for (int hour = 0; hour < 24; hour++) {
+      clock.advanceSeconds(HOUR_SECONDS);
+      alice.nodeClock.update();
+      assertThat(alice.endpoint.checkReconciled()).isTrue();
+    }
   }
 
   private List<String> sendNumbers() {

@@ -104,8 +104,6 @@ final class ConvergenceChecker {
             Statistic.EXEMPT_REPLACEMENT_UNKNOWN_TO_THE_CREATOR);
         entry.pendingAuthors.clear();
         entry.additionPending = false;
-        entry.removalAwaitsCatchUp = false;
-
         if (entry.member == roster.contains(entry.owner)
             && !members.isEmpty()
             && (!entry.witnesses.isEmpty() || isStoredAtCreator(group, entry))) {

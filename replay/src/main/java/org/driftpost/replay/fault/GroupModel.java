@@ -23,9 +23,6 @@ final class GroupModel {
 
     boolean wasRemoved;
 
-    /** Whether a restored block causes the removal, which the creator may not have signed yet. */
-    boolean removalAwaitsCatchUp;
-
     Entry(String owner) {
       this.owner = owner;
     }
@@ -48,8 +45,6 @@ final class GroupModel {
     Entry entry = entries.computeIfAbsent(owner, Entry::new);
     entry.member = member;
     entry.additionPending |= member;
-    entry.removalAwaitsCatchUp = false;
-
     entry.wasRemoved |= !member;
     entry.witnesses.clear();
     entry.pendingAuthors.add(author);
@@ -61,13 +56,6 @@ final class GroupModel {
       entries.values().stream()
           .filter(other -> other != entry)
           .forEach(other -> other.witnesses.removeIf(phone -> phone.owner.equals(owner)));
-    }
-  }
-
-  void recordUnblock(String owner) {
-    Entry entry = entries.get(owner);
-    if (entry != null && entry.removalAwaitsCatchUp) {
-      entry.witnesses.clear();
     }
   }
 

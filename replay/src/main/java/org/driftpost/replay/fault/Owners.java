@@ -125,8 +125,7 @@ final class Owners {
       if (sent != null
           && sent.state() == SentMessage.State.QUEUED
           && post.forbiddenReaders.add(other)) {
-        post.permittedExpiries.put(
-            other, sent.hasLeft() ? Set.copyOf(post.earlierExpiries) : Set.of());
+        post.expiriesInTransit.put(other, Set.copyOf(post.departedExpiries));
       }
     }
   }
@@ -186,8 +185,6 @@ final class Owners {
         phone.change(messenger -> messenger.unblockContact(contact.id()));
         phone.distrusted.remove(other);
         phone.blockedOwners.remove(owner);
-        listCreatedGroups(phone).forEach(group -> group.recordUnblock(owner));
-
         if (phone.mayConnect(other) && phone.findConnected(other) != null) {
           phone.addPeer(other);
         }
@@ -351,7 +348,9 @@ final class Owners {
         context.recordEvent(
             Statistic.RESENT_MESSAGES, "%s was %s, and is sent again", post, sent.state());
         post.resent = true;
-        post.earlierExpiries.add(sent.expirySeconds());
+        if (sent.hasLeft() && sent.state() != SentMessage.State.CANCELLED) {
+          post.departedExpiries.add(sent.expirySeconds());
+        }
         post.forbiddenReaders.retainAll(listForbiddenReaders(post));
         post.cancelled = false;
         post.restored = false;
@@ -447,7 +446,6 @@ final class Owners {
     for (GroupModel.Entry entry : group.entries.values()) {
       if (entry.member && group.creator.blockedOwners.contains(entry.owner)) {
         recordChange(group, group.creator, entry.owner, false);
-        entry.removalAwaitsCatchUp = true;
       }
     }
   }

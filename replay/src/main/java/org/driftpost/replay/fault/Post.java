@@ -31,15 +31,16 @@ final class Post {
 
   final Set<Phone> forbiddenReaders = new HashSet<>();
 
-  /** For a forbidden reader, the expiry times of the sends that preceded its exclusion. */
-  final Map<Phone, Set<Long>> permittedExpiries = new HashMap<>();
+  /** For a forbidden reader, the {@link #departedExpiries} at the time of its exclusion. */
+  final Map<Phone, Set<Long>> expiriesInTransit = new HashMap<>();
 
   final Set<Phone> readers = new HashSet<>();
 
   /** The ID of the latest send. */
   long id;
 
-  final Set<Long> earlierExpiries = new HashSet<>();
+  /** The expiry times of the sends before the latest one, as far as a copy of them has left. */
+  final Set<Long> departedExpiries = new HashSet<>();
 
   /** Cleared when the author deletes it, or is restored to an earlier backup. */
   boolean inOutbox = true;
@@ -72,9 +73,12 @@ final class Post {
     return new Snapshot(id, cancelled);
   }
 
+  /** No node can recall a copy that had left before the reader's exclusion. */
   boolean isForbidden(Phone reader, long expirySeconds) {
     return forbiddenReaders.contains(reader)
-        && !permittedExpiries.getOrDefault(reader, Set.of()).contains(expirySeconds);
+        && !reader.device.context.countIf(
+            expiriesInTransit.getOrDefault(reader, Set.of()).contains(expirySeconds),
+            Statistic.EXEMPT_IN_TRANSIT_BEFORE_AN_EXCLUSION);
   }
 
   boolean mayBeGap() {

@@ -73,6 +73,26 @@ class ExclusionCheckTest {
     run.checkFinalState();
   }
 
+  @Test
+  void unblockBeforeTheCatchUpDoesNotUndoTheRemovalByARestoredBlock() {
+    owners.createGroup(office, List.of("ben"), false);
+    converge();
+    GroupModel team = owners.groups.get(0);
+    owners.block(office, cai);
+    owners.backUp(office);
+    owners.unblock(office);
+    converge();
+    owners.toggleMember(team, cai);
+    converge();
+
+    run.restorePhone(office, office.backup);
+    owners.unblock(office);
+
+    assertThat(team.isKnownAs(cai.owner, false)).isTrue();
+    run.checkFinalState();
+    assertThat(office.getRoster(team)).containsExactly("ben");
+  }
+
   private static long getExpirySeconds(Post post) {
     return post.author.getMessenger().findSentMessage(post.id).expirySeconds();
   }

@@ -21,6 +21,7 @@ class SimulatorTest {
       EnumSet.of(
           Statistic.RESTORES_CONFIRMED_BY_THE_CONTACT,
           Statistic.EXEMPT_REPLACEMENT_UNKNOWN_TO_THE_CREATOR,
+          Statistic.EXEMPT_IN_TRANSIT_BEFORE_AN_EXCLUSION,
           Statistic.EXEMPT_LAST_COPY_AFTER_DATA_LOSS_OR_A_LYING_PEER,
           Statistic.EXEMPT_LAST_COPY_AFTER_AN_EVICTION,
           Statistic.EXEMPT_FIRST_FIX_ON_A_FULL_DISK,

@@ -18,6 +18,7 @@ import org.driftpost.core.channel.protocol.Item;
 import org.driftpost.core.channel.protocol.Outcome;
 import org.driftpost.core.channel.protocol.Receipts;
 import org.driftpost.core.channel.protocol.Traffic;
+import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
@@ -43,6 +44,7 @@ final class LossQueries implements Traffic {
   private record Query(Item item, byte[] body) {}
 
   private final NodeClock clock;
+  private final Changes changes;
   private final Receipts receipts;
   private final Routes routes;
   private final Outbox outbox;
@@ -51,8 +53,15 @@ final class LossQueries implements Traffic {
   /** By device: what {@link #collectDue} has last listed. It saves other calls the scan. */
   private final Map<Long, List<Query>> listedQueries = new HashMap<>(0);
 
-  LossQueries(NodeClock clock, Receipts receipts, Routes routes, Outbox outbox, Inbox inbox) {
+  LossQueries(
+      NodeClock clock,
+      Changes changes,
+      Receipts receipts,
+      Routes routes,
+      Outbox outbox,
+      Inbox inbox) {
     this.clock = clock;
+    this.changes = changes;
     this.receipts = receipts;
     this.routes = routes;
     this.outbox = outbox;
@@ -73,6 +82,11 @@ final class LossQueries implements Traffic {
   @Override
   public @Nullable Item findDue(Device device, long itemId) {
     Query query = findQuery(device, itemId);
+    if (query != null && query.item().endSeconds() <= clock.getWallSeconds()) {
+      // Its younger messages need a new query.
+      changes.markDevice(device.getId());
+      return null;
+    }
     return query == null ? null : query.item();
   }
 

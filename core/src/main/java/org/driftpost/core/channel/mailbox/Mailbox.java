@@ -78,7 +78,7 @@ public final class Mailbox implements Reconcilable {
             new MessageTraffic(
                 store, clock, changes, directory, routes, outbox, inbox, receiver, coverage),
             new Voids(changes, directory, routes, outbox),
-            new LossQueries(clock, receipts, routes, outbox, inbox));
+            new LossQueries(clock, changes, receipts, routes, outbox, inbox));
   }
 
   /** Returns the sources of messages, of voids and of loss queries. */

@@ -1,6 +1,8 @@
 package org.driftpost.core.channel.messenger;
 
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.driftpost.core.channel.device.Device;
@@ -53,6 +55,9 @@ public final class Reconciler implements Readiness {
 
   /** Until this time a contact or a group may lag, and so may yet need any device's keys. */
   private long postponedUntilSeconds;
+
+  /** The devices whose work awaits a retry. */
+  private final Set<Long> postponedDeviceIds = new LinkedHashSet<>(0);
 
   /** Each of {@code parts} may use the earlier ones. */
   public Reconciler(
@@ -207,6 +212,7 @@ public final class Reconciler implements Readiness {
   private boolean reconcileNextDevice(long nowSeconds) {
     long deviceId = changes.pollDevice(nowSeconds);
     if (deviceId != DueSet.NONE) {
+      postponedDeviceIds.remove(deviceId);
       runForDevice(deviceId, this::reconcileDevice);
       return true;
     }
@@ -258,6 +264,7 @@ public final class Reconciler implements Readiness {
   }
 
   private void retryLater(long deviceId) {
+    postponedDeviceIds.add(deviceId);
     changes.markDeviceAt(deviceId, clock.getNowSeconds() + Scheduler.RETRY_SECONDS);
   }
 
@@ -273,6 +280,8 @@ public final class Reconciler implements Readiness {
     runDeferredTasks();
     // An item ends by the clock alone, and the scheduler notices that later.
     devices.list().forEach(dispatcher::removeEnded);
+    // No event tells that space has become free, so this work is pending until its timer.
+    postponedDeviceIds.forEach(changes::markDevice);
     reconcile();
     long changeCount = countChanges();
     markAll();

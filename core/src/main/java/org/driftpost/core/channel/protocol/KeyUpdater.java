@@ -64,14 +64,14 @@ public record KeyUpdater(
     }
     if (packet.keyShare() != null && chain.updateCount == session.getUpdateCount()) {
       try {
-        applyShare(chain, packet.keyShare());
+        applyShare(chain, packet.keyShare(), Epochs.getEpoch(packet.sealedSeconds()));
       } catch (MalformedDataException lowOrderKey) {
         handshaker.startRecovery(session);
       }
     }
   }
 
-  private void applyShare(ReceiveChain chain, KeyShare peerShare) {
+  private void applyShare(ReceiveChain chain, KeyShare peerShare, int peerEpoch) {
     Session session = chain.getChannel().getSession();
     KeyUpdate update = startUpdate(session);
     boolean peerHasShare = peerShare.peerKeyCheck() != 0;
@@ -83,8 +83,8 @@ public record KeyUpdater(
       return;
     }
     if (update.getPrivateKey() != null) {
-      deriveKeys(
-          chain, update, X25519.agree(update.getPrivateKey(), peerShare.publicKey()), peerShare);
+      byte[] sharedSecret = X25519.agree(update.getPrivateKey(), peerShare.publicKey());
+      deriveKeys(chain, update, sharedSecret, peerShare, peerEpoch);
     }
     if (peerHasShare) {
       finishUpdate(session);
@@ -101,7 +101,11 @@ public record KeyUpdater(
   }
 
   private void deriveKeys(
-      ReceiveChain chain, KeyUpdate update, byte[] sharedSecret, KeyShare peerShare) {
+      ReceiveChain chain,
+      KeyUpdate update,
+      byte[] sharedSecret,
+      KeyShare peerShare,
+      int peerEpoch) {
     Session session = chain.getChannel().getSession();
     KeyShare ownShare = update.getShare();
     KeyShare first = session.isFirstInitiator() ? ownShare : peerShare;
@@ -116,7 +120,7 @@ public record KeyUpdater(
     int firstEpoch = Math.min(ownShare.firstEpoch(), peerShare.firstEpoch());
     update.acceptPeerShare(peerShare, createChain(secret, session.isFirstInitiator(), firstEpoch));
     KeyChain receiveKeys = createChain(secret, !session.isFirstInitiator(), firstEpoch);
-    receiveKeys.eraseBefore(getFirstReceiveEpoch());
+    receiveKeys.eraseBefore(getFirstReceiveEpoch(peerEpoch));
     session.addNextReceiveChain(chain, receiveKeys);
     session.recoveryKeys.addNewest(Kdf.derive(secret, "driftpost recovery"));
     identity.requestErasure();
@@ -124,13 +128,14 @@ public record KeyUpdater(
   }
 
   /**
-   * The contact cannot have used a new chain yet, so past epochs need no address tests. A live
-   * epoch to which a correction can return this node's clock may be the contact's present one.
+   * The contact cannot have used a new chain yet, so past epochs need no address tests. Its present
+   * epoch may be {@code peerEpoch}, in which it sealed its share, or one to which a correction can
+   * return this node's clock.
    */
-  private int getFirstReceiveEpoch() {
+  private int getFirstReceiveEpoch(int peerEpoch) {
     int earliestEpoch =
         Math.max(
-            Epochs.getEpoch(clock.getIrrevocableSeconds()),
+            Math.min(peerEpoch, Epochs.getEpoch(clock.getIrrevocableSeconds())),
             Epochs.getOldestLiveEpoch(clock.getConfirmedSeconds()));
     return Math.min(handshaker.getFirstEpoch(), earliestEpoch);
   }
