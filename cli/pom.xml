@@ -32,6 +32,13 @@
       <version>0.10.2</version>
     </dependency>
     <dependency>
+      <groupId>org.driftpost</groupId>
+      <artifactId>driftpost-core</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.seleniumhq.selenium</groupId>
       <artifactId>selenium-chrome-driver</artifactId>
       <version>4.53.0</version>
@@ -127,12 +134,18 @@
                 <excludes>
                   <exclude>org.driftpost:driftpost-replay</exclude>
                   <exclude>io.netty:*</exclude>
-                  <exclude>org.conscrypt:*</exclude>
                   <exclude>me.tongfei:*</exclude>
                   <exclude>org.jline:*</exclude>
                 </excludes>
               </artifactSet>
               <filters combine.children="append">
+                <filter>
+                  <artifact>org.conscrypt:*</artifact>
+                  <excludes>
+                    <exclude>META-INF/native/*.dll</exclude>
+                    <exclude>META-INF/native/*.dylib</exclude>
+                  </excludes>
+                </filter>
                 <filter>
                   <artifact>org.driftpost:driftpost-cli</artifact>
                   <excludes>

@@ -12,6 +12,7 @@ import org.driftpost.cli.CommandSupport;
 import org.driftpost.daemon.Daemon;
 import org.driftpost.daemon.DaemonSettings;
 import org.driftpost.daemon.GpsdSource;
+import org.driftpost.daemon.NativeCryptoLoader;
 import org.driftpost.daemon.Version;
 import org.driftpost.daemon.ble.BluezRadio;
 import org.driftpost.daemon.health.HealthReporter;
@@ -133,6 +134,7 @@ public final class RunCommand extends CommandSupport implements Callable<Integer
     try (Daemon daemon = new Daemon(directory, options, settings, List.of(createExtension()), log);
         WipeWatcher unused = new WipeWatcher(directory.getPath(), daemon::close)) {
       Runtime.getRuntime().addShutdownHook(new Thread(daemon::close));
+      NativeCryptoLoader.startLoading(log);
       if (exitWithStdin) {
         Thread watcher = new Thread(() -> closeAtEndOfInput(daemon, log));
         watcher.setDaemon(true);

@@ -19,6 +19,7 @@ import org.driftpost.replay.distributed.LocalWorkers;
 import org.driftpost.replay.engine.EncounterHook;
 import org.driftpost.replay.engine.LoadScaler;
 import org.driftpost.replay.engine.LocalReplay;
+import org.driftpost.replay.engine.ReplayRange;
 import org.driftpost.replay.engine.ReplayResult;
 import org.driftpost.replay.engine.RunSettings;
 import org.driftpost.replay.report.ReportWriter;
@@ -49,6 +50,7 @@ public final class ReplayCommand implements Callable<Integer> {
   @Mixin private ConditionOptions conditions;
   @Mixin private WorkerOptions workers;
   @Mixin private AdversaryOptions adversary;
+  @Mixin private RangeOptions range;
 
   @Parameters(paramLabel = "SCENARIO_DIR", description = "The scenario directory.")
   private Path scenarioDirectory;
@@ -141,7 +143,11 @@ public final class ReplayCommand implements Callable<Integer> {
       if (!workers.isDistributed()) {
         LocalReplay replay = resources.createReplay(outputDirectory, progress);
         if (!adversary.isEnabled()) {
-          return replay.run(scenario, settings, EncounterHook.NONE);
+          ReplayRange part = range.createRange(spec.commandLine(), settings);
+          if (part.stopSeconds() < scenario.getSettings().durationSeconds()) {
+            reportFields.put("stopped_at_s", part.stopSeconds());
+          }
+          return replay.run(scenario, settings, EncounterHook.NONE, part);
         }
         AdversaryReplay.Options options = adversary.createOptions();
         AdversaryReplay.Input input = new AdversaryReplay.Input(scenario, settings);
@@ -164,6 +170,11 @@ public final class ReplayCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(),
           "--adversary runs in one process, without --workers or --local-workers");
+    }
+    if (range.isEnabled() && (adversary.isEnabled() || workers.isDistributed())) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--stop-hours, --save-checkpoint and --resume run in one process, without an adversary");
     }
     if (!(load > 0 && load <= MAX_LOAD)) {
       throw new ParameterException(

@@ -3,6 +3,8 @@ package org.driftpost.cli.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -27,6 +29,7 @@ class ReplayCommandTest {
 
   @TempDir static Path scenario;
   private static String expectedDeliveries;
+  private static long expectedEncounterCount;
 
   @TempDir Path output;
   private final List<String> notices = new ArrayList<>();
@@ -36,6 +39,7 @@ class ReplayCommandTest {
     writeScenario();
     assertThat(runReplay(output, line -> {}, "--threads=1")).isZero();
     expectedDeliveries = Files.readString(output.resolve("deliveries.csv"));
+    expectedEncounterCount = readReport(output).at("/timing/encounters").asLong();
     assertThat(expectedDeliveries).contains(",delivered,", ",undelivered,", ",refused,");
   }
 
@@ -123,6 +127,43 @@ class ReplayCommandTest {
   }
 
   @Test
+  void resumedReplayGivesTheSameResultAndRefusesOtherOptions() throws IOException {
+    String checkpoint = output.resolve("checkpoint").toString();
+    assertThat(runReplay(output, notices::add, "--stop-hours=4", "--save-checkpoint", checkpoint))
+        .isZero();
+    assertThat(output.resolve("deliveries.csv")).content().isNotEqualTo(expectedDeliveries);
+    assertThat(readReport(output).path("stopped_at_s").asInt()).isEqualTo(4 * 3600);
+    long firstCount = readReport(output).at("/timing/encounters").asLong();
+
+    assertThat(runReplay(output, notices::add, "--resume", checkpoint)).isZero();
+    assertThat(output.resolve("deliveries.csv")).hasContent(expectedDeliveries);
+    assertThat(firstCount + readReport(output).at("/timing/encounters").asLong())
+        .isEqualTo(expectedEncounterCount);
+
+    assertThat(runReplay(output, notices::add, "--resume", checkpoint, "--seed=2")).isEqualTo(1);
+    assertThat(notices).anyMatch(line -> line.contains("has no complete checkpoint"));
+  }
+
+  @Test
+  void timingOfWorkersHasEveryEncounterAndPhase() throws IOException {
+    assertThat(runReplay(output, notices::add, "--local-workers=2", "--threads=4")).isZero();
+    JsonNode timing = readReport(output).path("timing");
+    assertThat(
+            timing
+                .path("workers")
+                .valueStream()
+                .mapToLong(w -> w.path("encounters").asLong())
+                .sum())
+        .isEqualTo(expectedEncounterCount);
+    assertThat(timing.path("phases").findValuesAsText("name"))
+        .contains("set-up", "period 1", "checkpoint 1", "period 2");
+    assertThat(timing.path("critical_path_s").asDouble())
+        .isPositive()
+        .isLessThan(timing.path("wall_s").asDouble());
+    assertThat(timing.at("/thread_s/waiting_for/other_workers").asDouble()).isPositive();
+  }
+
+  @Test
   void passiveAdversaryAddsEveryMetricAndChangesNoDelivery() throws IOException {
     assertThat(runReplay(output, notices::add, "--adversary-keys=one_phone")).isZero();
     assertThat(output.resolve("deliveries.csv")).hasContent(expectedDeliveries);
@@ -152,6 +193,7 @@ class ReplayCommandTest {
             "--threads=0",
             "--memory=much",
             "--load=0",
+            "--save-checkpoint=" + output,
             "--set=unknown=1",
             "--phone-storage=5",
             "--missing-fixes=2",
@@ -161,6 +203,10 @@ class ReplayCommandTest {
             "--links=wire")) {
       assertThat(runReplay(output, notices::add, option)).as(option).isEqualTo(2);
     }
+  }
+
+  private static JsonNode readReport(Path directory) throws IOException {
+    return new ObjectMapper().readTree(directory.resolve("report.json").toFile());
   }
 
   /** Kills one of the worker processes that the replay in this JVM has started. */

@@ -42,6 +42,16 @@ public final class ChunkPool implements AutoCloseable {
         StandardOpenOption.DELETE_ON_CLOSE);
   }
 
+  /** Returns the largest size of the disks in memory, plus that of the spilled ones. */
+  public long getPeakBytes() {
+    return memory.getPeakBytes() + spill.getPeakBytes();
+  }
+
+  /** Returns the total wall time of the reads and writes of spilled chunks. */
+  public long getSpillNanos() {
+    return spill.callNanos.sum();
+  }
+
   /** Frees every chunk. No disk that was created before may be used afterwards. */
   public void reset() {
     envelopes.clear();

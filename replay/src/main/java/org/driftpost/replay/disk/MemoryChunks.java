@@ -35,6 +35,10 @@ final class MemoryChunks {
     return usedBytes;
   }
 
+  synchronized long getPeakBytes() {
+    return (long) chunkCount * CHUNK_BYTES;
+  }
+
   synchronized int allocateChunk() {
     if (freeChunks.isEmpty() && chunkCount == slabs.length * CHUNKS_PER_SLAB) {
       addSlab();

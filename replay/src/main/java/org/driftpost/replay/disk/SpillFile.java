@@ -9,12 +9,15 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Full chunks in a file, one per slot. Each is written once and whole, so the kernel neither reads
  * a page in order to change it, nor writes it back twice. Thread-safe.
  */
 final class SpillFile {
+  final LongAdder callNanos = new LongAdder();
+
   private final FileChannel file;
   private final Path directory;
   private final IntStack freeSlots = new IntStack();
@@ -30,9 +33,14 @@ final class SpillFile {
     return (long) (slotCount - freeSlots.size()) * CHUNK_BYTES;
   }
 
+  synchronized long getPeakBytes() {
+    return (long) slotCount * CHUNK_BYTES;
+  }
+
   /** Stores a chunk, which fills {@code source}, and returns its slot. */
   int writeChunk(ByteBuffer source) {
     int slot = allocateSlot();
+    long startNanos = System.nanoTime();
     try {
       while (source.hasRemaining()) {
         file.write(source, (long) slot * CHUNK_BYTES + source.position());
@@ -43,11 +51,13 @@ final class SpillFile {
               .formatted(directory, e.getMessage()),
           e);
     }
+    callNanos.add(System.nanoTime() - startNanos);
     return slot;
   }
 
   /** Fills {@code target}, whose position is 0, from {@code chunkOffset} of the slot. */
   void read(int slot, int chunkOffset, ByteBuffer target) {
+    long startNanos = System.nanoTime();
     try {
       while (target.hasRemaining()) {
         if (file.read(target, (long) slot * CHUNK_BYTES + chunkOffset + target.position()) < 0) {
@@ -58,6 +68,7 @@ final class SpillFile {
       throw new UncheckedIOException(
           "cannot read the simulated disks in " + directory + ": " + e.getMessage(), e);
     }
+    callNanos.add(System.nanoTime() - startNanos);
   }
 
   synchronized void releaseSlot(int slot) {
@@ -67,6 +78,7 @@ final class SpillFile {
   synchronized void releaseAll() {
     freeSlots.clear();
     slotCount = 0;
+    callNanos.reset();
   }
 
   private synchronized int allocateSlot() {

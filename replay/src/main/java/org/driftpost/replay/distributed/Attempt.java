@@ -20,6 +20,7 @@ import org.driftpost.replay.distributed.Messages.Status;
 import org.driftpost.replay.distributed.WorkerPool.PooledWorker;
 import org.driftpost.replay.engine.NodeLog;
 import org.driftpost.replay.engine.NodeSpec;
+import org.driftpost.replay.engine.ProcessProfile;
 import org.driftpost.replay.engine.ProgressListener;
 
 /** The coordinator's side of one try to run from a checkpoint to the end on a set of workers. */
@@ -51,6 +52,11 @@ final class Attempt implements AutoCloseable {
   private List<Status> statuses = List.of();
   private long moveCount;
 
+  /** When the workers were told to start. */
+  long workerStartNanos;
+
+  List<ProcessProfile> profiles = List.of();
+
   Attempt(Coordinator.Run run, List<PooledWorker> members, ProgressListener progress) {
     this.run = run;
     this.members = members;
@@ -65,6 +71,7 @@ final class Attempt implements AutoCloseable {
     progress.onNotice("running on " + members.size() + " workers from " + start);
     try (PeriodPlanner planner = new PeriodPlanner(run, members, checkpoint)) {
       // No events flow until every worker has started, so no turn reaches a worker too early.
+      workerStartNanos = System.nanoTime();
       startWorkers(coordinator, planner.firstPlan, checkpoint);
       FutureTask<Long> feeding = new FutureTask<>(planner::sendPeriods);
       Thread feederThread = new Thread(feeding, "replay-feeder");
@@ -78,6 +85,10 @@ final class Attempt implements AutoCloseable {
         feederThread.join();
       }
     }
+    profiles =
+        callAll(worker -> call(worker, MessageType.GET_PROFILE, Connection.EMPTY)).stream()
+            .map(payload -> Messages.decode(payload, ProcessProfile.class))
+            .toList();
     List<NodeLog> logs = new ArrayList<>();
     callAll(worker -> fetchLogs(worker, new ArrayList<>())).forEach(logs::addAll);
     return logs;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.replay.distributed.Messages.Status;
+import org.driftpost.replay.engine.Checksums;
 import org.driftpost.replay.engine.NodeLog;
 import org.driftpost.replay.engine.NodeSpec;
 import org.driftpost.replay.engine.ProgressListener;
@@ -12,6 +13,7 @@ import org.driftpost.replay.engine.ReplayResult;
 import org.driftpost.replay.engine.ReplayResult.Timing;
 import org.driftpost.replay.engine.ResultCollector;
 import org.driftpost.replay.engine.RunSettings;
+import org.driftpost.replay.engine.Usage;
 import org.driftpost.replay.scenario.Scenario;
 
 /**
@@ -52,8 +54,13 @@ public record Coordinator(
           Map<String, Number> figures = attempt.createFigures(attemptCount);
           ReplayResult result = ResultCollector.collect(settings, logs);
           cpuNanos += attempt.summarizeStatuses(Status::cpuNanos).getSum();
-          long busyNanos = (long) attempt.summarizeStatuses(Status::busyNanos).getAverage();
-          result.setTiming(new Timing(cpuNanos, System.nanoTime() - startNanos, busyNanos));
+          result.setTiming(
+              new Timing(
+                  logs.stream().mapToLong(log -> log.getUsage(Usage.INITIATED_ENCOUNTERS)).sum(),
+                  cpuNanos,
+                  System.nanoTime() - startNanos,
+                  attempt.workerStartNanos - startNanos,
+                  attempt.profiles));
           attempt.pruneSnapshots(Integer.MAX_VALUE).join();
           return new DistributedResult(result, figures);
         } catch (Attempt.FailedException e) {

@@ -18,6 +18,8 @@ enum MessageType {
   GET_STORE_SIZES(false),
   /** Coordinator: delete the snapshots that a newer complete checkpoint has replaced. */
   PRUNE_SNAPSHOTS(true),
+  /** Coordinator: return where the time of a finished attempt went. */
+  GET_PROFILE(false),
   /** Coordinator: return the next page of node logs; an empty page is the last. */
   GET_LOGS(true),
   /** Peer, without response: turns of encounters. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import org.driftpost.replay.checkpoint.SnapshotStore;
 import org.driftpost.replay.engine.NodeSpec;
 import org.driftpost.replay.engine.RunSettings;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +19,7 @@ final class Messages {
   /** The snapshots of run {@code runId} whose period is below {@code period}. */
   record SnapshotRange(long runId, int period) {}
 
-  /** The nodes of one archive. A {@code replica} was written by another worker. */
-  record SnapshotSet(int period, boolean replica, int[] nodes) {}
-
-  record Inventory(long buildChecksum, int threadCount, List<SnapshotSet> snapshots) {}
+  record Inventory(long buildChecksum, int threadCount, List<SnapshotStore.NodeSet> snapshots) {}
 
   /**
    * One worker's part in an attempt.

@@ -2,6 +2,7 @@ package org.driftpost.replay.distributed;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.driftpost.replay.engine.Activity;
 import org.driftpost.replay.engine.EncounterHook;
 import org.driftpost.replay.engine.EncounterSide;
 import org.driftpost.replay.engine.Event;
@@ -50,7 +51,7 @@ final class RemoteEncounters {
     private @Nullable EncounterSide side;
 
     SideTask(Event.EncounterSlice slice, ReplayDevice device, int index, int peerWorker) {
-      super(true, index);
+      super(Activity.REMOTE_ENCOUNTER, true, index);
       this.slice = slice;
       this.device = device;
       this.peerWorker = peerWorker;
@@ -61,11 +62,17 @@ final class RemoteEncounters {
       boolean initiator = slice.node() == device.index;
       Turn incoming = initiator && side == null ? new Turn() : pollTurn();
       while (incoming != null) {
+        joinPeer(incoming.startPathNanos, incoming.cpuNanos);
+        if (side != null && initiator) {
+          markAnswered();
+        }
         if (side == null) {
           side = new EncounterSide(slice, device, EncounterHook.NONE);
         }
         Turn outgoing = side.takeTurn(incoming);
         if (outgoing != null) {
+          outgoing.startPathNanos = getStartPathNanos();
+          outgoing.cpuNanos = getCpuNanos();
           host.sendTurn(peerWorker, slice, outgoing);
         }
         if (outgoing == null || outgoing.last) {

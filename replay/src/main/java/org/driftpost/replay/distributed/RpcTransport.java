@@ -44,6 +44,8 @@ final class RpcTransport implements AutoCloseable {
   }
 
   private final String token;
+  static final String THREAD_NAME = "replay-io";
+
   private final EventLoopGroup eventLoops;
   private final ExecutorService blockingExecutor =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("replay-requests", true));
@@ -52,7 +54,7 @@ final class RpcTransport implements AutoCloseable {
     this.token = token;
     eventLoops =
         new MultiThreadIoEventLoopGroup(
-            threadCount, new DefaultThreadFactory("replay-io", true), NioIoHandler.newFactory());
+            threadCount, new DefaultThreadFactory(THREAD_NAME, true), NioIoHandler.newFactory());
   }
 
   /** Waits for {@code future}, and reports its failure as an {@link IOException}. */

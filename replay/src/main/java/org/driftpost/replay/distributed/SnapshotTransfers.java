@@ -1,18 +1,20 @@
 package org.driftpost.replay.distributed;
 
 import java.nio.ByteBuffer;
-import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.driftpost.replay.checkpoint.ArchiveWriter;
+import org.driftpost.replay.checkpoint.SnapshotStore;
 import org.driftpost.replay.distributed.Messages.Assignment;
+import org.driftpost.replay.engine.Activity;
 import org.driftpost.replay.engine.ReplayDevice;
-import org.driftpost.replay.engine.Snapshot;
 import org.driftpost.replay.engine.TaskScheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +27,8 @@ final class SnapshotTransfers {
   /** A snapshot takes several times its store in buffers, and delays the turns behind it. */
   private static final int MAX_TRANSFER_COUNT = 4;
 
-  /** The attempt ID and the node. */
-  private static final int MOVE_HEADER_BYTES = Long.BYTES + Integer.BYTES;
-
-  /** Another archive starts at this size, so that positions fit an int. */
-  private static final int MAX_ARCHIVE_BYTES = 1 << 30;
-
-  private record OpenArchive(long id, ArchiveEncoder encoder) {}
+  /** The attempt ID, the node, and the length of its critical path. */
+  private static final int MOVE_HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
   private final Assignment assignment;
   private final SnapshotStore store;
@@ -43,7 +40,7 @@ final class SnapshotTransfers {
 
   private final ArrayDeque<CompletableFuture<Boolean>> reservations = new ArrayDeque<>();
   private final Map<Integer, Integer> unsavedCountByPeriod = new HashMap<>();
-  private final Map<Integer, OpenArchive> archivesByPeriod = new HashMap<>();
+  private final Map<Integer, ArchiveWriter> writersByPeriod = new HashMap<>();
   private int transferCount;
   private int checkpointPeriod;
 
@@ -80,12 +77,16 @@ final class SnapshotTransfers {
   /** Saves a device that is shut down, if the attempt takes checkpoints. */
   void submitSave(ReplayDevice device, int period) throws InterruptedException {
     if (assignment.checkpoints()) {
-      submitTask(device, this::reserveTransfer, unused -> saveSnapshot(device, period));
+      submitTask(
+          device,
+          Activity.CHECKPOINT,
+          this::reserveTransfer,
+          (task, unused) -> saveSnapshot(device, period));
     }
   }
 
   private void saveSnapshot(ReplayDevice device, int period) {
-    byte[] part = encodePart(period, device.index, device.createSnapshot());
+    byte[] part = getWriter(period).encodePart(device.index, device.createSnapshot());
     store.writePart(part, false);
     int workerCount = assignment.workers().size();
     // Neighbours in the list of workers are the likeliest to fail together.
@@ -97,20 +98,18 @@ final class SnapshotTransfers {
     replica.thenRun(this::releaseTransfer).thenRun(() -> countUnsaved(period, -1));
   }
 
-  private synchronized byte[] encodePart(int period, int node, Snapshot snapshot) {
-    OpenArchive archive = archivesByPeriod.get(period);
-    if (archive == null || archive.encoder().getSize() > MAX_ARCHIVE_BYTES) {
-      archive = new OpenArchive(new SecureRandom().nextLong(), new ArchiveEncoder());
-      archivesByPeriod.put(period, archive);
-    }
-    int position = archive.encoder().getSize();
-    byte[] record = archive.encoder().encodeRecord(node, snapshot);
-    return SnapshotStore.createPart(assignment.runId(), period, archive.id(), position, record);
+  private synchronized ArchiveWriter getWriter(int period) {
+    return writersByPeriod.computeIfAbsent(
+        period, unused -> new ArchiveWriter(assignment.runId(), period));
   }
 
   /** Boots a new device from the checkpoint. */
   void submitRestore(ReplayDevice device) throws InterruptedException {
-    submitTask(device, () -> fetchSnapshot(device.index), device::restore);
+    submitTask(
+        device,
+        Activity.CHECKPOINT,
+        () -> fetchSnapshot(device.index),
+        (task, snapshot) -> device.restore(snapshot));
   }
 
   private CompletableFuture<byte[]> fetchSnapshot(int node) {
@@ -126,28 +125,46 @@ final class SnapshotTransfers {
 
   /** Sends a device that is shut down to {@code worker}. */
   void submitDeparture(ReplayDevice device, int worker) throws InterruptedException {
-    submitTask(device, this::reserveTransfer, unused -> sendNode(device, worker));
+    submitTask(
+        device,
+        Activity.MOVE,
+        this::reserveTransfer,
+        (task, unused) -> sendNode(device, worker, task.getStartPathNanos()));
   }
 
-  private void sendNode(ReplayDevice device, int worker) {
+  private void sendNode(ReplayDevice device, int worker, long pathNanos) {
     byte[] snapshot = device.createSnapshot().bytes();
     byte[] payload = new byte[MOVE_HEADER_BYTES + snapshot.length];
-    ByteBuffer.wrap(payload).putLong(assignment.attemptId()).putInt(device.index).put(snapshot);
+    ByteBuffer.wrap(payload)
+        .putLong(assignment.attemptId())
+        .putInt(device.index)
+        .putLong(pathNanos)
+        .put(snapshot);
     peers.call(worker, MessageType.MOVE_NODE, payload).thenRun(this::releaseTransfer);
     device.disk.erase();
   }
 
   /** Boots a new device from the snapshot that another worker sends. */
   void submitArrival(ReplayDevice device) throws InterruptedException {
-    submitTask(device, () -> matchMove(device.index), device::restore);
+    submitTask(
+        device,
+        Activity.MOVE,
+        () -> matchMove(device.index),
+        (task, move) -> {
+          task.joinPeer(ByteBuffer.wrap(move).getLong(), 0);
+          device.restore(Arrays.copyOfRange(move, Long.BYTES, move.length));
+        });
   }
 
   /** Adds a task that holds no thread until the future of {@code request} completes. */
   private <T> void submitTask(
-      ReplayDevice device, Supplier<CompletableFuture<T>> request, Consumer<T> action)
+      ReplayDevice device,
+      Activity activity,
+      Supplier<CompletableFuture<T>> request,
+      BiConsumer<TaskScheduler.NodeTask, T> action)
       throws InterruptedException {
     scheduler.submit(
-        new TaskScheduler.NodeTask(true, device.index) {
+        new TaskScheduler.NodeTask(activity, true, device.index) {
           private @Nullable CompletableFuture<T> response;
 
           @Override
@@ -160,7 +177,7 @@ final class SnapshotTransfers {
             T value = response.join();
             // The task may be in the old generation, and would get the snapshot promoted.
             response = null;
-            action.accept(value);
+            action.accept(this, value);
             return true;
           }
         });
@@ -193,7 +210,7 @@ final class SnapshotTransfers {
     int next = Math.max(checkpointPeriod, assignment.period()) + 1;
     for (; unsavedCountByPeriod.remove(next, 0); next++) {
       checkpointPeriod = next;
-      archivesByPeriod.remove(next);
+      writersByPeriod.remove(next);
     }
   }
 }

@@ -4,7 +4,9 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import org.driftpost.replay.checkpoint.SnapshotStore;
 import org.driftpost.replay.disk.ChunkPool;
+import org.driftpost.replay.engine.Checksums;
 import org.driftpost.replay.engine.NativeCrypto;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +55,9 @@ public final class Worker implements AutoCloseable {
       case GET_STORE_SIZES -> {
         return Messages.encode(getAttempt(connection).getStoreSizes());
       }
+      case GET_PROFILE -> {
+        return Messages.encode(getAttempt(connection).getProfile());
+      }
       case GET_LOGS -> {
         return getAttempt(connection).takeLogPage();
       }
@@ -64,8 +69,10 @@ public final class Worker implements AutoCloseable {
       case EVENTS, START_PERIOD ->
           getAttempt(connection).inputs.add(new WorkerAttempt.FeedMessage(type, payload));
       case PUT_SNAPSHOT -> snapshots.writePart(payload, true);
-      case PRUNE_SNAPSHOTS ->
-          snapshots.deleteSnapshots(Messages.decode(payload, Messages.SnapshotRange.class));
+      case PRUNE_SNAPSHOTS -> {
+        Messages.SnapshotRange range = Messages.decode(payload, Messages.SnapshotRange.class);
+        snapshots.deleteSnapshots(range.runId(), period -> period < range.period());
+      }
       case TURNS, MOVE_NODE -> {
         WorkerAttempt current = active;
         if (current != null) {

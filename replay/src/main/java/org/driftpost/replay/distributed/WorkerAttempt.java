@@ -13,14 +13,16 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import org.driftpost.replay.checkpoint.SnapshotStore;
 import org.driftpost.replay.distributed.Messages.Assignment;
 import org.driftpost.replay.distributed.Messages.Failure;
 import org.driftpost.replay.engine.EncounterHook;
 import org.driftpost.replay.engine.Event;
+import org.driftpost.replay.engine.JvmMeters;
 import org.driftpost.replay.engine.NodeLog;
 import org.driftpost.replay.engine.NodeSpec;
+import org.driftpost.replay.engine.ProcessProfile;
 import org.driftpost.replay.engine.ReplayDevice;
-import org.driftpost.replay.engine.ReplayResult;
 import org.driftpost.replay.engine.Shard;
 import org.driftpost.replay.engine.TaskRunner;
 import org.driftpost.replay.engine.Turn;
@@ -49,7 +51,11 @@ final class WorkerAttempt extends Shard implements AutoCloseable {
   private final LongAdder remoteSideCount = new LongAdder();
   private final LongAdder finishedCost = new LongAdder();
   private final AtomicReference<@Nullable Failure> failure = new AtomicReference<>();
-  private final long startCpuNanos = ReplayResult.Timing.getProcessCpuNanos();
+  private final long startCpuNanos = JvmMeters.getProcessCpuNanos();
+  private final long startNetworkNanos = JvmMeters.sumThreadCpuNanos(RpcTransport.THREAD_NAME);
+  private final SnapshotStore snapshots;
+  private final long startWriteNanos;
+  private volatile @Nullable ProcessProfile profile;
   private Map<Integer, Integer> targetByNode = Map.of();
   private volatile @Nullable Iterator<NodeLog> remainingLogs;
 
@@ -61,6 +67,8 @@ final class WorkerAttempt extends Shard implements AutoCloseable {
         worker.threadCount == 1 ? TIME_SLICE_NANOS : 0);
     this.coordinator = coordinator;
     this.assignment = assignment;
+    snapshots = worker.snapshots;
+    startWriteNanos = snapshots.getWriteNanos();
     Arrays.stream(assignment.relays()).forEach(relays::set);
     peers = new PeerLinks(worker, assignment, cause -> failure.compareAndSet(null, cause));
     transfers = new SnapshotTransfers(assignment, worker.snapshots, peers, scheduler);
@@ -107,9 +115,13 @@ final class WorkerAttempt extends Shard implements AutoCloseable {
         peers.getBatchCount(),
         transfers.getCheckpointPeriod(),
         runner.getBusyNanos(),
-        ReplayResult.Timing.getProcessCpuNanos() - startCpuNanos,
+        JvmMeters.getProcessCpuNanos() - startCpuNanos,
         remainingLogs != null,
         failure.get());
+  }
+
+  ProcessProfile getProfile() {
+    return Objects.requireNonNull(profile, "the attempt has not finished");
   }
 
   /** The sizes may be stale, since the nodes are running. */
@@ -175,7 +187,12 @@ final class WorkerAttempt extends Shard implements AutoCloseable {
           submitEvents(Unpooled.wrappedBuffer(input.payload()));
         }
       }
-      finish();
+      finish(assignment.settings().scenario().durationSeconds());
+      profile =
+          createProfile(
+              runner,
+              JvmMeters.sumThreadCpuNanos(RpcTransport.THREAD_NAME) - startNetworkNanos,
+              snapshots.getWriteNanos() - startWriteNanos);
       remainingLogs = getLogs().iterator();
     } catch (InterruptedException | RuntimeException e) {
       failure.compareAndSet(null, new Failure(e.toString(), -1));
@@ -189,6 +206,7 @@ final class WorkerAttempt extends Shard implements AutoCloseable {
 
   private void submitMoves(Messages.Moves moves) throws InterruptedException {
     targetByNode = moves.targetByNode();
+    scheduler.beginSnapshotPhase("checkpoint " + moves.period());
     transfers.beginCheckpoint(moves.period(), devices.size());
     submitPeriodicTasks(moves.period() * assignment.settings().periodSeconds());
     for (NodeSpec arrival : moves.arrivals()) {

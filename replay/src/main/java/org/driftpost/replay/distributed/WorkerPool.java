@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.replay.engine.Checksums;
 import org.driftpost.replay.engine.ProgressListener;
 
 /**

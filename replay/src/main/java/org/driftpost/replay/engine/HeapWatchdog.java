@@ -1,7 +1,5 @@
 package org.driftpost.replay.engine;
 
-import java.lang.management.GarbageCollectorMXBean;
-import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 import org.driftpost.core.model.RefusedException;
 
@@ -56,10 +54,6 @@ final class HeapWatchdog {
   }
 
   private static long getCollectionMillis() {
-    return ManagementFactory.getGarbageCollectorMXBeans().stream()
-        // ZGC and Shenandoah report their concurrent work under this name, beside their pauses.
-        .filter(collector -> !collector.getName().endsWith("Cycles"))
-        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-        .sum();
+    return TimeUnit.NANOSECONDS.toMillis(JvmMeters.getCollectionNanos());
   }
 }

@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -39,21 +40,43 @@ public record LocalReplay(
 
   public ReplayResult run(Scenario scenario, RunSettings settings, EncounterHook hook)
       throws IOException, InterruptedException {
+    return run(scenario, settings, hook, ReplayRange.WHOLE);
+  }
+
+  public ReplayResult run(
+      Scenario scenario, RunSettings settings, EncounterHook hook, ReplayRange range)
+      throws IOException, InterruptedException {
     NativeCrypto.install();
     long startNanos = System.nanoTime();
-    long startCpuNanos = Timing.getProcessCpuNanos();
+    long startCpuNanos = JvmMeters.getProcessCpuNanos();
+    List<NodeSpec> nodes = NodeSpec.listAll(scenario, settings);
+    int stopSeconds = Math.min(range.stopSeconds(), settings.durationSeconds());
     try (ScenarioEvents events = new ScenarioEvents(scenario, settings);
         ChunkPool pool = new ChunkPool(memoryBytes, spillDirectory)) {
+      long preparationNanos = System.nanoTime() - startNanos;
       Shard shard = new Shard(settings, pool, hook, 0);
+      LocalCheckpoints checkpoints = new LocalCheckpoints(scenario, settings, shard);
       try (TaskRunner runner = new TaskRunner(shard.scheduler, idle -> {})) {
         runner.startThreads(threadCount);
-        shard.start(NodeSpec.listAll(scenario, settings), 0);
-        runEvents(events, shard, hook);
+        if (range.resumeDirectory() == null) {
+          shard.start(nodes, 0);
+        } else {
+          events.skipUntil(checkpoints.resume(range.resumeDirectory(), nodes, stopSeconds));
+        }
+        runEvents(events, shard, hook, stopSeconds);
         progress.onProgress(shard.progressSeconds);
+        if (range.saveDirectory() != null) {
+          checkpoints.save(range.saveDirectory(), stopSeconds);
+        }
+        ProcessProfile profile = shard.createProfile(runner, 0, 0);
         ReplayResult result = ResultCollector.collect(settings, shard.getLogs());
-        long cpuNanos = Timing.getProcessCpuNanos() - startCpuNanos;
         result.setTiming(
-            new Timing(cpuNanos, System.nanoTime() - startNanos, runner.getBusyNanos()));
+            new Timing(
+                profile.encounterCpu().countAll(),
+                JvmMeters.getProcessCpuNanos() - startCpuNanos,
+                System.nanoTime() - startNanos,
+                preparationNanos,
+                List.of(profile)));
         return result;
       }
     }
@@ -61,7 +84,7 @@ public record LocalReplay(
 
   /** The calling thread runs far ahead of the nodes and then waits, so another reports progress. */
   @SuppressWarnings("FutureReturnValueIgnored") // A failed report only stops the display.
-  private void runEvents(ScenarioEvents events, Shard shard, EncounterHook hook)
+  private void runEvents(ScenarioEvents events, Shard shard, EncounterHook hook, int stopSeconds)
       throws InterruptedException {
     ScheduledExecutorService reporter = Executors.newSingleThreadScheduledExecutor();
     try {
@@ -69,7 +92,7 @@ public record LocalReplay(
       reporter.scheduleWithFixedDelay(report, 0, PROGRESS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
       long eventCount = 0;
       HeapWatchdog watchdog = new HeapWatchdog();
-      for (Event event; (event = events.readBefore(Long.MAX_VALUE)) != null; ) {
+      for (Event event; (event = events.readBefore(stopSeconds)) != null; ) {
         for (Event expanded : hook.expandEvent(event)) {
           shard.submit(expanded);
         }
@@ -77,7 +100,7 @@ public record LocalReplay(
           watchdog.checkHeap();
         }
       }
-      shard.finish();
+      shard.finish(stopSeconds);
     } finally {
       reporter.shutdown();
       reporter.awaitTermination(1, TimeUnit.MINUTES);

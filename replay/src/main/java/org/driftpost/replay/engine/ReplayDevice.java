@@ -21,6 +21,7 @@ import org.driftpost.core.platform.Platform;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.policy.Policies;
 import org.driftpost.host.loop.PhoneProfile;
+import org.driftpost.replay.checkpoint.Snapshot;
 import org.driftpost.replay.disk.ChunkPool;
 import org.driftpost.replay.disk.SimulatedDisk;
 import org.driftpost.replay.engine.NodeLog.Table;

@@ -1,7 +1,6 @@
 package org.driftpost.replay.engine;
 
 import com.carrotsearch.hppc.IntArrayList;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,13 +13,18 @@ public final class ReplayResult {
 
   private static final int MAX_VIOLATION_TEXTS = 100;
 
-  /** {@code busyNanos} is the mean time for which a thread had a task. */
-  public record Timing(long cpuNanos, long wallNanos, long busyNanos) {
-    /** Includes garbage collection and compilation. */
-    public static long getProcessCpuNanos() {
-      return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
-    }
-  }
+  /**
+   * How long the replay took.
+   *
+   * @param encounterCount without those before the checkpoint from which one process resumed
+   * @param preparationNanos the part of {@code wallNanos} before the {@code profiles} began
+   */
+  public record Timing(
+      long encounterCount,
+      long cpuNanos,
+      long wallNanos,
+      long preparationNanos,
+      List<ProcessProfile> profiles) {}
 
   /** By node. */
   public final List<NodeLog> logs;
@@ -28,7 +32,7 @@ public final class ReplayResult {
   private final IntArrayList outcomes = new IntArrayList();
   private final Set<String> violationTexts = new LinkedHashSet<>();
   private long violationCount;
-  private Timing timing = new Timing(0, 0, 0);
+  private Timing timing = new Timing(0, 0, 0, 0, List.of());
 
   public ReplayResult(List<NodeLog> logs) {
     this.logs = logs.stream().sorted(Comparator.comparingInt(log -> log.node)).toList();

@@ -33,6 +33,13 @@ public final class ScenarioEvents implements AutoCloseable {
         scenario.openEncounters(), scenario.readFaults(), settings, scenario::isRelay);
   }
 
+  /** Drops the events before {@code startSeconds}, whose effects a checkpoint has. */
+  public void skipUntil(long startSeconds) {
+    while (readBefore(startSeconds) != null) {
+      // Reading an event updates the state from which later ones are derived.
+    }
+  }
+
   /** Returns the next event if it precedes {@code endSeconds} and the end of the scenario. */
   public @Nullable Event readBefore(long endSeconds) {
     MessageRow row = messages.peek();

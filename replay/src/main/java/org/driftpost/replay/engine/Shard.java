@@ -33,7 +33,10 @@ public class Shard {
   private final ChunkPool pool;
   private final EncounterHook hook;
   private final long timeSliceNanos;
+  private final long startCollectionNanos = JvmMeters.getCollectionNanos();
+  private final long startCompilationNanos = JvmMeters.getCompilationNanos();
   private int nextSampleSeconds;
+  private int endSeconds;
 
   /** An encounter yields its thread after {@code timeSliceNanos}, unless that is 0. */
   protected Shard(RunSettings settings, ChunkPool pool, EncounterHook hook, long timeSliceNanos) {
@@ -41,6 +44,7 @@ public class Shard {
     this.pool = pool;
     this.hook = hook;
     this.timeSliceNanos = timeSliceNanos;
+    endSeconds = settings.durationSeconds();
     issuer = new CodeIssuer(settings);
     scheduler = new TaskScheduler(settings.nodeCount() + VisitBatches.SLOT_COUNT);
     visitBatches = new VisitBatches(settings, scheduler);
@@ -53,9 +57,10 @@ public class Shard {
     for (NodeSpec spec : nodes) {
       ReplayDevice device = addDevice(spec);
       if (period == 0) {
-        submitLocal(device, device::create);
+        submitLocal(device, Activity.CREATION, device::create);
       }
     }
+    scheduler.beginPhase("period " + (period + 1));
   }
 
   /** Adds an event whose nodes are all hosted here. Blocks while the window of events is full. */
@@ -70,20 +75,43 @@ public class Shard {
       int heldIndex = hook == EncounterHook.NONE ? peerIndex : slice.peer();
       scheduler.submit(new LocalEncounter(slice, List.of(device, peer), slice.node(), heldIndex));
     } else if (event instanceof Event.Send send) {
-      submitLocal(device, () -> device.send(send));
+      submitLocal(device, Activity.SEND, () -> device.send(send));
     } else if (event instanceof Event.PowerLoss fault) {
-      submitLocal(device, () -> device.applyFault(fault));
+      submitLocal(device, Activity.RESTART, () -> device.applyFault(fault));
     }
   }
 
-  /** Runs to the end of the scenario, and stops the nodes. */
-  protected void finish() throws InterruptedException {
-    submitPeriodicTasks(settings.durationSeconds());
+  /** Runs until {@code stopSeconds}, and stops the nodes. */
+  protected void finish(int stopSeconds) throws InterruptedException {
+    endSeconds = stopSeconds;
+    submitPeriodicTasks(stopSeconds);
     for (ReplayDevice device : devices.values()) {
-      submitLocal(device, () -> device.shutDown(settings.durationSeconds()));
+      submitLocal(device, Activity.RESTART, () -> device.shutDown(stopSeconds));
     }
     scheduler.waitUntilDrained();
-    progressSeconds = settings.durationSeconds();
+    progressSeconds = stopSeconds;
+  }
+
+  /** Returns the measurements so far. The caller measures the last two arguments. */
+  protected ProcessProfile createProfile(TaskRunner runner, long networkCpuNanos, long writeNanos) {
+    return scheduler.readProfiler(
+        tasks ->
+            new ProcessProfile(
+                runner.getThreadCount(),
+                devices.size(),
+                runner.getBusyNanos() * runner.getThreadCount(),
+                Map.copyOf(tasks.cpuNanos),
+                Map.copyOf(tasks.idleNanos),
+                networkCpuNanos,
+                writeNanos + pool.getSpillNanos(),
+                JvmMeters.getCollectionNanos() - startCollectionNanos,
+                JvmMeters.getCompilationNanos() - startCompilationNanos,
+                tasks.criticalPathNanos,
+                tasks.encounterCpu,
+                tasks.remoteEncounterWall,
+                JvmMeters.getCollectedHeapBytes(),
+                pool.getPeakBytes(),
+                tasks.listPhases()));
   }
 
   /** Returns the logs of the hosted nodes, which are complete after {@link #finish}. */
@@ -100,21 +128,25 @@ public class Shard {
   protected void submitPeriodicTasks(int untilSeconds) throws InterruptedException {
     for (; nextSampleSeconds <= untilSeconds; nextSampleSeconds += SAMPLE_SECONDS) {
       int seconds = nextSampleSeconds;
+      boolean restart = seconds % settings.periodSeconds() == 0 && seconds < endSeconds;
       for (ReplayDevice device : devices.values()) {
         if (device.role == Role.RELAY) {
-          submitLocal(device, device::sampleStorage);
+          submitLocal(device, Activity.OTHER, device::sampleStorage);
         }
-        if (seconds % settings.periodSeconds() == 0 && seconds < settings.durationSeconds()) {
-          submitLocal(device, () -> device.shutDown(seconds));
+        if (restart) {
+          submitLocal(device, Activity.RESTART, () -> device.shutDown(seconds));
           submitBoot(device, seconds / settings.periodSeconds());
         }
+      }
+      if (restart) {
+        scheduler.beginPhase("period " + (seconds / settings.periodSeconds() + 1));
       }
     }
   }
 
   /** Continues a device that has been shut down at the start of {@code period}. */
   protected void submitBoot(ReplayDevice device, int period) throws InterruptedException {
-    submitLocal(device, device::boot);
+    submitLocal(device, Activity.RESTART, device::boot);
   }
 
   /** Called from any thread when the side of {@code node} ends; its peer may be {@code remote}. */
@@ -124,9 +156,10 @@ public class Shard {
     }
   }
 
-  protected void submitLocal(ReplayDevice device, Runnable action) throws InterruptedException {
+  protected void submitLocal(ReplayDevice device, Activity activity, Runnable action)
+      throws InterruptedException {
     visitBatches.endBatch(device);
-    scheduler.submit(action, device.index);
+    scheduler.submit(activity, action, device.index);
   }
 
   protected ReplayDevice getDevice(int node) {
@@ -141,7 +174,7 @@ public class Shard {
     private int turnCount;
 
     LocalEncounter(Event.EncounterSlice slice, List<ReplayDevice> ends, int... indexes) {
-      super(false, indexes);
+      super(Activity.ENCOUNTER, false, indexes);
       this.slice = slice;
       this.ends = ends;
     }

@@ -48,7 +48,11 @@ public final class TaskRunner implements AutoCloseable {
 
   /** Returns the time with a task, or with I/O between two, as a mean over the threads. */
   public long getBusyNanos() {
-    return busyNanos.sum() / Math.max(1, threadExits.size());
+    return busyNanos.sum() / getThreadCount();
+  }
+
+  int getThreadCount() {
+    return Math.max(1, threadExits.size());
   }
 
   /** Drops the remaining tasks, and returns when none is running. */
@@ -58,12 +62,18 @@ public final class TaskRunner implements AutoCloseable {
     threadExits.forEach(CompletableFuture::join);
   }
 
+  private static TaskScheduler.Run runTask(TaskScheduler.NodeTask task) {
+    long startNanos = JvmMeters.getThreadCpuNanos();
+    boolean finished = task.run();
+    return new TaskScheduler.Run(task, finished, JvmMeters.getThreadCpuNanos() - startNanos);
+  }
+
   private void runUntilClosed() {
     try {
       for (TaskScheduler.NodeTask task; (task = scheduler.waitForTask()) != null; ) {
         while (task != null) {
           long startNanos = System.nanoTime();
-          task = scheduler.pollTask(task.run() ? task : null, false);
+          task = scheduler.pollTask(runTask(task), false);
           if (task == null || !task.urgent) {
             listener.onUrgentTasksDone(task == null);
           }
@@ -81,7 +91,7 @@ public final class TaskRunner implements AutoCloseable {
     try {
       TaskScheduler.NodeTask task = scheduler.pollTask(null, false);
       while (task != null) {
-        task = scheduler.pollTask(task.run() ? task : null, true);
+        task = scheduler.pollTask(runTask(task), true);
       }
       startOnEventLoop(eventLoop);
       listener.onUrgentTasksDone(loopIdle);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +26,13 @@ public final class TaskScheduler {
       Runtime.getRuntime().availableProcessors() > 1 ? 10_000 : 0;
   private static final int BATCH_TASK_COUNT = 256;
   private static final long NO_DEPENDENT = Long.MAX_VALUE;
+  private static final TaskProfiler.Phase UNNAMED_PHASE = new TaskProfiler.Phase("");
 
   /** Work on one or two nodes. */
   public abstract static class NodeTask {
+    final Activity activity;
     final boolean urgent;
-    private final int[] nodes;
+    final int[] nodes;
     private final @Nullable NodeTask[] successors;
     private final @Nullable NodeTask[] predecessors;
     private long order;
@@ -39,12 +42,41 @@ public final class TaskScheduler {
 
     private int blockerCount;
 
+    // The measurements of TaskProfiler.
+    TaskProfiler.Phase phase = UNNAMED_PHASE;
+    long startPathNanos;
+    long cpuNanos;
+    long peerCpuNanos;
+    long initiatedNanos;
+
     /** A task is {@code urgent} if another process may be waiting for it. */
-    protected NodeTask(boolean urgent, int... nodes) {
+    protected NodeTask(Activity activity, boolean urgent, int... nodes) {
+      this.activity = activity;
       this.urgent = urgent;
       this.nodes = nodes;
       successors = new NodeTask[nodes.length];
       predecessors = new NodeTask[nodes.length];
+    }
+
+    /** Returns the CPU time of the longest chain of tasks that this one has waited for. */
+    public long getStartPathNanos() {
+      return startPathNanos;
+    }
+
+    /** Returns the CPU time of the earlier calls of {@link #run}. */
+    public long getCpuNanos() {
+      return cpuNanos;
+    }
+
+    /** Takes in those two values of this task's counterpart in another process. */
+    public void joinPeer(long peerStartPathNanos, long newPeerCpuNanos) {
+      startPathNanos = Math.max(startPathNanos, peerStartPathNanos);
+      peerCpuNanos = newPeerCpuNanos;
+    }
+
+    /** Notes that the peer of an encounter that this task initiated has answered. */
+    public void markAnswered() {
+      initiatedNanos = initiatedNanos == 0 ? System.nanoTime() : initiatedNanos;
     }
 
     private int getSide(int node) {
@@ -55,6 +87,9 @@ public final class TaskScheduler {
     protected abstract boolean run();
   }
 
+  /** One call of {@link NodeTask#run}. */
+  record Run(NodeTask task, boolean finished, long cpuNanos) {}
+
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition taskReady = lock.newCondition();
   private final Condition windowDrained = lock.newCondition();
@@ -62,6 +97,9 @@ public final class TaskScheduler {
       new PriorityQueue<>(TaskScheduler::comparePriority);
   private final @Nullable NodeTask[] lastTasks;
   private final List<NodeTask> heldTasks = new ArrayList<>();
+  private final TaskProfiler profiler;
+  private TaskProfiler.Phase phase = new TaskProfiler.Phase("set-up");
+  private TaskProfiler.Phase snapshotPhase = phase;
   private @Nullable Runnable readyAction;
   private long submittedCount;
   private int pendingCount;
@@ -71,6 +109,28 @@ public final class TaskScheduler {
 
   TaskScheduler(int nodeCount) {
     lastTasks = new NodeTask[nodeCount];
+    profiler = new TaskProfiler(nodeCount);
+  }
+
+  /** Names the phase of the tasks that are submitted from now on, but for snapshots. */
+  void beginPhase(String name) {
+    phase = new TaskProfiler.Phase(name);
+  }
+
+  /** Names the phase of the checkpoints and moves that are submitted from now on. */
+  public void beginSnapshotPhase(String name) {
+    snapshotPhase = new TaskProfiler.Phase(name);
+  }
+
+  /** Applies {@code reader} to the measurements so far. */
+  <T> T readProfiler(Function<TaskProfiler, T> reader) {
+    acquireLock();
+    try {
+      profiler.updateIdleTime(0, pendingCount);
+      return reader.apply(profiler);
+    } finally {
+      lock.unlock();
+    }
   }
 
   /**
@@ -80,15 +140,17 @@ public final class TaskScheduler {
    * input.
    */
   public void submit(NodeTask task) throws InterruptedException {
+    boolean snapshot = task.activity == Activity.CHECKPOINT || task.activity == Activity.MOVE;
+    task.phase = snapshot ? snapshotPhase : phase;
     heldTasks.add(task);
     if (heldTasks.size() == BATCH_TASK_COUNT) {
       addHeldTasks();
     }
   }
 
-  void submit(Runnable action, int... nodes) throws InterruptedException {
+  void submit(Activity activity, Runnable action, int... nodes) throws InterruptedException {
     submit(
-        new NodeTask(false, nodes) {
+        new NodeTask(activity, false, nodes) {
           @Override
           protected boolean run() {
             action.run();
@@ -133,6 +195,7 @@ public final class TaskScheduler {
   public void resume(NodeTask task) {
     acquireLock();
     try {
+      profiler.recordResume(task);
       enqueueIfReady(task);
     } finally {
       lock.unlock();
@@ -197,21 +260,26 @@ public final class TaskScheduler {
     if (task.blockerCount > 0 || closed) {
       return;
     }
+    profiler.recordReady(task);
     readyTasks.add(task);
     taskReady.signal();
     Runnable action = readyAction;
     if (action != null) {
       readyAction = null;
+      profiler.updateIdleTime(-1, pendingCount);
       action.run();
     }
   }
 
-  /** Retires {@code finished}, and returns the next task if one is ready. */
-  @Nullable NodeTask pollTask(@Nullable NodeTask finished, boolean urgentOnly) {
+  /** Takes the result of a call of {@link NodeTask#run}, and returns the next ready task if any. */
+  @Nullable NodeTask pollTask(@Nullable Run previous, boolean urgentOnly) {
     acquireLock();
     try {
-      if (finished != null) {
-        retire(finished);
+      if (previous != null) {
+        profiler.recordRun(previous.task, previous.cpuNanos, previous.finished);
+        if (previous.finished) {
+          retire(previous.task);
+        }
       }
       NodeTask next = readyTasks.peek();
       return next != null && (next.urgent || !urgentOnly) ? readyTasks.poll() : null;
@@ -225,7 +293,9 @@ public final class TaskScheduler {
     acquireLock();
     try {
       while (readyTasks.isEmpty() && !closed) {
+        profiler.updateIdleTime(1, pendingCount);
         taskReady.awaitUninterruptibly();
+        profiler.updateIdleTime(-1, pendingCount);
       }
       return readyTasks.poll();
     } finally {
@@ -239,6 +309,7 @@ public final class TaskScheduler {
     try {
       if (readyTasks.isEmpty()) {
         readyAction = action;
+        profiler.updateIdleTime(1, pendingCount);
         return false;
       }
       action.run();

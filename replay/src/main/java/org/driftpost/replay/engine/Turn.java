@@ -45,6 +45,11 @@ public final class Turn {
   /** Whether the encounter ends with this turn. */
   public boolean last;
 
+  /** Between processes, the sender's values for {@link TaskScheduler.NodeTask#joinPeer}. */
+  public long startPathNanos;
+
+  public long cpuNanos;
+
   FrameSlot getFrame(int index) {
     return slots.get(index);
   }
@@ -59,6 +64,7 @@ public final class Turn {
 
   public void write(ByteBuf target) {
     target.writeLong(airtimeMicros).writeLong(endMicros).writeLong(deadlineMicros);
+    target.writeLong(startPathNanos).writeLong(cpuNanos);
     target.writeBoolean(drained).writeBoolean(idle).writeBoolean(last).writeInt(frameCount);
     for (FrameSlot frame : slots.subList(0, frameCount)) {
       target.writeInt(frame.length).writeLong(frame.arrivalMicros);
@@ -71,6 +77,8 @@ public final class Turn {
     turn.airtimeMicros = source.readLong();
     turn.endMicros = source.readLong();
     turn.deadlineMicros = source.readLong();
+    turn.startPathNanos = source.readLong();
+    turn.cpuNanos = source.readLong();
     turn.drained = source.readBoolean();
     turn.idle = source.readBoolean();
     turn.last = source.readBoolean();

@@ -53,12 +53,12 @@ public final class VisitBatches {
     if (batch == null) {
       batch = new Batch(slice.timeSeconds(), new IntArrayList(), new IntArrayList());
       batches.put(device, batch);
-      scheduler.submit(() -> device.freezeLog(slice.timeSeconds()), device.index);
+      scheduler.submit(Activity.OTHER, () -> device.freezeLog(slice.timeSeconds()), device.index);
     }
     int slot = settings.nodeCount() + (slotIndex++ & (SLOT_COUNT - 1));
     batch.visitors.add(slice.node());
     batch.slots.add(slot);
-    scheduler.submit(() -> {}, device.index, slot);
+    scheduler.submit(Activity.OTHER, () -> {}, device.index, slot);
     return slot;
   }
 
@@ -67,9 +67,9 @@ public final class VisitBatches {
     Batch batch = batches.remove(device);
     if (batch != null) {
       for (int slot : batch.slots.toArray()) {
-        scheduler.submit(() -> {}, device.index, slot);
+        scheduler.submit(Activity.OTHER, () -> {}, device.index, slot);
       }
-      scheduler.submit(device::unfreezeLog, device.index);
+      scheduler.submit(Activity.OTHER, device::unfreezeLog, device.index);
     }
   }
 }

@@ -58,6 +58,7 @@ public final class ReportWriter {
   private static ObjectNode createReport(
       Scenario scenario, ReplayResult result, Map<String, ?> extraFields, Writer output)
       throws IOException {
+    long startNanos = System.nanoTime();
     DeliveryFigures delivery = new DeliveryFigures(scenario, result);
     try (RowReader<MessageRow> messages = scenario.openMessages()) {
       output.write("message,status,delivered_s\n");
@@ -78,6 +79,8 @@ public final class ReportWriter {
     result.getViolationTexts().forEach(report.putArray("violations")::add);
     delivery.addTo(report);
     new ResourceFigures(report, scenario, result).addAll();
+    new TimingFigures(result.getTiming())
+        .addTo(report.putObject("timing"), System.nanoTime() - startNanos);
     return report;
   }
 

@@ -40,15 +40,6 @@ record ResourceFigures(ObjectNode report, Scenario scenario, ReplayResult result
       addDistribution(target, gateways, log -> log.getUsage(Usage.INTERNET_MICROS) * factor);
     }
     addRelayStorage(relays.stream().map(log -> log.get(Table.STORAGE).toArray()).toList());
-    ReplayResult.Timing timing = result.getTiming();
-    long encounterCount = sumUsage(result.logs, Usage.INITIATED_ENCOUNTERS);
-    report
-        .putObject("timing")
-        .put("encounters", encounterCount)
-        .put("wall_s", Math.round(timing.wallNanos() / 1e6) / 1e3)
-        .put("busy_share", (double) timing.busyNanos() / Math.max(1, timing.wallNanos()))
-        .put("cpu_s", Math.round(timing.cpuNanos() / 1e6) / 1e3)
-        .put("cpu_ms_per_encounter", timing.cpuNanos() / 1e6 / Math.max(1, encounterCount));
   }
 
   private void addCounters(List<NodeLog> relays) {

@@ -33,6 +33,11 @@ final class TextSummary {
 
   static String format(JsonNode report) {
     Formatter output = new Formatter(Locale.ROOT);
+    if (report.has("stopped_at_s")) {
+      output.format(
+          "Stopped after %d h; what would arrive later counts as not delivered.\n",
+          report.path("stopped_at_s").asInt() / 3600);
+    }
     addDelivery(report, output);
     String radio = Figures.formatRadioName(report);
     output.format("Airtime per phone and day: %s %s", radio, fillTemplate(report, COSTS));

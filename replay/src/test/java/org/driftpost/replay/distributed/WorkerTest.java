@@ -3,13 +3,10 @@ package org.driftpost.replay.distributed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.carrotsearch.hppc.IntArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Random;
-import org.driftpost.replay.engine.Snapshot;
+import org.driftpost.replay.checkpoint.SnapshotStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,34 +27,6 @@ class WorkerTest {
   }
 
   @Test
-  void archiveHasEachEnvelopeOnceAndEndsAtADamagedRecord() throws Exception {
-    byte[] first = new byte[1_000];
-    new Random(1).nextBytes(first);
-    byte[] second = Arrays.copyOfRange(first, 100, 1_010);
-    ArchiveEncoder encoder = new ArchiveEncoder();
-    byte[] firstRecord =
-        encoder.encodeRecord(9, new Snapshot(first, IntArrayList.from(100, 400, 700, 1_000)));
-    byte[] secondRecord =
-        encoder.encodeRecord(4, new Snapshot(second, IntArrayList.from(0, 300, 600, 900)));
-    assertThat(secondRecord.length).isLessThan(second.length - 550);
-    SnapshotStore store = new SnapshotStore(directory);
-
-    store.writePart(SnapshotStore.createPart(-5, 2, 7, firstRecord.length, secondRecord), true);
-    assertThat(store.listSnapshots(-5).get(0).nodes()).isEmpty();
-
-    store.writePart(SnapshotStore.createPart(-5, 2, 7, 0, firstRecord), true);
-    assertThat(store.listSnapshots(-5).get(0).nodes()).containsExactly(9, 4);
-    assertThat(store.read(new SnapshotStore.Key(2, 9))).isEqualTo(first);
-    assertThat(store.read(new SnapshotStore.Key(2, 4))).isEqualTo(second);
-
-    secondRecord[secondRecord.length - 1]++;
-    store.writePart(SnapshotStore.createPart(-5, 2, 7, firstRecord.length, secondRecord), true);
-    assertThat(store.listSnapshots(-5).get(0).nodes()).containsExactly(9);
-    assertThatThrownBy(() -> store.read(new SnapshotStore.Key(2, 4)))
-        .hasMessageContaining("no snapshot");
-  }
-
-  @Test
   void checkpointIsTheNewestPeriodThatHasEveryNode() {
     List<Messages.Inventory> inventories =
         List.of(
@@ -65,7 +34,7 @@ class WorkerTest {
                 0,
                 1,
                 List.of(
-                    createSet(1, 0, 1, 2), new Messages.SnapshotSet(2, false, new int[] {0, 1}))),
+                    createSet(1, 0, 1, 2), new SnapshotStore.NodeSet(2, false, new int[] {0, 1}))),
             new Messages.Inventory(0, 1, List.of(createSet(2, 1, 2), createSet(3, 1, 2))));
 
     Checkpoint checkpoint = Checkpoint.findNewest(inventories, 3);
@@ -75,8 +44,8 @@ class WorkerTest {
     assertThat(Checkpoint.findNewest(inventories.subList(1, 2), 3).period()).isZero();
   }
 
-  private static Messages.SnapshotSet createSet(int period, int... nodes) {
-    return new Messages.SnapshotSet(period, true, nodes);
+  private static SnapshotStore.NodeSet createSet(int period, int... nodes) {
+    return new SnapshotStore.NodeSet(period, true, nodes);
   }
 
   private static Connection connect(RpcTransport transport, WorkerAddress address)

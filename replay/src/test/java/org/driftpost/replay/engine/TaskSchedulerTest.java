@@ -65,7 +65,7 @@ class TaskSchedulerTest {
 
   private void submit(String name, boolean urgent, int... nodes) throws InterruptedException {
     scheduler.submit(
-        new TaskScheduler.NodeTask(urgent, nodes) {
+        new TaskScheduler.NodeTask(Activity.OTHER, urgent, nodes) {
           @Override
           protected boolean run() {
             return steps.add(name);

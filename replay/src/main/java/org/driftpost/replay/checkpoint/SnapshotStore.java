@@ -1,4 +1,4 @@
-package org.driftpost.replay.distributed;
+package org.driftpost.replay.checkpoint;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -11,36 +11,61 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntPredicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * The archives of node snapshots on a worker's disk. A replay is deterministic, so every attempt
- * writes the same snapshots, and a checkpoint may mix the archives of several attempts.
+ * The archives of node snapshots in a directory. A replay is deterministic, so every attempt writes
+ * the same snapshots, and a checkpoint may mix the archives of several attempts.
  *
  * <p>Files are not synced: an archive ends at its first damaged record, and the next attempt takes
  * the rest from the replica. Thread-safe.
  */
-final class SnapshotStore {
+public final class SnapshotStore {
   private static final int PART_HEADER_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
   private static final HexFormat HEX = HexFormat.of();
   private static final Pattern FILE_NAME =
       Pattern.compile("([0-9a-f]{16})-(\\d+)-[0-9a-f]{16}\\.(archive|replica)");
 
   /** A snapshot of the run that was listed last. */
-  record Key(int period, int node) {}
+  public record Key(int period, int node) {}
+
+  /** The nodes of one archive. A {@code replica} was written by another worker. */
+  public record NodeSet(int period, boolean replica, int[] nodes) {}
 
   private final Path directory;
-  private final Map<Key, ArchiveEncoder.Entry> entries = new HashMap<>();
+  private final LongAdder writeNanos = new LongAdder();
+  private final Map<Key, ArchiveEncoder.Entry> entries = new ConcurrentHashMap<>();
 
-  SnapshotStore(Path directory) throws IOException {
+  public SnapshotStore(Path directory) throws IOException {
     this.directory = Files.createDirectories(directory);
+  }
+
+  /** Returns the newest period for which {@code sets} have every node, or 0. */
+  public static int findNewestPeriod(List<NodeSet> sets, int nodeCount) {
+    Map<Integer, BitSet> nodesByPeriod = new HashMap<>();
+    for (NodeSet set : sets) {
+      BitSet nodes = nodesByPeriod.computeIfAbsent(set.period(), period -> new BitSet());
+      Arrays.stream(set.nodes()).forEach(nodes::set);
+    }
+    nodesByPeriod.values().removeIf(nodes -> nodes.cardinality() < nodeCount);
+    return nodesByPeriod.keySet().stream().reduce(0, Math::max);
+  }
+
+  /** Returns the total wall time of {@link #writePart}. */
+  public long getWriteNanos() {
+    return writeNanos.sum();
   }
 
   /** Returns the argument of {@link #writePart} for the record at {@code position}. */
@@ -56,7 +81,8 @@ final class SnapshotStore {
   }
 
   /** The parts of an archive may be written in any order. */
-  void writePart(byte[] part, boolean replica) {
+  public void writePart(byte[] part, boolean replica) {
+    long startNanos = System.nanoTime();
     ByteBuffer source = ByteBuffer.wrap(part);
     String name = HEX.toHexDigits(source.getLong()) + "-" + source.getInt() + "-";
     name += HEX.toHexDigits(source.getLong()) + (replica ? ".replica" : ".archive");
@@ -68,10 +94,11 @@ final class SnapshotStore {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    writeNanos.add(System.nanoTime() - startNanos);
   }
 
   /** Returns a snapshot that {@link #listSnapshots} has listed. */
-  synchronized byte[] read(Key key) {
+  public byte[] read(Key key) {
     ArchiveEncoder.Entry entry = entries.get(key);
     if (entry == null) {
       throw new IllegalStateException(directory + " has no snapshot for " + key);
@@ -79,9 +106,9 @@ final class SnapshotStore {
     return entry.decodeSnapshot();
   }
 
-  synchronized List<Messages.SnapshotSet> listSnapshots(long runId) throws IOException {
+  public synchronized List<NodeSet> listSnapshots(long runId) throws IOException {
     entries.clear();
-    List<Messages.SnapshotSet> sets = new ArrayList<>();
+    List<NodeSet> sets = new ArrayList<>();
     for (MatchResult name : listArchives(runId)) {
       int period = Integer.parseInt(name.group(2));
       IntArrayList nodes = new IntArrayList();
@@ -94,15 +121,16 @@ final class SnapshotStore {
           nodes.add(entry.node());
         }
       }
-      sets.add(new Messages.SnapshotSet(period, name.group(3).equals("replica"), nodes.toArray()));
+      sets.add(new NodeSet(period, name.group(3).equals("replica"), nodes.toArray()));
     }
     return sets;
   }
 
-  synchronized void deleteSnapshots(Messages.SnapshotRange range) throws IOException {
-    entries.keySet().removeIf(key -> key.period() < range.period());
-    for (MatchResult name : listArchives(range.runId())) {
-      if (Integer.parseInt(name.group(2)) < range.period()) {
+  public synchronized void deleteSnapshots(long runId, IntPredicate isDeletedPeriod)
+      throws IOException {
+    entries.keySet().removeIf(key -> isDeletedPeriod.test(key.period()));
+    for (MatchResult name : listArchives(runId)) {
+      if (isDeletedPeriod.test(Integer.parseInt(name.group(2)))) {
         Files.deleteIfExists(directory.resolve(name.group()));
       }
     }

@@ -1,5 +1,6 @@
-package org.driftpost.replay.distributed;
+package org.driftpost.replay.engine;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,15 +16,15 @@ import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipFile;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.Sha256;
-import org.driftpost.replay.engine.RunSettings;
+import org.driftpost.core.model.Counter;
 import org.driftpost.replay.scenario.Scenario;
 
 /** Identifies builds and runs, so that a snapshot is never resumed by another one. */
-final class Checksums {
+public final class Checksums {
   private Checksums() {}
 
   /** Returns a checksum of the classes in the running jar, or 0 if they are not in a jar. */
-  static long computeBuildChecksum() throws IOException {
+  public static long computeBuildChecksum() throws IOException {
     CodeSource source = Checksums.class.getProtectionDomain().getCodeSource();
     Path location = Path.of(URI.create(source.getLocation().toString()));
     if (!Files.isRegularFile(location)) {
@@ -38,10 +39,16 @@ final class Checksums {
   }
 
   /** Returns an ID of everything that determines a replay's result. */
-  static long computeRunId(Scenario scenario, RunSettings settings) throws IOException {
+  public static long computeRunId(Scenario scenario, RunSettings settings) throws IOException {
+    return computeInputId(scenario, settings) ^ computeBuildChecksum();
+  }
+
+  /** Returns an ID of the scenario, the settings, and the layout of a node's log. */
+  static long computeInputId(Scenario scenario, RunSettings settings) throws IOException {
     ByteArrayOutputStream inputs = new ByteArrayOutputStream();
-    inputs.write(Messages.encode(List.of(settings, scenario.wifiUse)));
-    inputs.write(Pack.longToBigEndian(computeBuildChecksum()));
+    List<?> logLayout = List.of(NodeLog.Table.values(), Counter.values(), Usage.values());
+    inputs.write(
+        new ObjectMapper().writeValueAsBytes(List.of(settings, scenario.wifiUse, logLayout)));
     List<Path> files;
     try (Stream<Path> paths = Files.list(scenario.directory)) {
       files = paths.filter(path -> path.toString().endsWith(".csv")).sorted().toList();

@@ -1,4 +1,4 @@
-package org.driftpost.replay.distributed;
+package org.driftpost.replay.checkpoint;
 
 import com.carrotsearch.hppc.BitMixer;
 import com.carrotsearch.hppc.IntArrayList;
@@ -6,7 +6,6 @@ import com.carrotsearch.hppc.LongIntHashMap;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
-import org.driftpost.replay.engine.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,4 +1,4 @@
-package org.driftpost.replay.engine;
+package org.driftpost.replay.checkpoint;
 
 import com.carrotsearch.hppc.IntArrayList;
 

@@ -1,0 +1,28 @@
+package org.driftpost.daemon;
+
+import org.conscrypt.Conscrypt;
+import org.driftpost.core.crypto.Backend;
+import org.driftpost.host.loop.DaemonLog;
+
+/** Moves a daemon's cryptography to BoringSSL, which gives the same bytes as BouncyCastle. */
+public final class NativeCryptoLoader {
+  private NativeCryptoLoader() {}
+
+  /**
+   * Returns at once. The node runs on BouncyCastle until the library has loaded, or if it fails.
+   */
+  public static void startLoading(DaemonLog log) {
+    Thread loader = new Thread(() -> loadLibrary(log), "native-crypto");
+    loader.setDaemon(true);
+    loader.start();
+  }
+
+  private static void loadLibrary(DaemonLog log) {
+    try {
+      Conscrypt.checkAvailability();
+      Backend.useProvider(Conscrypt.newProvider());
+    } catch (UnsatisfiedLinkError e) {
+      log.logInfo("using portable cryptography, because Conscrypt did not load: " + e.getMessage());
+    }
+  }
+}
