@@ -27,6 +27,13 @@ because it has one input per frame and the key changes with each link.
 
 AES-GCM-SIV is a library mode in both backends. RFC 5297 would have been our own composition.
 
+## On daemons
+
+Until 0.4.0 only the replay used Conscrypt. `driftpost run` now loads it on a thread of its own after the start, so neither the daemon nor any other command starts
+later, and a processor without a library (32-bit ARM) keeps BouncyCastle and logs that. With `scripts/run-benchmark relay`, one run each on a busy machine,
+a relay moved 63 MB per CPU second against 44 to 48, with 215 MB resident against 234. The relay's jar has the two Linux libraries.
+The app keeps BouncyCastle: Android's own Conscrypt has these algorithms only from API 28 to 33, and no device was at hand to test it.
+
 ## Tuning in a replay
 
 In a profile of `valleys` at scale 0.02, agreement took 10.3% of the CPU, public keys 6.1%, the

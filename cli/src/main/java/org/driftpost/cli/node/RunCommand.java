@@ -12,7 +12,6 @@ import org.driftpost.cli.CommandSupport;
 import org.driftpost.daemon.Daemon;
 import org.driftpost.daemon.DaemonSettings;
 import org.driftpost.daemon.GpsdSource;
-import org.driftpost.daemon.NativeCryptoLoader;
 import org.driftpost.daemon.Version;
 import org.driftpost.daemon.ble.BluezRadio;
 import org.driftpost.daemon.health.HealthReporter;

@@ -68,7 +68,7 @@ public final class UnitCostBenchmark {
           return hashes[0];
         });
     measure("dependent cache miss", 500_000, 1, call -> cold[(int) checksum & (COLD_COUNT - 1)]);
-    measure("independent cache miss", 2_000_000, 1, call -> cold[call * 0x9e3779b9 >>> 6]);
+    measure("independent cache miss", 2_000_000, 1, call -> cold[(call * 0x9e3779b9) >>> 6]);
   }
 
   private byte[] changeKey() {

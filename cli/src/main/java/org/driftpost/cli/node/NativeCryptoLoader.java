@@ -1,17 +1,17 @@
-package org.driftpost.daemon;
+package org.driftpost.cli.node;
 
 import org.conscrypt.Conscrypt;
 import org.driftpost.core.crypto.Backend;
 import org.driftpost.host.loop.DaemonLog;
 
 /** Moves a daemon's cryptography to BoringSSL, which gives the same bytes as BouncyCastle. */
-public final class NativeCryptoLoader {
+final class NativeCryptoLoader {
   private NativeCryptoLoader() {}
 
   /**
    * Returns at once. The node runs on BouncyCastle until the library has loaded, or if it fails.
    */
-  public static void startLoading(DaemonLog log) {
+  static void startLoading(DaemonLog log) {
     Thread loader = new Thread(() -> loadLibrary(log), "native-crypto");
     loader.setDaemon(true);
     loader.start();
