@@ -141,6 +141,7 @@ public final class RelayVisit {
     float value =
         index.getWeight(slot)
             * Valuation.getTimeFactor(remainingHours)
+            * valuation.getHintFactor(index, slot)
             * (local ? THIS_ZONE_FACTOR : Valuation.getAgeFactor(remainingHours))
             * (index.hasFlag(slot, CopyIndex.AT_RELAY) ? REPEAT_FACTOR : 1);
     if (listing != Listing.HELD

@@ -19,10 +19,13 @@ final class Valuation {
   static final float HUB_UTILITY = 0.5f;
 
   /** The utility of any phone for any envelope: it meets others, who may be better. */
-  private static final float BASE_UTILITY = 0.1f;
+  private static final float BASE_UTILITY = 0.05f;
 
   /** The utility of a certain move along the cheapest route to the destination. */
-  static final float HEADING_UTILITY = 2;
+  static final float HEADING_UTILITY = 4;
+
+  /** The factor on the value of a copy whose envelope has been nearer to its destination. */
+  private static final float BEHIND_FACTOR = 0.3f;
 
   /** With this long left, an envelope has half its chance. */
   private static final float HALF_CHANCE_HOURS = 6;
@@ -131,6 +134,10 @@ final class Valuation {
 
   boolean isAhead(CopyIndex index, int slot) {
     return index.getHint(slot) < getHintHere(index.getZone(slot));
+  }
+
+  float getHintFactor(CopyIndex index, int slot) {
+    return isAhead(index, slot) ? BEHIND_FACTOR : 1;
   }
 
   /** Records that the envelope has reached this zone's residents or relay. */

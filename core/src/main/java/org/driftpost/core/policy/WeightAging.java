@@ -9,12 +9,27 @@ import org.driftpost.core.carry.Weight;
 final class WeightAging {
   static final int SWEEP_HOURS = 2;
 
+  static final float MESSAGE_WEIGHT = 12;
+  static final float CONTROL_WEIGHT = 0.15f;
+
+  /** A carrier recognizes a receipt or a zone update only by its length. */
+  private static final int MAX_CONTROL_BYTES = 54;
+
   /** An author raises its envelope to this weight again until a relay is known to have it. */
-  private static final float AUTHORED_WEIGHT = 3;
+  private static final float AUTHORED_WEIGHT = 0.6f * MESSAGE_WEIGHT;
+
+  /** The weights toward which progress renews a message, in a zone of the reference population. */
+  private static final float TRANSIT_WEIGHT = 2;
+
+  private static final float ARRIVAL_WEIGHT = 3;
+  private static final double REFERENCE_POPULATION = 150;
+
+  /** A larger zone needs more copies before one meets the recipient or the next traveller. */
+  private static final double POPULATION_EXPONENT = 0.6;
 
   private static final float VACCINE_DECAY = 0.8f;
 
-  /** Progress raises a weight to this power, less the saved cost over {@link #FULL_RENEWAL}. */
+  /** Progress raises weight / target to this power, less the saved cost over FULL_RENEWAL. */
   private static final float RENEWAL_EXPONENT = 0.4f;
 
   private static final float FULL_RENEWAL = 5;
@@ -39,24 +54,27 @@ final class WeightAging {
     }
   }
 
-  /** Renews the private copies for a move from where the route costs were {@code costsBefore}. */
-  static void renewPrivate(CopyStore copies, float[] costsBefore, Valuation here) {
+  /**
+   * Renews the private copies for a move from where the route costs were {@code costsBefore}, into
+   * a zone with {@code population} workers. A detour keeps the weight, since most travellers come
+   * back.
+   */
+  static void renewPrivate(CopyStore copies, float[] costsBefore, Valuation here, int population) {
+    float zoneScale =
+        (float) StrictMath.pow(Math.max(1, population / REFERENCE_POPULATION), POPULATION_EXPONENT);
     CopyIndex index = copies.getCopies(Label.PRIVATE);
     for (int slot = 0; slot < index.getSize(); slot++) {
       int destination = index.getZone(slot);
-      renewCopy(index, slot, costsBefore[destination], here.getCost(destination));
-    }
-  }
-
-  /**
-   * Applies a move of one copy between two route costs. A detour keeps the weight, since most
-   * travellers come back.
-   */
-  private static void renewCopy(CopyIndex index, int slot, float costBefore, float costAfter) {
-    float progress = costBefore - costAfter;
-    if (progress > 0 && Valuation.computeHint(costAfter) < index.getHint(slot)) {
-      float exponent = Math.max(0, RENEWAL_EXPONENT - progress / FULL_RENEWAL);
-      index.setWeight(slot, Weight.raise(index.getWeight(slot), exponent));
+      float progress = costsBefore[destination] - here.getCost(destination);
+      float target =
+          index.getLength(slot) <= MAX_CONTROL_BYTES
+              ? CONTROL_WEIGHT
+              : zoneScale * (here.isLocal(destination) ? ARRIVAL_WEIGHT : TRANSIT_WEIGHT);
+      float weight = index.getWeight(slot);
+      if (progress > 0 && here.getHintHere(destination) < index.getHint(slot) && weight < target) {
+        float exponent = Math.max(0, RENEWAL_EXPONENT - progress / FULL_RENEWAL);
+        index.setWeight(slot, target * Weight.raise(weight / target, exponent));
+      }
     }
   }
 }

@@ -16,9 +16,6 @@ import org.driftpost.core.routing.MovementTracker;
 
 /** Weighted replication with vaccines, inside the disclosure rules of the link classes. */
 final class ZonedPolicy implements RoutingPolicy {
-  private static final float MESSAGE_WEIGHT = 5;
-  private static final float CONTROL_WEIGHT = 0.15f;
-
   /** Each label keeps others' counted copies in at most this fraction of the durable store. */
   private static final int COUNTED_DIVISOR = 8;
 
@@ -69,8 +66,10 @@ final class ZonedPolicy implements RoutingPolicy {
     linkClasses = !network.areKeysDerived();
     int count = network.getInt(Setting.COUNTED_COPIES);
     int delaySeconds = network.getInt(Setting.PRIVACY_DELAY_SECONDS) / VACCINE_DELAY_DIVISOR;
-    CopyRules.NewCopy message = new CopyRules.NewCopy(count, /* adjusted= */ true, MESSAGE_WEIGHT);
-    CopyRules.NewCopy control = new CopyRules.NewCopy(1, /* adjusted= */ true, CONTROL_WEIGHT);
+    CopyRules.NewCopy message =
+        new CopyRules.NewCopy(count, /* adjusted= */ true, WeightAging.MESSAGE_WEIGHT);
+    CopyRules.NewCopy control =
+        new CopyRules.NewCopy(1, /* adjusted= */ true, WeightAging.CONTROL_WEIGHT);
     rules = new CopyRules(/* caching= */ true, message, control, 2 * count, delaySeconds);
     custody =
         new GatewayCustody(
@@ -241,7 +240,9 @@ final class ZonedPolicy implements RoutingPolicy {
     eviction.demotePrivateDownTo(getCountedLimitBytes());
     int zone = movement.getCurrentZone();
     if (zone != stayZone && zone != NO_ZONE && stayZone != NO_ZONE) {
-      WeightAging.renewPrivate(copies, movement.getRoutes().getCosts(stayZone), createValuation());
+      float[] costsBefore = movement.getRoutes().getCosts(stayZone);
+      int population = network.getZoneMap().getPopulation(zone);
+      WeightAging.renewPrivate(copies, costsBefore, createValuation(), population);
       // No peer chooses the time of a move, and the visit to the new zone may be short.
       quarantine.releaseCopies();
     }

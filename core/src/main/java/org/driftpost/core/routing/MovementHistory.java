@@ -22,10 +22,7 @@ final class MovementHistory {
   /** A stay this long that includes a night is a relocation: a traveller moves on sooner. */
   private static final int RELOCATION_SECONDS = 20 * HOUR_SECONDS;
 
-  /** A stay this long away from home makes that zone the phone's second receiving zone. */
-  private static final int LONG_STAY_SECONDS = 7 * HOUR_SECONDS;
-
-  /** How long a zone stays the second receiving zone after a night or a long stay there. */
+  /** How long a zone stays the second receiving zone after a night there. */
   private static final int SECOND_ZONE_SECONDS = 3 * DAY_SECONDS;
 
   /** An entry into {@code zone}; the visit lasts until the next one starts. */
@@ -64,8 +61,9 @@ final class MovementHistory {
     if (zone != getCurrentZone()) {
       visits.add(new Visit(zone, nowSeconds));
       changed = true;
-    } else if (zone != homeZone && zone != getStatedTripZone(nowSeconds)) {
-      changed |= recordStayAway(zone, nowSeconds);
+    } else if (isRelocated(zone, nowSeconds)) {
+      setHomeZone(zone);
+      changed = true;
     }
     lastFixSeconds = nowSeconds;
     long oldestSeconds = nowSeconds - RETENTION_DAYS * DAY_SECONDS;
@@ -76,24 +74,11 @@ final class MovementHistory {
     return changed;
   }
 
-  private boolean recordStayAway(int zone, long nowSeconds) {
-    long staySeconds = nowSeconds - getArrivalSeconds();
-    if (zone == lastNightZone && staySeconds >= RELOCATION_SECONDS) {
-      setHomeZone(zone);
-      return true;
-    }
-    // Renewal waits half a day, so that a long stay does not write a record at each fix.
-    boolean recent = secondZoneUntilSeconds - nowSeconds > SECOND_ZONE_SECONDS - DAY_SECONDS / 2;
-    if (staySeconds < LONG_STAY_SECONDS || (zone == secondZone && recent)) {
-      return false;
-    }
-    setSecondZone(zone, nowSeconds);
-    return true;
-  }
-
-  private void setSecondZone(int zone, long nowSeconds) {
-    secondZone = zone;
-    secondZoneUntilSeconds = nowSeconds + SECOND_ZONE_SECONDS;
+  private boolean isRelocated(int zone, long nowSeconds) {
+    return zone != homeZone
+        && zone != getStatedTripZone(nowSeconds)
+        && zone == lastNightZone
+        && nowSeconds - getArrivalSeconds() >= RELOCATION_SECONDS;
   }
 
   /** Keeps the visits in order after the clock was set back. */
@@ -109,7 +94,8 @@ final class MovementHistory {
       if (zone == lastNightZone) {
         setHomeZone(zone);
       } else {
-        setSecondZone(zone, nowSeconds);
+        secondZone = zone;
+        secondZoneUntilSeconds = nowSeconds + SECOND_ZONE_SECONDS;
       }
     }
     // A night of a stated trip must not move the home when the trip ends before the departure.
@@ -131,7 +117,7 @@ final class MovementHistory {
     return nowSeconds < tripUntilSeconds ? tripZone : NO_ZONE;
   }
 
-  /** Returns the zone of a stated trip, or else of a recent night or long stay away from home. */
+  /** Returns the zone of a stated trip, or else of a recent night away from home. */
   int getSecondZone(long nowSeconds) {
     int zone = getStatedTripZone(nowSeconds);
     return zone == NO_ZONE && nowSeconds < secondZoneUntilSeconds ? secondZone : zone;

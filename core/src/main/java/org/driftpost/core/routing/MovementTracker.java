@@ -254,7 +254,7 @@ public final class MovementTracker {
     return hasOneZone() ? 0 : history.getHomeZone();
   }
 
-  /** Returns the second receiving zone: a stated trip, a recent long stay, or {@link #NO_ZONE}. */
+  /** Returns the second receiving zone: a stated trip, a recent night, or {@link #NO_ZONE}. */
   public int getTripZone() {
     int zone = history.getSecondZone(clock.getNowSeconds());
     return zone == getHomeZone() ? NO_ZONE : zone;

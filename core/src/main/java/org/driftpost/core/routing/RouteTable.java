@@ -19,7 +19,7 @@ public final class RouteTable {
   static final float UNREACHABLE = 1e6f;
 
   /** The daily trips at which waiting for a carrier costs as much as the crossing. */
-  private static final float BREAK_EVEN_TRIPS = 50;
+  private static final float BREAK_EVEN_TRIPS = 15;
 
   private static final Map<ZoneMap, RouteTable> TABLES = new WeakHashMap<>();
 

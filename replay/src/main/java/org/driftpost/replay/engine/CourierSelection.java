@@ -9,21 +9,31 @@ import org.driftpost.core.model.Position;
 import org.driftpost.core.network.ZoneMap;
 import org.driftpost.replay.scenario.DeviceKind;
 import org.driftpost.replay.scenario.Scenario;
-import org.jspecify.annotations.Nullable;
 
-/** Chooses couriers as an operator could: by the distance travelled before the measured period. */
+/**
+ * Chooses couriers as an operator could from the phones' suggestions: by their visits, before the
+ * measured period, to zones whose key a worker's code lacks.
+ */
 final class CourierSelection {
-  /** The sites at which one node has had encounters. */
+  /** The zones in which one node has had encounters. */
   private static final class Travel {
     final BitSet zones = new BitSet();
-    double metres;
-    @Nullable Position lastSite;
+    final int homeZone;
+    int lastZone;
+    int keylessVisitCount;
+
+    Travel(int homeZone) {
+      this.homeZone = homeZone;
+      lastZone = homeZone;
+    }
 
     void addPosition(Position position, ZoneMap map) {
-      Position site = map.findSitePosition(position);
-      metres += lastSite == null ? 0 : lastSite.getDistanceMetres(site);
-      lastSite = site;
-      zones.set(map.findZone(position));
+      int zone = map.findZone(position);
+      boolean keyed =
+          zone == homeZone || Arrays.binarySearch(map.getNeighbors(homeZone), zone) >= 0;
+      keylessVisitCount += zone == lastZone || keyed ? 0 : 1;
+      lastZone = zone;
+      zones.set(zone);
     }
   }
 
@@ -39,9 +49,9 @@ final class CourierSelection {
       int[] phones = scenario.listNodes(scenario::isPhone);
       Travel[] travel = readTravel(scenario, map, scenario.getSettings().measureFromSeconds());
       Arrays.stream(phones)
-          .filter(node -> travel[node].metres > 0)
+          .filter(node -> travel[node].zones.cardinality() > 1)
           .boxed()
-          .sorted(Comparator.comparingDouble(node -> -travel[node].metres))
+          .sorted(Comparator.comparingInt(node -> -travel[node].keylessVisitCount))
           .limit(Math.round(share * phones.length))
           .forEach(node -> routes.put(node, travel[node].zones));
     }
@@ -57,7 +67,7 @@ final class CourierSelection {
 
   private static Travel[] readTravel(Scenario scenario, ZoneMap map, int endSeconds) {
     Travel[] travel = new Travel[scenario.getNodeCount()];
-    Arrays.setAll(travel, node -> new Travel());
+    Arrays.setAll(travel, node -> new Travel(map.findZone(scenario.getHome(node))));
     scenario.readSightings(
         endSeconds, sighting -> travel[sighting.node()].addPosition(sighting.position(), map));
     return travel;

@@ -20,30 +20,39 @@ class CourierSelectionTest {
   @TempDir Path directory;
 
   @Test
-  void courierIsThePhoneThatTravelsFarthestBeforeTheMeasuredPeriod() throws IOException {
-    // Phone 0 travels 2 km, and phone 1 travels 9 km. Phone 2 travels only after 100 s.
+  void courierIsThePhoneThatMostOftenLacksAKeyBeforeTheMeasuredPeriod() throws IOException {
+    // The zones form a chain, at (0, 0), (2000, 0) and (0, 9000). Phone 0 travels farthest, between
+    // zones whose keys it has. Phone 1 reaches the third zone, and phone 0 does only after 100 s.
     Scenario scenario =
         ScenarioFiles.create(
             directory,
             "encounters.csv",
             """
         start_s,end_s,node_a,node_b,link,x_m,y_m
-        10,20,0,1,radio,0,0
-        30,40,0,2,radio,2000,0
-        50,60,1,3,radio,0,9000
-        200,210,2,3,radio,0,9000
-        300,310,2,0,radio,2000,0
+        1,2,0,1,radio,0,0
+        3,4,1,2,radio,2000,0
+        5,6,1,3,radio,0,9000
+        10,11,0,5,radio,2000,0
+        12,13,0,4,radio,0,0
+        14,15,0,5,radio,2000,0
+        16,17,0,4,radio,0,0
+        18,19,0,5,radio,2000,0
+        20,21,0,4,radio,0,0
+        22,23,0,5,radio,2000,0
+        200,210,0,3,radio,0,9000
+        220,230,0,5,radio,2000,0
+        240,250,0,3,radio,0,9000
         """);
     ZoneMap map =
         ScenarioNetwork.create(scenario, Design.ZONED, Map.of(Setting.MIN_ZONE_POPULATION, 1.0))
             .getZoneMap();
+    int farZone = map.findZone(new Position(0, 9_000));
+    assertThat(map.getNeighbors(map.findZone(new Position(0, 0)))).doesNotContain(farZone);
 
     Map<Integer, BitSet> routes = CourierSelection.selectRoutes(scenario, map, 0.25);
 
     assertThat(routes).containsOnlyKeys(1);
-    assertThat(routes.get(1).stream())
-        .containsExactlyInAnyOrder(
-            map.findZone(new Position(0, 0)), map.findZone(new Position(0, 9_000)));
+    assertThat(routes.get(1).stream()).hasSize(3).contains(farZone);
     assertThat(CourierSelection.selectRoutes(scenario, map, 1)).containsOnlyKeys(0, 1);
   }
 }

@@ -1,0 +1,84 @@
+package org.driftpost.core.policy;
+
+import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.carry.Label;
+import org.driftpost.core.carry.Weight;
+
+/** What each copy is worth to the peer of one round, and whether that exceeds the link's price. */
+final class OfferValuation {
+  /** On a fast link, the factor on the price of a transit copy for a phone that may leave. */
+  private static final float CARRIER_PRICE_FACTOR = 0.1f;
+
+  private static final float CARRIER_PROBABILITY = 0.2f;
+
+  /** On a fast link, the factor on the price of this zone's envelopes for a resident. */
+  private static final float RESIDENT_PRICE_FACTOR = 0.3f;
+
+  /** With fewer visible copies than this the network is lightly loaded, and prices fall. */
+  private static final float LOADED_COPY_COUNT = 1000;
+
+  private final WeightedForwarding round;
+  private final Valuation valuation;
+  private final float localPrice;
+  private final float transitPrice;
+  private final float hubUtility;
+  private final float[] utilities;
+
+  OfferValuation(WeightedForwarding round) {
+    this.round = round;
+    valuation = round.valuation();
+    Claim peer = round.peer();
+    LinkBudget budget = round.budget();
+    float price = budget.getPrice() * getLoadFactor();
+    boolean carrier = !peer.resident() || peer.heading().probability() > CARRIER_PROBABILITY;
+    transitPrice = price * (budget.fast && carrier ? CARRIER_PRICE_FACTOR : 1);
+    localPrice = price * (budget.fast && peer.resident() ? RESIDENT_PRICE_FACTOR : 1);
+    hubUtility = Valuation.HUB_UTILITY * peer.relayAffinity();
+    utilities = valuation.computeUtilities(peer);
+  }
+
+  /** Returns, by destination, a weight code that every copy with a positive rank exceeds. */
+  int[] getMinWeightCodes() {
+    int[] codes = new int[utilities.length];
+    for (int zone = 0; zone < codes.length; zone++) {
+      codes[zone] = Weight.encode(getPrice(zone) / (utilities[zone] + hubUtility)) - 1;
+    }
+    return codes;
+  }
+
+  float getMinPrice() {
+    return Math.min(localPrice, transitPrice);
+  }
+
+  /** Returns the value by which the copy is ordered, or 0 if it is not worth an offer. */
+  float computeRank(CopyIndex index, int slot) {
+    int destination = index.getZone(slot);
+    int remainingHours = valuation.getRemainingHours(index, slot);
+    boolean atRelay = index.hasFlag(slot, CopyIndex.AT_RELAY);
+    float value =
+        index.getWeight(slot)
+            * (utilities[destination] + (atRelay ? 0 : hubUtility))
+            * Valuation.getTimeFactor(remainingHours)
+            * valuation.getHintFactor(index, slot);
+    float rank =
+        valuation.isLocal(destination) ? value : value * Valuation.getAgeFactor(remainingHours);
+    if (remainingHours > 0 && round.copies().isUnsent(index, slot)) {
+      // However short-lived, a message must leave its author.
+      return Math.max(Math.max(rank, getPrice(destination)), Float.MIN_NORMAL);
+    }
+    return value > getPrice(destination) && rank >= round.peer().admissionValue() ? rank : 0;
+  }
+
+  private float getPrice(int destination) {
+    return valuation.isLocal(destination) ? localPrice : transitPrice;
+  }
+
+  private float getLoadFactor() {
+    int visibleCount = 0;
+    for (Label label : round.disclosure().labels()) {
+      visibleCount += round.copies().getCopies(label).getSize();
+    }
+    float load = Math.min(1, visibleCount / LOADED_COPY_COUNT);
+    return load * load * load;
+  }
+}
