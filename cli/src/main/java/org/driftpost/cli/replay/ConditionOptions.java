@@ -83,7 +83,7 @@ final class ConditionOptions {
       paramLabel = "SHARE",
       converter = ShareConverter.class,
       description =
-          "The share of phones that get the keys of their route: those that travel farthest.")
+          "The share of phones that get the keys of their route: those that most often lack one.")
   private double courierShare;
 
   @Option(
