@@ -16,6 +16,7 @@ import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.keys.EnrollmentStatus;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
+import org.driftpost.host.api.StatedPosition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,6 +141,28 @@ class StoredDataTest {
         FixtureNode phone = FixtureNode.openCopy(root, "plain-phone")) {
       assertThat(phone.receiveTexts()).containsExactly("unread");
       runEncounter(phone.node, author.node);
+      assertThat(phone.receiveTexts()).containsExactly(FixtureGenerator.PENDING_TEXT);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listReleasesWithEnrollment")
+  void upgradedRelayForwardsTheMessageThatItsAuthorSealsAgain(Path release) throws IOException {
+    FixtureNode.copyRelease(release, root);
+    EnrollmentCode code = EnrollmentCode.parse(Files.readString(root.resolve("village.code")));
+    try (FixtureNode author = FixtureNode.openCopy(root, "encrypted-phone");
+        FixtureNode carrier = FixtureNode.create(root, "new-carrier", code);
+        FixtureNode relay = FixtureNode.openCopy(root, "relay");
+        FixtureNode phone = FixtureNode.openCopy(root, "plain-phone")) {
+      for (FixtureNode node : List.of(author, carrier, phone)) {
+        StatedPosition.setPosition(node.node, -3.37, 36.68);
+      }
+      assertThat(phone.receiveTexts()).containsExactly("unread");
+
+      runEncounter(author.node, carrier.node);
+      runEncounter(carrier.node, relay.node);
+      runEncounter(phone.node, relay.node);
+
       assertThat(phone.receiveTexts()).containsExactly(FixtureGenerator.PENDING_TEXT);
     }
   }
