@@ -19,6 +19,17 @@ Three expectations changed with the design:
 I had also added five allowances while making the first runs pass, and removed them after an [audit](test-audit.md): an empty name after damage; a send that is refused as lost to damage; a wait
 for a full store before a replacement; an owner who declines a group that a restored creator offers again; and a later start of the wait for a catch-up. The first two hid the loss of a contact to one sector.
 
+Two further allowances were not counted:
+
+| Allowance | Decision |
+|---|---|
+| An unblock cleared the witnesses of a removal that a restored block causes | Removed. The creator signs that removal also after the unblock. `ExclusionCheckTest.unblockBeforeTheCatchUpDoesNotUndoTheRemovalByARestoredBlock` |
+| An excluded device may read an earlier attempt of a message whose latest attempt was still queued | Narrowed to the attempts of which a copy had left before the exclusion, and counted as `exempt in transit before an exclusion`. Carriers hold those copies, the device has their keys, and the promise covers what is sent by one that knows of the removal. The queued attempt stays forbidden |
+
+**A message from a clock that is ahead** is shown at once, up to a lead of 2 days. Release 0.4.0 accepted the same messages, but held those over 15 minutes ahead, because a restored node told old messages from new ones by their dates.
+No date decides a duplicate now, so the hold would only delay. It never protected the expiry, which the recipient compares with its own clock in both releases. So the product is right, and both checks follow it.
+In the simulator the larger lead is stricter: its only use is to exempt messages that are dated further ahead from having to arrive. The fault test's `early` now rejects only what the protocol says is ignored.
+
 The fault test of real daemons now accepts a team's member as `NAME-2` while the invitation `NAME` is unanswered, since the node cannot yet know that they are one device. One run showed that for a second.
 
 ## The full reconciliation

@@ -1,10 +1,22 @@
-# GR155: simulator violations without a known cause (open)
+# GR155: six simulator violations with five causes
 
-The rows may have different causes. None has been traced, and none has a directed test. `./driftpost simulate --trace --seeds SEED` repeats a run.
+Each was traced with a build that prints every sealed and opened packet.
 
-| Violation | Seeds | Seen in the trace |
+| Seeds | Cause | Rule | Test |
+|---|---|---|---|
+| 7375, 2000000000443: no channel | B answers A's pair handshake, then blocks and unblocks A, and starts its own. That overtakes the answer, so A takes it for a crossed one and only listens to it. A then completes the session that B has erased. B ignores A's message 1 as stale, and A ignores B's for ever, because it has its early chain | A known message 1 is ignored only if its count of ended sessions is not above the answer's. A device that gives its own handshake up raises the count, so the two cases differ without a clock | `PairHandshakeTest.handshakeThatFollowsAnAnswerAndArrivesBeforeItIsAnswered` |
+| 8003167: a member that was added again is missing | The member left during a catch-up, which defers the Leave, and took a backup. That disk then sent the Leave, and the creator added it again. The restored backup applied its deferred leave to the new Bind | A restore issues a deferred leave at once, for the backup's Bind facts | `DeferredLeaveTest.leaveInABackupDoesNotEndALaterAddition` |
+| 6006107: a list loses a member after its catch-up | The owner's backup had a member only as invited. The catch-up did not await it, since it had no keys, but it was the only holder of a Remove. Meanwhile the owner wrote to the removed member | A creator's catch-up also awaits each member that its backup has only invited, for the same day at most | `CatchUpTimeoutTest.restoredOwnerAwaitsAMemberThatItsBackupHasOnlyInvited` |
+| 2000000000099: notices never arrive | The exit gateway acknowledged the copies, and its cache file was then deleted at a restart. The origin still held them, and never offered them again. The author's timeout was over 8 hours, because nightly power-offs had raised its measured delay | See [gateway custody](../gateway-custody.md) | |
+| 200041: undelivered and unreported | The checker's error. A send's compaction found damage. The checker's next call reloaded the node, and so recorded the restore as preceding the send. The node showed the message as `unconfirmed`, as documented | The checker reads the time of the restore without a reload | |
+
+I first wanted to decide 8003167 by the facts alone: a leave does not cover a Bind that follows an own Leave. But an owner who restores an older backup and then leaves has the same facts, and means that Bind.
+
+The merge rules are unchanged, and the models have no catch-up and no pair handshake.
+
+## Found by further seeds
+
+| Cause | Rule | Test |
 |---|---|---|
-| `contact`: no channel between two contacts | 7375, 2000000000443 | In 7375 both sides block and unblock each other |
-| `roster`: a list's roster is empty at a member | 2000000000099 | No restore. The member's header and `Bind` are sealed, never arrive, and are not sealed again within 8 hours, while later notices to it arrive |
-| `roster`: a list's owner lacks a member | 6006107 | The owner and both members restore backups at once. The member accepts the list again, and the owner lists nobody |
-| `roster`: a team's creator lacks a member that it has added again | 8003167 | The member had left. It restores a backup from after its leave, and the creator adds it at that moment |
+| A loss query ended with its oldest message, but stayed due, and its younger messages got no new query until the device was next marked | An ended query marks its device | `RestoreReportTest.queryIsRenewedWhenItsOldestMessageCanNoLongerBeResent` |
+| A full reconciliation did work that a full store had postponed by 10 minutes, once space was free | `checkReconciled` counts that work as pending, which it is | |

@@ -10,8 +10,9 @@ The contact's send chain began at 20834, so it sent in an epoch without a key un
 **Fix.** The chain also keeps the live epochs to which a correction can return the clock (`NodeClock.getIrrevocableSeconds`).
 Keeping all live epochs fixed the seed too, but adds two epochs of address tests to every update of every node.
 
-A lead that the clock record lacks, because the node was created under it, is not covered. That case is open, and has no unit test. An independent test reproduced it on daemons: with a lead of 46 hours, messages waited about 15 hours.
+A lead that the clock record lacks, because the node was created under it, was not covered: on daemons with a lead of 46 hours, messages waited about 15 hours.
+The chain now also keeps the epoch in which the contact sealed its share, which no clock of this node affects. That costs tests only if the share took over a day.
 
 **Cost.** A node that has confirmed a lead or a downtime of over a day tests up to two more epochs of a new chain, for at most two days. Others are unchanged.
 
-**Test.** `KeyUpdateTest.updateUnderAConfirmedLeadKeepsTheKeysOfTheCorrectDate`. Seeds 5017001..5018000 have no violation.
+**Test.** `KeyUpdateTest.updateUnderAConfirmedLeadKeepsTheKeysOfTheCorrectDate` and `updateOfANodeThatWasCreatedUnderALeadKeepsTheKeysOfTheContactsDate`. Seeds 5017001..5018000 have no violation.

@@ -1,4 +1,4 @@
-# ST61: damage to a contact's only record loses the name of its messages (open)
+# ST61: damage to a contact's only record loses the name of its messages
 
 **Found by.** The simulator's seed 723, and a model that zeroed each sector of a relay's store in turn (1 of 58 sectors; 0 of 49 in 0.4.0).
 
@@ -13,4 +13,6 @@
 | A second record with the name | Written in the same commit, it shares the sector |
 | The name in each message, as in 0.4.0, and the contact's ID and name in the device's record | Not built. The first restores the history, and the second a contact that has no message |
 
-**Test.** `SimulatorTest.messagesKeepTheirContactNameAfterDamage` is expected to fail. The simulator reports each such run as a violation of P1 or P3.
+**Fix.** The log's [parity](../log-parity.md) restores the sector. Damage beyond one run of bytes can still lose the record.
+
+**Test.** `StorageFaultTest.contactKeepsItsNameAndKeysAfterTheLossOfAnySector`, and `ParityTest`.

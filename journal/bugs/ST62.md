@@ -1,4 +1,4 @@
-# ST62: damage to a device's record stops all sending to its contact (open)
+# ST62: damage to a device's record stops all sending to its contact
 
 **Found by.** The simulator's seeds 1121, 1680, 4232, 7382 and 7524: 5 of the seeds 1..8000. Each reports `liveness: ... its keys were lost to damage; replace its phone`.
 
@@ -9,6 +9,8 @@
 | Option | Result |
 |---|---|
 | Let the simulator accept the refusal after damage | Tried, and removed: 0.4.0's simulator had no such allowance |
-| Keep a second copy of the keys in another sector | Not built |
+| Keep a second copy of the keys in another sector | Not built: it protects one type of record |
 
-**Test.** None besides the seeds. Seed 200041 leaves a message undelivered after damage without this refusal, and was not traced.
+**Fix.** The log's [parity](../log-parity.md) restores the sector.
+
+**Test.** `StorageFaultTest.contactKeepsItsNameAndKeysAfterTheLossOfAnySector`.

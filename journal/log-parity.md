@@ -1,0 +1,46 @@
+# One bad sector must not take a record's only copy
+
+## Problem
+
+The simulator damages up to 512 bytes of a log. In seeds 1..8000, 13 of 368 such damages lost a contact's name ([ST61](bugs/ST61.md)) or a device's keys ([ST62](bugs/ST62.md)).
+
+Release 0.4.0 had no protection either. It kept the name and the keys in one record that every packet rewrote, so an earlier version usually survived. If none did, the whole contact was gone,
+which its simulator accepted as a channel lost with a disk. Contacts, groups and facts are now written once, and the loss of one leaves the others behind, where the checks see it.
+
+## Options
+
+Only the last was built. The other figures are computed.
+
+| Option | Cost | Protects |
+|---|---|---|
+| The name in each message, and the contact in the device's record | A repair path for each record type | Names. Not keys, groups or facts |
+| Mirror each such record, like the identity | 4,096 bytes of padding each: 164 MB for 40,000 contacts | Those records |
+| Mirror all of a commit's records after one padding | 4 kB for each received packet, which rewrites the device. Each compaction adds garbage, so it need not free space | Those records |
+| A file of mirrors beside each segment | Twice the space for those records, and a second append for each packet | Those records, also against a long run |
+| A parity block at the end of each segment | 3% of an 8 MB store, and 25% of the smallest | Closed segments, but never the head, where a new contact is |
+| **One parity block for the log, in a file** | 9,256 bytes of the cap; 2,088 below 1 MB | Every record that its checkpoint covers |
+
+## The parity
+
+The store keeps the XOR of all bytes of the log by their offset modulo 4,608 (1,024 below 1 MB). A run of bad bytes touches each column once, so the XOR of the checkpoint and the files is the error.
+The entries' checksums show where it starts, and confirm the repair. The width is a sector more than a block, because an encrypted file's header shifts the blocks; trying one window for each sector then finds the run.
+
+A repair undoes nothing, so the node does not treat it as a restore: no channel is reset, and no message is marked. It still reports the damage, and the next commit rewrites the segment.
+
+- **When.** A checkpoint follows a commit that adds a contact, device, invitation, group or fact, and precedes the deletion of each segment. A send does not wait for one, so a message in the last two segments may be uncovered.
+  A store without such a record, like most relays', keeps none.
+- **Crashes.** Two names alternate, and the old file goes only once the new one is synced. Recovery writes one before it deletes a retired segment.
+- **Erasure.** An old checkpoint and the remaining segments would give the XOR of an erased segment. So it is deleted with that segment, even if a full disk leaves no space for the next.
+- **Not covered:** two runs at once, and a missing file. Recovery then loses the records that they touch, so `LostContacts` stays.
+
+## Measured
+
+| | Without | With |
+|---|---|---|
+| Violations after damage, `storage` seeds | 13 in 368 damages | 0 in 1,145 |
+| Bytes written / body, 2,500 live envelopes, 4 replaced in each of 50,000 commits | 1.108 | 1.186 |
+| Syncs for each of those commits | 1.077 | 1.116 |
+
+The first version also wrote a checkpoint whenever a segment closed, and in stores without contacts. That broke `RecordStoreTest`'s bound of 1.25 on the bytes written. A compaction follows soon anyway.
+
+The simulator drew the damaged file among all files, and gave up if that one had no settled commit. The new file would have diluted the damage, so it now draws among those that have one: 190 damages in 1,000 `storage` seeds, where there were 92.
