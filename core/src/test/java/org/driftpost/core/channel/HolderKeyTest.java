@@ -12,6 +12,7 @@ import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,6 +26,19 @@ class HolderKeyTest extends GroupFixture {
   void connectUntilMessage1Expires() {
     ben.getMessenger().acceptInvitation("alice", invitation);
     exchangeAll(5 * 24);
+  }
+
+  @Test
+  @Timeout(30)
+  void backlogToAnInviterTakesLinearTime() {
+    TestEndpoint worker = new TestEndpoint(clock, NETWORK, 50, 100_000_000);
+    connect(alice, "alice", worker, "worker");
+    for (int i = 0; i < 50_000; i++) {
+      worker.send("alice", "report");
+      worker.envelopes.clear();
+    }
+
+    assertThat(worker.getOutboxStates()).hasSize(50_000);
   }
 
   @Test

@@ -32,6 +32,9 @@ public abstract class Channel {
   /** The time of this node's latest packet to the peer, or 0. */
   private long lastSealedSeconds;
 
+  /** When a scan of its items last found none that is overdue, or 0. */
+  private long overdueScanSeconds;
+
   protected Channel(long id) {
     this.id = id;
   }
@@ -106,6 +109,14 @@ public abstract class Channel {
 
   public void markSealed(long nowSeconds) {
     lastSealedSeconds = nowSeconds;
+  }
+
+  public long getOverdueScanSeconds() {
+    return overdueScanSeconds;
+  }
+
+  public void setOverdueScanSeconds(long seconds) {
+    overdueScanSeconds = seconds;
   }
 
   public int getDelaySeconds() {

@@ -130,12 +130,15 @@ public final class Device extends Channel {
     return getSession().rootKey != null;
   }
 
-  /** Returns whether it has taken part in the latest handshake or reset. */
+  /** Returns whether it has taken part in the first handshake, and knows of this incarnation. */
   public boolean isConnected() {
-    Session.State state = getSession().state;
-    return state == Session.State.ANSWERED
-        || state == Session.State.ESTABLISHED
-        || getSession().isResetByImport;
+    Session session = getSession();
+    return switch (session.state) {
+      case ANSWERED, ESTABLISHED -> true;
+      case INITIATED, STALE ->
+          !session.isFirstHandshakePending() && !session.recovery.isUnconfirmed();
+      case NONE, INVITED, SUPERSEDED -> false;
+    };
   }
 
   /** Returns whether it has yet to answer an invitation that this node has accepted. */

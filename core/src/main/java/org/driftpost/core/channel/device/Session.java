@@ -60,7 +60,6 @@ public final class Session {
   private static final int HAS_USED_INVITATION = 2;
   private static final int FIRST_INITIATOR = 4;
   private static final int HAS_RECOVERY_SEND_CHAIN = 8;
-  private static final int RESET_BY_IMPORT = 16;
   private static final int HOLDER_KEY_CHAIN_COUNT_SHIFT = 5;
 
   /** Each chain costs an envelope for each day without an answer. */
@@ -68,9 +67,6 @@ public final class Session {
 
   Channel channel;
   State state = State.NONE;
-
-  /** Whether it was connected until its import, which alone has caused the pending reset. */
-  boolean isResetByImport;
 
   /** This node's static private key; null on an imported channel, which derives its own. */
   byte @Nullable [] staticPrivateKey;
@@ -356,7 +352,6 @@ public final class Session {
 
   private void setState(State next) {
     assert state.canEnter(next) : "a session cannot go from " + state + " to " + next;
-    isResetByImport &= next == State.INITIATED;
     state = next;
   }
 
@@ -487,8 +482,7 @@ public final class Session {
 
   void encode(ByteBuffer output) {
     int flags =
-        (isResetByImport ? RESET_BY_IMPORT : 0)
-            | (keyUpdate != null ? HAS_KEY_UPDATE : 0)
+        (keyUpdate != null ? HAS_KEY_UPDATE : 0)
             | (usedInvitation != null ? HAS_USED_INVITATION : 0)
             | (firstInitiator ? FIRST_INITIATOR : 0)
             | (recoverySendChain != null ? HAS_RECOVERY_SEND_CHAIN : 0)
@@ -525,7 +519,6 @@ public final class Session {
     state = State.values()[Fields.getVarint(input)];
     int flags = Fields.getVarint(input);
     firstInitiator = (flags & FIRST_INITIATOR) != 0;
-    isResetByImport = (flags & RESET_BY_IMPORT) != 0;
     updateCount = Fields.getVarint(input);
     invitationEpoch = Fields.getVarint(input);
     keyUpdateDueSeconds = Fields.getLongVarint(input);

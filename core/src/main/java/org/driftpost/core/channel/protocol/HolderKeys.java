@@ -111,11 +111,19 @@ public record HolderKeys(
       return !channel.isUnansweredSince(nowSeconds - MAX_IDLE_SILENCE_SECONDS)
           || dispatcher.hasItem(channel);
     }
+    // A scan for each send would make a backlog quadratic.
+    if (Math.abs(nowSeconds - channel.getOverdueScanSeconds()) < Scheduler.RETRY_SECONDS) {
+      return false;
+    }
     // A packet that was sealed before an item is no answer to it, and may be a lost disk's.
-    return dispatcher.hasItem(
-        channel,
-        transmission ->
-            transmission.sealedSeconds > channel.getZones().getPeerSeconds()
-                && (transmission.sealedSeconds <= limitSeconds || transmission.timeoutCount > 0));
+    boolean hasOverdueItem =
+        dispatcher.hasItem(
+            channel,
+            transmission ->
+                transmission.sealedSeconds > channel.getZones().getPeerSeconds()
+                    && (transmission.sealedSeconds <= limitSeconds
+                        || transmission.timeoutCount > 0));
+    channel.setOverdueScanSeconds(hasOverdueItem ? 0 : nowSeconds);
+    return hasOverdueItem;
   }
 }

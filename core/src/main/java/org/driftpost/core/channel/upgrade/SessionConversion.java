@@ -19,7 +19,6 @@ final class SessionConversion {
   private static final int HAS_USED_INVITATION = 2;
   private static final int FIRST_INITIATOR = 4;
   private static final int HAS_RECOVERY_SEND_CHAIN = 8;
-  private static final int RESET_BY_IMPORT = 16;
   private static final int HOLDER_KEY_CHAIN_COUNT_SHIFT = 5;
 
   /** The length of message 1 from release 0.3.0. Earlier payloads have further fields. */
@@ -102,7 +101,6 @@ final class SessionConversion {
             | (usedInvitation.length > 0 ? HAS_USED_INVITATION : 0)
             | (secrets.isFirstInitiator() ? FIRST_INITIATOR : 0)
             | (chains.recoverySendChain() != null ? HAS_RECOVERY_SEND_CHAIN : 0)
-            | (state == State.STALE && wasConnected() ? RESET_BY_IMPORT : 0)
             | (session.holderKeyChains().size() << HOLDER_KEY_CHAIN_COUNT_SHIFT);
     Fields.putVarints(
         output, state.ordinal(), flags, session.updateCount(), session.invitationEpoch());
