@@ -15,6 +15,7 @@ from primitives import (
     TAG_BYTES, Reader, compute_prf, compute_sha256, decode_integer, decrypt_siv, derive_key,
     encode_integer, encode_uint, encrypt_siv, read_handshake, start_handshake, write_handshake,
 )  # fmt: skip
+from text import read_body
 
 RECEIPT, MESSAGE, NOTICE, HANDSHAKE = range(4)
 PADDING, NEXT_PACKET, STATUS, REPLY_REQUESTED, ACKNOWLEDGED, REFUSED = range(6)
@@ -94,7 +95,7 @@ def read_packets(reader, reference_time):
     if kind == MESSAGE:
         packet.number = reader.read_uint()
     if kind != RECEIPT:
-        packet.body = reader.read_bytes(reader.read_integer())
+        packet.body = read_body(reader)
     while reader.remaining:
         tag, code = divmod(reader.read_integer(), 8)
         if tag in (PADDING, NEXT_PACKET):

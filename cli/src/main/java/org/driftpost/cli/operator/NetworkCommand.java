@@ -113,7 +113,7 @@ public final class NetworkCommand extends OperatorSupport {
             || rotateKeys
             || officeName != null
             || signer.needsUpdate(),
-        "nothing to change: give RELAYS.csv, --set, --design, --office or --rotate-key");
+        "nothing to change: give RELAYS.csv, --set, --design, --text-sample, --office or --rotate-key");
     signer.signUpdate(
         rotateKeys,
         /* mayMerge= */ true,

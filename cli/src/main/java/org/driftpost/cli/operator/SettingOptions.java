@@ -1,5 +1,7 @@
 package org.driftpost.cli.operator;
 
+import org.driftpost.operator.table.TextSample;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.driftpost.core.network.Design;
@@ -8,7 +10,7 @@ import org.driftpost.core.network.Setting;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options that set a network's design and settings. */
+/** The options that set a network's design, settings and text tables. */
 final class SettingOptions {
   @Option(
       names = "--set",
@@ -22,14 +24,24 @@ final class SettingOptions {
       description = "The routing design. A new network is zoned.")
   private @Nullable Design design;
 
+  @Option(
+      names = "--text-sample",
+      paramLabel = "FILE",
+      description =
+          "Typical messages, one a line. Adds a table that compresses their language for good.")
+  private @Nullable Path textSample;
+
   boolean isEmpty() {
-    return settings.isEmpty() && design == null;
+    return settings.isEmpty() && design == null && textSample == null;
   }
 
   void applyTo(NetworkBuilder builder) {
     settings.forEach((name, value) -> builder.set(Setting.parse(name), value));
     if (design != null) {
       builder.setDesign(design);
+    }
+    if (textSample != null) {
+      builder.addTextTable(TextSample.trainTable(textSample));
     }
   }
 }

@@ -47,6 +47,7 @@ public final class ReplayCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ResourceOptions resources;
   @Mixin private ConditionOptions conditions;
+  @Mixin private TextOptions texts;
   @Mixin private WorkerOptions workers;
   @Mixin private AdversaryOptions adversary;
 
@@ -112,7 +113,8 @@ public final class ReplayCommand implements Callable<Integer> {
 
   private RunSettings createSettings(Scenario scenario, long runSeed) {
     return RunSettings.create(
-            scenario, ScenarioNetwork.create(scenario, design, parseOverrides()), runSeed)
+            scenario, ScenarioNetwork.create(scenario, design, parseOverrides(), texts.createBuilder()), runSeed)
+.withTexts(texts.readTexts())
         .withPeriodHours(periodHours)
         .withDevices(conditions.createDeviceOptions(design));
   }
@@ -192,6 +194,7 @@ public final class ReplayCommand implements Callable<Integer> {
     overrides.forEach((setting, value) -> settingsByName.put(setting.getName(), value));
     Map<String, Object> fields = new HashMap<>();
     conditions.addReportFields(fields);
+    texts.addReportFields(fields);
     fields.put("devices", settings.devices());
     fields.put("design", design.name().toLowerCase(Locale.ROOT));
     fields.put("seed", seed);

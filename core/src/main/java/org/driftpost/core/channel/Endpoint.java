@@ -127,7 +127,7 @@ public final class Endpoint {
     Traffics traffics = new Traffics(suspensions);
     Receipts receipts = new Receipts(clock, store, channels, timeouts, traffics);
     KeyUpdater keyUpdater = new KeyUpdater(handshaker, channels, identity, clock, random);
-    packets = new PacketBuilder(clock, zones, keyUpdater, receipts);
+    packets = new PacketBuilder(clock, zones, keyUpdater, receipts, network.getTextCodec());
     Sealer sealer = new Sealer(store, channels, clock, random, zones, carrier);
     Transmissions transmissions = new Transmissions(store, channels, carrier);
     ItemSender sender =
@@ -261,7 +261,7 @@ public final class Endpoint {
     ListMessages messages = mailbox.getListMessages();
     ListPublisher publisher =
         new ListPublisher(
-            sealer, store, clock, zones, random, carrier, markers, timeouts, changes, devices,
+            sealer, network.getTextCodec(), store, clock, zones, random, carrier, markers, timeouts, changes, devices,
             directory, messages, listener);
     Subscriptions subscriptions =
         new Subscriptions(channels, clock, store, receipts, directory, messages);

@@ -1,5 +1,8 @@
 package org.driftpost.core.network;
 
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.text.TextTable;
+import org.driftpost.core.text.NetworkTable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -26,12 +29,15 @@ public final class NetworkBuilder {
   public static final int MAX_RELAY_COUNT = 10_000;
   public static final int MAX_POPULATION = 1_000_000_000;
 
+  private static final int MAX_TEXT_TABLE_COUNT = 8;
+
   /** Half of a file's limit is for key generations, so that its keys can always be rotated. */
   private static final int MAX_BYTES_BESIDE_KEYS = NetworkFile.MAX_BYTES / 2;
 
   private final byte[] signingKey;
   private final SortedMap<String, Double> settings = new TreeMap<>();
   private final SortedSet<Integer> revokedCertificates = new TreeSet<>();
+  private final List<NetworkTable> textTables = new ArrayList<>();
   private @Nullable NetworkFile previous;
   private @Nullable MergedFile mergedFile;
 
@@ -76,6 +82,7 @@ public final class NetworkBuilder {
     builder.design = previous.getDesign();
     builder.projection = previous.getProjection();
     builder.officeZone = previous.namedOfficeZone;
+    builder.textTables.addAll(previous.getTextCodec().getNetworkTables());
     builder.settings.putAll(previous.settings);
     builder.revokedCertificates.addAll(previous.revokedCertificates);
     return builder;
@@ -84,11 +91,29 @@ public final class NetworkBuilder {
   /**
    * States that nodes may have {@code file}, which another copy of the operator's directory has
    * signed for {@code holders}. Its serial number must not exceed that of the previous file. The
-   * next file keeps its revocations.
+   * next file keeps its revocations and its text tables.
    */
   public NetworkBuilder setMergedFile(NetworkFile file, List<KeyHolder> holders) {
     mergedFile = new MergedFile(file, holders);
     revokedCertificates.addAll(file.revokedCertificates);
+    textTables.addAll(file.getTextCodec().getNetworkTables());
+    return this;
+  }
+
+  /**
+   * Adds a table that compresses texts, unless the network has it. No later file omits it. Throws
+   * {@link MalformedDataException} if it is damaged or too large.
+   */
+  public NetworkBuilder addTextTable(byte[] encoded) {
+    TextTable.decode(encoded);
+    NetworkTable added = new NetworkTable(encoded, previous == null && textTables.isEmpty());
+    if (textTables.stream().noneMatch(table -> table.getId() == added.getId())) {
+      if (textTables.stream().map(NetworkTable::getId).distinct().count() >= MAX_TEXT_TABLE_COUNT) {
+        throw new RefusedException(
+            "a network has at most " + MAX_TEXT_TABLE_COUNT + " text tables, and removes none");
+      }
+      textTables.add(added);
+    }
     return this;
   }
 
@@ -313,6 +338,7 @@ public final class NetworkBuilder {
     if (officeZone >= 0) {
       sections.put(Sections.OFFICE_ZONE, new FieldWriter().writeUnsigned(officeZone));
     }
+    TextTableSection.encode(textTables, sections);
     sections.put(Sections.KEYS, new FieldWriter().writeBytes(keySection));
     sections.put(Sections.DESIGN, new FieldWriter().writeUnsigned(design.ordinal()));
     FieldWriter origin = new FieldWriter().writeSigned(projection.latitudeMicrodegrees());

@@ -1,5 +1,6 @@
 package org.driftpost.core.network;
 
+import org.driftpost.core.text.TextCodec;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -59,6 +60,7 @@ public final class NetworkFile {
   private final Projection projection;
   private final ZoneMap zoneMap;
   private final KeySchedule keySchedule;
+  private final TextCodec textCodec;
   private final double[] settingValues;
   private final Map<Integer, NetworkFile> relayEditions = new ConcurrentHashMap<>();
 
@@ -109,6 +111,7 @@ public final class NetworkFile {
     int latitude = origin.readSigned("latitude", 0, 90_000_000);
     projection = new Projection(latitude, origin.readSigned("longitude", 0, 180_000_000));
     zoneMap = ZoneMap.decode(sections);
+    textCodec = new TextCodec(TextTableSection.decode(sections));
     keySchedule =
         new KeySchedule(sections.open(Sections.KEY_SCHEDULE).readAll(KeyGeneration::decode));
     for (FieldReader numbers = sections.open(Sections.REVOCATIONS); numbers.hasRemaining(); ) {
@@ -286,6 +289,11 @@ public final class NetworkFile {
   public int getOfficeZone() {
     int zone = namedOfficeZone;
     return zone >= 0 && zone < zoneMap.getZoneCount() ? zoneMap.resolveZone(zone) : -1;
+  }
+
+  /** Returns the codec with the built-in tables and this file's. */
+  public TextCodec getTextCodec() {
+    return textCodec;
   }
 
   public ZoneMap getZoneMap() {

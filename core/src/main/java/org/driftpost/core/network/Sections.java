@@ -22,6 +22,7 @@ final class Sections {
   static final int SITE_IDS = 12;
   static final int MOVED_HOMES = 13;
   static final int OPERATOR_RECORD = 14;
+  static final int TEXT_TABLES = 15;
   static final int OFFICE_ZONE = 32;
 
   /** A phone rebuilds a relay's edition, so the tag alone says whether that has a section. */

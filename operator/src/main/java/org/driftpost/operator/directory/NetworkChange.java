@@ -1,5 +1,6 @@
 package org.driftpost.operator.directory;
 
+import org.driftpost.core.text.NetworkTable;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -42,6 +43,10 @@ public record NetworkChange(
         lines.add("Set " + setting.getName() + " from " + before + " to " + after + ".");
       }
     }
+    List<NetworkTable> tables = next.network().getTextCodec().getNetworkTables();
+    tables.stream()
+        .skip(previous.network().getTextCodec().getNetworkTables().size())
+        .forEach(table -> lines.add("Added a text table of " + table.getEncoded().length + " bytes."));
     for (RelayEntry relay : next.relays()) {
       RelayEntry old = previousEntries.get(relay.name());
       if (old == null) {

@@ -1,5 +1,6 @@
 package org.driftpost.operator.directory;
 
+import org.driftpost.core.text.NetworkTable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -80,9 +81,14 @@ public record OperatorState(
     return network.getSerialNumber() == other.network.getSerialNumber()
         && listRows().equals(other.listRows())
         && office.equals(other.office)
+        && listTextTableIds().equals(other.listTextTableIds())
         && network.getDesign() == other.network.getDesign()
         && Arrays.stream(Setting.values())
             .allMatch(each -> network.get(each) == other.network.get(each));
+  }
+
+  private List<Integer> listTextTableIds() {
+    return network.getTextCodec().getNetworkTables().stream().map(NetworkTable::getId).toList();
   }
 
   /** Returns the time from which relays need each edition; empty if the file has no snapshot. */

@@ -160,7 +160,7 @@ public final class ReplayDevice {
 
   private void offerMessage(Node running, Event.Send send, boolean urgent) {
     byte[] text =
-        RandomStream.TEXT.create(settings.seed(), send.message(), 0).nextBytes(send.sizeBytes());
+        MessageTexts.createText(settings.texts(), send.sizeBytes(), RandomStream.TEXT.create(settings.seed(), send.message(), 0));
     // A send during an encounter runs after it, but expires when the scenario says.
     int ttlSeconds =
         settings.scenario().messageTtlSeconds() - (clock.getElapsedSeconds() - send.timeSeconds());

@@ -1,5 +1,6 @@
 package org.driftpost.replay.engine;
 
+import java.util.List;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.replay.scenario.Scenario;
 import org.driftpost.replay.scenario.ScenarioSettings;
@@ -9,6 +10,7 @@ import org.driftpost.replay.scenario.ScenarioSettings;
  *
  * @param network the encoded {@link NetworkFile}
  * @param periodSeconds the interval at which every node restarts; a whole number of hours
+ * @param texts the lines from which messages are cut; without any, a message is random bytes
  */
 public record RunSettings(
     ScenarioSettings scenario,
@@ -16,24 +18,29 @@ public record RunSettings(
     byte[] network,
     long seed,
     int periodSeconds,
-    DeviceOptions devices) {
+    DeviceOptions devices,
+ List<String> texts) {
   public static final int DEFAULT_PERIOD_HOURS = 24;
 
   /** Returns the settings for the scenario as it is, with the default period. */
   public static RunSettings create(Scenario scenario, NetworkFile network, long seed) {
     int nodeCount = scenario.getNodeCount();
     return new RunSettings(
-            scenario.getSettings(), nodeCount, network.encode(), seed, 0, DeviceOptions.DEFAULT)
+            scenario.getSettings(), nodeCount, network.encode(), seed, 0, DeviceOptions.DEFAULT, List.of())
         .withPeriodHours(DEFAULT_PERIOD_HOURS);
   }
 
   public RunSettings withPeriodHours(int hours) {
     return new RunSettings(
-        scenario, nodeCount, network, seed, Math.multiplyExact(hours, 3600), devices);
+        scenario, nodeCount, network, seed, Math.multiplyExact(hours, 3600), devices, texts);
   }
 
   public RunSettings withDevices(DeviceOptions options) {
-    return new RunSettings(scenario, nodeCount, network, seed, periodSeconds, options);
+    return new RunSettings(scenario, nodeCount, network, seed, periodSeconds, options, texts);
+  }
+
+  public RunSettings withTexts(List<String> lines) {
+    return new RunSettings(scenario, nodeCount, network, seed, periodSeconds, devices, lines);
   }
 
   int durationSeconds() {

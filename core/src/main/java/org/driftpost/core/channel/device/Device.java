@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.device;
 
+import org.driftpost.core.text.NetworkTable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -64,6 +65,7 @@ public final class Device extends Channel {
 
   private long peerIncarnation;
   private long restoreNoticeSeconds;
+  private int textTableId = NetworkTable.NO_ID;
   private @Nullable ReconnectRequest reconnectRequest;
 
   /** The latest handshakes that this node answered, and whose sessions it has ended. */
@@ -211,6 +213,7 @@ public final class Device extends Channel {
     }
     if (peerIncarnation != getLabel(sender.incarnation())) {
       peerIncarnation = getLabel(sender.incarnation());
+      textTableId = NetworkTable.NO_ID;
       // The owner is not told of a restore from before the first handshake.
       restoreNoticeSeconds = hasStatedIncarnation ? nowSeconds : 0;
     }
@@ -232,6 +235,15 @@ public final class Device extends Channel {
   /** After a change, the caller calls {@link Devices#save}. */
   public ReceivedRanges getReceivedRanges() {
     return receivedRanges;
+  }
+
+  /** Returns the latest text table that its present incarnation has stated. */
+  public int getTextTableId() {
+    return textTableId;
+  }
+
+  public void setTextTableId(int id) {
+    textTableId = id;
   }
 
   public Replies getReplies() {
@@ -296,7 +308,7 @@ public final class Device extends Channel {
             | (request != null ? HAS_REQUEST : 0)
             | (request != null && request.isDeclined() ? REQUEST_DECLINED : 0);
     sendStream.encode(output.put((byte) VERSION).put((byte) flags).put(key));
-    Fields.putVarints(output, baseIncarnation, peerIncarnation, restoreNoticeSeconds);
+    Fields.putVarints(output, baseIncarnation, peerIncarnation, restoreNoticeSeconds, textTableId);
     if ((flags & HAS_SERIALS) != 0) {
       output.put((byte) sessionSerial).put((byte) peerSessionSerial);
     }
@@ -321,6 +333,7 @@ public final class Device extends Channel {
     device.baseIncarnation = Fields.getLongVarint(input);
     device.peerIncarnation = Fields.getLongVarint(input);
     device.restoreNoticeSeconds = Fields.getLongVarint(input);
+    device.textTableId = Fields.getVarint(input);
     if ((flags & HAS_SERIALS) != 0) {
       device.sessionSerial = Fields.getUnsignedByte(input);
       device.peerSessionSerial = Fields.getUnsignedByte(input);

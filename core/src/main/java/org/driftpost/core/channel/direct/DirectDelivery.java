@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.direct;
 
+import org.driftpost.core.text.NetworkTable;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -175,7 +176,7 @@ public final class DirectDelivery {
     boolean fits =
         putPacket(
             offer,
-            packets.createItemPacket(offer.session().getChannel(), due),
+            packets.createItemPacket(offer.session().getChannel(), due, NetworkTable.NO_ID),
             dispatcher.findPosition(device, itemId, offer.sessionId(), offer.chainNumber()),
             output);
     if (fits) {
@@ -236,7 +237,7 @@ public final class DirectDelivery {
       int index = flaggedIndex & ~DirectRecords.HAS_LEFT;
       ByteBuffer item = DirectRecords.getFramed(input);
       Packet packet =
-          item == null ? null : DirectRecords.getPacket(item, current.chain.getDefaultStream());
+          item == null ? null : DirectRecords.getPacket(item, current.chain.getDefaultStream(), packets.codec());
       if (packet == null) {
         break;
       }

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.direct;
 
+import org.driftpost.core.text.TextCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -147,7 +148,7 @@ final class DirectSender {
       if (offer.entry() == entry && offer.isLive(delivery.channels)) {
         ByteBuffer plaintext =
             DirectRecords.open(DirectRecords.RECEIPTS, deriveKey(offer), ciphertext);
-        Packet packet = plaintext == null ? null : DirectRecords.getPacket(plaintext, 0);
+        Packet packet = plaintext == null ? null : DirectRecords.getPacket(plaintext, 0, TextCodec.BUILT_IN);
         return packet != null && applyReceipts(offer, packet);
       }
     }

@@ -1,5 +1,7 @@
 package org.driftpost.core.channel.list;
 
+import org.driftpost.core.text.TextCodec;
+import org.driftpost.core.text.NetworkTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -48,6 +50,7 @@ public final class ListPublisher {
   private final RandomSource random;
   private final Carrier carrier;
   private final Sealer sealer;
+  private final TextCodec codec;
   private final MarkerSender markers;
   private final Timeouts timeouts;
   private final Changes changes;
@@ -60,6 +63,7 @@ public final class ListPublisher {
 
   public ListPublisher(
       Sealer sealer,
+ TextCodec codec,
       ChannelStore store,
       NodeClock clock,
       ZoneResolver zones,
@@ -73,6 +77,7 @@ public final class ListPublisher {
       ListMessages messages,
       NodeListener listener) {
     this.sealer = sealer;
+    this.codec = codec;
     this.store = store;
     this.clock = clock;
     this.zones = zones;
@@ -276,7 +281,7 @@ public final class ListPublisher {
     readers.removeIf(
         device ->
             !Objects.requireNonNull(list.findHolder(device.getId())).canOpen(key.version(), epoch));
-    Packet packet = messages.createSharedPacket(message.id(), nowSeconds);
+    Packet packet = messages.createSharedPacket(message.id(), nowSeconds).compressText(codec, NetworkTable.NO_ID);
     if (readers.isEmpty()
         || !readers.stream().allMatch(device -> messages.isRecipient(message.id(), device))
         || !Sealer.fitsEnvelope(

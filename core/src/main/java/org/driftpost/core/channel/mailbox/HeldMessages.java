@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.mailbox;
 
+import org.driftpost.core.text.TextCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,7 +41,7 @@ public final class HeldMessages {
   private void load(ByteBuffer input, int recordId) {
     Fields.getVersion(input, VERSION);
     long deviceId = input.getLong();
-    Packet packet = Packet.decode(input, Fields.getSeconds(input), 0);
+    Packet packet = Packet.decode(input, Fields.getSeconds(input), 0, TextCodec.BUILT_IN);
     if (packet == null || packet.message() == null) {
       throw new MalformedDataException("the held message of record " + recordId + " is malformed");
     }

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.protocol;
 
+import org.driftpost.core.text.NetworkTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -269,7 +270,9 @@ public final class ItemSender {
       transmission.needsReceipt |= session.isLoaded() && chain.getEpoch(nowSeconds) <= startEpoch;
     }
     if (uncovered.length > 0) {
-      Packet packet = packets.createItemPacket(channel, due);
+      // A device that has not answered may have lost the table that it has stated.
+      int tableId = transmission.recordId < 0 ? transmission.device.getTextTableId() : NetworkTable.NO_ID;
+      Packet packet = packets.createItemPacket(channel, due, tableId);
       sendEnvelopes(
           channel,
           chain,

@@ -1,5 +1,7 @@
 package org.driftpost.core.channel.protocol;
 
+import org.driftpost.core.text.TextCodec;
+import org.driftpost.core.text.NetworkTable;
 import java.util.Objects;
 import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Device;
@@ -15,7 +17,7 @@ import org.driftpost.core.time.NodeClock;
 
 /** Creates packets, and fills the space that they leave with what the peer should know. */
 public record PacketBuilder(
-    NodeClock clock, ZoneResolver zones, KeyUpdater keyUpdater, Receipts receipts) {
+    NodeClock clock, ZoneResolver zones, KeyUpdater keyUpdater, Receipts receipts, TextCodec codec) {
   /** Returns the default stream of the packets on the channel's send chain. */
   public static long getDefaultStream(Channel channel) {
     Device device = channel.findDevice();
@@ -33,11 +35,11 @@ public record PacketBuilder(
         .withStatus(createStatus(channel));
   }
 
-  /** Returns the packet of an item that {@code channel} carries for its device. */
-  public Packet createItemPacket(Channel channel, DueItem due) {
+  /** Returns the packet of an item that {@code channel} carries for its device. Beside the tables that every member of the network has, it may use those up to {@code tableId}. */
+  public Packet createItemPacket(Channel channel, DueItem due, int tableId) {
     Device device = Objects.requireNonNull(channel.findDevice());
     return addHeader(
-        channel, due.traffic().createPacket(device, due.item(), clock.getNowSeconds()));
+        channel, due.traffic().createPacket(device, due.item(), clock.getNowSeconds()).compressText(codec, tableId));
   }
 
   private static Packet addHeader(Channel channel, Packet packet) {
@@ -91,6 +93,11 @@ public record PacketBuilder(
     }
     if (hasStatus) {
       packet = packet.withStatus(createStatus(channel));
+    }
+    if (codec.getStatedId() != NetworkTable.NO_ID
+        && Packet.TEXT_TABLE_OPTION_BYTES <= spareBytes - receiptBytes) {
+      packet = packet.withTextTableId(codec.getStatedId());
+      spareBytes -= Packet.TEXT_TABLE_OPTION_BYTES;
     }
     if (device != null && hasStatus) {
       device.getReplies().setReplyPending(false);

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.protocol;
 
+import org.driftpost.core.text.NetworkTable;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
@@ -66,7 +67,7 @@ public record Receiver(
         plaintext == null
             ? Collections.emptyList()
             : Packet.decodeAll(
-                ByteBuffer.wrap(plaintext), expirySeconds, window.chain.getDefaultStream());
+                ByteBuffer.wrap(plaintext), expirySeconds, window.chain.getDefaultStream(), transmitter.packets().codec());
     if (packets.isEmpty() || (packets.size() > 1 && !window.chain.kind.carriesMessages())) {
       return false;
     }
@@ -165,6 +166,9 @@ public record Receiver(
       return Outcome.DEFERRED;
     }
     long incarnation = device.getLabel(chain.getSenderIncarnation());
+    if (packet.textTableId() != NetworkTable.NO_ID && incarnation == device.getPeerIncarnation()) {
+      device.setTextTableId(packet.textTableId());
+    }
     // The sender counts them as sent, also if the packet stays deferred until it expires.
     dispatcher.applyAnswers(device, packet, incarnation);
     Outcome outcome =

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.wire;
 
+import org.driftpost.core.text.TextCodec;
 import java.nio.ByteBuffer;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.crypto.Kdf;
@@ -69,12 +70,12 @@ public final class DirectRecords {
   }
 
   /** Returns the packet that fills the rest of {@code input}, or null if it is malformed. */
-  public static @Nullable Packet getPacket(ByteBuffer input, long defaultStream) {
+  public static @Nullable Packet getPacket(ByteBuffer input, long defaultStream, TextCodec codec) {
     if (input.remaining() < REFERENCE_BYTES) {
       return null;
     }
     long referenceSeconds = Fields.getSeconds(input);
-    return Packet.decode(input, referenceSeconds, defaultStream);
+    return Packet.decode(input, referenceSeconds, defaultStream, codec);
   }
 
   /** Returns the bytes after a 16-bit length, or null if that is 0 or exceeds the input. */

@@ -1,5 +1,7 @@
 package org.driftpost.core.channel.wire;
 
+import org.driftpost.core.text.TextCodec;
+import org.driftpost.core.text.NetworkTable;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -14,22 +16,26 @@ import org.jspecify.annotations.Nullable;
  * is the stream that the chain's handshake, reset or list key has stated.
  *
  * @param sealedSeconds the sender's time when it created the packet
+ * @param encodedBody {@code body} as a {@link TextCodec} has written it; null stands for the plain form
  * @param message null unless the kind is {@code MESSAGE}
  * @param signature by the owner of an announcement list
  * @param acknowledgments the low 32 bits of the IDs of applied packets
  * @param refusals the same for messages that the recipient will never deliver
+ * @param textTableId the sender's {@link TextCodec#getStatedId}, or {@link NetworkTable#NO_ID}
  */
 public record Packet(
     Kind kind,
     long sealedSeconds,
     byte[] body,
+    byte @Nullable [] encodedBody,
     @Nullable MessageHeader message,
     @Nullable Status status,
     boolean replyRequested,
     @Nullable KeyShare keyShare,
     byte @Nullable [] signature,
     int[] acknowledgments,
-    int[] refusals) {
+    int[] refusals,
+    int textTableId) {
   /** What the body holds. The ordinal is the wire code. */
   public enum Kind {
     /** No body: only options. */
@@ -65,6 +71,8 @@ public record Packet(
   /** The longest message with every option that it cannot do without, unless it is signed. */
   public static final int MAX_BYTES = 299;
 
+  public static final int TEXT_TABLE_OPTION_BYTES = PacketOption.getEncodedBytes(NetworkTable.ID_BYTES);
+
   public static final int[] NO_IDS = new int[0];
 
   private static final int MAX_ID_COUNT = 255 / Integer.BYTES;
@@ -89,7 +97,17 @@ public record Packet(
 
   private static Packet create(
       Kind kind, long sealedSeconds, byte[] body, @Nullable MessageHeader message) {
-    return new Packet(kind, sealedSeconds, body, message, null, false, null, null, NO_IDS, NO_IDS);
+    return new Packet(kind, sealedSeconds, body, null, message, null, false, null, null, NO_IDS, NO_IDS, NetworkTable.NO_ID);
+  }
+
+  /** Compresses the text of a message, for a recipient with that stated table. */
+  public Packet compressText(TextCodec codec, int recipientTableId) {
+    byte[] encoded = message == null ? null : codec.encode(body, recipientTableId);
+    return new Packet(kind, sealedSeconds, body, encoded, message, status, replyRequested, keyShare, signature, acknowledgments, refusals, textTableId);
+  }
+
+  public Packet withTextTableId(int id) {
+    return new Packet(kind, sealedSeconds, body, encodedBody, message, status, replyRequested, keyShare, signature, acknowledgments, refusals, id);
   }
 
   public Packet withStatus(@Nullable Status newStatus) {
@@ -124,13 +142,15 @@ public record Packet(
         kind,
         sealedSeconds,
         body,
+        encodedBody,
         message,
         newStatus,
         requested,
         share,
         newSignature,
         acknowledgedIds,
-        refusedIds);
+        refusedIds,
+        textTableId);
   }
 
   public MessageHeader getMessage() {
@@ -187,16 +207,16 @@ public record Packet(
     }
   }
 
-  /** Returns the packets that fill the rest of {@code input}, or none if one is malformed. */
+  /** Returns the packets that fill the rest of {@code input}, or none if one is malformed or needs a table that {@code codec} lacks. */
   public static List<Packet> decodeAll(
-      ByteBuffer input, long referenceSeconds, long defaultStream) {
-    return PacketDecoder.decodeAll(input, referenceSeconds, defaultStream);
+      ByteBuffer input, long referenceSeconds, long defaultStream, TextCodec codec) {
+    return PacketDecoder.decodeAll(input, referenceSeconds, defaultStream, codec);
   }
 
   /** As {@link #decodeAll}, but returns null unless there is exactly one packet. */
   public static @Nullable Packet decode(
-      ByteBuffer input, long referenceSeconds, long defaultStream) {
-    List<Packet> packets = decodeAll(input, referenceSeconds, defaultStream);
+      ByteBuffer input, long referenceSeconds, long defaultStream, TextCodec codec) {
+    List<Packet> packets = decodeAll(input, referenceSeconds, defaultStream, codec);
     return packets.size() == 1 ? packets.get(0) : null;
   }
 

@@ -1,5 +1,7 @@
 package org.driftpost.core.channel.wire;
 
+import org.driftpost.core.text.TextCodec;
+import org.driftpost.core.text.NetworkTable;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -18,26 +20,32 @@ final class PacketDecoder {
   private final long endSeconds;
   private final int sequence;
   private final byte[] body;
+  private final byte @Nullable [] encodedBody;
   private final Map<PacketOption, ByteBuffer> values = new EnumMap<>(PacketOption.class);
 
-  private PacketDecoder(ByteBuffer input, long referenceSeconds) {
+  private PacketDecoder(ByteBuffer input, long referenceSeconds, TextCodec codec) {
     int head = Fields.getUnsignedShort(input);
     kind = Packet.Kind.values()[head >>> PacketEncoder.SLACK_BITS];
     endSeconds = referenceSeconds - (head & ((1 << PacketEncoder.SLACK_BITS) - 1));
     sequence = kind == Packet.Kind.MESSAGE ? Fields.getVarint(input) : 0;
-    body = kind == Packet.Kind.RECEIPT ? new byte[0] : Fields.getVariable(input);
+    int bodyOffset = input.position();
+    body = kind == Packet.Kind.RECEIPT ? new byte[0] : codec.decode(input);
+    int bodyBytes = input.position() - bodyOffset;
+    input.position(bodyOffset);
+    byte[] encoded = Fields.getBytes(input, bodyBytes);
+    encodedBody = bodyBytes == 0 || (encoded[0] & 0xff) <= TextCodec.MAX_PLAIN_BYTES ? null : encoded;
     while (input.hasRemaining() && !has(PacketOption.END) && !has(PacketOption.NEXT_PACKET)) {
       int firstByte = Fields.getUnsignedByte(input);
       values.put(PacketOption.fromFirstByte(firstByte), PacketOption.readValue(firstByte, input));
     }
   }
 
-  static List<Packet> decodeAll(ByteBuffer input, long referenceSeconds, long defaultStream) {
+  static List<Packet> decodeAll(ByteBuffer input, long referenceSeconds, long defaultStream, TextCodec codec) {
     List<Packet> packets = new ArrayList<>(1);
     try {
       PacketDecoder decoder;
       do {
-        decoder = new PacketDecoder(input, referenceSeconds);
+        decoder = new PacketDecoder(input, referenceSeconds, codec);
         Packet packet = decoder.createPacket(defaultStream);
         if (!decoder.isValid(packet)) {
           return new ArrayList<>(0);
@@ -45,7 +53,7 @@ final class PacketDecoder {
         packets.add(packet);
       } while (decoder.has(PacketOption.NEXT_PACKET));
       return packets;
-    } catch (BufferUnderflowException truncated) {
+    } catch (BufferUnderflowException unreadable) {
       return new ArrayList<>(0);
     }
   }
@@ -63,21 +71,23 @@ final class PacketDecoder {
         kind,
         sealedSeconds,
         body,
+        encodedBody,
         message,
         find(PacketOption.STATUS, PacketDecoder::readStatus),
         has(PacketOption.REPLY_REQUESTED),
         find(PacketOption.KEY_SHARE, KeyShare::decode),
         find(PacketOption.SIGNATURE, value -> Fields.getBytes(value, Ed25519.SIGNATURE_BYTES)),
         read(PacketOption.ACKNOWLEDGMENTS, PacketDecoder::readIds, Packet.NO_IDS),
-        read(PacketOption.REFUSALS, PacketDecoder::readIds, Packet.NO_IDS));
+        read(PacketOption.REFUSALS, PacketDecoder::readIds, Packet.NO_IDS),
+ read(PacketOption.TEXT_TABLE, PacketDecoder::read24Bits, NetworkTable.NO_ID));
   }
 
   private MessageHeader createHeader(long defaultStream) {
     long expirySeconds =
-        endSeconds + read(PacketOption.REMAINING_TIME, PacketDecoder::readDuration, 0);
+        endSeconds + read(PacketOption.REMAINING_TIME, PacketDecoder::read24Bits, 0);
     long attemptSeconds =
         expirySeconds
-            - read(PacketOption.TTL, PacketDecoder::readDuration, Envelope.MAX_TTL_SECONDS);
+            - read(PacketOption.TTL, PacketDecoder::read24Bits, Envelope.MAX_TTL_SECONDS);
     long writtenSeconds = read(PacketOption.WRITING_TIME, Fields::getSeconds, attemptSeconds);
     long stream = sequence == 0 ? 0 : read(PacketOption.STREAM, Fields::getStream, defaultStream);
     GroupOption group = find(PacketOption.GROUP, GroupOption::decode);
@@ -97,12 +107,11 @@ final class PacketDecoder {
         group);
   }
 
-  /** A text whose table is unknown cannot be read, so its packet is not accepted. */
   private boolean isValid(Packet packet) {
     MessageHeader message = packet.message();
     return body.length <= Messenger.MAX_MESSAGE_BYTES
         && packet.sealedSeconds() > 0
-        && (message == null || (message.isValid() && !has(PacketOption.TEXT_TABLE)));
+        && (message == null || message.isValid());
   }
 
   private boolean has(PacketOption option) {
@@ -127,7 +136,7 @@ final class PacketDecoder {
     return new Packet.Status(Zones.pack(home, trip), digest, count);
   }
 
-  private static int readDuration(ByteBuffer value) {
+  private static int read24Bits(ByteBuffer value) {
     return Fields.getUnsignedByte(value) << Short.SIZE | Fields.getUnsignedShort(value);
   }
 

@@ -1,5 +1,7 @@
 package org.driftpost.core.channel.wire;
 
+import org.driftpost.core.text.TextCodec;
+import org.driftpost.core.text.NetworkTable;
 import java.nio.ByteBuffer;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.envelope.Envelope;
@@ -20,7 +22,8 @@ final class PacketEncoder {
       Fields.putVarint(output, message.sequence());
     }
     if (packet.kind() != Packet.Kind.RECEIPT) {
-      Fields.putVariable(output, packet.body());
+      byte[] encoded = packet.encodedBody();
+      output.put(encoded == null ? TextCodec.encodePlain(packet.body()) : encoded);
     }
     if (message != null) {
       encodeTimes(packet, message, output);
@@ -33,10 +36,10 @@ final class PacketEncoder {
     long endSeconds = packet.getEndSeconds();
     long ttlSeconds = message.expirySeconds() - message.attemptSeconds();
     if (ttlSeconds != Envelope.MAX_TTL_SECONDS) {
-      putDuration(PacketOption.TTL, ttlSeconds, output);
+      put24Bits(PacketOption.TTL, ttlSeconds, output);
     }
     if (message.expirySeconds() != endSeconds) {
-      putDuration(PacketOption.REMAINING_TIME, message.expirySeconds() - endSeconds, output);
+      put24Bits(PacketOption.REMAINING_TIME, message.expirySeconds() - endSeconds, output);
     }
     putTime(
         PacketOption.SEALING_TIME,
@@ -89,6 +92,9 @@ final class PacketEncoder {
     if (signature != null) {
       PacketOption.SIGNATURE.putPrefix(output, signature.length).put(signature);
     }
+    if (packet.textTableId() != NetworkTable.NO_ID) {
+      put24Bits(PacketOption.TEXT_TABLE, packet.textTableId(), output);
+    }
     putIds(PacketOption.ACKNOWLEDGMENTS, packet.acknowledgments(), output);
     putIds(PacketOption.REFUSALS, packet.refusals(), output);
   }
@@ -99,8 +105,8 @@ final class PacketEncoder {
     }
   }
 
-  private static void putDuration(PacketOption option, long seconds, ByteBuffer output) {
-    option.putPrefix(output, 3).put((byte) (seconds >>> Short.SIZE)).putShort((short) seconds);
+  private static void put24Bits(PacketOption option, long value, ByteBuffer output) {
+    option.putPrefix(output, 3).put((byte) (value >>> Short.SIZE)).putShort((short) value);
   }
 
   private static void putTime(

@@ -27,7 +27,7 @@ enum PacketOption {
   GROUP,
   EARLIER_COPY,
   URGENT,
-  /** The number of the table that compresses the text. No table is defined. */
+  /** The ID of the latest text table that the sender has. */
   TEXT_TABLE,
   /** Reserved. A reader that skips it shows an urgent message. */
   ALARM,

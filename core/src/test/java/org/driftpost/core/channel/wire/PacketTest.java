@@ -1,5 +1,10 @@
 package org.driftpost.core.channel.wire;
 
+import org.driftpost.core.text.TextTrainer;
+import org.driftpost.core.text.NetworkTable;
+import org.driftpost.core.text.TextCodec;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.driftpost.core.text.TextCodec.BUILT_IN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -59,7 +64,7 @@ class PacketTest {
           Fields.encode(output -> Packet.encodeAll(packets, output, referenceSeconds, STREAM));
       byte[] padded = Arrays.copyOf(plaintext, plaintext.length + random.nextInt(3));
 
-      assertThat(Packet.decodeAll(ByteBuffer.wrap(padded), referenceSeconds, STREAM))
+      assertThat(Packet.decodeAll(ByteBuffer.wrap(padded), referenceSeconds, STREAM, BUILT_IN))
           .usingRecursiveComparison()
           .isEqualTo(packets);
     }
@@ -77,19 +82,31 @@ class PacketTest {
     output.put((byte) (30 << 3 | 7)).put((byte) 2).putShort((short) 0);
     PacketOption.REPLY_REQUESTED.putPrefix(output, 0);
 
-    assertThat(Packet.decode(ByteBuffer.wrap(output.array()), packet.getEndSeconds(), STREAM))
+    assertThat(Packet.decode(ByteBuffer.wrap(output.array()), packet.getEndSeconds(), STREAM, BUILT_IN))
         .usingRecursiveComparison()
         .isEqualTo(packet.withReplyRequested(true));
   }
 
   @Test
-  void compressedTextIsNotShownAsPlainText() {
-    Packet packet = createFirstSend(new byte[] {42});
-    ByteBuffer output = ByteBuffer.allocate(Envelope.MAX_BYTES);
-    packet.encode(output, packet.getEndSeconds(), STREAM);
-    PacketOption.TEXT_TABLE.putPrefix(output, 1).put((byte) 1);
+  void compressedTextKeepsItsIdAndTheOptionsAfterIt() {
+    Packet plain = createFirstSend("we need water and food for the clinic".getBytes(UTF_8));
+    Packet packet = plain.compressText(BUILT_IN, NetworkTable.NO_ID).withTextTableId(0xabcdef);
+    byte[] encoded = Fields.encode(output -> packet.encode(output, packet.getEndSeconds(), STREAM));
 
-    assertThat(Packet.decode(ByteBuffer.wrap(output.array()), packet.getEndSeconds(), STREAM))
+    assertThat(encoded.length).isLessThan(plain.getEncodedBytes(STREAM) * 2 / 3);
+    assertThat(Packet.decode(ByteBuffer.wrap(encoded), packet.getEndSeconds(), STREAM, BUILT_IN))
+        .usingRecursiveComparison()
+        .isEqualTo(packet);
+  }
+
+  @Test
+  void textWithAnUnknownTableIsNotShown() {
+    byte[] text = "zqxj".repeat(20).getBytes(UTF_8);
+    NetworkTable table = new NetworkTable(TextTrainer.trainTable(List.of(text, text), 100), false);
+    Packet packet = createFirstSend(text).compressText(new TextCodec(List.of(table)), table.getId());
+    byte[] encoded = Fields.encode(output -> packet.encode(output, packet.getEndSeconds(), STREAM));
+
+    assertThat(Packet.decode(ByteBuffer.wrap(encoded), packet.getEndSeconds(), STREAM, BUILT_IN))
         .isNull();
   }
 
