@@ -1,12 +1,12 @@
 package org.driftpost.cli.operator;
 
-import org.driftpost.operator.table.TextSample;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.driftpost.core.network.Design;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.Setting;
+import org.driftpost.operator.table.TextSample;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

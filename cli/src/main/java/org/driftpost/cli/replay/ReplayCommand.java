@@ -113,8 +113,10 @@ public final class ReplayCommand implements Callable<Integer> {
 
   private RunSettings createSettings(Scenario scenario, long runSeed) {
     return RunSettings.create(
-            scenario, ScenarioNetwork.create(scenario, design, parseOverrides(), texts.createBuilder()), runSeed)
-.withTexts(texts.readTexts())
+            scenario,
+            ScenarioNetwork.create(scenario, design, parseOverrides(), texts.createBuilder()),
+            runSeed)
+        .withTexts(texts.readTexts())
         .withPeriodHours(periodHours)
         .withDevices(conditions.createDeviceOptions(design));
   }

@@ -261,8 +261,20 @@ public final class Endpoint {
     ListMessages messages = mailbox.getListMessages();
     ListPublisher publisher =
         new ListPublisher(
-            sealer, network.getTextCodec(), store, clock, zones, random, carrier, markers, timeouts, changes, devices,
-            directory, messages, listener);
+            sealer,
+            network.getTextCodec(),
+            store,
+            clock,
+            zones,
+            random,
+            carrier,
+            markers,
+            timeouts,
+            changes,
+            devices,
+            directory,
+            messages,
+            listener);
     Subscriptions subscriptions =
         new Subscriptions(channels, clock, store, receipts, directory, messages);
     lists =

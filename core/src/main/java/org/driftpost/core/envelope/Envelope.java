@@ -13,6 +13,10 @@ public final class Envelope {
   public static final int HEADER_BYTES = 1 + 8 + 2 + 2;
   public static final int SIZE_CLASS_COUNT = 16;
   public static final int MAX_BYTES = 340;
+
+  /** Carriers take an envelope of up to this length for a receipt, whose loss costs little. */
+  public static final int MAX_CONTROL_BYTES = 54;
+
   public static final int MAX_TTL_SECONDS = 72 * 3600;
 
   /** The most by which the header's randomized expiry may follow the exact one. */

@@ -1,8 +1,5 @@
 package org.driftpost.core.network;
 
-import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.core.text.TextTable;
-import org.driftpost.core.text.NetworkTable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -16,8 +13,11 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.text.NetworkTable;
+import org.driftpost.core.text.TextTable;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package org.driftpost.core.network;
 
-import org.driftpost.core.text.TextCodec;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -21,6 +20,7 @@ import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.text.TextCodec;
 
 /** The operator's signed description of a network. Immutable, and shared between nodes. */
 public final class NetworkFile {

@@ -4,6 +4,7 @@ import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.Weight;
+import org.driftpost.core.envelope.Envelope;
 
 /** Changes weights for what time and the node's own movement say about an envelope's rarity. */
 final class WeightAging {
@@ -11,9 +12,6 @@ final class WeightAging {
 
   static final float MESSAGE_WEIGHT = 12;
   static final float CONTROL_WEIGHT = 0.15f;
-
-  /** A carrier recognizes a receipt or a zone update only by its length. */
-  private static final int MAX_CONTROL_BYTES = 54;
 
   /** An author raises its envelope to this weight again until a relay is known to have it. */
   private static final float AUTHORED_WEIGHT = 0.6f * MESSAGE_WEIGHT;
@@ -67,7 +65,7 @@ final class WeightAging {
       int destination = index.getZone(slot);
       float progress = costsBefore[destination] - here.getCost(destination);
       float target =
-          index.getLength(slot) <= MAX_CONTROL_BYTES
+          index.getLength(slot) <= Envelope.MAX_CONTROL_BYTES
               ? CONTROL_WEIGHT
               : zoneScale * (here.isLocal(destination) ? ARRIVAL_WEIGHT : TRANSIT_WEIGHT);
       float weight = index.getWeight(slot);

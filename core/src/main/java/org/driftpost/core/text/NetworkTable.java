@@ -1,6 +1,5 @@
 package org.driftpost.core.text;
 
-import java.util.Optional;
 import org.driftpost.core.crypto.Sha256;
 import org.driftpost.core.model.MalformedDataException;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,8 @@ public final class NetworkTable {
   private final byte[] encoded;
   private final boolean isInFirstFile;
   private final int id;
-  private volatile @Nullable Optional<TextTable> decoded;
+  private @Nullable TextTable decoded;
+  private boolean isUnreadable;
 
   public NetworkTable(byte[] encoded, boolean isInFirstFile) {
     this.encoded = encoded.clone();
@@ -39,16 +39,14 @@ public final class NetworkTable {
   }
 
   /** Returns null if this release cannot read it. The rest of its file remains valid. */
-  public @Nullable TextTable findTable() {
-    Optional<TextTable> table = decoded;
-    if (table == null) {
+  public synchronized @Nullable TextTable findTable() {
+    if (decoded == null && !isUnreadable) {
       try {
-        table = Optional.of(TextTable.decode(encoded));
-      } catch (MalformedDataException unreadable) {
-        table = Optional.empty();
+        decoded = TextTable.decode(encoded);
+      } catch (MalformedDataException e) {
+        isUnreadable = true;
       }
-      decoded = table;
     }
-    return table.orElse(null);
+    return decoded;
   }
 }

@@ -89,7 +89,9 @@ public final class TextCodec {
         byte[] selector =
             entry.isInFirstFile()
                 ? new byte[] {(byte) FIRST_FILE_SELECTOR}
-                : ByteBuffer.allocate(Integer.BYTES).putInt(ID_SELECTOR << 24 | entry.getId()).array();
+                : ByteBuffer.allocate(Integer.BYTES)
+                    .putInt(ID_SELECTOR << 24 | entry.getId())
+                    .array();
         candidates.add(new Candidate(selector, table));
       }
     }
@@ -109,7 +111,8 @@ public final class TextCodec {
   }
 
   /**
-   * Reads either form. Throws {@link BufferUnderflowException} if it is malformed, or if this codec lacks its table.
+   * Reads either form. Throws {@link BufferUnderflowException} if it is malformed, or if this codec
+   * lacks its table.
    */
   public byte[] decode(ByteBuffer input) {
     int selector = input.get() & 0xff;

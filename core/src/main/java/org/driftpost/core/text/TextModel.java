@@ -72,7 +72,8 @@ final class TextModel {
         int node = contexts[order];
         contexts[order] = nextContext;
         // A trained table has a sequence only if it has that sequence's suffix.
-        nextContext = node == ABSENT || nextContext == ABSENT ? ABSENT : table.findChild(node, symbol);
+        nextContext =
+            node == ABSENT || nextContext == ABSENT ? ABSENT : table.findChild(node, symbol);
         if (node != ABSENT) {
           int weight = nextContext == ABSENT ? 0 : table.getWeight(nextContext);
           probability =
@@ -96,11 +97,15 @@ final class TextModel {
     // Each context, the longest first, takes a part of the total and leaves the rest to the next.
     Arrays.fill(frequencies, 0);
     int base = 1 + addTablePredictions(addRepetitions(TOTAL_FREQUENCY)) / SYMBOL_COUNT;
-    int symbol = coder.codeSymbol(LetterCase.toSymbol(value), base, frequencies, TOTAL_FREQUENCY + SYMBOL_COUNT);
+    int symbol =
+        coder.codeSymbol(
+            LetterCase.toSymbol(value), base, frequencies, TOTAL_FREQUENCY + SYMBOL_COUNT);
     byte coded = (byte) symbol;
     if (LetterCase.isLower(symbol)) {
       int share = table.getUpperCaseShare(letterCase.getContext());
-      int bit = coder.codeSymbol(LetterCase.isUpper(value) ? 1 : 0, 0, new int[] {257 - share, share}, 257);
+      int bit =
+          coder.codeSymbol(
+              LetterCase.isUpper(value) ? 1 : 0, 0, new int[] {257 - share, share}, 257);
       coded = (byte) (symbol - bit * ('a' - 'A'));
     }
     letterCase.append(coded);
@@ -150,7 +155,7 @@ final class TextModel {
       if (node != ABSENT) {
         long unit = ((long) remainder << Short.SIZE) / table.getTotalWeight(node);
         for (int child = table.getFirstChild(node); child < table.getChildLimit(node); child++) {
-          int frequency = (int) (unit * table.getWeight(child) >>> Short.SIZE);
+          int frequency = (int) ((unit * table.getWeight(child)) >>> Short.SIZE);
           frequencies[table.getSymbol(child)] += frequency;
           remainder -= frequency;
         }

@@ -32,6 +32,7 @@ public final class TextTrainer {
 
     /** In the order of signed bytes, as a table has them. */
     final Map<Byte, Node> children = new TreeMap<>();
+
     int occurrenceCount;
     int textCount;
     int lastTextIndex = -1;

@@ -93,7 +93,10 @@ record EndpointInternals(Endpoint endpoint) {
             Arrays.copyOf(envelope, Envelope.HEADER_BYTES),
             Arrays.copyOfRange(envelope, Envelope.HEADER_BYTES, envelope.length));
     return Packet.decodeAll(
-        ByteBuffer.wrap(plaintext), Envelope.getExpirySeconds(envelope, 0), getStream(envelope), endpoint.packets.codec());
+        ByteBuffer.wrap(plaintext),
+        Envelope.getExpirySeconds(envelope, 0),
+        getStream(envelope),
+        endpoint.packets.codec());
   }
 
   /** Returns the envelope sealed again after {@code editor}, if it is for this endpoint. */

@@ -128,7 +128,8 @@ class TextCodecTest {
     assertThat(codec.encode(laterText, earlier.getId()))
         .isEqualTo(BUILT_IN.encode(laterText, NO_ID));
     byte[] code = codec.encode(earlierText, later.getId());
-    assertThat(new TextCodec(List.of(earlier)).decode(ByteBuffer.wrap(code))).isEqualTo(earlierText);
+    assertThat(new TextCodec(List.of(earlier)).decode(ByteBuffer.wrap(code)))
+        .isEqualTo(earlierText);
     assertThatThrownBy(() -> new TextCodec(List.of(later)).decode(ByteBuffer.wrap(code)))
         .isInstanceOf(BufferUnderflowException.class);
   }

@@ -1,6 +1,5 @@
 package org.driftpost.operator.directory;
 
-import org.driftpost.core.text.NetworkTable;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -14,6 +13,7 @@ import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.network.ZoneMap;
+import org.driftpost.core.text.NetworkTable;
 import org.driftpost.operator.plan.NameList;
 import org.driftpost.operator.plan.RelayRow;
 
@@ -46,7 +46,8 @@ public record NetworkChange(
     List<NetworkTable> tables = next.network().getTextCodec().getNetworkTables();
     tables.stream()
         .skip(previous.network().getTextCodec().getNetworkTables().size())
-        .forEach(table -> lines.add("Added a text table of " + table.getEncoded().length + " bytes."));
+        .forEach(
+            table -> lines.add("Added a text table of " + table.getEncoded().length + " bytes."));
     for (RelayEntry relay : next.relays()) {
       RelayEntry old = previousEntries.get(relay.name());
       if (old == null) {

@@ -1,6 +1,5 @@
 package org.driftpost.operator.directory;
 
-import org.driftpost.core.text.NetworkTable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -30,6 +29,7 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.network.SiteTree;
 import org.driftpost.core.network.ZoneMap;
+import org.driftpost.core.text.NetworkTable;
 import org.driftpost.host.storage.SecretSource;
 import org.driftpost.operator.plan.RelayLayout;
 import org.driftpost.operator.plan.RelayRow;

@@ -36,7 +36,8 @@ public final class TextFiles {
     return openText(stream, source, SPREADSHEET_FORMAT);
   }
 
-  private static BufferedReader openText(InputStream stream, String source, String expectedFormat) throws IOException {
+  private static BufferedReader openText(InputStream stream, String source, String expectedFormat)
+      throws IOException {
     InputStream input = new BufferedInputStream(stream);
     input.mark(SIGNATURE_BYTES);
     String signature = new String(input.readNBytes(SIGNATURE_BYTES), ISO_8859_1);

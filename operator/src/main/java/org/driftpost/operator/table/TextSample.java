@@ -1,8 +1,8 @@
 package org.driftpost.operator.table;
 
-import java.io.UncheckedIOException;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -42,8 +42,8 @@ public final class TextSample {
         }
       }
     } catch (IOException e) {
- throw new UncheckedIOException(e);
-}
+      throw new UncheckedIOException(e);
+    }
     if (lines.isEmpty()) {
       throw new MalformedDataException(file + " has no text; write one message on each line");
     }

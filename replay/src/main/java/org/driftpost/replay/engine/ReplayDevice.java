@@ -160,7 +160,10 @@ public final class ReplayDevice {
 
   private void offerMessage(Node running, Event.Send send, boolean urgent) {
     byte[] text =
-        MessageTexts.createText(settings.texts(), send.sizeBytes(), RandomStream.TEXT.create(settings.seed(), send.message(), 0));
+        MessageTexts.createText(
+            settings.texts(),
+            send.sizeBytes(),
+            RandomStream.TEXT.create(settings.seed(), send.message(), 0));
     // A send during an encounter runs after it, but expires when the scenario says.
     int ttlSeconds =
         settings.scenario().messageTtlSeconds() - (clock.getElapsedSeconds() - send.timeSeconds());

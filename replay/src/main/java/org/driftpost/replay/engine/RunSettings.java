@@ -19,14 +19,20 @@ public record RunSettings(
     long seed,
     int periodSeconds,
     DeviceOptions devices,
- List<String> texts) {
+    List<String> texts) {
   public static final int DEFAULT_PERIOD_HOURS = 24;
 
   /** Returns the settings for the scenario as it is, with the default period. */
   public static RunSettings create(Scenario scenario, NetworkFile network, long seed) {
     int nodeCount = scenario.getNodeCount();
     return new RunSettings(
-            scenario.getSettings(), nodeCount, network.encode(), seed, 0, DeviceOptions.DEFAULT, List.of())
+            scenario.getSettings(),
+            nodeCount,
+            network.encode(),
+            seed,
+            0,
+            DeviceOptions.DEFAULT,
+            List.of())
         .withPeriodHours(DEFAULT_PERIOD_HOURS);
   }
 

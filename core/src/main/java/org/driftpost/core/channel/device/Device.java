@@ -1,6 +1,5 @@
 package org.driftpost.core.channel.device;
 
-import org.driftpost.core.text.NetworkTable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +12,7 @@ import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.SenderState;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.store.RecordType;
+import org.driftpost.core.text.NetworkTable;
 import org.jspecify.annotations.Nullable;
 
 /** Another node, identified by its static key. It knows no contact and no name. */

@@ -1,6 +1,5 @@
 package org.driftpost.core.channel.direct;
 
-import org.driftpost.core.text.NetworkTable;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -33,6 +32,7 @@ import org.driftpost.core.channel.wire.KeyShare;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.text.NetworkTable;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
@@ -237,7 +237,9 @@ public final class DirectDelivery {
       int index = flaggedIndex & ~DirectRecords.HAS_LEFT;
       ByteBuffer item = DirectRecords.getFramed(input);
       Packet packet =
-          item == null ? null : DirectRecords.getPacket(item, current.chain.getDefaultStream(), packets.codec());
+          item == null
+              ? null
+              : DirectRecords.getPacket(item, current.chain.getDefaultStream(), packets.codec());
       if (packet == null) {
         break;
       }

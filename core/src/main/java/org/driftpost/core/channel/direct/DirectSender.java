@@ -1,6 +1,5 @@
 package org.driftpost.core.channel.direct;
 
-import org.driftpost.core.text.TextCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import org.driftpost.core.channel.wire.DirectSummary;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.text.TextCodec;
 import org.jspecify.annotations.Nullable;
 
 /** The sending role of a {@link DirectExchange}. Every method only stages. */
@@ -148,7 +148,8 @@ final class DirectSender {
       if (offer.entry() == entry && offer.isLive(delivery.channels)) {
         ByteBuffer plaintext =
             DirectRecords.open(DirectRecords.RECEIPTS, deriveKey(offer), ciphertext);
-        Packet packet = plaintext == null ? null : DirectRecords.getPacket(plaintext, 0, TextCodec.BUILT_IN);
+        Packet packet =
+            plaintext == null ? null : DirectRecords.getPacket(plaintext, 0, TextCodec.BUILT_IN);
         return packet != null && applyReceipts(offer, packet);
       }
     }

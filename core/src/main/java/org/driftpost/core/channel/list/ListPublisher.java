@@ -1,7 +1,5 @@
 package org.driftpost.core.channel.list;
 
-import org.driftpost.core.text.TextCodec;
-import org.driftpost.core.text.NetworkTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -36,6 +34,8 @@ import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.text.NetworkTable;
+import org.driftpost.core.text.TextCodec;
 import org.driftpost.core.time.NodeClock;
 
 /**
@@ -63,7 +63,7 @@ public final class ListPublisher {
 
   public ListPublisher(
       Sealer sealer,
- TextCodec codec,
+      TextCodec codec,
       ChannelStore store,
       NodeClock clock,
       ZoneResolver zones,
@@ -281,7 +281,10 @@ public final class ListPublisher {
     readers.removeIf(
         device ->
             !Objects.requireNonNull(list.findHolder(device.getId())).canOpen(key.version(), epoch));
-    Packet packet = messages.createSharedPacket(message.id(), nowSeconds).compressText(codec, NetworkTable.NO_ID);
+    Packet packet =
+        messages
+            .createSharedPacket(message.id(), nowSeconds)
+            .compressText(codec, NetworkTable.NO_ID);
     if (readers.isEmpty()
         || !readers.stream().allMatch(device -> messages.isRecipient(message.id(), device))
         || !Sealer.fitsEnvelope(

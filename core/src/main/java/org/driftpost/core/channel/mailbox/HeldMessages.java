@@ -1,6 +1,5 @@
 package org.driftpost.core.channel.mailbox;
 
-import org.driftpost.core.text.TextCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,6 +13,7 @@ import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.store.RecordType;
+import org.driftpost.core.text.TextCodec;
 
 /**
  * Messages that have overtaken what makes them valid, such as their author's {@code Bind}. One is

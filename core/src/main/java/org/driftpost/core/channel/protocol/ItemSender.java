@@ -1,6 +1,5 @@
 package org.driftpost.core.channel.protocol;
 
-import org.driftpost.core.text.NetworkTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -26,6 +25,7 @@ import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Durations;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.policy.AddressingPolicy;
+import org.driftpost.core.text.NetworkTable;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
@@ -271,7 +271,8 @@ public final class ItemSender {
     }
     if (uncovered.length > 0) {
       // A device that has not answered may have lost the table that it has stated.
-      int tableId = transmission.recordId < 0 ? transmission.device.getTextTableId() : NetworkTable.NO_ID;
+      int tableId =
+          transmission.recordId < 0 ? transmission.device.getTextTableId() : NetworkTable.NO_ID;
       Packet packet = packets.createItemPacket(channel, due, tableId);
       sendEnvelopes(
           channel,

@@ -1,7 +1,5 @@
 package org.driftpost.core.channel.protocol;
 
-import org.driftpost.core.text.TextCodec;
-import org.driftpost.core.text.NetworkTable;
 import java.util.Objects;
 import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Device;
@@ -13,11 +11,17 @@ import org.driftpost.core.channel.wire.KeyShare;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.text.NetworkTable;
+import org.driftpost.core.text.TextCodec;
 import org.driftpost.core.time.NodeClock;
 
 /** Creates packets, and fills the space that they leave with what the peer should know. */
 public record PacketBuilder(
-    NodeClock clock, ZoneResolver zones, KeyUpdater keyUpdater, Receipts receipts, TextCodec codec) {
+    NodeClock clock,
+    ZoneResolver zones,
+    KeyUpdater keyUpdater,
+    Receipts receipts,
+    TextCodec codec) {
   /** Returns the default stream of the packets on the channel's send chain. */
   public static long getDefaultStream(Channel channel) {
     Device device = channel.findDevice();
@@ -35,11 +39,17 @@ public record PacketBuilder(
         .withStatus(createStatus(channel));
   }
 
-  /** Returns the packet of an item that {@code channel} carries for its device. Beside the tables that every member of the network has, it may use those up to {@code tableId}. */
+  /**
+   * Returns the packet of an item that {@code channel} carries for its device. Beside the tables
+   * that every member of the network has, it may use those up to {@code tableId}.
+   */
   public Packet createItemPacket(Channel channel, DueItem due, int tableId) {
     Device device = Objects.requireNonNull(channel.findDevice());
     return addHeader(
-        channel, due.traffic().createPacket(device, due.item(), clock.getNowSeconds()).compressText(codec, tableId));
+        channel,
+        due.traffic()
+            .createPacket(device, due.item(), clock.getNowSeconds())
+            .compressText(codec, tableId));
   }
 
   private static Packet addHeader(Channel channel, Packet packet) {
@@ -109,13 +119,14 @@ public record PacketBuilder(
 
   /** Returns the size class in which {@code packet} and its options leave. */
   int selectSizeClass(Channel channel, Packet packet, boolean growsForReceipts) {
-    int sizeClass = Sealer.selectSizeClass(getPreferredBytes(channel, packet, growsForReceipts));
+    int sizeClass =
+        Sealer.selectSizeClass(packet, getPreferredBytes(channel, packet, growsForReceipts));
     if (sizeClass == Envelope.SIZE_CLASS_COUNT - 1
         && packet.kind() == Packet.Kind.MESSAGE
         && !keyUpdater.isShareDue(channel.getSession())) {
       // The step to the largest class costs more than a receipt of its own.
       int packetBytes = packet.getEncodedBytes(getDefaultStream(channel));
-      return Math.max(sizeClass - 1, Sealer.selectSizeClass(packetBytes));
+      return Math.max(sizeClass - 1, Sealer.selectSizeClass(packet, packetBytes));
     }
     return sizeClass;
   }

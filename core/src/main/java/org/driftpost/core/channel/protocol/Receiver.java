@@ -1,6 +1,5 @@
 package org.driftpost.core.channel.protocol;
 
-import org.driftpost.core.text.NetworkTable;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
@@ -25,6 +24,7 @@ import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.text.NetworkTable;
 import org.driftpost.core.time.NodeClock;
 
 /** Opens envelopes, and passes each authentic packet to its handler. Every method only stages. */
@@ -67,7 +67,10 @@ public record Receiver(
         plaintext == null
             ? Collections.emptyList()
             : Packet.decodeAll(
-                ByteBuffer.wrap(plaintext), expirySeconds, window.chain.getDefaultStream(), transmitter.packets().codec());
+                ByteBuffer.wrap(plaintext),
+                expirySeconds,
+                window.chain.getDefaultStream(),
+                transmitter.packets().codec());
     if (packets.isEmpty() || (packets.size() > 1 && !window.chain.kind.carriesMessages())) {
       return false;
     }

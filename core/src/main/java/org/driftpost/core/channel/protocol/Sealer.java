@@ -40,12 +40,13 @@ public record Sealer(
   record Payload(Packet packet, int sizeClass, long defaultStream) {
     /** Selects the smallest size class. */
     Payload(Packet packet, long defaultStream) {
-      this(packet, selectSizeClass(packet.getEncodedBytes(defaultStream)), defaultStream);
+      this(packet, selectSizeClass(packet, packet.getEncodedBytes(defaultStream)), defaultStream);
     }
   }
 
-  static int selectSizeClass(int packetBytes) {
-    return Envelope.selectSizeClass(OVERHEAD_BYTES + packetBytes);
+  static int selectSizeClass(Packet packet, int packetBytes) {
+    int minBytes = packet.kind() == Packet.Kind.RECEIPT ? 0 : Envelope.MAX_CONTROL_BYTES + 1;
+    return Envelope.selectSizeClass(Math.max(minBytes, OVERHEAD_BYTES + packetBytes));
   }
 
   /** Returns whether the largest envelope holds {@code packet}. */

@@ -1,10 +1,10 @@
 package org.driftpost.core.channel.wire;
 
-import org.driftpost.core.text.TextCodec;
 import java.nio.ByteBuffer;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.Siv;
+import org.driftpost.core.text.TextCodec;
 import org.jspecify.annotations.Nullable;
 
 /** The records and keys of direct delivery; see docs/protocol/channels.md. */

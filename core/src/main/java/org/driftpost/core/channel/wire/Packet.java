@@ -1,11 +1,11 @@
 package org.driftpost.core.channel.wire;
 
-import org.driftpost.core.text.TextCodec;
-import org.driftpost.core.text.NetworkTable;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.text.NetworkTable;
+import org.driftpost.core.text.TextCodec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * is the stream that the chain's handshake, reset or list key has stated.
  *
  * @param sealedSeconds the sender's time when it created the packet
- * @param encodedBody {@code body} as a {@link TextCodec} has written it; null stands for the plain form
+ * @param encodedBody {@code body} as a {@link TextCodec} has written it; null stands for the plain
+ *     form
  * @param message null unless the kind is {@code MESSAGE}
  * @param signature by the owner of an announcement list
  * @param acknowledgments the low 32 bits of the IDs of applied packets
@@ -71,7 +72,8 @@ public record Packet(
   /** The longest message with every option that it cannot do without, unless it is signed. */
   public static final int MAX_BYTES = 299;
 
-  public static final int TEXT_TABLE_OPTION_BYTES = PacketOption.getEncodedBytes(NetworkTable.ID_BYTES);
+  public static final int TEXT_TABLE_OPTION_BYTES =
+      PacketOption.getEncodedBytes(NetworkTable.ID_BYTES);
 
   public static final int[] NO_IDS = new int[0];
 
@@ -97,17 +99,53 @@ public record Packet(
 
   private static Packet create(
       Kind kind, long sealedSeconds, byte[] body, @Nullable MessageHeader message) {
-    return new Packet(kind, sealedSeconds, body, null, message, null, false, null, null, NO_IDS, NO_IDS, NetworkTable.NO_ID);
+    return new Packet(
+        kind,
+        sealedSeconds,
+        body,
+        null,
+        message,
+        null,
+        false,
+        null,
+        null,
+        NO_IDS,
+        NO_IDS,
+        NetworkTable.NO_ID);
   }
 
   /** Compresses the text of a message, for a recipient with that stated table. */
   public Packet compressText(TextCodec codec, int recipientTableId) {
     byte[] encoded = message == null ? null : codec.encode(body, recipientTableId);
-    return new Packet(kind, sealedSeconds, body, encoded, message, status, replyRequested, keyShare, signature, acknowledgments, refusals, textTableId);
+    return new Packet(
+        kind,
+        sealedSeconds,
+        body,
+        encoded,
+        message,
+        status,
+        replyRequested,
+        keyShare,
+        signature,
+        acknowledgments,
+        refusals,
+        textTableId);
   }
 
   public Packet withTextTableId(int id) {
-    return new Packet(kind, sealedSeconds, body, encodedBody, message, status, replyRequested, keyShare, signature, acknowledgments, refusals, id);
+    return new Packet(
+        kind,
+        sealedSeconds,
+        body,
+        encodedBody,
+        message,
+        status,
+        replyRequested,
+        keyShare,
+        signature,
+        acknowledgments,
+        refusals,
+        id);
   }
 
   public Packet withStatus(@Nullable Status newStatus) {
@@ -207,7 +245,10 @@ public record Packet(
     }
   }
 
-  /** Returns the packets that fill the rest of {@code input}, or none if one is malformed or needs a table that {@code codec} lacks. */
+  /**
+   * Returns the packets that fill the rest of {@code input}, or none if one is malformed or needs a
+   * table that {@code codec} lacks.
+   */
   public static List<Packet> decodeAll(
       ByteBuffer input, long referenceSeconds, long defaultStream, TextCodec codec) {
     return PacketDecoder.decodeAll(input, referenceSeconds, defaultStream, codec);

@@ -1,7 +1,5 @@
 package org.driftpost.core.channel.wire;
 
-import org.driftpost.core.text.TextCodec;
-import org.driftpost.core.text.NetworkTable;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -12,6 +10,8 @@ import java.util.function.Function;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.text.NetworkTable;
+import org.driftpost.core.text.TextCodec;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one packet. It ignores unknown options, and the bytes beyond a known option's fields. */
@@ -28,19 +28,20 @@ final class PacketDecoder {
     kind = Packet.Kind.values()[head >>> PacketEncoder.SLACK_BITS];
     endSeconds = referenceSeconds - (head & ((1 << PacketEncoder.SLACK_BITS) - 1));
     sequence = kind == Packet.Kind.MESSAGE ? Fields.getVarint(input) : 0;
-    int bodyOffset = input.position();
+    ByteBuffer start = input.duplicate();
     body = kind == Packet.Kind.RECEIPT ? new byte[0] : codec.decode(input);
-    int bodyBytes = input.position() - bodyOffset;
-    input.position(bodyOffset);
-    byte[] encoded = Fields.getBytes(input, bodyBytes);
-    encodedBody = bodyBytes == 0 || (encoded[0] & 0xff) <= TextCodec.MAX_PLAIN_BYTES ? null : encoded;
+    int bodyBytes = input.position() - start.position();
+    boolean isCompressed =
+        bodyBytes > 0 && (start.get(start.position()) & 0xff) > TextCodec.MAX_PLAIN_BYTES;
+    encodedBody = isCompressed ? Fields.getBytes(start, bodyBytes) : null;
     while (input.hasRemaining() && !has(PacketOption.END) && !has(PacketOption.NEXT_PACKET)) {
       int firstByte = Fields.getUnsignedByte(input);
       values.put(PacketOption.fromFirstByte(firstByte), PacketOption.readValue(firstByte, input));
     }
   }
 
-  static List<Packet> decodeAll(ByteBuffer input, long referenceSeconds, long defaultStream, TextCodec codec) {
+  static List<Packet> decodeAll(
+      ByteBuffer input, long referenceSeconds, long defaultStream, TextCodec codec) {
     List<Packet> packets = new ArrayList<>(1);
     try {
       PacketDecoder decoder;
@@ -79,15 +80,14 @@ final class PacketDecoder {
         find(PacketOption.SIGNATURE, value -> Fields.getBytes(value, Ed25519.SIGNATURE_BYTES)),
         read(PacketOption.ACKNOWLEDGMENTS, PacketDecoder::readIds, Packet.NO_IDS),
         read(PacketOption.REFUSALS, PacketDecoder::readIds, Packet.NO_IDS),
- read(PacketOption.TEXT_TABLE, PacketDecoder::read24Bits, NetworkTable.NO_ID));
+        read(PacketOption.TEXT_TABLE, PacketDecoder::read24Bits, NetworkTable.NO_ID));
   }
 
   private MessageHeader createHeader(long defaultStream) {
     long expirySeconds =
         endSeconds + read(PacketOption.REMAINING_TIME, PacketDecoder::read24Bits, 0);
     long attemptSeconds =
-        expirySeconds
-            - read(PacketOption.TTL, PacketDecoder::read24Bits, Envelope.MAX_TTL_SECONDS);
+        expirySeconds - read(PacketOption.TTL, PacketDecoder::read24Bits, Envelope.MAX_TTL_SECONDS);
     long writtenSeconds = read(PacketOption.WRITING_TIME, Fields::getSeconds, attemptSeconds);
     long stream = sequence == 0 ? 0 : read(PacketOption.STREAM, Fields::getStream, defaultStream);
     GroupOption group = find(PacketOption.GROUP, GroupOption::decode);

@@ -1,10 +1,10 @@
 package org.driftpost.core.channel.wire;
 
-import org.driftpost.core.text.TextCodec;
-import org.driftpost.core.text.NetworkTable;
 import java.nio.ByteBuffer;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.text.NetworkTable;
+import org.driftpost.core.text.TextCodec;
 
 /** Writes a packet, and omits each option whose value {@link PacketDecoder} derives. */
 final class PacketEncoder {

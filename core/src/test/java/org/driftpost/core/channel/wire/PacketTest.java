@@ -1,11 +1,8 @@
 package org.driftpost.core.channel.wire;
 
-import org.driftpost.core.text.TextTrainer;
-import org.driftpost.core.text.NetworkTable;
-import org.driftpost.core.text.TextCodec;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.driftpost.core.text.TextCodec.BUILT_IN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.driftpost.core.text.TextCodec.BUILT_IN;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -14,6 +11,9 @@ import java.util.Random;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.text.NetworkTable;
+import org.driftpost.core.text.TextCodec;
+import org.driftpost.core.text.TextTrainer;
 import org.junit.jupiter.api.Test;
 
 class PacketTest {
@@ -82,7 +82,9 @@ class PacketTest {
     output.put((byte) (30 << 3 | 7)).put((byte) 2).putShort((short) 0);
     PacketOption.REPLY_REQUESTED.putPrefix(output, 0);
 
-    assertThat(Packet.decode(ByteBuffer.wrap(output.array()), packet.getEndSeconds(), STREAM, BUILT_IN))
+    assertThat(
+            Packet.decode(
+                ByteBuffer.wrap(output.array()), packet.getEndSeconds(), STREAM, BUILT_IN))
         .usingRecursiveComparison()
         .isEqualTo(packet.withReplyRequested(true));
   }
@@ -103,7 +105,8 @@ class PacketTest {
   void textWithAnUnknownTableIsNotShown() {
     byte[] text = "zqxj".repeat(20).getBytes(UTF_8);
     NetworkTable table = new NetworkTable(TextTrainer.trainTable(List.of(text, text), 100), false);
-    Packet packet = createFirstSend(text).compressText(new TextCodec(List.of(table)), table.getId());
+    Packet packet =
+        createFirstSend(text).compressText(new TextCodec(List.of(table)), table.getId());
     byte[] encoded = Fields.encode(output -> packet.encode(output, packet.getEndSeconds(), STREAM));
 
     assertThat(Packet.decode(ByteBuffer.wrap(encoded), packet.getEndSeconds(), STREAM, BUILT_IN))
