@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.testing.IncompressibleText;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
@@ -28,7 +29,7 @@ class ErasureFaultTest {
     alice.node.runDueTasks();
     messageId = alice.send("bob", TEXT);
     for (int i = 0; i < 50; i++) {
-      alice.send("bob", "x".repeat(200));
+      alice.send("bob", IncompressibleText.createString(200));
     }
   }
 

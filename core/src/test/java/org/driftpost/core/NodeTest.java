@@ -16,6 +16,7 @@ import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.testing.IncompressibleText;
 import org.driftpost.core.testing.ScriptedPeer;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
@@ -34,7 +35,7 @@ class NodeTest {
         .node
         .getMessenger()
         .acceptInvitation("bob", bob.node.getMessenger().createInvitation("alice"));
-    String text = "x".repeat(Messenger.MAX_MESSAGE_BYTES);
+    String text = IncompressibleText.createString(Messenger.MAX_MESSAGE_BYTES);
     alice.send("bob", text);
     assertThat(getOutboxState()).isEqualTo(SentMessage.State.QUEUED);
 

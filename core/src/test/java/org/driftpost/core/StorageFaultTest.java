@@ -15,6 +15,7 @@ import org.driftpost.core.model.StorageException;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
+import org.driftpost.core.testing.IncompressibleText;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.ScriptedPeer;
 import org.driftpost.core.testing.TestDevice;
@@ -177,10 +178,10 @@ class StorageFaultTest {
   void ownEnvelopesThatOthersHaveTakenDoNotBlockTheInbox() {
     network.connect(alice, "alice", bob, "bob");
     for (int i = 0; i < 200; i++) {
-      alice.send("bob", "x".repeat(230));
+      alice.send("bob", IncompressibleText.createString(230));
       network.meet(alice, bob);
     }
-    bob.send("alice", "y".repeat(230));
+    bob.send("alice", IncompressibleText.createString(230));
     network.meet(alice, bob);
     assertThat(alice.receiveTexts()).hasSize(1);
     assertThat(bob.receiveTexts()).hasSize(200);

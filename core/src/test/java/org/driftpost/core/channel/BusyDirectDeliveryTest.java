@@ -16,6 +16,7 @@ import org.driftpost.core.channel.device.ZoneState;
 import org.driftpost.core.channel.direct.DirectExchange;
 import org.driftpost.core.channel.wire.DirectRecords;
 import org.driftpost.core.channel.wire.DirectSummary;
+import org.driftpost.core.testing.IncompressibleText;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,7 +33,7 @@ class BusyDirectDeliveryTest extends GroupFixture {
   @ValueSource(longs = {2700, 25_000, 1_000_000})
   void oneRoundDeliversTheLongestMessageInBothDirections(long bytesPerSecond) {
     bob = addContact("bob");
-    String text = "x".repeat(230);
+    String text = IncompressibleText.createString(230);
     alice.send("bob", text);
     bob.send("alice", text);
     addPendingChannels(alice, OTHER_COUNT);
@@ -207,7 +208,7 @@ class BusyDirectDeliveryTest extends GroupFixture {
     List<List<String>> expectedTexts = List.of(new ArrayList<>(), new ArrayList<>());
     for (int step = 0; step < 12; step++) {
       int side = random.nextInt(2);
-      String text = step + "x".repeat(random.nextInt(220));
+      String text = step + IncompressibleText.createString(random.nextInt(220));
       sides.get(side).send(side == 0 ? "bob" : "alice", text);
       expectedTexts.get(1 - side).add(text);
       addPendingChannels(sides.get(side), 20);

@@ -11,6 +11,8 @@ import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFixtures;
+import org.driftpost.core.testing.IncompressibleText;
+import org.driftpost.core.testing.SeededRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,9 +120,9 @@ class DeliveryTest extends EndpointPairFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"12, 45", "13, 54", "49, 82", "102, 135", "103, 150", "230, 265"})
-  void messageTakes33BytesMoreThanItsText(int textBytes, int envelopeBytes) {
-    alice.send("bob", "x".repeat(textBytes));
+  @CsvSource({"1, 63", "30, 63", "31, 72", "49, 82", "102, 135", "103, 150", "230, 265"})
+  void incompressibleMessageTakes33BytesMoreThanItsText(int textBytes, int envelopeBytes) {
+    alice.getMessenger().send("bob", new SeededRandom(1).nextBytes(textBytes), TTL_SECONDS, null);
     assertThat(alice.takeEnvelopes().get(0)).hasSize(envelopeBytes);
   }
 
@@ -176,7 +178,7 @@ class DeliveryTest extends EndpointPairFixture {
   @Test
   void largestPacketFitsTheLargestEnvelope() {
     alice.tripZone = 1;
-    alice.getMessenger().send("bob", new byte[230], TTL_SECONDS - 1, null);
+    alice.getMessenger().send("bob", IncompressibleText.createBytes(230), TTL_SECONDS - 1, null);
     alice.takeEnvelopes();
     exchangeEnvelopes(60);
     assertThat(bob.deliveredIds).hasSize(1);

@@ -16,6 +16,7 @@ import org.driftpost.core.channel.wire.DirectRecords;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.NetworkFixtures;
 import org.driftpost.core.network.Setting;
+import org.driftpost.core.testing.IncompressibleText;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,7 +106,7 @@ class DirectExchangeTest extends EndpointPairFixture {
       endpoint.bytesPerSecond = bytesPerSecond;
       endpoint.isMetered = isMetered;
     }
-    alice.send("bob", "x".repeat(230));
+    alice.send("bob", IncompressibleText.createString(230));
     bob.send("alice", "short");
     List<Integer> otherLengths =
         TestEndpoint.exchangeDirectly(alice, other).stream().map(record -> record.length).toList();
@@ -128,15 +129,15 @@ class DirectExchangeTest extends EndpointPairFixture {
     bob = new TestEndpoint(clock, network, 2);
     List.of(alice, bob).forEach(endpoint -> endpoint.bytesPerSecond = 2700);
     importChannel();
-    alice.send("bob", "a".repeat(100));
-    bob.send("alice", "b".repeat(100));
+    alice.send("bob", IncompressibleText.createString(100));
+    bob.send("alice", IncompressibleText.createString(101));
 
     List<byte[]> slots = TestEndpoint.exchangeDirectly(alice, bob, 2 * 3);
 
     assertThat(slots.stream().mapToInt(slot -> slot.length).sum())
         .isLessThanOrEqualTo(2 * (51 + 56 + 333));
-    assertThat(bob.receiveTexts()).containsExactly("a".repeat(100));
-    assertThat(alice.receiveTexts()).containsExactly("b".repeat(100));
+    assertThat(bob.receiveTexts()).containsExactly(IncompressibleText.createString(100));
+    assertThat(alice.receiveTexts()).containsExactly(IncompressibleText.createString(101));
   }
 
   @Test
@@ -162,7 +163,7 @@ class DirectExchangeTest extends EndpointPairFixture {
       bob = new TestEndpoint(clock, NETWORK, 2);
       acceptInvitation();
       for (int i = 0; i < 8; i++) {
-        alice.send("bob", "x".repeat(200));
+        alice.send("bob", IncompressibleText.createString(200));
       }
       TestEndpoint.exchangeDirectly(alice, bob, recordCount);
       alice.restart();

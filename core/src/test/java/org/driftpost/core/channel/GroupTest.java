@@ -13,6 +13,7 @@ import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.testing.IncompressibleText;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,7 +79,10 @@ class GroupTest extends EndpointPairFixture {
   @Test
   void listMessageTravelsOnceToEachZoneAndCountsItsReceipts() {
     createList(9);
-    long id = alice.getMessenger().send("list", new byte[230], TTL_SECONDS - 1, null);
+    long id =
+        alice
+            .getMessenger()
+            .send("list", IncompressibleText.createBytes(230), TTL_SECONDS - 1, null);
     List<byte[]> envelopes = alice.takeEnvelopes();
     assertThat(envelopes).map(envelope -> Envelope.getZone(envelope, 0)).containsExactly(0, 1, 2);
     for (TestEndpoint member : members) {
@@ -152,14 +156,15 @@ class GroupTest extends EndpointPairFixture {
   @Test
   void memberCannotForgeAListMessageOrUseUpItsAddress() {
     createList(4);
-    alice.send("list", "genuine");
+    // This text does not compress, so the plaintext shows it.
+    alice.send("list", "q#Z~");
     byte[] genuine = alice.takeEnvelopes().get(0);
     members.get(0).fetch(List.of());
     byte[] key = members.get(0).getInternals().getEnvelopeKey(genuine);
     byte[] header = Arrays.copyOf(genuine, Envelope.HEADER_BYTES);
     byte[] plaintext =
         Siv.open(key, header, Arrays.copyOfRange(genuine, header.length, genuine.length));
-    plaintext[new String(plaintext, ISO_8859_1).indexOf("genuine")] = 'G';
+    plaintext[new String(plaintext, ISO_8859_1).indexOf("q#Z~")] = 'Q';
     byte[] forged =
         ByteBuffer.allocate(genuine.length)
             .put(header)
@@ -168,7 +173,7 @@ class GroupTest extends EndpointPairFixture {
 
     assertThat(members.get(3).fetch(List.of(forged))).isZero();
     members.get(3).fetch(List.of(genuine));
-    assertThat(members.get(3).receiveTexts()).containsExactly("genuine");
+    assertThat(members.get(3).receiveTexts()).containsExactly("q#Z~");
   }
 
   @ParameterizedTest

@@ -9,6 +9,7 @@ import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.device.HandshakeKeys;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.testing.IncompressibleText;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,10 +18,10 @@ class HandshakeTest extends EndpointPairFixture {
   @Test
   void fullSizeFirstMessageArrivesWithoutAReply() {
     acceptInvitation();
-    alice.send("bob", "x".repeat(230));
+    alice.send("bob", IncompressibleText.createString(230));
     assertThat(alice.getContact("bob").state()).isEqualTo(Contact.State.CONNECTING);
     bob.fetch(alice.takeEnvelopes());
-    assertThat(bob.receiveTexts()).containsExactly("x".repeat(230));
+    assertThat(bob.receiveTexts()).containsExactly(IncompressibleText.createString(230));
   }
 
   @Test

@@ -10,13 +10,14 @@ import org.driftpost.core.channel.api.MessageQuery;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.testing.IncompressibleText;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** What a full inbox erases, what it keeps, and what it tells the owner. */
 class InboxCapacityTest extends EndpointPairFixture {
   private static final int BURST_COUNT = 100;
-  private static final String TEXT = "x".repeat(230);
+  private static final String TEXT = IncompressibleText.createString(230);
 
   @BeforeEach
   void createSmallInbox() {

@@ -8,6 +8,7 @@ import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.store.RecordType;
+import org.driftpost.core.testing.IncompressibleText;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kills a node at each disk operation of a confirmation that merges two contacts. */
 class InterruptedMergeTest extends GroupFixture {
-  private static final String PADDING = "x".repeat(200);
+  private static final String PADDING = IncompressibleText.createString(200);
 
   private final TestEndpoint ben = addContact("ben");
   private final TestEndpoint dana = new TestEndpoint(clock, NETWORK, 99, 400_000);

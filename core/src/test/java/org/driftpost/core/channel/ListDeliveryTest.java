@@ -9,6 +9,7 @@ import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.channel.direct.DirectExchange;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.testing.IncompressibleText;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,7 +62,7 @@ class ListDeliveryTest extends GroupFixture {
     addContact("carol");
     createGroup(true, "bob", "carol");
     for (int index = 0; index < 30; index++) {
-      alice.getMessenger().send("group", new byte[200], TTL_SECONDS, null);
+      alice.getMessenger().send("group", IncompressibleText.createBytes(200), TTL_SECONDS, null);
     }
     DirectExchange owner =
         alice.endpoint.startDirectExchange(new byte[] {1}, new byte[] {2}, alice.getLink());

@@ -2,13 +2,14 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
 import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.testing.IncompressibleText;
 import org.junit.jupiter.api.Test;
 
 /** Every message that a node accepts can be sealed and delivered. */
 class PacketSizeTest extends GroupFixture {
-  private static final String LONGEST_TEXT = "x".repeat(Messenger.MAX_MESSAGE_BYTES);
+  private static final String LONGEST_TEXT =
+      IncompressibleText.createString(Messenger.MAX_MESSAGE_BYTES);
 
   private final TestEndpoint ben = addContact("ben");
 
@@ -28,8 +29,7 @@ class PacketSizeTest extends GroupFixture {
   }
 
   private long sendLongestText() {
-    byte[] text = new byte[Messenger.MAX_MESSAGE_BYTES];
-    Arrays.fill(text, (byte) 'x');
+    byte[] text = IncompressibleText.createBytes(Messenger.MAX_MESSAGE_BYTES);
     return alice.getMessenger().send("group", text, DAY_SECONDS, null);
   }
 }

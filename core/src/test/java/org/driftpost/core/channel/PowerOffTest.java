@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.testing.IncompressibleText;
 import org.junit.jupiter.api.Test;
 
 /** A device with a right clock that was switched off, and one whose date is wrong. */
 class PowerOffTest extends GroupFixture {
   private static final int SMALL_CAPACITY_BYTES = 200_000;
-  private static final String TEXT = "x".repeat(230);
+  private static final String TEXT = IncompressibleText.createString(230);
 
   @Test
   void nightlyPowerOffDelaysTheErasureByDaysOnly() {

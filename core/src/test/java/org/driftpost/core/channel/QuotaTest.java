@@ -7,12 +7,13 @@ import java.util.List;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.store.RecordType;
+import org.driftpost.core.testing.IncompressibleText;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 
 class QuotaTest extends EndpointPairFixture {
   private static final int SMALL_CAPACITY_BYTES = 200_000;
-  private static final String TEXT = "x".repeat(230);
+  private static final String TEXT = IncompressibleText.createString(230);
 
   @Test
   void eachSendOfABurstIsStoredOrRefusedAndReceiptsFreeTheOutbox() {
@@ -93,11 +94,12 @@ class QuotaTest extends EndpointPairFixture {
     importChannel();
     alice.send("bob", "default TTL");
     for (int index = 0; index < 300; index++) {
-      alice.getMessenger().send("bob", new byte[200], HOUR_SECONDS, null);
+      alice.getMessenger().send("bob", IncompressibleText.createBytes(200), HOUR_SECONDS, null);
     }
     assertThat(bob.fetch(alice.takeEnvelopes())).isLessThan(300);
     clock.advanceSeconds(2 * HOUR_SECONDS);
-    long id = alice.getMessenger().send("bob", new byte[230], TTL_SECONDS, null);
+    long id =
+        alice.getMessenger().send("bob", IncompressibleText.createBytes(230), TTL_SECONDS, null);
 
     TestEndpoint.exchangeDirectly(alice, bob);
     assertThat(bob.deliveredIds).doesNotContain(id);
@@ -140,12 +142,12 @@ class QuotaTest extends EndpointPairFixture {
     bob = new TestEndpoint(clock, NETWORK, 2, SMALL_CAPACITY_BYTES);
     importChannel();
     for (int index = 0; index < 300; index++) {
-      alice.getMessenger().send("bob", new byte[200], TTL_SECONDS, null);
+      alice.getMessenger().send("bob", IncompressibleText.createBytes(200), TTL_SECONDS, null);
     }
     bob.fetch(alice.takeEnvelopes());
     bob.send("alice", "question");
     alice.fetch(bob.takeEnvelopes());
-    alice.getMessenger().send("bob", new byte[200], TTL_SECONDS, null);
+    alice.getMessenger().send("bob", IncompressibleText.createBytes(200), TTL_SECONDS, null);
 
     assertThat(bob.fetch(alice.takeEnvelopes())).isZero();
 

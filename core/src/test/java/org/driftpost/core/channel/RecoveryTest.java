@@ -15,6 +15,7 @@ import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.device.SendChain;
 import org.driftpost.core.channel.device.Session;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.testing.IncompressibleText;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -276,7 +277,7 @@ class RecoveryTest extends EndpointPairFixture {
     alice.bytesPerSecond = bytesPerSecond;
     bob.bytesPerSecond = bytesPerSecond;
     bob.restore(bob.storage);
-    alice.send("bob", "x".repeat(230));
+    alice.send("bob", IncompressibleText.createString(230));
     bob.send("alice", "short");
 
     TestEndpoint.exchangeDirectly(alice, bob);

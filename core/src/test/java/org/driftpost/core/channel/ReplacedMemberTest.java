@@ -8,6 +8,7 @@ import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.store.RecordType;
+import org.driftpost.core.testing.IncompressibleText;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -254,8 +255,8 @@ class ReplacedMemberTest extends GroupFixture {
     TestEndpoint newPhone = replaceDevice("ben");
     connect(newPhone, "ben new", dana, "dana");
     for (int index = 0; index < 1000; index++) {
-      newPhone.send("dana", "x".repeat(200));
-      dana.send("ben new", "x".repeat(200));
+      newPhone.send("dana", IncompressibleText.createString(200));
+      dana.send("ben new", IncompressibleText.createString(200));
       TestEndpoint.exchangeDirectly(dana, newPhone);
     }
     alice.getMessenger().introduceContacts("ben", "dana");

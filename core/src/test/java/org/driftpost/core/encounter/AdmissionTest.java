@@ -9,6 +9,7 @@ import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.Design;
 import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.testing.IncompressibleText;
 import org.driftpost.core.testing.ScriptedPeer;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
@@ -97,7 +98,7 @@ class AdmissionTest {
     fillStore(alice, 1, 1);
     network.connect(alice, "alice", bob, "bob");
     for (int i = 0; i < 100; i++) {
-      alice.send("bob", "x".repeat(200));
+      alice.send("bob", IncompressibleText.createString(200));
     }
     bob.send("alice", "reply");
     fillStore(alice, 1, 1);

@@ -98,12 +98,12 @@ class NetworkFileTest {
         changeSections(
             first,
             sections ->
-                List.of(15, 33, 64)
+                List.of(20, 33, 64)
                     .forEach(tag -> sections.put(tag, new FieldWriter().writeUnsigned(tag))));
 
     NetworkFile update = NetworkBuilder.startUpdate(SIGNING_KEY, future).build();
 
-    for (int tag : List.of(15, 33, 64)) {
+    for (int tag : List.of(20, 33, 64)) {
       assertThat(update.sections.open(tag).readRemaining()).containsExactly(tag);
       assertThat(update.getRelayEdition(0).sections.open(tag).hasRemaining()).isEqualTo(tag == 33);
     }

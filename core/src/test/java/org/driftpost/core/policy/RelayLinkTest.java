@@ -16,6 +16,7 @@ import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelaySite;
+import org.driftpost.core.testing.IncompressibleText;
 import org.driftpost.core.testing.RecordLog;
 import org.driftpost.core.testing.ScriptedUploader;
 import org.driftpost.core.testing.TestDevice;
@@ -192,7 +193,7 @@ class RelayLinkTest {
   void ownUrgentMessageLeadsAnUploadAndStaysUrgent() {
     network.createPeer(0, 0).sendCopies(network.createEnvelopes(500, 6, 0), 4).visit(phone);
     network.connect(phone, "phone", network.addPhone(1), "friend");
-    phone.node.getMessenger().send("friend", new byte[200], 3600, null, true);
+    phone.node.getMessenger().send("friend", IncompressibleText.createBytes(200), 3600, null, true);
 
     visitRelay(phone, 0, TestLink.RADIO);
 

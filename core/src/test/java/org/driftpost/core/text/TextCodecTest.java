@@ -88,7 +88,7 @@ class TextCodecTest {
       parts.add(assertCodeSurvives(BuiltInTables.getTable(number), SENTENCE));
     }
     assertThat(HexFormat.of().formatHex(Sha256.hash(parts.toArray(byte[][]::new)), 0, 8))
-        .isEqualTo("HASH");
+        .isEqualTo("fe068823837f9602");
   }
 
   @Test

@@ -13,6 +13,7 @@ import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
+import org.driftpost.core.testing.IncompressibleText;
 import org.driftpost.host.storage.FileStorage;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -45,7 +46,7 @@ class RadioPriorityTest {
       if (i % 20 == 0) {
         sender.getMessenger().importChannel(name, Sha256.hash(new byte[i]), true, 0);
       }
-      sender.getMessenger().send(name, new byte[230], 72 * 3600, null);
+      sender.getMessenger().send(name, IncompressibleText.createBytes(230), 72 * 3600, null);
     }
     sendMessage(sender, recipient);
     while (recipient.getMessenger().listInbox(null, 1).isEmpty()) {
@@ -78,7 +79,7 @@ class RadioPriorityTest {
   private static void sendMessage(Node sender, Node recipient) {
     sender.getMessenger().importChannel("peer", new byte[32], true, 0);
     recipient.getMessenger().importChannel("peer", new byte[32], false, 0);
-    sender.getMessenger().send("peer", new byte[230], 3600, null);
+    sender.getMessenger().send("peer", IncompressibleText.createBytes(230), 3600, null);
   }
 
   private Node addNode(int limitMillis) throws IOException {

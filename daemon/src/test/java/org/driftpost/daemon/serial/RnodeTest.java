@@ -5,12 +5,13 @@ import static org.driftpost.daemon.serial.RadioNode.waitUntil;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.driftpost.core.testing.IncompressibleText;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RnodeTest {
-  private static final String FULL_TEXT = "x".repeat(230);
+  private static final String FULL_TEXT = IncompressibleText.createString(230);
 
   @TempDir Path directory;
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
@@ -85,11 +86,21 @@ final class Population {
     return clone;
   }
 
+  /** One in four compresses, and the others take their whole length in a packet. */
+  private static String createPadding(int length, int messageIndex) {
+    int limit = messageIndex % 4 == 3 ? '$' : '~';
+    return new String(new Random(messageIndex).ints(length, '!', limit).toArray(), 0, length);
+  }
+
   Message sendMessage(Device sender, Device recipient, int ttlSeconds) {
     String prefix = messagesByText.size() + " ";
     int paddingLength = context.drawElement(List.of(0, 60, Messenger.MAX_MESSAGE_BYTES - 4));
     Message message =
-        new Message(sender, recipient, prefix + "x".repeat(paddingLength), ttlSeconds);
+        new Message(
+            sender,
+            recipient,
+            prefix + createPadding(paddingLength, messagesByText.size()),
+            ttlSeconds);
     messagesByText.put(message.text, message);
     byte[] text = message.text.getBytes(UTF_8);
     Runnable send =

@@ -40,6 +40,7 @@ public final class Device extends Channel {
   private static final int HAS_REQUEST = 8;
   private static final int REQUEST_DECLINED = 16;
   private static final int HAS_SERIALS = 32;
+  private static final int HAS_TEXT_TABLE = 64;
   private static final int MAX_REMEMBERED_HANDSHAKE_COUNT = 8;
 
   private final byte[] key;
@@ -305,10 +306,14 @@ public final class Device extends Channel {
             | (hasStatedIncarnation ? HAS_STATED_INCARNATION : 0)
             | (hasErasedKeys ? KEYS_ERASED : 0)
             | (sessionSerial != 0 || peerSessionSerial != 0 ? HAS_SERIALS : 0)
+            | (textTableId != NetworkTable.NO_ID ? HAS_TEXT_TABLE : 0)
             | (request != null ? HAS_REQUEST : 0)
             | (request != null && request.isDeclined() ? REQUEST_DECLINED : 0);
     sendStream.encode(output.put((byte) VERSION).put((byte) flags).put(key));
-    Fields.putVarints(output, baseIncarnation, peerIncarnation, restoreNoticeSeconds, textTableId);
+    Fields.putVarints(output, baseIncarnation, peerIncarnation, restoreNoticeSeconds);
+    if ((flags & HAS_TEXT_TABLE) != 0) {
+      output.putInt(textTableId);
+    }
     if ((flags & HAS_SERIALS) != 0) {
       output.put((byte) sessionSerial).put((byte) peerSessionSerial);
     }
@@ -333,7 +338,7 @@ public final class Device extends Channel {
     device.baseIncarnation = Fields.getLongVarint(input);
     device.peerIncarnation = Fields.getLongVarint(input);
     device.restoreNoticeSeconds = Fields.getLongVarint(input);
-    device.textTableId = Fields.getVarint(input);
+    device.textTableId = (flags & HAS_TEXT_TABLE) != 0 ? input.getInt() : NetworkTable.NO_ID;
     if ((flags & HAS_SERIALS) != 0) {
       device.sessionSerial = Fields.getUnsignedByte(input);
       device.peerSessionSerial = Fields.getUnsignedByte(input);

@@ -10,6 +10,7 @@ import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.testing.IncompressibleText;
 import org.driftpost.core.testing.RecordLog;
 import org.driftpost.core.testing.ScriptedUploader;
 import org.driftpost.core.testing.TestDevice;
@@ -181,7 +182,7 @@ class LongRelayLinkTest {
     TestDevice sender = network.addPhone(0);
     network.connect(sender, "sender", phone, "recipient");
     for (int i = 0; i < messageCount; i++) {
-      sender.send("recipient", "x".repeat(220));
+      sender.send("recipient", IncompressibleText.createString(220));
     }
     TestDevice carrier = network.addPhone(0);
     new TestLink(sender, carrier, UDP).runFor(10, false).close();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.testing.IncompressibleText;
 import org.driftpost.core.testing.ScriptedUploader;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
@@ -50,7 +51,7 @@ class RelaySyncTest {
       phone.send("contact", "hello");
     }
     for (int i = 0; activity == Activity.SENDS_SEVERAL_BLOCKS && i < 60; i++) {
-      phone.send("contact", "x".repeat(140));
+      phone.send("contact", IncompressibleText.createString(140));
     }
     // Seals the burst's count marker, whose fsync TimingLeakTest shows.
     network.createPeer(0, 0).removeKeys().visit(phone);
