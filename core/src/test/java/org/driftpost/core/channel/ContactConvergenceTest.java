@@ -194,6 +194,9 @@ class ContactConvergenceTest extends GroupFixture {
       device.getMessenger().confirmContact(contact.id());
     } else {
       device.getMessenger().declineContact(contact.id());
+      if (contact.state() == Contact.State.INTRODUCED) {
+        device.releaseName(contact.name());
+      }
     }
   }
 

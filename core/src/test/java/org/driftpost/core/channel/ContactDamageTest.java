@@ -32,8 +32,8 @@ class ContactDamageTest extends GroupFixture {
   @Test
   void lostContactThatWasConnectingIsRecreated() {
     TestEndpoint ben = addContact("ben");
-    String invitation = ben.getMessenger().createInvitation("second");
     ben.getMessenger().removeContact("alice");
+    String invitation = ben.getMessenger().createInvitation("second");
     alice.getMessenger().removeContact("ben");
     alice.getMessenger().acceptInvitation("again", invitation);
     removeContactRecords();

@@ -57,7 +57,7 @@ final class ContactModel {
         .toList();
   }
 
-  /** Records that the owner has given {@code name} to a contact. */
+  /** Records that the owner has given {@code name} to a contact, or has declined its holder. */
   void releaseName(String name) {
     contactIdsByName.remove(name);
   }

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.contact.Directory;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.ReceiveChain;
 import org.driftpost.core.channel.device.SendChain;
@@ -52,6 +53,7 @@ record EndpointInternals(Endpoint endpoint) {
   long findConfirmedDevice(long contactId) {
     long resolvedId = endpoint.directory.resolveAlias(contactId);
     return endpoint.directory.isRemoved(resolvedId)
+            || endpoint.directory.getRoute(resolvedId) == Directory.Route.HELD
             || endpoint.getMessenger().findContact(resolvedId).state() == Contact.State.INTRODUCED
         ? 0
         : endpoint.directory.getDeviceId(resolvedId);

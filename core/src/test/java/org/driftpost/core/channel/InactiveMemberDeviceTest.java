@@ -3,6 +3,7 @@ package org.driftpost.core.channel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.ReceivedMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,9 +137,13 @@ class InactiveMemberDeviceTest extends GroupFixture {
     alice.getMessenger().replaceContact("dawa");
     exchangeAll(RECEIPT_HOURS);
     ben.getMessenger().acceptInvitation("alice", invitation);
+    exchangeAll(2);
+    // The invitation precedes the replacement of dawa's device, so a thief may have used it.
+    alice.confirmContact("ben");
     exchangeAll(RECEIPT_HOURS);
 
     cai.send("ben", "private");
+    cai.send("dawa", "for the second holder");
     exchangeAll(RECEIPT_HOURS);
 
     assertThat(ben.receiveTexts()).containsExactly("private");
@@ -158,7 +163,7 @@ class InactiveMemberDeviceTest extends GroupFixture {
   }
 
   @Test
-  void teamConnectsTheNewDeviceWhileTheOwnInvitationIsUnused() {
+  void acceptedOfferConnectsTheNewDeviceWhileTheOwnInvitationIsUnused() {
     cai.getMessenger().replaceContact("ben");
     TestEndpoint newPhone = replaceDevice("ben");
     acceptGroup(newPhone);
@@ -167,6 +172,8 @@ class InactiveMemberDeviceTest extends GroupFixture {
       exchangeAll(1);
       acceptGroup(newPhone);
     }
+    cai.confirmContact("ben");
+    exchangeAll(4);
 
     assertThat(describeInbox(newPhone)).containsExactly("group: to the team");
   }
@@ -201,7 +208,7 @@ class InactiveMemberDeviceTest extends GroupFixture {
   /** Cai cannot tell whether the phone that it has replaced is the team's old or its new one. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void teamsNewDeviceGetsNoPrivateMessageAfterTheOwnersReplacement(boolean isSignedFirst) {
+  void teamsNewDeviceGetsNoMessageAfterTheOwnersReplacement(boolean isSignedFirst) {
     if (!isSignedFirst) {
       cai.getMessenger().replaceContact("ben");
       clock.advanceSeconds(HOUR_SECONDS);
@@ -219,9 +226,81 @@ class InactiveMemberDeviceTest extends GroupFixture {
     cai.send("group", "to the team");
     exchangeAll(RECEIPT_HOURS);
 
-    assertThat(teamsPhone.receiveTexts()).containsExactly("to the team");
+    assertThat(teamsPhone.receiveTexts()).isEmpty();
     assertThat(ben.receiveTexts()).isEmpty();
     assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void declinedSuccessorOfAReplacedDeviceGetsTeamMessagesOnceItIsAccepted(boolean replacesLast) {
+    if (!replacesLast) {
+      cai.getMessenger().replaceContact("ben");
+    }
+    TestEndpoint teamsPhone = replaceDevice("ben");
+    exchangeAll(2);
+    acceptGroup(teamsPhone);
+    exchangeAll(RECEIPT_HOURS);
+    if (replacesLast) {
+      cai.getMessenger().replaceContact("ben");
+    } else {
+      cai.getMessenger().declineContact(cai.getContact("ben").id());
+    }
+    cai.send("group", "waits");
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(teamsPhone.receiveTexts()).isEmpty();
+    assertThat(cai.getContact("ben-2").state()).isEqualTo(Contact.State.INTRODUCED);
+
+    cai.confirmContact("ben-2");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(teamsPhone.receiveTexts()).containsExactly("waits");
+  }
+
+  @Test
+  void teamThatKnowsTheOwnersDeviceReachesItsSuccessorWithoutADecision() {
+    TestEndpoint secondPhone = replaceDevice("ben");
+    connectReplacement(secondPhone);
+    TestEndpoint thirdPhone = replaceDevice("ben");
+    exchangeAll(2);
+    acceptGroup(thirdPhone);
+
+    cai.send("group", "to the team");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(thirdPhone.receiveTexts()).containsExactly("to the team");
+  }
+
+  private void connectReplacement(TestEndpoint phone) {
+    phone.getMessenger().acceptInvitation("cai", cai.getMessenger().replaceContact("ben"));
+    exchangeAll(RECEIPT_HOURS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nextHolderHasItsOwnNameWhereTheIssuerNeverNamedTheFormerOne(boolean isIntroduced) {
+    TestEndpoint phone = addContact("eli");
+    connect(phone, "eli", cai, "cai");
+    alice.getMessenger().replaceContact("eli");
+    connect(alice, "alice", phone, "dawa");
+    if (isIntroduced) {
+      alice.getMessenger().introduceContacts("dawa", "cai");
+    } else {
+      setMembers("ben", "cai", "dawa");
+    }
+    exchangeAll(2);
+    acceptGroup(phone);
+    if (isIntroduced) {
+      cai.confirmContact("dawa");
+    }
+    cai.send("eli", "for the former user");
+    phone.send(isIntroduced ? "cai" : "group", "hello");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(phone.receiveTexts()).isEmpty();
+    assertThat(cai.getContact("eli").problem()).isEqualTo(Contact.Problem.REPLACEMENT_REPORTED);
+    assertThat(cai.getMessenger().receive(9)).map(ReceivedMessage::author).containsExactly("dawa");
+    assertThat(listMemberNames(alice)).doesNotContain("eli");
   }
 
   @Test

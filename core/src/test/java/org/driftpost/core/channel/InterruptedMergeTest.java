@@ -54,6 +54,37 @@ class InterruptedMergeTest extends GroupFixture {
     assertKillsChangeNothing(newPhone);
   }
 
+  /** Both phones write in the same seconds, and each one's messages arrive in reverse (GR110). */
+  @Test
+  void killsKeepTheOrderOfMessagesFromTheSameSeconds() {
+    TestEndpoint newPhone = replaceDevice("ben");
+    connect(newPhone, "ben new", dana, "dana");
+    List<String> texts = new ArrayList<>();
+    List<byte[]> reversed = new ArrayList<>();
+    for (int index = 0; index < 24; index++) {
+      clock.advanceSeconds(index % 6 == 0 ? 1 : 0);
+      TestEndpoint author = index % 2 == 0 ? ben : newPhone;
+      texts.add((index % 2 == 0 ? "old " : "new ") + index);
+      author.send("dana", texts.get(index));
+      reversed.addAll(0, author.takeEnvelopes());
+    }
+    reversed.forEach(envelope -> dana.fetch(List.of(envelope)));
+    TestEndpoint.exchangeDirectly(dana, ben);
+    alice.getMessenger().introduceContacts("ben", "dana");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertKillsChangeNothing(newPhone);
+
+    List<String> conversation = describeConversation(dana, "ben new");
+    for (String author : List.of("old ", "new ")) {
+      assertThat(conversation.stream().filter(text -> text.startsWith(author)))
+          .isEqualTo(texts.stream().filter(text -> text.startsWith(author)).toList());
+    }
+    assertThat(conversation.subList(0, texts.size()))
+        .map(text -> texts.indexOf(text) / 6)
+        .isSorted();
+  }
+
   /** Returns the phone that dana has as "ben new", and that is offered for "ben". */
   private TestEndpoint createHistoryAndOffer() {
     TestEndpoint newPhone = replaceDevice("ben");

@@ -26,36 +26,6 @@ class OpenContactBugTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail("GR153")
-  void acceptedInvitationRenamesATeamsContactThatIsConnecting() {
-    alice.getMessenger().createGroup("group", List.of("ben", "cai"), false);
-    for (TestEndpoint member : List.of(ben, cai)) {
-      TestEndpoint.exchangeDirectly(alice, member);
-      acceptGroup(member);
-    }
-    ben.getMessenger().acceptInvitation("Cai Wen", cai.getMessenger().createInvitation("Ben Oti"));
-    cai.fetch(ben.takeEnvelopes());
-    for (int meeting = 0; meeting < 8; meeting++) {
-      TestEndpoint.exchangeDirectly(cai, ben);
-      clock.advanceSeconds(6 * TestEndpoint.HOUR_SECONDS);
-    }
-
-    assertThat(ben.getMessenger().listContacts()).extracting(Contact::name).contains("Cai Wen");
-  }
-
-  @Test
-  @ExpectedToFail("GR154")
-  void replacedDeviceIsHeldAfterItUsesAnEarlierInvitation() {
-    ben.getMessenger().acceptInvitation("alice", alice.getMessenger().createInvitation("ben 2"));
-    clock.advanceSeconds(TestEndpoint.HOUR_SECONDS);
-    alice.getMessenger().replaceContact("ben");
-    alice.send("ben 2", "secret");
-    exchangeAll(4);
-
-    assertThat(ben.receiveAllTexts()).isEmpty();
-  }
-
-  @Test
   void returnedDeviceIsOffered() {
     connect(ben, "ben", cai, "cai");
     replaceDevice("ben");

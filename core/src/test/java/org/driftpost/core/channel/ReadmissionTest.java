@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.driftpost.core.channel.api.SentMessage.State;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The creator removes Ben from a group, and adds him again. */
 class ReadmissionTest extends GroupFixture {
@@ -15,9 +14,6 @@ class ReadmissionTest extends GroupFixture {
   private final TestEndpoint cai = addContact("cai");
 
   @Test
-  @ExpectedToFail(
-      value = "the new contact gets a new index, which the message has not recorded",
-      withExceptions = AssertionError.class)
   void listResendReachesAMemberThatWasInvitedAgain() {
     long id = sendAndReinviteDevice("ben");
 
@@ -59,9 +55,8 @@ class ReadmissionTest extends GroupFixture {
     assertThat(alice.getMessenger().findSentMessage(id).canResend()).isFalse();
   }
 
-  /** On release 0.3.0, the device would not recognize a duplicate from its new contact. */
   @Test
-  void unconfirmedListMessageIsNotResentToANewContact() {
+  void unconfirmedListMessageIsShownOnceAfterItsResendToANewContact() {
     createGroup(true, "ben", "cai");
     long id = alice.send("group", "hello");
     List<byte[]> copies = alice.takeEnvelopes();
@@ -75,7 +70,11 @@ class ReadmissionTest extends GroupFixture {
     exchangeAll(RECEIPT_HOURS);
 
     assertThat(listStates(alice, id)).containsExactly("ben UNCONFIRMED", "cai DELIVERED");
-    assertThat(alice.getMessenger().findSentMessage(id).canResend()).isFalse();
+    long resendId = alice.getMessenger().resendMessage(id);
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(listStates(alice, resendId)).containsExactly("ben DELIVERED", "cai DELIVERED");
+    assertThat(describeConversation(ben, "group")).containsExactly("hello");
   }
 
   @Test

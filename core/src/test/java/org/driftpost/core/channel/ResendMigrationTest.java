@@ -131,6 +131,20 @@ class ResendMigrationTest extends StoredScenarioFixture {
     assertThat(bob.receiveTexts()).containsExactly("pending");
   }
 
+  /** Release 0.3.0 gave a list's stream a new rank when its member removed it (GR123). */
+  @Test
+  void resendKeepsItsPositionInAListThatAnEarlierReleaseRemoved() {
+    loadScenario("removed-list");
+    setMembers("bob");
+    meetAll();
+    acceptGroup(bob);
+    meetAll();
+
+    resendUntilDelivered();
+
+    assertThat(describeConversation(bob, "group")).containsExactly("first", "once", "last");
+  }
+
   private void resendUntilDelivered() {
     long id = alice.getMessenger().resendMessage(findLatestSend().id());
     meetAll();

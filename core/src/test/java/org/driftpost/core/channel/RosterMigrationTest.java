@@ -6,6 +6,8 @@ import java.util.List;
 import org.driftpost.core.channel.api.Contact.Membership;
 import org.driftpost.core.channel.api.Contact.Problem;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Teams of releases 0.3.0 and 0.4.0 whose creator cannot just sign its stored roster anew. */
 class RosterMigrationTest extends StoredScenarioFixture {
@@ -71,5 +73,49 @@ class RosterMigrationTest extends StoredScenarioFixture {
     assertThat(describeConversation(emil, "group"))
         .containsExactlyInAnyOrder("from the creator", "from a member");
     assertThat(List.of(bob, cai)).allMatch(excluded -> describeInbox(excluded).isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"removal", "replacement"})
+  void endThatOneMemberKnowsSpreadsWithoutTheCreator(String change) {
+    loadScenario(change + "-in-transit");
+    TestEndpoint cai = endpoints.get(2);
+    TestEndpoint dawa = endpoints.get(3);
+    exchangeAll(3, alice);
+
+    cai.send("group", "new");
+    exchangeAll(3, alice);
+
+    assertThat(describeConversation(bob, "group")).containsExactly("new");
+    assertThat(describeInbox(dawa)).isEmpty();
+  }
+
+  @Test
+  void outdatedEndDoesNotOverrideALaterAddition() {
+    loadScenario("readmission-in-transit");
+    TestEndpoint cai = endpoints.get(2);
+    TestEndpoint dawa = endpoints.get(3);
+    exchangeAll(3, alice);
+
+    cai.send("group", "new");
+    exchangeAll(3, alice);
+
+    assertThat(describeConversation(dawa, "group")).containsExactly("new");
+    assertThat(getMembership(dawa)).isEqualTo(Membership.ACTIVE);
+  }
+
+  @Test
+  void creatorsLogSupersedesAnEndThatAMemberHasStated() {
+    loadScenario("removal-in-transit");
+    TestEndpoint cai = endpoints.get(2);
+    TestEndpoint dawa = endpoints.get(3);
+    exchangeAll(3, alice);
+    setMembers("bob", "cai", "dawa");
+    exchangeAll(RECEIPT_HOURS);
+
+    cai.send("group", "new");
+    exchangeAll(3);
+
+    assertThat(describeConversation(dawa, "group")).containsExactly("new");
   }
 }

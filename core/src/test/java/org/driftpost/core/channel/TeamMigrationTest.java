@@ -155,19 +155,19 @@ class TeamMigrationTest extends GroupFixture {
     assertThat(describeInbox(dawa)).isEmpty();
   }
 
-  /** The creator has no key with which to tell the member. */
+  /** The creator has no key with which to tell the member, so the other members do. */
   @Test
-  void memberWhoseContactTheCreatorHadRemovedSeesAnUnansweredTeam() {
+  void memberWhoseContactTheCreatorHadRemovedLearnsOfIt() {
     readRecords("alice").eraseChannel("dawa").loadInto(alice);
     exchangeAll(3);
 
     dawa.send("group", "new");
-    exchangeAll(WEEK_HOURS);
+    exchangeAll(RECEIPT_HOURS);
 
-    assertThat(dawa.getContact("group").problem()).isEqualTo(Contact.Problem.UNANSWERED);
+    assertThat(getMembership(dawa)).isEqualTo(Contact.Membership.REMOVED);
     assertThat(carol.getContact("group").problem()).isNull();
     assertThat(describeConversation(carol, "group")).isEmpty();
-    assertThat(dawa.getOutboxStates()).doesNotContain(SentMessage.State.DELIVERED);
+    assertThat(dawa.getOutboxStates()).containsExactly(SentMessage.State.REFUSED);
   }
 
   @Test
@@ -202,7 +202,7 @@ class TeamMigrationTest extends GroupFixture {
 
   /** The member has no key with which to verify the creator's facts. */
   @Test
-  void memberThatHadRemovedTheCreatorSeesAnUnansweredTeam() {
+  void memberThatHadRemovedTheCreatorLearnsOfALaterRemoval() {
     readRecords("carol").eraseChannel("alice").loadInto(carol);
     exchangeAll(3);
 
@@ -210,7 +210,12 @@ class TeamMigrationTest extends GroupFixture {
     exchangeAll(3);
     ben.send("group", "new");
     exchangeAll(WEEK_HOURS);
+    carol.send("group", "not for dawa");
+    exchangeAll(3);
 
+    assertThat(listMemberNames(carol)).containsExactly("ben");
+    assertThat(describeConversation(ben, "group")).containsExactly("new", "not for dawa");
+    assertThat(describeInbox(dawa)).isEmpty();
     assertThat(carol.getContact("group").problem()).isEqualTo(Contact.Problem.UNANSWERED);
   }
 

@@ -3,14 +3,22 @@ package org.driftpost.core.channel.contact;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Invitations;
+import org.driftpost.core.channel.device.PendingHandshake;
 import org.driftpost.core.channel.device.PendingInvitation;
 import org.driftpost.core.channel.device.PendingInvitation.State;
+import org.driftpost.core.channel.device.ReceiveChain;
+import org.driftpost.core.channel.device.Session;
 import org.driftpost.core.channel.fact.Fact;
+import org.driftpost.core.channel.fact.Fact.Profile;
+import org.driftpost.core.channel.fact.FactIssuer;
+import org.driftpost.core.channel.fact.LogId;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.wire.Zones;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +31,9 @@ record ContactBinder(
     Identity identity,
     Invitations invitations,
     ContactStore contacts,
-    DeviceRules rules) {
+    FactStore facts,
+    DeviceRules rules,
+    GroupSigner signer) {
   /** Bounds the record. A device beyond it is no longer known as replaced. */
   private static final int MAX_FORMER_DEVICES = 32;
 
@@ -61,11 +71,21 @@ record ContactBinder(
     }
     for (PendingInvitation invitation : listInvitations(contact)) {
       Device device = invitation.findDevice();
-      if (invitation.getState() == State.SUCCEEDED && device != null) {
-        if (invitation.isFromBackup() && contact.deviceId == 0) {
-          askAboutClaimant(contact, device.getId());
+      if (device != null
+          && (invitation.getState() == State.SUCCEEDED || isUseStated(invitation, device))) {
+        if (contact.deviceId == 0
+            && (invitation.isFromBackup() || rules.isExcludedSince(contact, device.getId()))) {
+          askAboutClaimant(contact, invitation, device.getId());
         } else {
-          finishInvitation(contact, invitation.getId(), device.getId());
+          boolean wasKnown =
+              !contacts.listUsers(device.getId()).isEmpty()
+                  || !rules.facts().listLogs(device.getId()).isEmpty();
+          boolean isInviter =
+              invitation.getSession().findHandshake(ReceiveChain.Kind.INVITATION) == null;
+          ContactRecord bound = finishInvitation(contact, invitation.getId(), device.getId());
+          if (wasKnown && isInviter) {
+            stateUse(bound, device);
+          }
         }
         return;
       }
@@ -78,9 +98,34 @@ record ContactBinder(
     }
   }
 
-  private void askAboutClaimant(ContactRecord contact, long deviceId) {
+  /** Returns whether the inviter has stated by a fact that this node has used the invitation. */
+  private boolean isUseStated(PendingInvitation invitation, Device inviter) {
+    PendingHandshake initiation =
+        invitation.getSession().findHandshake(ReceiveChain.Kind.INVITATION);
+    return initiation != null
+        && rules.facts().getLog(new LogId(inviter.getId(), rules.ownId())).getFacts().stream()
+            .anyMatch(fact -> fact.getProfile().tokenHash() == initiation.sessionId);
+  }
+
+  /**
+   * A device that knew this node before may replace the invitation's session by a pair handshake,
+   * which loses the reply. A fact reaches it on any session.
+   */
+  private void stateUse(ContactRecord contact, Device device) {
+    Session.UsedInvitation used = device.getSession().getUsedInvitation();
+    FactIssuer issuer = signer.createIssuer(device.getId());
+    if (used != null && store.reserveSpace(FactStore.RECORD_BYTES)) {
+      Profile profile = new Profile(device.getKey(), Zones.NONE, 0, used.sessionId(), "");
+      issuer.bind(contact.getSubject(), device.getId(), position -> profile);
+      facts.add(issuer.getIssued());
+    }
+  }
+
+  private void askAboutClaimant(
+      ContactRecord contact, PendingInvitation invitation, long deviceId) {
     ContactRecord holder = rules.findContact(deviceId);
-    if (holder != null
+    if (invitation.isFromBackup()
+        && holder != null
         && holder.isBlocked()
         && holder.blockIncarnation == identity.getIncarnation()) {
       // Unlike a block in the backup, the invitation cannot have overridden this one.
@@ -92,14 +137,14 @@ record ContactBinder(
     }
   }
 
-  /** Binds the device that has used the contact's invitation from a backup, and saves. */
+  /** Binds the device that has used the contact's outdated invitation, and saves. */
   void confirmClaimant(ContactRecord contact) {
     finishInvitation(
         contact, contact.namesByInvitationId.keySet().iterator().next(), contact.claimantId);
   }
 
-  /** Binds the device that has used or answered the invitation, and saves. */
-  private void finishInvitation(ContactRecord contact, long invitationId, long deviceId) {
+  /** Binds the device that has used or answered the invitation, saves, and returns its contact. */
+  private ContactRecord finishInvitation(ContactRecord contact, long invitationId, long deviceId) {
     String name = contact.namesByInvitationId.remove(invitationId);
     removeInvitation(invitationId);
     contact.idempotencyKeyHash = 0;
@@ -121,6 +166,7 @@ record ContactBinder(
       renameKeepingName(primary, nextName);
     }
     contacts.save(primary);
+    return primary;
   }
 
   /**
@@ -146,8 +192,7 @@ record ContactBinder(
         continue;
       }
       if (other.isBlocked() && origin == null) {
-        other.unblockSerial = contacts.getBlockSerial() + 1;
-        contacts.save(other);
+        endBlock(other, contact);
       } else if (other.isPending() || (other.isAccepted() && !rules.isHeld(other))) {
         merge(other, contact);
       }
@@ -160,11 +205,23 @@ record ContactBinder(
     contact.introducerId = issuer == null ? 0 : issuer.id;
   }
 
+  /** The owner's own name for the same device says that both are one person, and one subject. */
+  private void endBlock(ContactRecord blocked, ContactRecord invited) {
+    blocked.unblockSerial = contacts.getBlockSerial() + 1;
+    if (ContactNames.getKey(blocked.name).equals(ContactNames.getKey(invited.name))) {
+      invited.subjects.addAll(blocked.subjects);
+      invited.blockIncarnation = blocked.blockIncarnation;
+      blocked.subjects.clear();
+    }
+    contacts.save(blocked);
+  }
+
   /** Records the contact's device as replaced, and withdraws its invitations. */
   void retireDevice(ContactRecord contact) {
     removeInvitations(contact);
     if (contact.deviceId != 0) {
       addFormerDevice(contact, contact.deviceId);
+      contact.invitationSerial = contacts.getBlockSerial() + 1;
     }
     contact.deviceId = 0;
     contact.introducerId = 0;
@@ -181,6 +238,7 @@ record ContactBinder(
   String invite(ContactRecord contact) {
     PendingInvitation invitation = invitations.create(contact.id);
     contact.namesByInvitationId.put(invitation.getId(), "");
+    contact.invitationSerial = Math.max(contact.invitationSerial, contacts.getBlockSerial());
     contacts.save(contact);
     return Objects.requireNonNull(invitations.findUri(invitation));
   }
@@ -235,6 +293,7 @@ record ContactBinder(
   private void merge(ContactRecord duplicate, ContactRecord primary) {
     // An accepted invitation goes on, because its inviter may have switched to it.
     primary.namesByInvitationId.putAll(duplicate.namesByInvitationId);
+    primary.invitationSerial = Math.max(primary.invitationSerial, duplicate.invitationSerial);
     primary.aliasIds.add(duplicate.id);
     primary.aliasIds.addAll(duplicate.aliasIds);
     primary.subjects.addAll(duplicate.subjects);

@@ -58,7 +58,7 @@ public final class ContactBook {
     EarlyNotices early = new EarlyNotices(store);
     FactSender sender = new FactSender(identity, groups, peers, rules);
     ContactBinder binder =
-        new ContactBinder(store, changes, identity, invitations, contacts, rules);
+        new ContactBinder(store, changes, identity, invitations, contacts, facts, rules, signer);
     HeaderReceiver headers =
         new HeaderReceiver(identity, clock, random, contacts, groups, rules, signer);
     InventoryReceiver inventories =

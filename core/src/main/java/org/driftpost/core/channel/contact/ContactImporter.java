@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.Fact.Profile;
@@ -93,8 +94,13 @@ public final class ContactImporter {
    * A device that a fact names.
    *
    * @param key empty for a member that has had no device
+   * @param seconds the creator's time of a member's latest change, or 0
    */
-  public record DeviceData(byte[] key, int zone, String name) {}
+  public record DeviceData(byte[] key, int zone, String name, long seconds) {
+    public DeviceData(byte[] key, int zone, String name) {
+      this(key, zone, name, 0);
+    }
+  }
 
   /** The ID of each issuer's log for its imported introductions and reports. */
   private static final long CONTACT_LOG_ID = 0;
@@ -105,6 +111,7 @@ public final class ContactImporter {
   private final Map<Long, GroupRecord> groups = new LinkedHashMap<>();
   private final Map<LogId, FactIssuer> issuers = new LinkedHashMap<>();
   private final Map<LogId, PeerLog> peers = new LinkedHashMap<>();
+  private final List<PeerLog> memberPeers = new ArrayList<>();
   private final List<Fact> leaves = new ArrayList<>();
 
   public ContactImporter(byte[] ownPrivateKey) {
@@ -130,6 +137,7 @@ public final class ContactImporter {
     contact.deviceId = data.deviceId();
     contact.formerDeviceIds.addAll(data.formerDeviceIds());
     contact.formerDeviceIds.remove((Long) data.deviceId());
+    contact.invitationSerial = contact.formerDeviceIds.isEmpty() ? 0 : 1;
     contact.introducerId = data.introducerId();
     contact.namesByInvitationId.putAll(data.namesByInvitationId());
     if (data.status() == Status.BLOCKED) {
@@ -195,6 +203,13 @@ public final class ContactImporter {
     }
   }
 
+  /** Makes an inventory due to a team's member, which states the ends that this node knows. */
+  public void addDueInventory(long groupId, long deviceId) {
+    PeerLog peer = new PeerLog(deviceId, Objects.requireNonNull(groups.get(groupId)).logId, 0);
+    peer.dueInventory = PeerLog.DueInventory.REPLY;
+    memberPeers.add(peer);
+  }
+
   /** Limits a team whose creator may be a thief to the devices that were trusted so far. */
   public void setTrustedDevices(long groupId, List<Long> deviceIds) {
     Set<Long> trustedIds = new LinkedHashSet<>(deviceIds);
@@ -255,7 +270,8 @@ public final class ContactImporter {
     groups
         .values()
         .forEach(each -> writer.accept(RecordType.GROUP_STATE, Fields.encode(each::encode)));
-    peers.values().forEach(each -> writer.accept(RecordType.PEER_LOG, Fields.encode(each::encode)));
+    Stream.concat(peers.values().stream(), memberPeers.stream())
+        .forEach(each -> writer.accept(RecordType.PEER_LOG, Fields.encode(each::encode)));
     issuers.forEach(
         (id, issuer) -> {
           boolean isLocal = id.issuerId() == ownId && id.id() != CONTACT_LOG_ID;
@@ -268,7 +284,7 @@ public final class ContactImporter {
   }
 
   private static Fact bind(FactIssuer issuer, long subject, DeviceData device) {
-    Profile profile = new Profile(device.key(), device.zone(), 0, 0, device.name());
+    Profile profile = new Profile(device.key(), device.zone(), device.seconds(), 0, device.name());
     return issuer.bind(subject, Device.computeId(device.key()), position -> profile);
   }
 

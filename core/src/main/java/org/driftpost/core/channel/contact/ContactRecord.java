@@ -56,8 +56,8 @@ final class ContactRecord {
   final List<Long> formerDeviceIds = new ArrayList<>(0);
 
   /**
-   * The device that has used its invitation from a backup, or 0. The lost disk may have replaced or
-   * blocked that device, so the owner decides.
+   * The device that has used its outdated invitation, or 0. The owner, or a lost disk, may have
+   * replaced or blocked that device since the invitation, so the owner decides.
    */
   long claimantId;
 
@@ -75,9 +75,10 @@ final class ContactRecord {
   /** Of the request that created its invitation; 0 for none. */
   long idempotencyKeyHash;
 
-  /**
-   * The node's count of blocks and unblocks after the latest of each; 0 if it was never blocked.
-   */
+  /** The node's count of decisions at the contact's latest invitation or replacement. */
+  int invitationSerial;
+
+  /** That count after the latest block and unblock; 0 if it was never blocked. */
   int blockSerial;
 
   int unblockSerial;
@@ -108,6 +109,11 @@ final class ContactRecord {
     return unblockSerial == STILL_BLOCKED;
   }
 
+  /** Returns the node's count of decisions after the latest about this contact. */
+  int getLatestSerial() {
+    return Math.max(invitationSerial, isBlocked() ? blockSerial : unblockSerial);
+  }
+
   long getSubject() {
     return subjects.get(0);
   }
@@ -133,7 +139,7 @@ final class ContactRecord {
     output.put((byte) VERSION).putLong(id).put((byte) status.ordinal());
     Fields.putString(output, name);
     output.putLong(deviceId).putLong(introducerId);
-    Fields.putVarints(output, claimantId);
+    Fields.putVarints(output, claimantId, invitationSerial);
     Fields.putVarints(output, blockSerial, unblockSerial, blockIncarnation, formerNames.size());
     formerNames.forEach(formerName -> Fields.putString(output, formerName));
     List.of(aliasIds, subjects, formerDeviceIds, dismissedFactIds, namesByInvitationId.keySet())
@@ -152,6 +158,7 @@ final class ContactRecord {
     contact.deviceId = input.getLong();
     contact.introducerId = input.getLong();
     contact.claimantId = Fields.getLongVarint(input);
+    contact.invitationSerial = Fields.getVarint(input);
     contact.blockSerial = Fields.getVarint(input);
     contact.unblockSerial = Fields.getVarint(input);
     contact.blockIncarnation = Fields.getLongVarint(input);

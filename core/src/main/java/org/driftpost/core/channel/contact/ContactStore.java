@@ -135,7 +135,7 @@ final class ContactStore implements ContactIndex {
     return contact;
   }
 
-  /** Returns how many blocks and unblocks the owner has made. */
+  /** Returns the count of the owner's decisions: blocks, unblocks and replacements. */
   int getBlockSerial() {
     return blockSerial;
   }
@@ -178,10 +178,18 @@ final class ContactStore implements ContactIndex {
     return find(name) != null || findFirst(Field.INVITED_NAME, ContactNames.getKey(name)) != null;
   }
 
-  /** A name that passes to {@code contact} must not find its former holder again later. */
+  /** A name that passes to {@code contact} must find no former or intended holder later. */
   void releaseFormerName(String name, ContactRecord contact) {
     String key = ContactNames.getKey(name);
-    for (ContactRecord holder : new ArrayList<>(list(Field.FORMER_NAME, key))) {
+    Set<ContactRecord> holders = new LinkedHashSet<>(list(Field.FORMER_NAME, key));
+    for (ContactRecord invited : list(Field.INVITED_NAME, key)) {
+      if (!invited.equals(contact)) {
+        invited.namesByInvitationId.replaceAll(
+            (id, next) -> key.equals(ContactNames.getKey(next)) ? "" : next);
+        holders.add(invited);
+      }
+    }
+    for (ContactRecord holder : holders) {
       holder.formerNames.removeIf(former -> key.equals(ContactNames.getKey(former)));
       if (!holder.equals(contact)) {
         save(holder);
@@ -228,8 +236,7 @@ final class ContactStore implements ContactIndex {
     if (contact.status == ContactRecord.Status.REMOVED) {
       removed.add(contact);
     }
-    blockSerial =
-        Math.max(blockSerial, contact.isBlocked() ? contact.blockSerial : contact.unblockSerial);
+    blockSerial = Math.max(blockSerial, contact.getLatestSerial());
   }
 
   /** Returns the devices by which the contact was found. */

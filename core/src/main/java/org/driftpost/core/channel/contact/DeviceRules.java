@@ -95,7 +95,7 @@ record DeviceRules(FactIndex facts, ContactIndex contacts, long ownId) {
     for (int index = retirements.size() - 1; index >= 0 && user == null; index--) {
       Fact retire = retirements.get(index);
       List<ContactRecord> users = contacts.listUsers(retire.getDeviceId());
-      users.removeIf(contact -> contact.getBinding().isExemptFrom(retire));
+      users.removeIf(contact -> facts.isExempt(contact.getBinding(), retire));
       user = selectBest(users, retire.getDeviceId());
     }
     return user;
@@ -117,17 +117,42 @@ record DeviceRules(FactIndex facts, ContactIndex contacts, long ownId) {
       candidates.add(named);
     }
     return candidates.stream()
-        .noneMatch(contact -> contact.isAccepted() && listSuccessors(contact).contains(bind));
+        .noneMatch(
+            contact ->
+                contact.isAccepted() && isHeld(contact) && listSuccessors(contact).contains(bind));
   }
 
   /** Rule 5: returns whether a group's traffic may pass to and from the device of {@code bind}. */
   boolean allowsTraffic(Fact bind) {
     ContactRecord user = selectBest(listUsers(bind), bind.getDeviceId());
-    if (isBlocked(bind) || (user != null && user.deviceId != bind.getDeviceId())) {
+    if (isBlocked(bind)
+        || isContested(bind)
+        || (user != null && user.deviceId != bind.getDeviceId())) {
       return false;
     }
     List<Fact> holds = facts.listHolds(Binding.of(bind));
     return user == null ? holds.isEmpty() : listHolds(user).stream().noneMatch(holds::contains);
+  }
+
+  /**
+   * Returns whether the owner and the issuer of {@code bind} have each replaced the subject's
+   * device without the other's result. The owner's replacement may then have meant the bound
+   * device.
+   */
+  boolean isContested(Fact bind) {
+    Member member = facts.getMember(bind);
+    for (Fact retire : member.getRetirements()) {
+      for (ContactRecord user : contacts.listByFormerDevice(retire.getDeviceId())) {
+        if (user.isAccepted()
+            && !retire.hasEarlierUser()
+            && !facts.isExempt(user.getBinding(), retire)
+            && (user.deviceId == 0 || !member.isRetired(user.deviceId))) {
+          return contacts.listByDevice(bind.getDeviceId()).stream()
+              .noneMatch(ContactRecord::isAccepted);
+        }
+      }
+    }
+    return false;
   }
 
   /** Rule 6: returns whether a block covers the device of {@code bind}. */
@@ -144,6 +169,16 @@ record DeviceRules(FactIndex facts, ContactIndex contacts, long ownId) {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether the owner has replaced or blocked the device since inviting {@code invited}.
+   */
+  boolean isExcludedSince(ContactRecord invited, long deviceId) {
+    return findUsableContact(deviceId) == null
+        && contacts.listUsers(deviceId).stream()
+            .filter(user -> user.isBlocked() || user.deviceId != deviceId)
+            .anyMatch(user -> user.getLatestSerial() > invited.invitationSerial);
   }
 
   /** Returns false unless it is blocked, and the owner has not invited its device again. */
@@ -182,7 +217,7 @@ record DeviceRules(FactIndex facts, ContactIndex contacts, long ownId) {
         .anyMatch(
             retire ->
                 retire.getDeviceId() == sharedDeviceId
-                    && contact.getBinding().isExemptFrom(retire));
+                    && facts.isExempt(contact.getBinding(), retire));
   }
 
   /**

@@ -284,7 +284,7 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
               (byte) (requests ? NoticeCodes.INVENTORY_REQUEST : NoticeCodes.INVENTORY_REPLY));
           Inventory.of(facts, MAX_INVENTORY_BYTES).encode(output.putLong(peer.logId.id()));
           Fields.putVarints(output, identity.getIncarnation(), peer.statedIncarnation);
-          ImportedExclusions.encode(roster, peer.deviceId, Messenger.MAX_MESSAGE_BYTES, output);
+          StatedEnds.encode(roster, peer.deviceId, output);
         });
   }
 

@@ -71,7 +71,8 @@ record GroupSigner(
 
   /**
    * Adds the contact's device to {@code group}, or introduces it if that is null. Others may know
-   * the contact by a replaced device, so a team's or a contact's log first retires those.
+   * the contact by a replaced device, or the device by an earlier user, so a team's or a contact's
+   * log first retires those.
    */
   void bind(FactIssuer issuer, @Nullable GroupRecord group, long subject, ContactRecord contact) {
     boolean isList = group != null && group.isList;
@@ -81,13 +82,29 @@ record GroupSigner(
         retire(issuer, subject, contact, formerId);
       }
     }
+    long[] earlierUsers = isList ? Fields.NO_LONGS : listEarlierUsers(contact, contact.deviceId);
+    for (long user : earlierUsers) {
+      retireEarlierUser(issuer, group != null, user, contact.deviceId);
+    }
     Device device = Objects.requireNonNull(devices.find(contact.deviceId), "no device record");
     bind(
         issuer,
         group,
         subject,
         new Profile(device.getKey(), device.getHomeZone(), 0, 0, isList ? "" : contact.name),
-        isList ? Fields.NO_LONGS : listEarlierUsers(contact, contact.deviceId));
+        earlierUsers);
+  }
+
+  /** A Retire alone would add an absent subject to a team, as one that awaits a device. */
+  private static void retireEarlierUser(
+      FactIssuer issuer, boolean isTeam, long subject, long deviceId) {
+    Member user = issuer.findMember(subject);
+    if (user == null || !(user.isPresent() || user.isRetired(deviceId))) {
+      issuer.retire(subject, deviceId);
+      if (isTeam) {
+        issuer.remove(subject);
+      }
+    }
   }
 
   void bindSelf(FactIssuer issuer, GroupRecord team, long subject) {
@@ -136,7 +153,7 @@ record GroupSigner(
 
   Fact createLeave(GroupRecord group, Fact ownBind) {
     return ownBind.createLeave(
-        ownBind.getProfile().leaveHash() == 0
+        ownBind.getProfile().tokenHash() == 0
             ? new byte[0]
             : deriveLeaveToken(group, group.creatorKey, ownBind.getPosition()));
   }

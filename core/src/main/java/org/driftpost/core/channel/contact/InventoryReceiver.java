@@ -100,7 +100,7 @@ record InventoryReceiver(
     Inventory inventory = Inventory.decode(input);
     long statedIncarnation = Fields.getLongVarint(input);
     long recipientIncarnation = Fields.getLongVarint(input);
-    facts.add(ImportedExclusions.createRemovals(Roster.of(group, rules), device.getId(), input));
+    facts.add(StatedEnds.createRemovals(Roster.of(group, rules), device.getId(), input));
     if (arrival.peerIncarnation() != device.getPeerIncarnation()) {
       return;
     }

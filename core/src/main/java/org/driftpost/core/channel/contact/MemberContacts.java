@@ -187,7 +187,9 @@ record MemberContacts(
         Status status =
             !team.isAccepted() || !member.isComplete()
                 ? Status.UNLISTED
-                : team.isTrusted(deviceId) ? Status.ACCEPTED : Status.INTRODUCED;
+                : team.isTrusted(deviceId) && !rules.isContested(bind)
+                    ? Status.ACCEPTED
+                    : Status.INTRODUCED;
         claims.add(new Claim(bind, status, team));
       }
     }

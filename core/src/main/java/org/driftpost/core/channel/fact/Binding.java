@@ -21,11 +21,4 @@ public record Binding(
   public boolean isDismissed(Fact fact) {
     return dismissedIds.contains(fact.getId());
   }
-
-  /** Returns whether {@code retire} is about an earlier user of the contact's device. */
-  public boolean isExemptFrom(Fact retire) {
-    return origin != null
-        && origin.getDeviceId() == retire.getDeviceId()
-        && origin.followsUser(retire);
-  }
 }

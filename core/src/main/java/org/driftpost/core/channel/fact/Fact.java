@@ -44,9 +44,10 @@ public final class Fact {
    * What a Bind says about its device.
    *
    * @param seconds when the issuer signed it; decides no membership
-   * @param leaveHash the hash of the token that proves a Leave to others; 0 if there is none
+   * @param tokenHash in a team, the hash of the token that proves a Leave to others; in a Bind of
+   *     its recipient, that of the handshake that has used an invitation; otherwise 0
    */
-  public record Profile(byte[] key, int zone, long seconds, long leaveHash, String name) {}
+  public record Profile(byte[] key, int zone, long seconds, long tokenHash, String name) {}
 
   public static final int LEAVE_TOKEN_BYTES = 16;
 
@@ -125,7 +126,7 @@ public final class Fact {
         Kind.BIND,
         output -> {
           output.put(profile.key()).putShort((short) profile.zone());
-          output.putInt((int) profile.seconds()).putLong(profile.leaveHash());
+          output.putInt((int) profile.seconds()).putLong(profile.tokenHash());
           Fields.putString(output, abbreviate(profile.name(), output.remaining() - 1));
         });
   }
@@ -146,11 +147,11 @@ public final class Fact {
 
   /** Returns whether this Leave of {@code bind} comes from that member, perhaps through others. */
   public boolean isAuthenticLeave(Fact bind, long senderId) {
-    if (bind.profile.leaveHash() == 0) {
+    if (bind.profile.tokenHash() == 0) {
       return senderId == bind.deviceId && equals(bind.createLeave(NO_BYTES));
     }
     byte[] token = Arrays.copyOfRange(content, content.length - LEAVE_TOKEN_BYTES, content.length);
-    return Fields.hash64(token) == bind.profile.leaveHash() && equals(bind.createLeave(token));
+    return Fields.hash64(token) == bind.profile.tokenHash() && equals(bind.createLeave(token));
   }
 
   Fact sign(byte[] privateKey) {

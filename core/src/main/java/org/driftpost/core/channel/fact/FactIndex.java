@@ -89,10 +89,26 @@ public final class FactIndex {
     return retirements;
   }
 
+  /**
+   * Returns whether the contact's own subject has taken the device over from that of {@code
+   * retire}.
+   */
+  public boolean isExempt(Binding contact, Fact retire) {
+    Fact origin = contact.origin();
+    if (origin == null || origin.getDeviceId() != retire.getDeviceId()) {
+      return false;
+    }
+    Member member = getLog(origin.getLog()).findMember(origin.getSubject());
+    return (member == null ? List.of(origin) : member.getFacts())
+        .stream()
+            .anyMatch(
+                fact -> fact.getDeviceId() == retire.getDeviceId() && fact.followsUser(retire));
+  }
+
   /** Returns the retirements that hold the contact. */
   public List<Fact> listHolds(Binding contact) {
     List<Fact> holds = listRetirements(contact.deviceId());
-    holds.removeIf(retire -> contact.isDismissed(retire) || contact.isExemptFrom(retire));
+    holds.removeIf(retire -> contact.isDismissed(retire) || isExempt(contact, retire));
     return holds;
   }
 
@@ -132,7 +148,7 @@ public final class FactIndex {
       Fact bind = getMember(retire).findBind();
       if (bind != null
           && filter.test(retire)
-          && !contact.isExemptFrom(retire)
+          && !isExempt(contact, retire)
           && !contact.isDismissed(bind)
           && !bind.isLocal()
           && (!contact.isDismissed(retire) || bind.hasParent(retire))) {

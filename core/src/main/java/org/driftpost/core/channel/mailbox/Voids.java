@@ -103,22 +103,29 @@ record Voids(Changes changes, Directory directory, Routes routes, Outbox outbox)
 
   private @Nullable Notice find(Device device, int shortId) {
     OutboxEntry entry = outbox.findByVoid(shortId);
-    return entry != null && routes.isOpen(entry.getConversationId())
+    return entry != null && isOpen(entry.getConversationId(), device)
         ? findDue(entry, device)
         : null;
   }
 
   private List<Notice> listDue(Device device) {
     List<Notice> due = new ArrayList<>(0);
-    for (long conversationId : routes.listOpenConversations(device)) {
+    for (long conversationId : directory.listConversations(device.getId())) {
       for (OutboxEntry entry : outbox.listVoided(conversationId)) {
-        Notice notice = findDue(entry, device);
+        Notice notice = isOpen(conversationId, device) ? findDue(entry, device) : null;
         if (notice != null) {
           due.add(notice);
         }
       }
     }
     return due;
+  }
+
+  /** The gaps are the device's, so a removed contact's voids leave once it has another contact. */
+  private boolean isOpen(long conversationId, Device device) {
+    return routes.isOpen(conversationId)
+        || (directory.getKind(conversationId) == Directory.Kind.PRIVATE
+            && directory.admitPrivate(device.getId()).verdict() == Admission.Verdict.ACCEPT);
   }
 
   private @Nullable Notice findDue(OutboxEntry entry, Device device) {

@@ -66,7 +66,8 @@ final class GroupConversion {
             case DEVICE_REVOKED -> MemberState.AWAITING_DEVICE;
             case REMOVED -> MemberState.REMOVED;
           };
-      DeviceData device = new DeviceData(entry.staticKey(), entry.zone(), entry.name());
+      DeviceData device =
+          new DeviceData(entry.staticKey(), entry.zone(), entry.name(), entry.signedSeconds());
       return new Member(entry.memberId(), state, device, contactId);
     }
     // Removing a team erased its roster, so any of its contacts may still be a member.
@@ -156,6 +157,16 @@ final class GroupConversion {
             mayOffer
                 ? retiredByOfferedId.getOrDefault(Fields.hash64(member.device().key()), 0L)
                 : 0);
+      }
+      if (group.ownerId() != 0
+          && group.membership() == Membership.ACTIVE
+          && group.members().stream().anyMatch(OldMember::hasChanged)) {
+        imported.stream()
+            .filter(member -> member.state() == MemberState.ACTIVE)
+            .map(member -> Fields.hash64(member.device().key()))
+            .filter(id -> id != Fields.hash64(ownKey) && id != getCreatorId(group))
+            .distinct()
+            .forEach(deviceId -> importer.addDueInventory(label.id(), deviceId));
       }
       if (group.members().stream().anyMatch(OldMember::isUntrusted)) {
         importer.setTrustedDevices(

@@ -104,6 +104,14 @@ record OldMember(
     return entry == null ? !isEnded : entry.kind() != Kind.REMOVED && !entry.hasLeft();
   }
 
+  /** Returns whether its creator has signed that it is not active on its first device. */
+  boolean hasChanged() {
+    return entry != null
+        && (entry.kind() != Kind.DEVICE
+            || entry.hasLeft()
+            || entry.memberId() != Fields.hash64(entry.staticKey()));
+  }
+
   /** Returns whether it was added before {@code seconds}, by any clock, and became known later. */
   boolean wasUnknownAt(long seconds) {
     return entry != null
