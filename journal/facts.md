@@ -38,6 +38,12 @@ upgrade. Each row removes one part; "test" means that only a directed test cover
 | A replaced device's successor is offered too | The owner went from A to C, and the team from A to B. No Retire names C, which may be the stolen one (GR117) | Test: `CompetingDeviceTest` |
 | An untrusted creator's devices are frozen | A thief adds an accomplice. No fact orders that against the report, so the node stores the devices that it knew then | Test: `StolenDeviceTest` |
 | A Retire from a later incarnation than a left Bind ends the membership | Leave, restore, replace: the leaver's new phone joins | Test: `TeamRosterTest` |
+| A contested device gets no group traffic | Lose a phone, the creator binds the next, lose that, the member replaces its contact: team messages go to the thief (GR139). The cost is a question, in 44 states | 48 of 513 |
+| A member's word ends a provisional membership | The creator removes a member, one member hears of it, and all but the creator upgrade | 348 of 637 |
+| That word has the creator's time | An outdated member ends a later addition | 1,896 of 2,911 |
+| An invitation from before a replacement or a block needs consent | A stolen phone uses it (GR154) | Test: `LateInvitationTest` |
+| A log retires a device's earlier users | A team that never had the former user shows the next one under that name (GR112) | Test: `InactiveMemberDeviceTest` |
+| A contact is exempt by any Bind of its subject, not only its first | A phone returns to its first user, and the second one's Retire holds that contact | Test: `InactiveMemberDeviceTest` |
 | A new fact's position exceeds every known one | A slow clock draws a lower incarnation, and a lost Remove then seems to follow a later Bind | Test: `MergeRulePropertyTest` |
 
 The repeated addition has a cost, in 117 states: a Leave that crosses it does not cover it, and the member is asked again. Its first version was wrong twice, and the model showed both: a list's
@@ -58,8 +64,26 @@ It now gets only the ends that are heads, parents of its Bind, or later. A resto
 | A team's members before its acceptance | Unlisted, so the team is the only question (PG47) | |
 | A fact that overtakes its header | Stored and acknowledged | Unacknowledged, it waits for a re-send timeout of a day or more |
 
-Names decide nothing any more, which has three costs. A contact that has a passed-on phone is held until its owner declines. A block of that contact also covers the former user's new phone.
-And a team's new phone gets team messages even from a member that has replaced the contact itself, because GR118 and GR139 are the same history.
+Names decide nothing any more, which has two costs. A contact that has a passed-on phone is held until its owner declines. A block of that contact also covers the former user's new phone.
+
+A member's word omits a subject that is active on its first device, so that an unchanged team sends nothing at its upgrade. A return to the first phone therefore waits for the creator (102 of 1,555 states).
+A malicious member can end another's provisional membership until the creator's log arrives. I accept that for the opposite error, in which a removed member reads on.
+
+## What no node can know
+
+Each proof gives two histories in which the node has the same state and gets the same packets, and that need opposite answers.
+
+| Case | One history | The other | What the node does |
+|---|---|---|---|
+| GR112 without a replacement | Bob gives his phone to Dave, and the creator, who never knew Bob, adds it as `dave` | Bob keeps it, and the creator calls him `dave` | It keeps the owner's label. Asking whenever two labels differ would ask about most members |
+| An addition in ST44 | The creator adds a device, and a member passes its key and fact on | That member has made both up. The node erased the creator's key, and a team's ID of 0.2.0 commits to none | It adds nobody, and shows `unanswered` |
+| GR150 | The lost disk wrote after a message that was dated L ahead, so the new key must exceed now + L | There was no such message, and a new member writes a second later, so the key must be below now + 1 s (PG43) | It takes the second. The key is part of the ID, and refusing to write until a member answers would take hours, for a lead of seconds |
+
+## Random histories
+
+`ContactConvergenceTest` runs 40 seeds. Of 600, 24 failed. In 10 a declined introduction lost its name, and in 12 a held contact shared its device with another: both are the rules, and the checker now expects them.
+It also counts a message that reaches a held contact's device as a violation. Two were [GR171](bugs/GR171.md).
+One of 600 still fails, seed 45: after a restore, a hold ends by a fact, and the device then has two usable contacts, both of the owner's own invitations. Merging them is wrong while a passed-on phone's second Retire is in transit.
 
 ## Speed
 

@@ -53,8 +53,8 @@ The proposal estimated 1,500 lines. The package has about 3,900, of which half a
 
 ## What is lost
 
-- Members do not pass on an addition or a removal from before the upgrade, until the creator's new log reaches one of them. So a removed member can read what an uninformed one writes meanwhile.
-  Accepting a member's unsigned word was rejected: any member could exclude another, and an outdated one would do so by mistake.
+- Members do not pass on an addition from before the upgrade, until the creator's new log reaches one of them. They pass on a removal by their unsigned word ([rule 9](facts.md)).
+  That was first rejected, because an outdated member would exclude another by mistake. The stored entries have the creator's time, which prevents it.
 - An exclusion that was signed by a creator who then removed the team, and that no member had received.
 - A gap for the last messages before the upgrade, if they never arrive: new messages start another stream.
 - A member that had left, and whose receipt from the creator was in transit, also leaves a new addition that was in transit.

@@ -7,4 +7,4 @@
 - **Open:** A resumed merge can misorder received messages if both contacts wrote in the same seconds (3 of 22 kills in `run_merge_kills.py`; nothing is lost or repeated). By reading, `InboxMerger.takeInterleaved` compares the messages that it has already moved with the same writer's later ones by their order of arrival. A deterministic test with reversed arrivals did not reproduce it.
 - **Cost:** No change of format. A decline after a kill in the first step may show the old phone a gap for held messages.
 - **Test:** `InterruptedMergeTest` kills at each disk operation; `kill_during_merge.py`.
-- **Outcome:** Fixed by [message identities](../message-identity.md). A merge writes one alias, and moves no message. Test: `InterruptedMergeTest`.
+- **Outcome:** Fixed by [message identities](../message-identity.md). A merge writes one alias, and moves no message. Test: `InterruptedMergeTest.killsKeepTheOrderOfMessagesFromTheSameSeconds`.

@@ -7,4 +7,4 @@
 - **Cost:** Messages between the two wait until Bob uses Carol's invitation, or expire.
 - **Test:** `InactiveMemberDeviceTest.teamConnectsTheNewDeviceWhileTheOwnInvitationIsUnused` is expected to fail; `own_replacement_hides_team_replacement.py`.
 
-**Outcome.** Fixed by [facts](../facts.md). A team's traffic goes to the roster's device, with or without a contact. That reopens [GR139](GR139.md). Test: `InactiveMemberDeviceTest.teamConnectsTheNewDeviceWhileTheOwnInvitationIsUnused`.
+**Outcome.** Fixed by [facts](../facts.md). The team's phone is offered, and gets the waiting team messages once the owner accepts it or it uses the invitation. Sending them without a question was [GR139](GR139.md). Test: `InactiveMemberDeviceTest.acceptedOfferConnectsTheNewDeviceWhileTheOwnInvitationIsUnused`.

@@ -1,4 +1,4 @@
-# GR122: a list's member that was removed and invited again cannot get a resend (open)
+# GR122: a list's member that was removed and invited again cannot get a resend
 
 **Found by.** An independent test of the core through clients' requests, by a model.
 
@@ -11,3 +11,5 @@
 **Cost.** The owner must write the message again. An unblock, in place of a new invitation, keeps the index.
 
 **Test.** An expected failure in `ReadmissionTest`; `reinvited_list_member_gets_no_resend.py`, `early_list_addition_gets_no_resend.py`.
+
+**Outcome.** Fixed. A blocked device that is invited under its blocked contact's name takes that contact's subjects over, and deliveries are keyed by device, so neither GR130 nor GR138 returns. Under another name it may be another person, and the resend is refused. So it is for a contact that was added to the list before its handshake, when its device was unknown. Test: `ReadmissionTest.listResendReachesAMemberThatWasInvitedAgain`.

@@ -12,4 +12,4 @@
 
 **Test.** `RemovedGroupTest`; `removed_list_misorders_resend.py`.
 
-**Outcome.** Fixed by [the upgrade](../upgrade.md): a resend has the order key of its message, and is a possible duplicate if an earlier release may have shown it. Test: `ResendMigrationTest`, scenario `first-deleted-list`.
+**Outcome.** Fixed by [the upgrade](../upgrade.md): a resend has the order key of its message, and is a possible duplicate if an earlier release may have shown it. Test: `ResendMigrationTest.resendKeepsItsPositionInAListThatAnEarlierReleaseRemoved`.

@@ -7,4 +7,4 @@
 - **Cost:** GR118 is open again: the team's phone needs the member's invitation.
 - **Test:** `InactiveMemberDeviceTest.entryFromBeforeTheOwnersReplacementConnectsNoDevice`.
 
-**Outcome.** Open again since [facts](../facts.md), for team messages only. It is the history of [GR118](GR118.md), and no node can tell which of the two phones is stolen. Private messages wait. Test: `InactiveMemberDeviceTest.teamsNewDeviceGetsNoPrivateMessageAfterTheOwnersReplacement`.
+**Outcome.** Fixed by [merge rule 5](../facts.md). It is the history of [GR118](GR118.md), and no node can tell which of the two phones is stolen, so the owner is asked, and team messages to that phone wait for the answer. Tests: `InactiveMemberDeviceTest.teamsNewDeviceGetsNoMessageAfterTheOwnersReplacement` and `declinedSuccessorOfAReplacedDevice…`.

@@ -3,5 +3,6 @@
 - **Found by:** an independent test of the redesign. Release 0.4.0 renamed it.
 - **Symptom:** Two members of a team have not met. One accepts the other's invitation under a new name. They connect, but the contact keeps its old name.
 - **Cause:** The name waits for the inviter's answer, because anyone can forge an invitation. The acceptor's invitation never succeeds if the inviter gets it by a carrier; presumably the team's handshake then replaces the session before the answer arrives.
-- **Fix:** None yet. Renaming at once would let a forged invitation give a name to another person's channel.
-- **Test:** `OpenContactBugTest.acceptedInvitationRenamesATeamsContactThatIsConnecting`, expected to fail.
+- **Fix:** A trace confirmed the cause. An inviter that knew the device now also states the use by a fact, which arrives on any session.
+- **Rejected:** Renaming at once lets a forged invitation give a name to another person's channel. Ending the acceptor's own pair handshake leaves the inviter's, whose probe can still replace the session.
+- **Test:** `LateInvitationTest.acceptedInvitationRenamesATeamsContactThatIsConnecting`.

@@ -12,4 +12,4 @@
 
 **Test.** `ResumedStreamTest.messageOfAnOvertakenSessionPrecedesThatOfItsSuccessor` (expected to fail).
 
-**Outcome.** Fixed by [message identities](../message-identity.md). A new handshake starts no stream, and the recipient ranks none. Test: `SendStreamTest.keysGrowAcrossStreamsAndAClockThatIsSetBack`.
+**Outcome.** Fixed by [message identities](../message-identity.md). A new handshake starts no stream, and the recipient ranks none. Test: `LateInvitationTest.messagesOfOneSecondKeepTheirOrderAcrossHandshakes`.

@@ -12,4 +12,4 @@
 
 **Test.** `TeamMigrationTest.memberWhoseContactTheCreatorHadRemovedLearnsOfIt` is expected to fail; `upgrade_drops_member_without_notice.py`.
 
-**Outcome.** Since [the upgrade](../upgrade.md), the team shows `unanswered`, and no other member shows its messages. Telling the member remains impossible. Test: `TeamMigrationTest.memberWhoseContactTheCreatorHadRemovedSeesAnUnansweredTeam`.
+**Outcome.** Fixed by [merge rule 9](../facts.md): a member that has the creator's log tells the dropped one, which shows `removed` and refuses sends. The objection above no longer holds, because the creator's log supersedes a false word. Test: `TeamMigrationTest.memberWhoseContactTheCreatorHadRemovedLearnsOfIt`.

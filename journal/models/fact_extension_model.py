@@ -1,4 +1,4 @@
-"""Extends device_fact_model.py to leaves, blocks, lists, migration and several issuers.
+"""Extends device_fact_model.py to leaves, blocks, lists, migration, several issuers and competing replacements.
 
 Usage: fact_extension_model.py MAX_STEP_COUNT
 
@@ -243,10 +243,89 @@ def search_creators(has_suspend, max_step_count):
     search(f"two creators{' + suspend' * has_suspend}", start, list_successors, check, max_step_count)
 
 
+# One person's phones are numbered, and all before `phone` are lost. `log` has the phones that a
+# team's creator has bound in turn, of which a member knows `known_count`. The member's contact has
+# `device`, or None. Its latest replacement has meant the phones below `excluded_below`.
+Person = namedtuple("Person", "phone log known_count device former excluded_below")
+
+
+def search_replacements(options, max_step_count):
+    def bind_device(state, device):
+        return state._replace(device=device, former=(state.former | {state.device}) - {device, None})
+
+    def list_successors(state):
+        if state.phone < 3:
+            yield "lose", state._replace(phone=state.phone + 1)
+        if state.log[-1] != state.phone:
+            yield "creator binds", state._replace(log=state.log + (state.phone,))
+        if state.known_count < len(state.log):
+            yield "deliver", state._replace(known_count=state.known_count + 1)
+        if state.device not in (None, state.phone):
+            yield "replace", bind_device(state, None)._replace(excluded_below=state.phone)
+        if state.device is None or state.log[state.known_count - 1] == state.phone:
+            yield "connect or accept", bind_device(state, state.phone)
+
+    def check(state):
+        *retired, bound = state.log[: state.known_count]
+        is_contested = "contest" in options and state.former & set(retired) and state.device not in retired
+        if bound < state.excluded_below and bound not in state.former and not is_contested:
+            yield "team message for a phone that the replacement has meant"
+        if bound == state.phone != state.device and is_contested:
+            yield "cost: the present phone waits for the owner's answer"
+
+    start = Person(0, (0,), 1, 0, frozenset(), 0)
+    search(f"replacements{''.join(' + ' + option for option in options)}", start, list_successors, check, max_step_count)
+
+
+# Before an upgrade, a creator has given one subject the devices in `history`, with None for a
+# removal. Three members each have one version of it, and `is_ended` if another's word has ended that.
+Rosters = namedtuple("Rosters", "history versions is_ended")
+
+
+def search_stated_ends(options, max_step_count):
+    def list_successors(state):
+        last = len(state.history) - 1
+        if last < 3 and not any(state.is_ended):
+            for device in {"A", "B", None} - {state.history[-1]}:
+                yield f"sign {device}", state._replace(history=state.history + (device,))
+        for index in range(3):
+            if not any(state.is_ended):
+                yield f"deliver to {index}", state._replace(versions=set_item(state.versions, index, last))
+            for sender in range(3):
+                yield f"{sender} tells {index}", state_end(state, sender, index)
+
+    def get_device(state, index):
+        return None if state.is_ended[index] else state.history[state.versions[index]]
+
+    def state_end(state, sender, index):
+        is_later = state.versions[sender] >= state.versions[index] or "version" not in options
+        ends = "state" in options and is_later and get_device(state, sender) not in ("A", get_device(state, index))
+        return state._replace(is_ended=set_item(state.is_ended, index, True)) if ends else state
+
+    def check(state):
+        for sender, index in [(sender, index) for sender in range(3) for index in range(3)] * 2:
+            state = state_end(state, sender, index)
+        latest = max(state.versions)
+        for index in range(3):
+            if get_device(state, index) not in (None, state.history[latest]):
+                is_first = state.history[latest] == "A"
+                yield "cost: a return to the first device is not stated" if is_first else "excluded device is active"
+            if state.versions[index] == latest and get_device(state, index) != state.history[latest]:
+                yield "outdated word ends a member"
+
+    start = Rosters(("A",), (0, 0, 0), (False, False, False))
+    name = f"stated ends{''.join(' + ' + option for option in options)}"
+    search(name, start, list_successors, lambda state: set(check(state)), max_step_count)
+
+
 if __name__ == "__main__":
     step_count = int(sys.argv[1])
     for is_built in (True, False):
         search_creators(is_built, step_count)
+    for selected in (["contest"], []):
+        search_replacements(selected, 2 * step_count)
+    for selected in (["state", "version"], ["state"], []):
+        search_stated_ends(selected, step_count)
     built = ["precaution", "block_stream", "repeat"]
     omissions = [[option for option in built if option != omitted] for omitted in built]
     additions = ([], ["all_leaves"], ["migrated"], ["list", "few_witnesses"], ["few_witnesses"])

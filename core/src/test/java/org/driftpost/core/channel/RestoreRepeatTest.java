@@ -449,7 +449,20 @@ class RestoreRepeatTest extends GroupFixture {
     assertTeamMessageFollowsThoseOfTheLostDisk(30, 5);
   }
 
+  @Test
+  void teamMessageThatPrecedesThoseOfTheLostDiskIsLate() {
+    writeAroundARestore(30, 5);
+
+    assertThat(bob.getMessenger().receive(9)).singleElement().matches(ReceivedMessage::late);
+  }
+
   private void assertTeamMessageFollowsThoseOfTheLostDisk(int leadSeconds, int downtimeSeconds) {
+    writeAroundARestore(leadSeconds, downtimeSeconds);
+
+    assertThat(describeConversation(bob, "group")).containsExactly("ahead", "lost", "new");
+  }
+
+  private void writeAroundARestore(int leadSeconds, int downtimeSeconds) {
     createGroup(false, "bob");
     MemoryStorage backup = alice.storage.copy();
     long correctMillis = clock.getWallMillis();
@@ -460,13 +473,12 @@ class RestoreRepeatTest extends GroupFixture {
     alice.fetch(ahead);
     alice.send("group", "lost");
     bob.fetch(alice.takeEnvelopes());
+    bob.receiveTexts();
 
     clock.advanceSeconds(downtimeSeconds);
     alice.restore(backup);
     alice.send("group", "new");
     exchangeAll(6);
-
-    assertThat(describeConversation(bob, "group")).containsExactly("ahead", "lost", "new");
   }
 
   @Test
