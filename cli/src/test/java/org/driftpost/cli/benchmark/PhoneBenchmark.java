@@ -33,7 +33,7 @@ public final class PhoneBenchmark {
   /** More than fit the budget of a phone of 128 MB. */
   private static final int COPY_COUNT = 600_000;
 
-  private static final KeyWrapper PLAIN_KEYS =
+  static final KeyWrapper PLAIN_KEYS =
       new KeyWrapper() {
         @Override
         public byte[] wrap(byte[] keys) {
@@ -161,7 +161,7 @@ public final class PhoneBenchmark {
     }
   }
 
-  private static long measureHeapBytes() {
+  static long measureHeapBytes() {
     System.gc();
     return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
