@@ -53,6 +53,11 @@ public final class CacheItem {
         .array();
   }
 
+  /** Returns a 16-bit checksum of the item at {@code offset}. */
+  static int computeChecksum(byte[] buffer, int offset) {
+    return (char) CacheLog.computeChecksum(buffer, offset, offset + getLength(buffer[offset]));
+  }
+
   static int getVaccineExpiryHour(byte[] buffer, int offset) {
     return Pack.bigEndianToInt(buffer, offset + VACCINE_BYTES - Integer.BYTES) & 0xffffff;
   }

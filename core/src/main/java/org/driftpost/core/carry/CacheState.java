@@ -1,10 +1,11 @@
 package org.driftpost.core.carry;
 
-import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongLongHashMap;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
@@ -15,8 +16,9 @@ import java.util.function.IntToLongFunction;
  * those that {@link CopyIndex} marks as changed. Losing them costs no copy: an item that they do
  * not cover is private and has a default weight.
  *
- * <p>A batch has the stay's ID and state, the counted copies by record, and for each segment its
- * size and its items by offset. An item within that size that no batch lists is garbage.
+ * <p>A batch has the stay's ID and state, the counted copies by record, for each segment its
+ * size and its items by offset, and the sizes of the indexes. An item within that size that no batch lists is garbage. The first
+ * batch of a stay makes all earlier entries private, so a change of zone rewrites none for that.
  */
 final class CacheState {
   /** What one cache copy adds to a batch. */
@@ -28,9 +30,6 @@ final class CacheState {
   /** The attributes of an item that is newer than the last save. */
   static final long UNKNOWN = -1;
 
-  /** Version 1 stores the gaps between sorted offsets, in a byte or after this one in four. */
-  private static final int LONG_GAP = 0xff;
-
   /** Shorter than every item but a checksum, so a rounded offset still identifies its item. */
   private static final int OFFSET_UNIT_BYTES = 8;
 
@@ -40,28 +39,41 @@ final class CacheState {
   private static final int ACKNOWLEDGED_BIT = 1 << 31;
 
   private static final int BACKOFF_BITS = 3;
-  private static final int UNIT_SHIFT = BACKOFF_BITS + Integer.SIZE;
+  private static final int SIZE_UNIT_COUNT = 128;
+  private static final int COUNTED_GROUP = CacheLog.MAX_SEGMENT_COUNT;
   private static final int SEGMENT_HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
   private static final int COUNTED_ENTRY_BYTES = Long.BYTES + Integer.BYTES;
 
   /** The changes that a file may always take before a snapshot replaces it. */
   private static final int MIN_CHANGE_BYTES = 2048;
 
-  /** The entries of one segment in each batch, and how much of the segment they cover. */
+  /** The entries of one segment in one batch, and whether a stay has ended since. */
+  private record Run(ByteBuffer entries, boolean earlierStay) {}
+
+  /** The entries of one segment, and how much of the segment they cover. */
   private static final class SavedSegment {
-    final List<StateLog.Batch> runs = new ArrayList<>();
+    final List<Run> runs = new ArrayList<>();
     int coveredBytes;
   }
 
   private final LongLongHashMap attributesByCountedKey = new LongLongHashMap();
   private final TreeMap<Long, SavedSegment> segmentsBySequence = new TreeMap<>();
+  private long[] attributesByUnit = {};
+  private CharBuffer indexSizes = CharBuffer.allocate(0);
   long stayId = Long.MIN_VALUE;
   byte[] stayState = {};
 
   /** Reads the saved state, which is empty if the file is missing or damaged. */
   CacheState(StateLog file) {
     try {
-      file.readBatches().forEach(this::decodeBatch);
+      List<StateLog.Batch> batches = file.readBatches();
+      int stayStart = 0;
+      for (int i = 0; i < batches.size(); i++) {
+        stayStart = batches.get(i).newStay() ? i : stayStart;
+      }
+      for (int i = 0; i < batches.size(); i++) {
+        decodeBatch(batches.get(i).body(), i < stayStart);
+      }
     } catch (BufferUnderflowException malformed) {
       stayId = Long.MIN_VALUE;
       segmentsBySequence.clear();
@@ -74,30 +86,41 @@ final class CacheState {
     long copyCount = indexes.stream().mapToInt(CopyIndex::getSize).sum();
     int changeCount = indexes.stream().mapToInt(i -> i.unsavedSlots.cardinality()).sum();
     // A longer file needs fewer snapshots, but would displace copies from a full store.
-    long maxEntryCount = log.isMostlyEmpty() ? 4 * copyCount : copyCount * 3 / 2;
+    long maxEntryCount = log.isMostlyEmpty() ? 2 * copyCount : copyCount * 3 / 2;
     boolean snapshot =
         !file.canAppend(ENTRY_BYTES * (maxEntryCount - changeCount) + MIN_CHANGE_BYTES);
-    LongArrayList counted = new LongArrayList();
     if (snapshot) {
-      log.getSegments().forEach(segment -> segment.unsavedEntries.clear());
+      log.getSegments().forEach(segment -> segment.releasedLocations.release());
+      indexes.forEach(index -> index.unsavedSlots.set(0, index.getSize()));
+    }
+    int[] entryCounts = countEntries(indexes);
+    int entryCount = Arrays.stream(entryCounts).sum();
+    int releasedCount = log.getSegments().stream().mapToInt(s -> s.releasedLocations.size()).sum();
+    ByteBuffer output =
+        StateLog.allocateBatch(
+            SEGMENT_HEADER_BYTES * (1 + log.getSegments().size())
+                + stayState.length
+ + Character.BYTES * indexes.size()
+                + ENTRY_BYTES * (entryCount + releasedCount)
+                + (COUNTED_ENTRY_BYTES - ENTRY_BYTES) * entryCounts[COUNTED_GROUP]);
+    output.putLong(stayId).put((byte) stayState.length).put(stayState);
+    int[] positions = new int[entryCounts.length];
+    positions[COUNTED_GROUP] = reserveEntries(output, entryCounts[COUNTED_GROUP], COUNTED_ENTRY_BYTES);
+    for (CacheLog.Segment segment : log.getSegments()) {
+      int count = entryCounts[segment.slot] + segment.releasedLocations.size();
+      if (snapshot || count > 0 || segment.savedSize != segment.size) {
+        int position = reserveEntries(output.putLong(segment.sequence).putInt(segment.size), count, ENTRY_BYTES);
+        for (int i = 0; i < segment.releasedLocations.size(); i++, position += ENTRY_BYTES) {
+          putEntry(output, position, segment.releasedLocations.get(i), DEAD);
+        }
+        positions[segment.slot] = position;
+        segment.releasedLocations.release();
+        segment.savedSize = segment.size;
+      }
     }
     for (int i = 0; i < indexes.size(); i++) {
-      CopyIndex index = indexes.get(i);
-      index.unsavedSlots.set(0, snapshot ? index.getSize() : 0);
-      collectEntries(index, i % 2 == 0 ? 0 : PRIVATE_BIT, log, counted);
-    }
-    int entryCount = log.getSegments().stream().mapToInt(s -> s.unsavedEntries.size()).sum();
-    int entryBytes = ENTRY_BYTES * entryCount + COUNTED_ENTRY_BYTES * counted.size() / 2;
-    int headerBytes = SEGMENT_HEADER_BYTES * (1 + log.getSegments().size()) + stayState.length;
-    ByteBuffer output = StateLog.allocateBatch(headerBytes + entryBytes);
-    output.putLong(stayId).put((byte) stayState.length).put(stayState).putInt(counted.size() / 2);
-    for (int i = 0; i < counted.size(); i += 2) {
-      output.putLong(counted.get(i)).putInt((int) counted.get(i + 1));
-    }
-    for (CacheLog.Segment segment : log.getSegments()) {
-      if (snapshot || !segment.unsavedEntries.isEmpty() || segment.savedSize != segment.size) {
-        encodeSegment(segment, output);
-      }
+      putEntries(indexes.get(i), i % 2 == 0 ? 0 : PRIVATE_BIT, output, positions);
+      output.putChar((char) ((indexes.get(i).getSize() + SIZE_UNIT_COUNT - 1) / SIZE_UNIT_COUNT));
     }
     if (snapshot) {
       file.writeSnapshot(output);
@@ -106,35 +129,41 @@ final class CacheState {
     }
   }
 
-  /** Returns the entry of a cache item: its rounded offset above its attributes. */
-  static long createEntry(int location, long attributes) {
-    long unit = CacheLog.getOffset(location) / OFFSET_UNIT_BYTES;
-    return unit << UNIT_SHIFT | attributes;
-  }
-
   /** Returns the sequence from which a new segment cannot be taken for one that is covered. */
   long getEndSequence() {
     return segmentsBySequence.isEmpty() ? 0 : segmentsBySequence.lastKey() + 1;
   }
 
-  /** Returns the attributes of a segment's items, {@link #DEAD} or {@link #UNKNOWN}, by offset. */
+  /**
+   * Returns the attributes of a segment's items, {@link #DEAD} or {@link #UNKNOWN}, by offset. The
+   * function is valid until the next call.
+   */
   IntToLongFunction getAttributes(CacheLog.Segment segment) {
     SavedSegment saved = segmentsBySequence.getOrDefault(segment.sequence, new SavedSegment());
-    long[] attributesByUnit = new long[segment.size / OFFSET_UNIT_BYTES + 1];
-    for (StateLog.Batch run : saved.runs) {
-      ByteBuffer input = run.body();
-      long entry = 0;
-      for (int remaining = input.getInt(); remaining > 0; remaining--) {
-        entry = decodeEntry(input, run.version(), entry);
-        int unit = (int) (entry >>> UNIT_SHIFT);
+    int unitCount = segment.size / OFFSET_UNIT_BYTES + 1;
+    if (attributesByUnit.length < unitCount) {
+      attributesByUnit = new long[Math.max(unitCount, attributesByUnit.length * 3 / 2)];
+    }
+    Arrays.fill(attributesByUnit, 0, unitCount, DEAD);
+    for (Run run : saved.runs) {
+      ByteBuffer input = run.entries;
+      for (int position = 0; position < input.limit(); position += ENTRY_BYTES) {
+        int highBits = input.getInt(position) >>> Byte.SIZE;
+        int unit = highBits >>> BACKOFF_BITS;
+        long attributes = toLong(highBits & ((1 << BACKOFF_BITS) - 1), input.getInt(position + 3));
         // A power loss may have truncated the segment.
-        if (unit < attributesByUnit.length) {
-          attributesByUnit[unit] = entry & ((1L << UNIT_SHIFT) - 1);
+        if (unit < unitCount) {
+          attributesByUnit[unit] = run.earlierStay ? applyStayEnd(attributes) : attributes;
         }
       }
     }
     return offset ->
         offset < saved.coveredBytes ? attributesByUnit[offset / OFFSET_UNIT_BYTES] : UNKNOWN;
+  }
+
+  /** Returns the size that the index numbered {@code number} had at the last save, rounded up. */
+  int getIndexSize(int number) {
+    return number < indexSizes.limit() ? SIZE_UNIT_COUNT * indexSizes.get(number) : 0;
   }
 
   long getCountedAttributes(int recordId, long address) {
@@ -159,67 +188,93 @@ final class CacheState {
     index.setHint(slot, (int) attributes >>> Byte.SIZE & 0xff);
   }
 
-  /** Adds the unsaved cache copies to their segments, and the others' keys and attributes. */
-  private static void collectEntries(
-      CopyIndex index, int labelBit, CacheLog log, LongArrayList counted) {
+  /** Returns the number of unsaved copies in each segment's slot, and in the counted group. */
+  private static int[] countEntries(List<CopyIndex> indexes) {
+    int[] counts = new int[COUNTED_GROUP + 1];
+    for (CopyIndex index : indexes) {
+      BitSet slots = index.unsavedSlots;
+      slots.clear(index.getSize(), Integer.MAX_VALUE);
+      for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+        counts[getGroup(index, slot)]++;
+      }
+    }
+    return counts;
+  }
+
+  private static int getGroup(CopyIndex index, int slot) {
+    return index.hasFlag(slot, CopyIndex.COUNTED)
+        ? COUNTED_GROUP
+        : CacheLog.getSegmentSlot(index.getLocation(slot));
+  }
+
+  /** Writes {@code count}, skips that many entries, and returns the position of the first. */
+  private static int reserveEntries(ByteBuffer output, int count, int entryBytes) {
+    int position = output.putInt(count).position();
+    output.position(position + count * entryBytes);
+    return position;
+  }
+
+  /** Writes each unsaved copy at the next of its group's {@code positions}. */
+  private static void putEntries(
+      CopyIndex index, int labelBit, ByteBuffer output, int[] positions) {
     BitSet slots = index.unsavedSlots;
-    for (int slot = slots.nextSetBit(0);
-        slot >= 0 && slot < index.getSize();
-        slot = slots.nextSetBit(slot + 1)) {
+    for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
       int location = index.getLocation(slot);
       int lowBits = index.getHint(slot) << Byte.SIZE | labelBit | index.getFlags(slot);
       int highBits =
           index.getWeightCode(slot) << Short.SIZE
               | (index.isAcknowledged(slot) ? ACKNOWLEDGED_BIT : 0);
-      long attributes = toLong(index.getBackoff(slot), highBits | lowBits);
-      if (index.hasFlag(slot, CopyIndex.COUNTED)) {
-        counted.add(getCountedKey(location, index.getAddress(slot)), attributes);
+      int group = getGroup(index, slot);
+      int position = positions[group];
+      if (group == COUNTED_GROUP) {
+        output.putLong(position, getCountedKey(location, index.getAddress(slot)));
+        output.putInt(position + Long.BYTES, highBits | lowBits);
+        positions[group] += COUNTED_ENTRY_BYTES;
       } else {
-        log.getSegment(location).unsavedEntries.add(createEntry(location, attributes));
+        putEntry(output, position, location, toLong(index.getBackoff(slot), highBits | lowBits));
+        positions[group] += ENTRY_BYTES;
       }
     }
     slots.clear();
   }
 
-  private static void encodeSegment(CacheLog.Segment segment, ByteBuffer output) {
-    LongArrayList entries = segment.unsavedEntries;
-    output.putLong(segment.sequence).putInt(segment.size).putInt(entries.size());
-    for (int i = 0; i < entries.size(); i++) {
-      long entry = entries.get(i);
-      output.put((byte) (entry >>> 48)).putChar((char) (entry >>> 32)).putInt((int) entry);
-    }
-    entries.release();
-    segment.savedSize = segment.size;
+  /** The entry of a cache item is its rounded offset above its attributes. */
+  private static void putEntry(ByteBuffer output, int position, int location, long attributes) {
+    int unit = CacheLog.getOffset(location) / OFFSET_UNIT_BYTES;
+    output.putInt(position, (unit << BACKOFF_BITS | (int) (attributes >>> Integer.SIZE)) << Byte.SIZE);
+    output.putInt(position + 3, (int) attributes);
   }
 
-  private void decodeBatch(StateLog.Batch batch) {
-    ByteBuffer input = batch.body();
+  private void decodeBatch(ByteBuffer input, boolean earlierStay) {
     stayId = input.getLong();
-    stayState = new byte[batch.version() == 1 ? 0 : input.get() & 0xff];
+    stayState = new byte[input.get() & 0xff];
     input.get(stayState);
     for (int remaining = input.getInt(); remaining > 0; remaining--) {
-      attributesByCountedKey.put(input.getLong(), toLong(0, input.getInt()));
+      long key = input.getLong();
+      long attributes = toLong(0, input.getInt());
+      attributesByCountedKey.put(key, earlierStay ? applyStayEnd(attributes) : attributes);
     }
-    while (input.hasRemaining()) {
+    while (input.remaining() >= SEGMENT_HEADER_BYTES) {
       SavedSegment saved =
           segmentsBySequence.computeIfAbsent(input.getLong(), sequence -> new SavedSegment());
       saved.coveredBytes = input.getInt();
-      // The entries are decoded one segment at a time, which keeps the heap small.
-      saved.runs.add(new StateLog.Batch(batch.version(), input.slice()));
-      for (int remaining = input.getInt(); remaining > 0; remaining--) {
-        decodeEntry(input, batch.version(), 0);
+      long entryBytes = ENTRY_BYTES * Integer.toUnsignedLong(input.getInt());
+      if (entryBytes > input.remaining()) {
+        throw new BufferUnderflowException();
       }
+      // The entries are decoded one segment at a time, which keeps the heap small.
+      ByteBuffer entries = input.slice();
+      entries.limit((int) entryBytes);
+      saved.runs.add(new Run(entries, earlierStay));
+      input.position(input.position() + entries.limit());
     }
+    indexSizes = input.asCharBuffer();
   }
 
-  private static long decodeEntry(ByteBuffer input, int version, long previousEntry) {
-    int firstByte = input.get() & 0xff;
-    if (version != 1) {
-      return toLong(firstByte << Character.SIZE | input.getChar(), input.getInt());
-    }
-    long unit =
-        (previousEntry >>> UNIT_SHIFT) + (firstByte == LONG_GAP ? input.getInt() : firstByte);
-    return unit << UNIT_SHIFT | toLong(0, input.getInt());
+  /** Changes saved attributes as {@link CopyIndex#resetStayAttributes} changes those in memory. */
+  private static long applyStayEnd(long attributes) {
+    int clearedFlag = (attributes & CopyIndex.AUTHORED) == 0 ? CopyIndex.AT_RELAY : 0;
+    return attributes == DEAD ? DEAD : toLong(0, ((int) attributes & ~clearedFlag) | PRIVATE_BIT);
   }
 
   /** A record ID is reused, so the key includes part of the address. */

@@ -88,7 +88,7 @@ public final class CopyIndex {
 
   private char[] flagsAndLengths = new char[0];
 
-  /** Of a cache copy's bytes; 0 until a loaded copy's segment has been verified. */
+  /** Of a cache copy's bytes. */
   private char[] checksums = new char[0];
 
   /** Linear probing. An entry is a tag of hash bits above slot + 1, so a miss reads no address. */
@@ -395,7 +395,7 @@ public final class CopyIndex {
     return slot;
   }
 
-  /** Adds the copy at {@code slot} of {@code source}, whose payload it then shares. */
+  /** Moves a copy from the other label at the end of a stay. The caller clears {@code source}. */
   int addFrom(CopyIndex source, int slot) {
     int added =
         add(
@@ -409,7 +409,25 @@ public final class CopyIndex {
     checksums[added] = source.checksums[slot];
     setHint(added, source.getHint(slot));
     acknowledgedSlots.set(added, source.isAcknowledged(slot));
+    unsavedSlots.set(added, source.unsavedSlots.get(slot));
     return added;
+  }
+
+  /** Clears what held only in the stay that has ended. The saved state needs no entry for it. */
+  void resetStayAttributes() {
+    for (int slot = 0; slot < size; slot++) {
+      setBackoff(slot, 0);
+      if (!hasFlag(slot, AUTHORED)) {
+        flagsAndLengths[slot] = (char) (flagsAndLengths[slot] & ~(AT_RELAY << LENGTH_BITS));
+      }
+    }
+  }
+
+  /** Makes space for {@code count} copies, and for the next few. */
+  void ensureCapacity(int count) {
+    if (count > addresses.length) {
+      resize(count + count / 32);
+    }
   }
 
   void remove(int slot) {

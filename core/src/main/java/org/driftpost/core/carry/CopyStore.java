@@ -29,6 +29,7 @@ public final class CopyStore {
   /** Urgent envelopes take at most this fraction of the cache, half of it under each label. */
   private static final int URGENT_DIVISOR = 10;
 
+  final SharedStorage storage;
   final RecordStore records;
   final CountedRecords counted;
   final CacheLog log;
@@ -38,7 +39,6 @@ public final class CopyStore {
   /** Local copies, private copies, local vaccines, private vaccines. */
   final List<CopyIndex> indexes;
 
-  private final SharedStorage storage;
   private final NodeClock clock;
   private final ZoneMap zones;
   private final Counters counters;
@@ -336,8 +336,7 @@ public final class CopyStore {
 
   /** Makes every local copy private. No handoff may be open. */
   public void endStay() {
-    // A power loss that undid the start of a stay would make its copies private.
-    stateLog.requestSync();
+    stateLog.markStayEnded();
     new LabelMerger(this).mergeLocalIntoPrivate();
   }
 

@@ -1,13 +1,12 @@
 package org.driftpost.core.carry;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.bouncycastle.util.Pack;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The start of each item of a finished segment, and then a checksum. With this file, opening a node
- * need not read the payloads.
+ * The start and the checksum of each item of a finished segment, and then a checksum of the file.
+ * With it, opening a node need not read the payloads, and a later read verifies only its own item.
  */
 final class HeaderFile {
   static final String SUFFIX = ".headers";
@@ -18,45 +17,55 @@ final class HeaderFile {
   private HeaderFile() {}
 
   /** {@code content} is the verified segment. A failure only makes the next start slower. */
-  static void write(SharedStorage storage, String segmentName, byte[] content) {
-    ByteArrayOutputStream headers = new ByteArrayOutputStream();
-    for (int offset = 0; offset < content.length; offset += CacheItem.getLength(content[offset])) {
-      headers.write(content, offset, getHeaderBytes(content[offset]));
+  static void write(SharedStorage storage, String segmentName, byte[] content, int size) {
+    int fileBytes = Integer.BYTES;
+    for (int offset = 0; offset < size; offset += CacheItem.getLength(content[offset])) {
+      fileBytes += getEntryBytes(content[offset]);
     }
-    int checksum = CacheLog.computeChecksum(headers.toByteArray(), 0, headers.size());
-    headers.write(Pack.intToBigEndian(checksum), 0, Integer.BYTES);
+    ByteBuffer headers = ByteBuffer.allocate(fileBytes);
+    for (int offset = 0; offset < size; offset += CacheItem.getLength(content[offset])) {
+      headers.put(content, offset, getEntryBytes(content[offset]) - Character.BYTES);
+      headers.putChar((char) CacheItem.computeChecksum(content, offset));
+    }
+    headers.putInt(CacheLog.computeChecksum(headers.array(), 0, headers.position()));
     try {
       // No power loss may leave the headers without their payloads.
       storage.sync(segmentName);
-      storage.append(segmentName + SUFFIX, headers.toByteArray(), 0, headers.size());
+      storage.append(segmentName + SUFFIX, headers.array(), 0, fileBytes);
     } catch (IOException e) {
       storage.tryDelete(segmentName + SUFFIX);
     }
   }
 
-  /** Returns the segment with zeros after each header, or null if the file does not match it. */
-  static byte @Nullable [] read(SharedStorage storage, CacheLog.Segment segment) {
-    byte[] headers = storage.readFile(segment.name + SUFFIX);
-    int end = headers.length - Integer.BYTES;
+  /** Returns whether the first {@code size} bytes are an intact file for {@code segmentBytes}. */
+  static boolean isValid(byte[] headers, int size, int segmentBytes) {
+    int end = size - Integer.BYTES;
     if (end <= 0
         || Pack.bigEndianToInt(headers, end) != CacheLog.computeChecksum(headers, 0, end)) {
-      return null;
+      return false;
     }
-    byte[] content = new byte[segment.size];
     int offset = 0;
-    for (int position = 0; position < end; position += getHeaderBytes(headers[position])) {
-      int length = CacheItem.getLength(headers[position]);
-      int headerBytes = getHeaderBytes(headers[position]);
-      if (length == 0 || offset + length > content.length || position + headerBytes > end) {
-        return null;
-      }
-      System.arraycopy(headers, position, content, offset, headerBytes);
-      offset += length;
+    int position = 0;
+    while (position < end && CacheItem.getLength(headers[position]) > 0) {
+      offset += CacheItem.getLength(headers[position]);
+      position += getEntryBytes(headers[position]);
     }
-    return offset == content.length ? content : null;
+    return position == end && offset == segmentBytes;
   }
 
-  private static int getHeaderBytes(byte firstByte) {
-    return Math.min(HEADER_BYTES, CacheItem.getLength(firstByte));
+  /** Passes the entries of a valid file to {@code handler}. */
+  static void forEachItem(byte[] headers, int size, SegmentReader.ItemHandler handler) {
+    int offset = 0;
+    for (int position = 0; position < size - Integer.BYTES; ) {
+      int end = position + getEntryBytes(headers[position]);
+      int checksum = Pack.bigEndianToShort(headers, end - Character.BYTES) & 0xffff;
+      handler.handleItem(offset, headers, position, checksum);
+      offset += CacheItem.getLength(headers[position]);
+      position = end;
+    }
+  }
+
+  private static int getEntryBytes(byte firstByte) {
+    return Math.min(HEADER_BYTES, CacheItem.getLength(firstByte)) + Character.BYTES;
   }
 }

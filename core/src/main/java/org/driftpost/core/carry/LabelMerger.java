@@ -20,6 +20,7 @@ final class LabelMerger {
 
   void mergeLocalIntoPrivate() {
     store.removeIf(localCopies, this::isVaccinated, RemovalReason.VACCINATED);
+    privateCopies.ensureCapacity(privateCopies.getSize() + localCopies.getSize());
     for (int slot = localCopies.getSize() - 1; slot >= 0; slot--) {
       int privateSlot = privateCopies.find(localCopies.getAddress(slot));
       if (privateSlot == CopyIndex.ABSENT) {
@@ -29,6 +30,7 @@ final class LabelMerger {
       }
     }
     localCopies.clear();
+    privateVaccines.ensureCapacity(privateVaccines.getSize() + localVaccines.getSize());
     for (int slot = 0; slot < localVaccines.getSize(); slot++) {
       int privateSlot = privateVaccines.find(localVaccines.getAddress(slot));
       if (privateSlot != CopyIndex.ABSENT) {
@@ -37,12 +39,7 @@ final class LabelMerger {
       privateVaccines.addFrom(localVaccines, slot);
     }
     localVaccines.clear();
-    for (int slot = 0; slot < privateCopies.getSize(); slot++) {
-      privateCopies.setBackoff(slot, 0);
-      if (!privateCopies.hasFlag(slot, CopyIndex.AUTHORED)) {
-        privateCopies.setFlag(slot, CopyIndex.AT_RELAY, false);
-      }
-    }
+    privateCopies.resetStayAttributes();
   }
 
   private boolean isVaccinated(int localSlot) {

@@ -8,16 +8,15 @@ import java.util.Locale;
 import org.bouncycastle.util.Pack;
 
 /**
- * The file of {@link CacheState}: a snapshot, and then batches of changes. Each is a version (1
+ * The file of {@link CacheState}: a snapshot, and then batches of changes. Each is a kind (1
  * byte), a length (4), a body and a checksum (4). A new snapshot starts the next file. Only
- * snapshots and requested changes are synced, and an I/O error never reaches the caller.
+ * snapshots and the first changes of a stay are synced, and an I/O error never reaches the caller.
  */
 final class StateLog {
-  /** The name that release 0.2.0 used, for one snapshot without a length. Later names extend it. */
   private static final String PREFIX = SharedStorage.CACHE_PREFIX + "state";
-
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
-  private static final byte VERSION = 2;
+  private static final byte SAME_STAY = 2;
+  private static final byte NEW_STAY = 3;
 
   private final SharedStorage storage;
   private long fileNumber;
@@ -26,10 +25,10 @@ final class StateLog {
   /** The size of the current file, or -1 until this instance has written it whole. */
   private long fileBytes = -1;
 
-  private boolean syncRequested;
+  private boolean stayEnded;
 
-  /** One body, and the version of its format. */
-  record Batch(int version, ByteBuffer body) {}
+  /** One body, and whether a stay has ended since the previous one. */
+  record Batch(boolean newStay, ByteBuffer body) {}
 
   StateLog(SharedStorage storage) {
     this.storage = storage;
@@ -55,20 +54,21 @@ final class StateLog {
 
   /** Returns a buffer for a body of at most {@code maxBodyBytes}. */
   static ByteBuffer allocateBatch(int maxBodyBytes) {
-    return ByteBuffer.allocate(HEADER_BYTES + maxBodyBytes + Integer.BYTES).put(VERSION).putInt(0);
+    return ByteBuffer.allocate(HEADER_BYTES + maxBodyBytes + Integer.BYTES).put(SAME_STAY).putInt(0);
   }
 
-  /** Makes the next changes durable, as a snapshot always is. */
-  void requestSync() {
-    syncRequested = true;
+  /** Makes the next batch the first of a stay. */
+  void markStayEnded() {
+    stayEnded = true;
   }
 
   void appendChanges(ByteBuffer batch) {
     try {
-      appendBatch(batch);
-      if (syncRequested) {
+      appendBatch(batch.put(0, stayEnded ? NEW_STAY : SAME_STAY));
+      if (stayEnded) {
+        // A power loss that undid the start of a stay would make its copies private.
         storage.sync(fileName);
-        syncRequested = false;
+        stayEnded = false;
       }
     } catch (IOException e) {
       fileBytes = -1;
@@ -80,6 +80,7 @@ final class StateLog {
     List<String> oldNames = storage.listCacheFiles(PREFIX);
     fileName = String.format(Locale.ROOT, "%s%010d", PREFIX, ++fileNumber);
     fileBytes = 0;
+    stayEnded = false;
     try {
       if (!storage.hasSpace(batch.position() + Integer.BYTES)) {
         oldNames.forEach(storage::tryDelete);
@@ -107,16 +108,16 @@ final class StateLog {
     List<Batch> batches = new ArrayList<>();
     int lastEnd = content.length - Integer.BYTES;
     for (int start = 0; start + HEADER_BYTES <= lastEnd; ) {
-      int version = content[start];
-      int bodyStart = start + (version == 1 ? 1 : HEADER_BYTES);
-      int end = version == 1 ? lastEnd : bodyStart + Pack.bigEndianToInt(content, start + 1);
-      if ((version != 1 && version != VERSION)
+      byte kind = content[start];
+      int bodyStart = start + HEADER_BYTES;
+      int end = bodyStart + Pack.bigEndianToInt(content, start + 1);
+      if ((kind != SAME_STAY && kind != NEW_STAY)
           || end < bodyStart
           || end > lastEnd
           || Pack.bigEndianToInt(content, end) != CacheLog.computeChecksum(content, start, end)) {
         break;
       }
-      batches.add(new Batch(version, ByteBuffer.wrap(content, bodyStart, end - bodyStart)));
+      batches.add(new Batch(kind == NEW_STAY, ByteBuffer.wrap(content, bodyStart, end - bodyStart)));
       start = end + Integer.BYTES;
     }
     return batches;

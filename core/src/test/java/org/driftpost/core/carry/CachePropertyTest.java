@@ -161,22 +161,8 @@ class CachePropertyTest {
     return names.isEmpty() ? null : names.get(random.nextInt(names.size()));
   }
 
-  private void loadStore() throws IOException {
-    SharedStorage storage = new SharedStorage(disk);
-    RecordStore records = RecordStore.open(storage, NodeListener.NONE);
-    storage.enforceCapacity(CAPACITY_BYTES);
-    NodeClock clock = new NodeClock(network.clock, records);
-    clock.update();
-    store =
-        new CopyStore(
-            storage,
-            records,
-            clock,
-            network.file.getZoneMap(),
-            new Platform(disk, network.clock, random, NodeListener.NONE),
-            new Counters(),
-            Long.MAX_VALUE);
-    CopyLoader.load(store, stayId, false);
+  private void loadStore() {
+    store = TestStores.load(network, disk, stayId);
   }
 
   /** Also checks every payload. */

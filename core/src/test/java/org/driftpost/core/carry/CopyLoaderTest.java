@@ -46,11 +46,13 @@ class CopyLoaderTest {
     CopyIndex index = store.getCopies(Label.LOCAL);
     assertThat(index.getBackoff(0)).isEqualTo(5);
     byte[] buffer = new byte[Envelope.MAX_BYTES];
+    readBytes = disk.getReadBytes();
     assertThat(envelopes)
         .allMatch(
             envelope ->
                 store.read(index, index.find(Envelope.getAddress(envelope, 0)), buffer, 0) > 0
                     && Arrays.equals(buffer, envelope));
+    assertThat(disk.getReadBytes() - readBytes).isEqualTo((long) envelopes.size() * buffer.length);
   }
 
   @Test
@@ -99,31 +101,6 @@ class CopyLoaderTest {
     assertThat(store.getCopies(Label.LOCAL).getSize()).isEqualTo(copyCount);
   }
 
-  @Test
-  void stateOfRelease020KeepsItsWeightsLabelsAndGarbage() throws IOException {
-    List<byte[]> envelopes = network.createEnvelopes(12, Envelope.SIZE_CLASS_COUNT - 1, 0);
-    envelopes.forEach(envelope -> store.addCached(Label.LOCAL, envelope, 0));
-    store.flush();
-    int segmentBytes = (int) disk.getSize("cache-0000000000.log");
-    ByteBuffer state = ByteBuffer.allocate(100).put((byte) 1).putLong(0).putInt(0);
-    state.putLong(0).putInt(segmentBytes).putInt(2);
-    state.put((byte) 0).putInt(Weight.encode(2) << 16 | 9 << 8);
-    state.put((byte) 0xff).putInt(11 * Envelope.MAX_BYTES / 8);
-    state.putInt(Weight.encode(0.5f) << 16 | 0x80);
-    state.putInt(CacheLog.computeChecksum(state.array(), 0, state.position()));
-    disk.append("cache-state", state.array(), 0, state.position());
-
-    loadStore();
-
-    CopyIndex local = store.getCopies(Label.LOCAL);
-    CopyIndex carried = store.getCopies(Label.PRIVATE);
-    assertThat(local.getSize() + carried.getSize()).isEqualTo(2);
-    assertThat(local.getWeight(local.find(Envelope.getAddress(envelopes.get(0), 0)))).isEqualTo(2);
-    assertThat(local.getHint(0)).isEqualTo(9);
-    assertThat(carried.getWeight(carried.find(Envelope.getAddress(envelopes.get(11), 0))))
-        .isEqualTo(0.5f);
-  }
-
   private void addCopy(byte[] envelope) {
     int slot = store.addCached(Label.LOCAL, envelope, 0);
     assertThat(slot).isNotNegative();
@@ -137,18 +114,6 @@ class CopyLoaderTest {
   }
 
   private void loadStore() {
-    SharedStorage storage = new SharedStorage(disk);
-    RecordStore records = storage.openRecordStore(NodeListener.NONE);
-    NodeClock clock = new NodeClock(network.clock, records);
-    store =
-        new CopyStore(
-            storage,
-            records,
-            clock,
-            network.file.getZoneMap(),
-            new Platform(disk, network.clock, network.random, NodeListener.NONE),
-            new Counters(),
-            Long.MAX_VALUE);
-    CopyLoader.load(store, 0, false);
+    store = TestStores.load(network, disk, 0);
   }
 }

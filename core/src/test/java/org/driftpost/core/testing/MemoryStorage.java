@@ -51,6 +51,19 @@ public final class MemoryStorage implements Storage {
     failAfter(Long.MAX_VALUE);
   }
 
+  /** Returns the disk after a power loss that drops unsynced data, but undoes no deletion. */
+  public MemoryStorage copyAfterPowerLossWithDeletions() {
+    MemoryStorage copy = copy();
+    copy.files.keySet().retainAll(syncedFiles.keySet());
+    copy.files.forEach(
+        (name, file) -> {
+          file.size = files.get(name).syncedSize;
+          file.syncedSize = file.size;
+        });
+    copy.syncDirectoryEntries();
+    return copy;
+  }
+
   /** Lets {@code operationCount} more modifying calls succeed, and fails all later ones. */
   public void failAfter(long operationCount) {
     remainingOperationCount = operationCount;
