@@ -1,6 +1,7 @@
 package org.driftpost.core.carry;
 
 import com.carrotsearch.hppc.LongLongHashMap;
+import java.nio.Buffer;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -16,9 +17,10 @@ import java.util.function.IntToLongFunction;
  * those that {@link CopyIndex} marks as changed. Losing them costs no copy: an item that they do
  * not cover is private and has a default weight.
  *
- * <p>A batch has the stay's ID and state, the counted copies by record, for each segment its
- * size and its items by offset, and the sizes of the indexes. An item within that size that no batch lists is garbage. The first
- * batch of a stay makes all earlier entries private, so a change of zone rewrites none for that.
+ * <p>A batch has the stay's ID and state, the counted copies by record, for each segment its size
+ * and its items by offset, and the sizes of the indexes. An item within that size that no batch
+ * lists is garbage. The first batch of a stay makes all earlier entries private, so a change of
+ * zone rewrites none for that.
  */
 final class CacheState {
   /** What one cache copy adds to a batch. */
@@ -100,16 +102,19 @@ final class CacheState {
         StateLog.allocateBatch(
             SEGMENT_HEADER_BYTES * (1 + log.getSegments().size())
                 + stayState.length
- + Character.BYTES * indexes.size()
+                + Character.BYTES * indexes.size()
                 + ENTRY_BYTES * (entryCount + releasedCount)
                 + (COUNTED_ENTRY_BYTES - ENTRY_BYTES) * entryCounts[COUNTED_GROUP]);
     output.putLong(stayId).put((byte) stayState.length).put(stayState);
     int[] positions = new int[entryCounts.length];
-    positions[COUNTED_GROUP] = reserveEntries(output, entryCounts[COUNTED_GROUP], COUNTED_ENTRY_BYTES);
+    positions[COUNTED_GROUP] =
+        reserveEntries(output, entryCounts[COUNTED_GROUP], COUNTED_ENTRY_BYTES);
     for (CacheLog.Segment segment : log.getSegments()) {
       int count = entryCounts[segment.slot] + segment.releasedLocations.size();
       if (snapshot || count > 0 || segment.savedSize != segment.size) {
-        int position = reserveEntries(output.putLong(segment.sequence).putInt(segment.size), count, ENTRY_BYTES);
+        int position =
+            reserveEntries(
+                output.putLong(segment.sequence).putInt(segment.size), count, ENTRY_BYTES);
         for (int i = 0; i < segment.releasedLocations.size(); i++, position += ENTRY_BYTES) {
           putEntry(output, position, segment.releasedLocations.get(i), DEAD);
         }
@@ -210,7 +215,7 @@ final class CacheState {
   /** Writes {@code count}, skips that many entries, and returns the position of the first. */
   private static int reserveEntries(ByteBuffer output, int count, int entryBytes) {
     int position = output.putInt(count).position();
-    output.position(position + count * entryBytes);
+    ((Buffer) output).position(position + count * entryBytes);
     return position;
   }
 
@@ -241,7 +246,8 @@ final class CacheState {
   /** The entry of a cache item is its rounded offset above its attributes. */
   private static void putEntry(ByteBuffer output, int position, int location, long attributes) {
     int unit = CacheLog.getOffset(location) / OFFSET_UNIT_BYTES;
-    output.putInt(position, (unit << BACKOFF_BITS | (int) (attributes >>> Integer.SIZE)) << Byte.SIZE);
+    output.putInt(
+        position, (unit << BACKOFF_BITS | (int) (attributes >>> Integer.SIZE)) << Byte.SIZE);
     output.putInt(position + 3, (int) attributes);
   }
 
@@ -264,9 +270,9 @@ final class CacheState {
       }
       // The entries are decoded one segment at a time, which keeps the heap small.
       ByteBuffer entries = input.slice();
-      entries.limit((int) entryBytes);
+      ((Buffer) entries).limit((int) entryBytes);
       saved.runs.add(new Run(entries, earlierStay));
-      input.position(input.position() + entries.limit());
+      ((Buffer) input).position(input.position() + entries.limit());
     }
     indexSizes = input.asCharBuffer();
   }

@@ -8,9 +8,9 @@ import java.util.Locale;
 import org.bouncycastle.util.Pack;
 
 /**
- * The file of {@link CacheState}: a snapshot, and then batches of changes. Each is a kind (1
- * byte), a length (4), a body and a checksum (4). A new snapshot starts the next file. Only
- * snapshots and the first changes of a stay are synced, and an I/O error never reaches the caller.
+ * The file of {@link CacheState}: a snapshot, and then batches of changes. Each is a kind (1 byte),
+ * a length (4), a body and a checksum (4). A new snapshot starts the next file. Only snapshots and
+ * the first changes of a stay are synced, and an I/O error never reaches the caller.
  */
 final class StateLog {
   private static final String PREFIX = SharedStorage.CACHE_PREFIX + "state";
@@ -54,7 +54,9 @@ final class StateLog {
 
   /** Returns a buffer for a body of at most {@code maxBodyBytes}. */
   static ByteBuffer allocateBatch(int maxBodyBytes) {
-    return ByteBuffer.allocate(HEADER_BYTES + maxBodyBytes + Integer.BYTES).put(SAME_STAY).putInt(0);
+    return ByteBuffer.allocate(HEADER_BYTES + maxBodyBytes + Integer.BYTES)
+        .put(SAME_STAY)
+        .putInt(0);
   }
 
   /** Makes the next batch the first of a stay. */
@@ -117,7 +119,8 @@ final class StateLog {
           || Pack.bigEndianToInt(content, end) != CacheLog.computeChecksum(content, start, end)) {
         break;
       }
-      batches.add(new Batch(kind == NEW_STAY, ByteBuffer.wrap(content, bodyStart, end - bodyStart)));
+      batches.add(
+          new Batch(kind == NEW_STAY, ByteBuffer.wrap(content, bodyStart, end - bodyStart)));
       start = end + Integer.BYTES;
     }
     return batches;

@@ -18,7 +18,7 @@ public final class AddressPrf {
   private static final int KEY_BYTES = 16;
   private static final int BLOCK_BYTES = 16;
 
-  /** Both buffers of a batch fit in the level 1 cache. */
+  /** The buffers of a batch fit in the level 1 cache. */
   private static final int BATCH_BLOCKS = 256;
 
   private static final ThreadLocal<Engine> ENGINES = Backend.cachePerThread(Engine::new);
@@ -46,16 +46,19 @@ public final class AddressPrf {
   /** Maps {@code count} inputs. {@code output} may be {@code input}, at the same offset. */
   public void apply(long[] input, int offset, int count, long[] output, int outputOffset) {
     Engine engine = ENGINES.get();
-    ByteBuffer inputBlocks = engine.input;
-    ByteBuffer outputBlocks = engine.output;
+    long[] words = engine.words;
     for (int start = 0; start < count; start += BATCH_BLOCKS) {
       int blockCount = Math.min(BATCH_BLOCKS, count - start);
       for (int i = 0; i < blockCount; i++) {
-        inputBlocks.putLong(i * BLOCK_BYTES, input[offset + start + i]);
+        words[2 * i] = input[offset + start + i];
+        words[2 * i + 1] = 0;
       }
+      // Without an optimizing compiler, bulk copies take half the time of a call for each word.
+      engine.input.asLongBuffer().put(words, 0, 2 * blockCount);
       engine.encryptBlocks(this, blockCount);
+      engine.output.asLongBuffer().get(words, 0, 2 * blockCount);
       for (int i = 0; i < blockCount; i++) {
-        output[outputOffset + start + i] = outputBlocks.getLong(i * BLOCK_BYTES);
+        output[outputOffset + start + i] = words[2 * i];
       }
     }
   }
@@ -63,6 +66,7 @@ public final class AddressPrf {
   private static final class Engine {
     final ByteBuffer input = allocateBlocks();
     final ByteBuffer output = allocateBlocks();
+    final long[] words = new long[2 * BATCH_BLOCKS];
     private final Cipher cipher;
     private @Nullable AddressPrf loadedPrf;
 

@@ -10,15 +10,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.driftpost.core.envelope.Envelope;
-import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.RemovalReason;
 import org.driftpost.core.platform.NodeListener;
-import org.driftpost.core.platform.Platform;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.SeededRandom;
 import org.driftpost.core.testing.TestNetwork;
-import org.driftpost.core.time.NodeClock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -19,7 +19,8 @@ class CompactionTest {
   private static final int KEPT_DIVISOR = 4;
 
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
-  private final List<byte[]> envelopes = network.createEnvelopes(600, Envelope.SIZE_CLASS_COUNT - 1, 0);
+  private final List<byte[]> envelopes =
+      network.createEnvelopes(600, Envelope.SIZE_CLASS_COUNT - 1, 0);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -3,17 +3,13 @@ package org.driftpost.core.carry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.driftpost.core.envelope.Envelope;
-import org.driftpost.core.model.Counters;
 import org.driftpost.core.platform.NodeListener;
-import org.driftpost.core.platform.Platform;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.TestNetwork;
-import org.driftpost.core.time.NodeClock;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
