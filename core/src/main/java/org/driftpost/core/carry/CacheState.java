@@ -1,5 +1,6 @@
 package org.driftpost.core.carry;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongLongHashMap;
 import java.nio.Buffer;
 import java.nio.BufferUnderflowException;
@@ -7,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
@@ -86,16 +86,26 @@ final class CacheState {
   static void save(
       StateLog file, CacheLog log, List<CopyIndex> indexes, long stayId, byte[] stayState) {
     long copyCount = indexes.stream().mapToInt(CopyIndex::getSize).sum();
-    int changeCount = indexes.stream().mapToInt(i -> i.unsavedSlots.cardinality()).sum();
+    int changeCount = indexes.stream().mapToInt(i -> i.unsavedSlots.countSlots()).sum();
     // A longer file needs fewer snapshots, but would displace copies from a full store.
     long maxEntryCount = log.isMostlyEmpty() ? 2 * copyCount : copyCount * 3 / 2;
     boolean snapshot =
         !file.canAppend(ENTRY_BYTES * (maxEntryCount - changeCount) + MIN_CHANGE_BYTES);
     if (snapshot) {
       log.getSegments().forEach(segment -> segment.releasedLocations.release());
-      indexes.forEach(index -> index.unsavedSlots.set(0, index.getSize()));
+      indexes.forEach(index -> index.unsavedSlots.setBelow(index.getSize()));
     }
-    int[] entryCounts = countEntries(indexes);
+    int[] entryCounts = new int[COUNTED_GROUP + 1];
+    List<IntArrayList> unsavedSlots = new ArrayList<>();
+    for (CopyIndex index : indexes) {
+      IntArrayList slots = index.unsavedSlots.listSlots();
+      index.unsavedSlots.clear();
+      unsavedSlots.add(slots);
+      for (int i = 0; i < slots.size(); i++) {
+        index.prefetchAttributes(slots.buffer[i]);
+        entryCounts[getGroup(index, slots.buffer[i])]++;
+      }
+    }
     int entryCount = Arrays.stream(entryCounts).sum();
     int releasedCount = log.getSegments().stream().mapToInt(s -> s.releasedLocations.size()).sum();
     ByteBuffer output =
@@ -124,7 +134,7 @@ final class CacheState {
       }
     }
     for (int i = 0; i < indexes.size(); i++) {
-      putEntries(indexes.get(i), i % 2 == 0 ? 0 : PRIVATE_BIT, output, positions);
+      putEntries(indexes.get(i), unsavedSlots.get(i), i % 2 == 0 ? 0 : PRIVATE_BIT, output, positions);
       output.putChar((char) ((indexes.get(i).getSize() + SIZE_UNIT_COUNT - 1) / SIZE_UNIT_COUNT));
     }
     if (snapshot) {
@@ -193,19 +203,7 @@ final class CacheState {
     index.setHint(slot, (int) attributes >>> Byte.SIZE & 0xff);
   }
 
-  /** Returns the number of unsaved copies in each segment's slot, and in the counted group. */
-  private static int[] countEntries(List<CopyIndex> indexes) {
-    int[] counts = new int[COUNTED_GROUP + 1];
-    for (CopyIndex index : indexes) {
-      BitSet slots = index.unsavedSlots;
-      slots.clear(index.getSize(), Integer.MAX_VALUE);
-      for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
-        counts[getGroup(index, slot)]++;
-      }
-    }
-    return counts;
-  }
-
+  /** Returns the slot of the copy's segment, or {@link #COUNTED_GROUP}. */
   private static int getGroup(CopyIndex index, int slot) {
     return index.hasFlag(slot, CopyIndex.COUNTED)
         ? COUNTED_GROUP
@@ -219,11 +217,11 @@ final class CacheState {
     return position;
   }
 
-  /** Writes each unsaved copy at the next of its group's {@code positions}. */
+  /** Writes each copy at the next of its group's {@code positions}. */
   private static void putEntries(
-      CopyIndex index, int labelBit, ByteBuffer output, int[] positions) {
-    BitSet slots = index.unsavedSlots;
-    for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+      CopyIndex index, IntArrayList slots, int labelBit, ByteBuffer output, int[] positions) {
+    for (int i = 0; i < slots.size(); i++) {
+      int slot = slots.buffer[i];
       int location = index.getLocation(slot);
       int lowBits = index.getHint(slot) << Byte.SIZE | labelBit | index.getFlags(slot);
       int highBits =
@@ -240,7 +238,6 @@ final class CacheState {
         positions[group] += ENTRY_BYTES;
       }
     }
-    slots.clear();
   }
 
   /** The entry of a cache item is its rounded offset above its attributes. */

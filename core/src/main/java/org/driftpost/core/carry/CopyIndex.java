@@ -4,7 +4,6 @@ import com.carrotsearch.hppc.BitMixer;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.IntConsumer;
@@ -68,12 +67,12 @@ public final class CopyIndex {
 
   /**
    * The slots that have changed since the state was saved, by more than a back-off or half an
-   * octave of weight. Bits from the size on mean nothing.
+   * octave of weight.
    */
-  final BitSet unsavedSlots = new BitSet();
+  final SlotBits unsavedSlots = new SlotBits();
 
   /** See {@link #isAcknowledged}. Only a gateway sets any bit. */
-  private final BitSet acknowledgedSlots = new BitSet(0);
+  private final SlotBits acknowledgedSlots = new SlotBits();
 
   private long[] addresses = new long[0];
 
@@ -94,8 +93,8 @@ public final class CopyIndex {
   /** Linear probing. An entry is a tag of hash bits above slot + 1, so a miss reads no address. */
   private int[] table = new int[1];
 
-  /** A bit for each slot that has lately been added, or is authored. */
-  private long[] recentBits = new long[0];
+  /** The slots that have lately been added, or are authored. */
+  private final SlotBits recentSlots = new SlotBits();
 
   private final Set<Long> urgentAddresses = new LinkedHashSet<>();
 
@@ -105,6 +104,10 @@ public final class CopyIndex {
   private int removalCount;
   private int size;
   private long urgentBytes;
+
+  /** Never read: it keeps the compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedSum;
 
   private long cacheBytes;
   private long countedBytes;
@@ -146,7 +149,7 @@ public final class CopyIndex {
 
   public void setWeight(int slot, float weight) {
     int code = Weight.encode(weight);
-    markUnsavedIf(slot, (code ^ weights[slot]) >>> Weight.HALF_OCTAVE_SHIFT != 0);
+    unsavedSlots.setIf(slot, (code ^ weights[slot]) >>> Weight.HALF_OCTAVE_SHIFT != 0);
     weights[slot] = (char) code;
   }
 
@@ -177,7 +180,7 @@ public final class CopyIndex {
   }
 
   public void setHint(int slot, int hint) {
-    markUnsavedIf(slot, hint != getHint(slot));
+    unsavedSlots.setIf(slot, hint != getHint(slot));
     expiriesAndHints[slot] = (expiriesAndHints[slot] & ~NO_HINT) | hint;
   }
 
@@ -204,11 +207,11 @@ public final class CopyIndex {
 
   /** Returns whether a gateway at the end of the copy's route has confirmed that it stores it. */
   public boolean isAcknowledged(int slot) {
-    return acknowledgedSlots.get(slot);
+    return acknowledgedSlots.get(slot) == 1;
   }
 
   public void markAcknowledged(int slot) {
-    markUnsavedIf(slot, !isAcknowledged(slot));
+    unsavedSlots.setIf(slot, !isAcknowledged(slot));
     acknowledgedSlots.set(slot);
   }
 
@@ -261,26 +264,46 @@ public final class CopyIndex {
   public IntArrayList findHeavier(int[] weightCodesByZone, int maxCount, long seed) {
     int count = Math.min(size, maxCount);
     int start = count == size ? 0 : (int) ((seed >>> 1) % size);
-    IntArrayList slots = new IntArrayList(count + 1);
-    int[] buffer = slots.buffer;
-    int foundCount = 0;
-    for (int position = start; position < start + count; position++) {
-      int slot = position < size ? position : position - size;
-      buffer[foundCount] = slot;
-      foundCount += (weightCodesByZone[zones[slot]] - weights[slot]) >>> (Integer.SIZE - 1);
-    }
-    slots.elementsCount = foundCount;
+    SlotBits found = new SlotBits();
+    found.resize(addresses.length);
+    long[] heavier = found.words;
+    long[] recentBits = recentSlots.words;
+    markHeavier(weightCodesByZone, start, Math.min(size, start + count), heavier);
+    markHeavier(weightCodesByZone, 0, start + count - size, heavier);
     int remainingCount = count < size ? count : 0;
     for (int word = recentBits.length - 1; word >= 0 && remainingCount > 0; word--) {
-      for (long bits = recentBits[word]; bits != 0; bits &= bits - 1, remainingCount--) {
+      long bits = recentBits[word];
+      remainingCount -= Long.bitCount(bits);
+      for (; bits != 0; bits &= bits - 1) {
         int slot = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        if ((slot < start ? slot + size : slot) >= start + count
-            && weights[slot] > weightCodesByZone[zones[slot]]) {
-          slots.add(slot);
-        }
+        heavier[word] |= getHeavierBit(weightCodesByZone, slot) << slot;
       }
     }
-    return slots;
+    return found.listSlots();
+  }
+
+  /** A bit for each slot costs neither a branch nor a store whose address depends on a load. */
+  private void markHeavier(int[] weightCodesByZone, int start, int end, long[] heavier) {
+    for (int slot = start; slot < end; ) {
+      int word = slot / Long.SIZE;
+      long bits = 0;
+      for (int wordEnd = Math.min(end, (word + 1) * Long.SIZE); slot < wordEnd; slot++) {
+        bits |= getHeavierBit(weightCodesByZone, slot) << slot;
+      }
+      heavier[word] |= bits;
+    }
+  }
+
+  private long getHeavierBit(int[] weightCodesByZone, int slot) {
+    return (weightCodesByZone[zones[slot]] - weights[slot]) >>> (Integer.SIZE - 1);
+  }
+
+  /**
+   * Starts loading the copy's attributes. A loop of these calls overlaps cache misses that a loop
+   * with unpredictable branches would wait for one by one.
+   */
+  public void prefetchAttributes(int slot) {
+    prefetchedSum += weights[slot] + zones[slot] + expiriesAndHints[slot] + flagsAndLengths[slot];
   }
 
   /** Passes the slot of each {@link #URGENT} copy to {@code action}, which must move none. */
@@ -291,12 +314,17 @@ public final class CopyIndex {
 
   /** Passes the slot of each {@link #AUTHORED} copy to {@code action}, which must move none. */
   public void forEachAuthored(IntConsumer action) {
-    BitSet.valueOf(recentBits).stream().filter(slot -> hasFlag(slot, AUTHORED)).forEach(action);
+    IntArrayList slots = recentSlots.listSlots();
+    for (int i = 0; i < slots.size(); i++) {
+      if (hasFlag(slots.buffer[i], AUTHORED)) {
+        action.accept(slots.buffer[i]);
+      }
+    }
   }
 
-  /** Returns whether the copy has lately been added, or is this node's own. */
-  public boolean isRecent(int slot) {
-    return (recentBits[slot / Long.SIZE] >>> slot & 1) != 0;
+  /** Returns 1 if the copy has lately been added or is this node's own, and otherwise 0. */
+  public int getRecentBit(int slot) {
+    return recentSlots.get(slot);
   }
 
   /**
@@ -304,6 +332,7 @@ public final class CopyIndex {
    * the rounds so far have not passed it on.
    */
   public void ageRecent(long seed) {
+    long[] recentBits = recentSlots.words;
     for (int word = 0; word < recentBits.length; word++) {
       long hash = BitMixer.mix64(seed + word);
       long bits = recentBits[word] & hash & Long.rotateLeft(hash, 21) & Long.rotateLeft(hash, 42);
@@ -390,7 +419,7 @@ public final class CopyIndex {
     flagsAndLengths[slot] = (char) (flags << LENGTH_BITS | length);
     checksums[slot] = 0;
     insertIntoTable(slot);
-    recentBits[slot / Long.SIZE] |= 1L << slot;
+    recentSlots.set(slot);
     chargeBytes(slot, 1);
     return slot;
   }
@@ -408,8 +437,8 @@ public final class CopyIndex {
     weights[added] = source.weights[slot];
     checksums[added] = source.checksums[slot];
     setHint(added, source.getHint(slot));
-    acknowledgedSlots.set(added, source.isAcknowledged(slot));
-    unsavedSlots.set(added, source.unsavedSlots.get(slot));
+    acknowledgedSlots.put(added, source.acknowledgedSlots.get(slot));
+    unsavedSlots.put(added, source.unsavedSlots.get(slot));
     return added;
   }
 
@@ -436,7 +465,6 @@ public final class CopyIndex {
     removeFromTable(findTableIndex(slot));
     int last = --size;
     if (slot != last) {
-      unsavedSlots.set(slot, unsavedSlots.get(last));
       table[findTableIndex(last)] += slot - last;
       addresses[slot] = addresses[last];
       locations[slot] = locations[last];
@@ -445,12 +473,10 @@ public final class CopyIndex {
       expiriesAndHints[slot] = expiriesAndHints[last];
       flagsAndLengths[slot] = flagsAndLengths[last];
       checksums[slot] = checksums[last];
-      acknowledgedSlots.set(slot, isAcknowledged(last));
-      recentBits[slot / Long.SIZE] &= ~(1L << slot);
-      recentBits[slot / Long.SIZE] |= (recentBits[last / Long.SIZE] >>> last & 1) << slot;
     }
-    recentBits[last / Long.SIZE] &= ~(1L << last);
-    acknowledgedSlots.clear(last);
+    unsavedSlots.move(last, slot);
+    acknowledgedSlots.move(last, slot);
+    recentSlots.move(last, slot);
   }
 
   void clear() {
@@ -460,7 +486,6 @@ public final class CopyIndex {
     countedBytes = 0;
     urgentBytes = 0;
     urgentAddresses.clear();
-    acknowledgedSlots.clear();
     resize(0);
   }
 
@@ -482,12 +507,6 @@ public final class CopyIndex {
     }
   }
 
-  private void markUnsavedIf(int slot, boolean changed) {
-    if (changed) {
-      unsavedSlots.set(slot);
-    }
-  }
-
   private void chargeBytes(int slot, int sign) {
     chargeUrgency(slot, sign);
     if (!hasFlag(slot, COUNTED)) {
@@ -505,7 +524,9 @@ public final class CopyIndex {
     expiriesAndHints = Arrays.copyOf(expiriesAndHints, capacity);
     flagsAndLengths = Arrays.copyOf(flagsAndLengths, capacity);
     checksums = Arrays.copyOf(checksums, capacity);
-    recentBits = Arrays.copyOf(recentBits, (capacity + Long.SIZE - 1) / Long.SIZE);
+    unsavedSlots.resize(capacity);
+    acknowledgedSlots.resize(capacity);
+    recentSlots.resize(capacity);
     table = new int[capacity + capacity / 3 + 1];
     for (int slot = 0; slot < size; slot++) {
       insertIntoTable(slot);

@@ -74,7 +74,10 @@ public final class SaltedLookup {
       int key = candidates.buffer[2 * i + 1];
       CopyIndex index = indexes.get(SaltedTable.getIndexNumber(key));
       int slot = SaltedTable.getSlot(key);
-      hashes[i] = slot < index.getSize() ? index.getAddress(slot) : 0;
+      if (slot < index.getSize()) {
+        hashes[i] = index.getAddress(slot);
+        index.prefetchAttributes(slot);
+      }
     }
     salt.apply(hashes, 0, hashes.length, hashes, 0);
     for (int i = 0; i < hashes.length; i++) {

@@ -95,15 +95,30 @@ final class SaltedTable {
   /** Returns pairs of a position in {@code values} and a key that may have that value. */
   IntArrayList findCandidates(int[] values) {
     IntArrayList candidates = new IntArrayList(2 * values.length + 16);
+    int[] positions = new int[values.length];
+    int[] entries = new int[values.length];
+    int[] loadedLinks = new int[values.length];
     for (int position = 0; position < values.length; position++) {
-      int value = values[position];
-      for (int entry = heads[value >>> bucketShift]; entry != 0; ) {
-        int link = links[entry];
-        if ((link & ~ENTRY_MASK) == value << ENTRY_BITS) {
-          candidates.add(position, getKey(entry));
-        }
-        entry = link & ENTRY_MASK;
+      positions[position] = position;
+      entries[position] = heads[values[position] >>> bucketShift];
+    }
+    // All chains advance together, so that their cache misses overlap. Entry 0 links to itself.
+    for (int count = values.length; count > 0; ) {
+      for (int i = 0; i < count; i++) {
+        loadedLinks[i] = links[entries[i]];
       }
+      int remainingCount = 0;
+      for (int i = 0; i < count; i++) {
+        int position = positions[i];
+        if ((loadedLinks[i] & ~ENTRY_MASK) == values[position] << ENTRY_BITS && entries[i] != 0) {
+          candidates.add(position, getKey(entries[i]));
+        }
+        int next = loadedLinks[i] & ENTRY_MASK;
+        positions[remainingCount] = position;
+        entries[remainingCount] = next;
+        remainingCount += -next >>> (Integer.SIZE - 1);
+      }
+      count = remainingCount;
     }
     return candidates;
   }

@@ -1,5 +1,6 @@
 package org.driftpost.core.carry;
 
+import java.util.stream.IntStream;
 import org.driftpost.core.platform.RandomSource;
 
 /**
@@ -13,6 +14,8 @@ public record Share(float weight, boolean atRelay, boolean urgent) {
 
   private static final int AT_RELAY_BIT = 0x40;
   private static final int URGENT_BIT = 0x80;
+  private static final Share[] DECODED =
+      IntStream.range(0, 1 << Byte.SIZE).mapToObj(Share::createDecoded).toArray(Share[]::new);
 
   public byte encode(RandomSource random) {
     int flags = (atRelay ? AT_RELAY_BIT : 0) | (urgent ? URGENT_BIT : 0);
@@ -20,7 +23,11 @@ public record Share(float weight, boolean atRelay, boolean urgent) {
   }
 
   public static Share decode(byte code) {
+    return DECODED[code & 0xff];
+  }
+
+  private static Share createDecoded(int code) {
     return new Share(
-        Weight.decodeCoarse(code & 0xff), (code & AT_RELAY_BIT) != 0, (code & URGENT_BIT) != 0);
+        Weight.decodeCoarse(code), (code & AT_RELAY_BIT) != 0, (code & URGENT_BIT) != 0);
   }
 }

@@ -1,7 +1,9 @@
 package org.driftpost.core.encounter;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Offer;
@@ -22,8 +24,9 @@ final class OfferMatcher {
   /** Returns for each value the slot of a matching address, or {@link CopyIndex#ABSENT}. */
   int[] findSlots(CopyIndex index) {
     IntIntHashMap slotsByValue = new IntIntHashMap();
-    table.scanAll(
+    table.scan(
         index,
+        IntArrayList.from(IntStream.range(0, index.getSize()).toArray()),
         salt,
         slot ->
             slotsByValue.put(

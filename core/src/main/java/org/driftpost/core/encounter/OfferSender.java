@@ -97,38 +97,41 @@ final class OfferSender {
     boolean disclosed = forwarding.disclosure().carriedCopies();
     boolean padded = padding || !disclosed;
     IntArrayList positions = queue.pollOffered(nextOfferCount, padded);
-    long[] addresses = new long[padded ? nextOfferCount : positions.size()];
-    byte[] shares = new byte[addresses.length];
-    openEntries = new int[positions.size()];
-    openWeights = new float[positions.size()];
-    openEntryCount = 0;
     Selection selection = queue.getSelection();
-    for (int i = 0; i < positions.size(); i++) {
-      int position = positions.get(i);
-      long address = selection.getAddresses()[position];
-      int newEntry = entries.getSize();
-      openEntries[i] = entries.findOrAdd(address);
-      if (openEntries[i] == newEntry) {
-        int slot = selection.findSlot(position);
-        CopyIndex index = selection.getIndex(position);
+    int[] slots = selection.findSlots(positions);
+    int[] candidateValues = Offer.computeValues(salt, selection.getAddresses(positions));
+    int newEntry = entries.getSize();
+    openEntries = entries.findOrAdd(candidateValues);
+    openWeights = new float[positions.size()];
+    openEntryCount = padded ? nextOfferCount : entries.getSize() - newEntry;
+    int[] values = new int[openEntryCount];
+    byte[] shares = new byte[openEntryCount];
+    int count = 0;
+    for (int i = 0; i < slots.length; i++) {
+      if (openEntries[i] == newEntry + count) {
         Share share =
-            slot == CopyIndex.ABSENT || !disclosed ? Share.NONE : forwarding.getShare(index, slot);
+            slots[i] == CopyIndex.ABSENT || !disclosed
+                ? Share.NONE
+                : forwarding.getShare(selection.getIndex(positions.get(i)), slots[i]);
         openWeights[i] = share.weight();
-        addresses[openEntryCount] = address;
-        shares[openEntryCount++] = share.encode(node.random());
+        values[count] = candidateValues[i];
+        shares[count++] = share.encode(node.random());
       }
     }
-    for (; padded && openEntryCount < addresses.length; openEntryCount++) {
-      // As in an announcement, a padding entry is the value of its position.
-      addresses[openEntryCount] = (long) sentOfferCount * Offer.MAX_ENTRY_COUNT + openEntryCount;
-      shares[openEntryCount] = Share.NONE.encode(node.random());
-    }
+    addPadding(values, shares, count);
     openPositions = positions;
     padding = false;
     sentOfferCount++;
     nextOfferCount = Math.min(Offer.MAX_ENTRY_COUNT, 2 * nextOfferCount);
-    int[] values = Offer.computeValues(salt, Arrays.copyOf(addresses, openEntryCount));
-    return new Offer(values, Arrays.copyOf(shares, openEntryCount)).encode();
+    return new Offer(values, shares).encode();
+  }
+
+  /** As in an announcement, a padding entry is the value of its position in the round. */
+  private void addPadding(int[] values, byte[] shares, int start) {
+    long[] positions = new long[values.length - start];
+    Arrays.setAll(positions, i -> (long) sentOfferCount * Offer.MAX_ENTRY_COUNT + start + i);
+    System.arraycopy(Offer.computeValues(salt, positions), 0, values, start, positions.length);
+    Arrays.fill(shares, start, shares.length, Share.NONE.encode(node.random()));
   }
 
   void handleAnswer(ByteBuffer body) {
@@ -140,7 +143,8 @@ final class OfferSender {
     int newEntry = entries.getAnsweredCount();
     entries.addAnswers(Offer.decodeAnswers(body, openEntryCount));
     Selection selection = queue.getSelection();
-    for (int i = 0; i < positions.size(); i++) {
+    int[] slots = selection.findSlots(positions);
+    for (int i = 0; i < slots.length; i++) {
       int position = positions.get(i);
       byte answer = entries.getAnswer(openEntries[i]);
       boolean listed = openEntries[i] == newEntry;
@@ -151,12 +155,9 @@ final class OfferSender {
         }
       } else if (answer == Offer.VACCINATED) {
         queue.handleVaccinated(position);
-      } else if (listed) {
-        int slot = selection.findSlot(position);
-        if (slot != CopyIndex.ABSENT) {
-          boolean atRelay = answer == Offer.HELD_AT_RELAY;
-          forwarding.handlePeerHolds(selection.getIndex(position), slot, openWeights[i], atRelay);
-        }
+      } else if (listed && slots[i] != CopyIndex.ABSENT) {
+        boolean atRelay = answer == Offer.HELD_AT_RELAY;
+        forwarding.handlePeerHolds(selection.getIndex(position), slots[i], openWeights[i], atRelay);
       }
     }
     if (queue.needsWholeStore()) {

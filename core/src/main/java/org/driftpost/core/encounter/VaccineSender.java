@@ -24,7 +24,7 @@ final class VaccineSender {
 
   private final CopyStore copies;
   private final List<Label> labels;
-  private final LinkProperties link;
+  private final RecordBuilder record;
   private final LongHashSet matchedAddresses = new LongHashSet();
   private final LongArrayDeque pendingAddresses = new LongArrayDeque();
   private final long maxCount;
@@ -33,7 +33,7 @@ final class VaccineSender {
       CopyStore copies, List<Label> labels, long payloadBudgetBytes, LinkProperties link) {
     this.copies = copies;
     this.labels = labels;
-    this.link = link;
+    record = new RecordBuilder(RecordKind.VACCINES, link);
     maxCount = payloadBudgetBytes / BUDGET_DIVISOR / Vaccine.BYTES;
   }
 
@@ -84,7 +84,6 @@ final class VaccineSender {
     if (pendingAddresses.isEmpty()) {
       return null;
     }
-    RecordBuilder record = new RecordBuilder(RecordKind.VACCINES, link);
     byte[] item = new byte[CacheItem.VACCINE_BYTES];
     while (!pendingAddresses.isEmpty() && !record.isFull()) {
       if (readVaccine(pendingAddresses.removeFirst(), item)) {

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
-import java.util.function.IntUnaryOperator;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Page;
@@ -48,8 +47,7 @@ final class ValueTable {
 
   /** Returns the index of the last page that has {@code value}, or {@link #ABSENT}. */
   int findPage(int value) {
-    boolean candidate = (filter[(value & filterMask) >>> 6] >>> value & 1) != 0;
-    int pageIndex = candidate ? pages.size() - 1 : ABSENT;
+    int pageIndex = isCandidate(value) ? pages.size() - 1 : ABSENT;
     while (pageIndex != ABSENT && Arrays.binarySearch(pages.get(pageIndex), value) < 0) {
       pageIndex--;
     }
@@ -58,32 +56,23 @@ final class ValueTable {
 
   /** Passes each of {@code slots} that matches to {@code handler}, which must move no slot. */
   void scan(CopyIndex index, IntArrayList slots, AddressPrf salt, IntConsumer handler) {
-    scan(index, slots.size(), slots::get, salt, handler);
-  }
-
-  /** The same for every slot of {@code index}. */
-  void scanAll(CopyIndex index, AddressPrf salt, IntConsumer handler) {
-    scan(index, index.getSize(), slot -> slot, salt, handler);
-  }
-
-  private void scan(
-      CopyIndex index,
-      int slotCount,
-      IntUnaryOperator slots,
-      AddressPrf salt,
-      IntConsumer handler) {
     long[] hashes = new long[SCAN_CHUNK];
-    for (int start = 0; size > 0 && start < slotCount; start += SCAN_CHUNK) {
-      int count = Math.min(SCAN_CHUNK, slotCount - start);
+    for (int start = 0; size > 0 && start < slots.size(); start += SCAN_CHUNK) {
+      int count = Math.min(SCAN_CHUNK, slots.size() - start);
       for (int i = 0; i < count; i++) {
-        hashes[i] = index.getAddress(slots.applyAsInt(start + i));
+        hashes[i] = index.getAddress(slots.buffer[start + i]);
       }
       salt.apply(hashes, 0, count, hashes, 0);
       for (int i = 0; i < count; i++) {
-        if (findPage(Page.getValue(hashes[i], valueBits)) != ABSENT) {
-          handler.accept(slots.applyAsInt(start + i));
+        int value = Page.getValue(hashes[i], valueBits);
+        if (isCandidate(value) && findPage(value) != ABSENT) {
+          handler.accept(slots.buffer[start + i]);
         }
       }
     }
+  }
+
+  private boolean isCandidate(int value) {
+    return (filter[(value & filterMask) >>> 6] >>> value & 1) != 0;
   }
 }

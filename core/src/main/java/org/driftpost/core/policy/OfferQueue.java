@@ -28,7 +28,9 @@ public final class OfferQueue {
   private static final int CLASS_COUNT = 4;
 
   private static final int FIRST_OLDER_CLASS = 2;
-  private static final int LAST_CLASS_BACKOFF = 3;
+
+  /** The classes of older copies by back-off, and then those of recent ones. */
+  private static final byte[] CLASSES = {2, 2, 2, 3, 3, 3, 3, 3, 0, 1, 1, 1, 1, 1, 1, 1};
 
   /** A peer that lacks this many older copies of a sample is worth a pass over the whole store. */
   private static final int MAX_SAMPLED_WANTED_COUNT = 48;
@@ -57,7 +59,7 @@ public final class OfferQueue {
   private static final int FLOOD_DIVISOR = 4;
 
   /** A prime above the size of any stratum, so that its multiples visit every position. */
-  private static final long STRIDE = 1_000_003;
+  private static final int STRIDE = 1_000_003;
 
   private final Selection selection;
   private final int[] starts;
@@ -145,8 +147,12 @@ public final class OfferQueue {
       int size = starts[stratum + 1] - starts[stratum];
       int offered = offeredCounts[stratum];
       int end = Math.min(size, offered + Math.min(4 + offered / 4, maxCount - positions.size()));
+      int step = STRIDE % size;
+      int offset = (int) ((rotation + (long) offered * STRIDE) % size);
       for (int i = offered; i < end; i++) {
-        positions.add(starts[stratum] + (int) ((rotation + i * STRIDE) % size));
+        positions.add(starts[stratum] + offset);
+        offset += step - size;
+        offset += size & offset >> (Integer.SIZE - 1);
       }
       offeredCounts[stratum] = end;
       updateScore(stratum);
@@ -223,14 +229,38 @@ public final class OfferQueue {
 
   /** Adds a copy to {@code candidates} with its stratum as the rank. */
   static void addCandidate(Selection.Builder candidates, CopyIndex index, int slot, float value) {
-    int level = 1 + ((Weight.CODE_LIMIT - 1 - Weight.encode(value)) >> LEVEL_SHIFT);
-    addAtLevel(candidates, index, slot, Math.min(LEVEL_COUNT - 1, level));
+    addAtLevel(candidates, index, slot, getLevel(value));
+  }
+
+  /** As {@link #addCandidate} for each of {@code slots} whose value is positive. */
+  static void addCandidates(
+      Selection.Builder candidates, CopyIndex index, IntArrayList slots, OfferValuation values) {
+    byte[] strata = new byte[slots.size()];
+    for (int i = 0; i < strata.length; i++) {
+      int slot = slots.buffer[i];
+      float value = isWithheld(index, slot) ? 0 : values.computeRank(index, slot);
+      // All ones for the value 0. A branch would be mispredicted for every third copy.
+      int rejected = (Float.floatToRawIntBits(value) - 1) >> (Integer.SIZE - 1);
+      strata[i] = (byte) (getStratum(index, slot, getLevel(value)) | rejected);
+    }
+    candidates.addAtRanks(index, slots, strata);
   }
 
   static void addAtLevel(Selection.Builder candidates, CopyIndex index, int slot, int level) {
-    int backoff = index.getBackoff(slot);
-    int olderClass = FIRST_OLDER_CLASS + (backoff < LAST_CLASS_BACKOFF ? 0 : 1);
-    int copyClass = index.isRecent(slot) ? Math.min(backoff, 1) : olderClass;
-    candidates.addAtRank(index, slot, level * CLASS_COUNT + copyClass);
+    candidates.addAtRank(index, slot, getStratum(index, slot, level));
+  }
+
+  static boolean isWithheld(CopyIndex index, int slot) {
+    return index.hasFlag(slot, CopyIndex.QUARANTINED);
+  }
+
+  private static int getLevel(float value) {
+    int level = 1 + ((Weight.CODE_LIMIT - 1 - Weight.encode(value)) >> LEVEL_SHIFT);
+    return Math.min(LEVEL_COUNT - 1, level);
+  }
+
+  private static int getStratum(CopyIndex index, int slot, int level) {
+    int classIndex = index.getRecentBit(slot) * CLASSES.length / 2 + index.getBackoff(slot);
+    return level * CLASS_COUNT + CLASSES[classIndex];
   }
 }

@@ -29,25 +29,25 @@ final class OfferSelector {
     boolean sampled = false;
     if (round.disclosure().authoredCopies()) {
       CopyIndex index = round.copies().getCopies(Label.PRIVATE);
+      IntArrayList slots = new IntArrayList();
       index.forEachAuthored(
           slot -> {
             if (round.isDisclosable(index, slot)) {
-              addCandidate(builder, index, slot);
+              slots.add(slot);
             }
           });
+      OfferQueue.addCandidates(builder, index, slots, values);
     }
     for (Label label : round.disclosure().labels()) {
       CopyIndex index = round.copies().getCopies(label);
       int maxCount = whole ? Integer.MAX_VALUE : SAMPLED_COUNT;
       sampled |= index.getSize() > maxCount;
       IntArrayList slots = index.findHeavier(minWeightCodes, maxCount, round.seed());
-      for (int i = 0; i < slots.size(); i++) {
-        addCandidate(builder, index, slots.buffer[i]);
-      }
+      OfferQueue.addCandidates(builder, index, slots, values);
       if (round.showsUrgency()) {
         index.forEachUrgent(
             slot -> {
-              if (!isWithheld(index, slot)) {
+              if (!OfferQueue.isWithheld(index, slot)) {
                 OfferQueue.addAtLevel(builder, index, slot, OfferQueue.FLOOD_LEVEL);
               }
             });
@@ -58,14 +58,4 @@ final class OfferSelector {
     return new OfferQueue(builder, sampled, values.getMinPrice(), floodBytes, round.seed());
   }
 
-  private void addCandidate(Selection.Builder builder, CopyIndex index, int slot) {
-    float rank = isWithheld(index, slot) ? 0 : values.computeRank(index, slot);
-    if (rank > 0) {
-      OfferQueue.addCandidate(builder, index, slot, rank);
-    }
-  }
-
-  private static boolean isWithheld(CopyIndex index, int slot) {
-    return index.hasFlag(slot, CopyIndex.QUARANTINED);
-  }
 }

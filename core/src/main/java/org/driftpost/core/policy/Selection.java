@@ -14,8 +14,9 @@ public final class Selection {
   private static final int PRIVATE_BIT = 1 << CopyIndex.SLOT_BITS;
   private static final int RANK_SHIFT = CopyIndex.SLOT_BITS + 1;
 
-  private final CopyIndex localIndex;
-  private final CopyIndex privateIndex;
+  /** The local index, and the private one. */
+  private final CopyIndex[] indexes;
+
   private final long[] addresses;
 
   /** The label above the slot that the copy had when it was selected. */
@@ -25,8 +26,7 @@ public final class Selection {
   final int[] rankStarts = new int[RANK_COUNT + 1];
 
   private Selection(Builder builder, int size) {
-    localIndex = builder.localIndex;
-    privateIndex = builder.privateIndex;
+    indexes = new CopyIndex[] {builder.localIndex, builder.privateIndex};
     addresses = new long[size];
     keys = new int[size];
     for (int rank = 0; rank < RANK_COUNT; rank++) {
@@ -38,7 +38,7 @@ public final class Selection {
       int position = nextPositions[key >>> RANK_SHIFT]++;
       if (position < size) {
         keys[position] = key;
-        addresses[position] = getIndex(position).getAddress(key & (PRIVATE_BIT - 1));
+        addresses[position] = indexes[key >>> CopyIndex.SLOT_BITS & 1].getAddress(key & (PRIVATE_BIT - 1));
       }
     }
   }
@@ -52,6 +52,14 @@ public final class Selection {
     return addresses;
   }
 
+  public long[] getAddresses(IntArrayList positions) {
+    long[] result = new long[positions.size()];
+    for (int i = 0; i < result.length; i++) {
+      result[i] = addresses[positions.buffer[i]];
+    }
+    return result;
+  }
+
   int getRank(int position) {
     return keys[position] >>> RANK_SHIFT;
   }
@@ -61,12 +69,26 @@ public final class Selection {
   }
 
   public CopyIndex getIndex(int position) {
-    return (keys[position] & PRIVATE_BIT) == 0 ? localIndex : privateIndex;
+    return indexes[keys[position] >>> CopyIndex.SLOT_BITS & 1];
   }
 
   /** Returns the copy's slot in its index now, or {@link CopyIndex#ABSENT}. */
   public int findSlot(int position) {
     return getIndex(position).find(addresses[position], keys[position] & (PRIVATE_BIT - 1));
+  }
+
+  /** As {@link #findSlot} for each position. It also prefetches the copies' attributes. */
+  public int[] findSlots(IntArrayList positions) {
+    int[] slots = new int[positions.size()];
+    for (int i = 0; i < slots.length; i++) {
+      slots[i] = findSlot(positions.buffer[i]);
+    }
+    for (int i = 0; i < slots.length; i++) {
+      if (slots[i] != CopyIndex.ABSENT) {
+        getIndex(positions.buffer[i]).prefetchAttributes(slots[i]);
+      }
+    }
+    return slots;
   }
 
   /** Orders candidates with a counting sort. Their slots must not move before {@link #build}. */
@@ -76,7 +98,7 @@ public final class Selection {
 
     private final CopyIndex localIndex;
     private final CopyIndex privateIndex;
-    private final IntArrayList keys = new IntArrayList(1024);
+    private final IntArrayList keys = new IntArrayList(0);
     private final int[] countsByRank = new int[RANK_COUNT];
 
     Builder(CopyStore copies) {
@@ -114,6 +136,23 @@ public final class Selection {
     void addAtRank(CopyIndex index, int slot, int rank) {
       countsByRank[rank]++;
       keys.add(rank << RANK_SHIFT | (index == localIndex ? 0 : PRIVATE_BIT) | slot);
+    }
+
+    /** As {@link #addAtRank} for each slot whose element of {@code ranks} is not negative. */
+    void addAtRanks(CopyIndex index, IntArrayList slots, byte[] ranks) {
+      keys.ensureCapacity(keys.size() + slots.size());
+      int labelBit = index == localIndex ? 0 : PRIVATE_BIT;
+      for (int start = 0; start < slots.size(); start += Long.SIZE) {
+        long added = 0;
+        for (int i = Math.min(slots.size(), start + Long.SIZE) - 1; i >= start; i--) {
+          added = added << 1 | ~ranks[i] >>> (Integer.SIZE - 1);
+        }
+        for (; added != 0; added &= added - 1) {
+          int i = start + Long.numberOfTrailingZeros(added);
+          countsByRank[ranks[i]]++;
+          keys.buffer[keys.elementsCount++] = ranks[i] << RANK_SHIFT | labelBit | slots.buffer[i];
+        }
+      }
     }
 
     Selection build(int maxCount) {
