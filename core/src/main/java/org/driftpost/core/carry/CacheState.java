@@ -94,6 +94,7 @@ final class CacheState {
     if (snapshot) {
       log.getSegments().forEach(segment -> segment.releasedLocations.release());
       indexes.forEach(index -> index.unsavedSlots.setBelow(index.getSize()));
+      indexes.forEach(index -> index.reweightedSlots.clear());
     }
     int[] entryCounts = new int[COUNTED_GROUP + 1];
     List<IntArrayList> unsavedSlots = new ArrayList<>();
@@ -157,7 +158,8 @@ final class CacheState {
     SavedSegment saved = segmentsBySequence.getOrDefault(segment.sequence, new SavedSegment());
     int unitCount = segment.size / OFFSET_UNIT_BYTES + 1;
     if (attributesByUnit.length < unitCount) {
-      attributesByUnit = new long[Math.max(unitCount, attributesByUnit.length * 3 / 2)];
+      int maxBytes = segmentsBySequence.values().stream().mapToInt(s -> s.coveredBytes).max().orElse(0);
+      attributesByUnit = new long[Math.max(unitCount, maxBytes / OFFSET_UNIT_BYTES + 1)];
     }
     Arrays.fill(attributesByUnit, 0, unitCount, DEAD);
     for (Run run : saved.runs) {

@@ -56,6 +56,7 @@ public final class CopyIndex {
   private static final int BACKOFF_SHIFT = HINT_BITS + EXPIRY_BITS;
   private static final int MAX_BACKOFF = 7;
   private static final int MIN_SPARE_COUNT = 16;
+  private static final int SMALL_SPARE_COUNT = 512;
   private static final int MAX_SHARED_PREFIX_COUNT = 4;
   private static final int LOGGED_REMOVAL_COUNT = 256;
 
@@ -65,11 +66,11 @@ public final class CopyIndex {
   /** Secret and odd, so that a peer cannot choose addresses that collide in the table. */
   private final long tableMultiplier;
 
-  /**
-   * The slots that have changed since the state was saved, by more than a back-off or half an
-   * octave of weight.
-   */
+  /** The slots that have changed since the state was saved, in more than weight or back-off. */
   final SlotBits unsavedSlots = new SlotBits();
+
+  /** The slots whose weights have changed by half an octave since they were saved. */
+  final SlotBits reweightedSlots = new SlotBits();
 
   /** See {@link #isAcknowledged}. Only a gateway sets any bit. */
   private final SlotBits acknowledgedSlots = new SlotBits();
@@ -149,7 +150,7 @@ public final class CopyIndex {
 
   public void setWeight(int slot, float weight) {
     int code = Weight.encode(weight);
-    unsavedSlots.setIf(slot, (code ^ weights[slot]) >>> Weight.HALF_OCTAVE_SHIFT != 0);
+    reweightedSlots.setIf(slot, (code ^ weights[slot]) >>> Weight.HALF_OCTAVE_SHIFT != 0);
     weights[slot] = (char) code;
   }
 
@@ -306,6 +307,18 @@ public final class CopyIndex {
     prefetchedSum += weights[slot] + zones[slot] + expiriesAndHints[slot] + flagsAndLengths[slot];
   }
 
+  /** Returns the slots whose expiry hours are outside the inclusive range, ascending. */
+  IntArrayList listExpiringOutside(int minHour, int maxHour) {
+    IntArrayList slots = new IntArrayList();
+    for (int slot = 0; slot < size; slot++) {
+      int hour = getExpiryHour(slot);
+      if (hour < minHour || hour > maxHour) {
+        slots.add(slot);
+      }
+    }
+    return slots;
+  }
+
   /** Passes the slot of each {@link #URGENT} copy to {@code action}, which must move none. */
   public void forEachUrgent(IntConsumer action) {
     // Changing any flag of an urgent copy inserts its address again.
@@ -407,7 +420,7 @@ public final class CopyIndex {
   int add(long address, int location, int length, int zone, int expiryHour, int flags) {
     assert !contains(address) : "the address is already in the index";
     if (size == addresses.length) {
-      resize(size + size / 4 + MIN_SPARE_COUNT);
+      resize(size + getSpareCount());
     }
     int slot = size++;
     unsavedSlots.set(slot);
@@ -439,6 +452,7 @@ public final class CopyIndex {
     setHint(added, source.getHint(slot));
     acknowledgedSlots.put(added, source.acknowledgedSlots.get(slot));
     unsavedSlots.put(added, source.unsavedSlots.get(slot));
+    reweightedSlots.put(added, source.reweightedSlots.get(slot));
     return added;
   }
 
@@ -475,6 +489,7 @@ public final class CopyIndex {
       checksums[slot] = checksums[last];
     }
     unsavedSlots.move(last, slot);
+    reweightedSlots.move(last, slot);
     acknowledgedSlots.move(last, slot);
     recentSlots.move(last, slot);
   }
@@ -491,9 +506,13 @@ public final class CopyIndex {
 
   /** Returns spare memory once it exceeds what one growth step leaves. */
   void trimToSize() {
-    if (addresses.length > size + size / 3 + 2 * MIN_SPARE_COUNT) {
-      resize(size + size / 8);
+    if (addresses.length > size + getSpareCount() * 5 / 4) {
+      resize(size + getSpareCount() / 2);
     }
+  }
+
+  private int getSpareCount() {
+    return MIN_SPARE_COUNT + Math.max(size / 8, Math.min(size / 2, SMALL_SPARE_COUNT));
   }
 
   private void chargeUrgency(int slot, int sign) {
@@ -525,6 +544,7 @@ public final class CopyIndex {
     flagsAndLengths = Arrays.copyOf(flagsAndLengths, capacity);
     checksums = Arrays.copyOf(checksums, capacity);
     unsavedSlots.resize(capacity);
+    reweightedSlots.resize(capacity);
     acknowledgedSlots.resize(capacity);
     recentSlots.resize(capacity);
     table = new int[capacity + capacity / 3 + 1];

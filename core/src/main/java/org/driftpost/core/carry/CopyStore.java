@@ -2,6 +2,7 @@ package org.driftpost.core.carry;
 
 import static org.driftpost.core.model.Durations.HOUR_SECONDS;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -45,6 +46,9 @@ public final class CopyStore {
   private final long maxCarriedBytes;
   private int scannedConfirmedHour;
   private int scannedHour;
+
+  /** The hour in which the copies' weights were last saved, or 0 if they are due. */
+  private int weightsSavedHour;
 
   /** Creates an empty store, which {@link CopyLoader} fills. */
   public CopyStore(
@@ -324,11 +328,14 @@ public final class CopyStore {
       // Under a wrong clock the node admits any expiry, which must not hold its space for ever.
       int maxHour = clock.isTrusted() ? scannedHour + MAX_PLAUSIBLE_HOURS : Integer.MAX_VALUE;
       for (CopyIndex index : indexes) {
-        removeIf(
-            index,
-            slot -> index.getExpiryHour(slot) > maxHour && !index.hasFlag(slot, CopyIndex.AUTHORED),
-            RemovalReason.EVICTED);
-        removeIf(index, slot -> index.getExpiryHour(slot) <= confirmedHour, RemovalReason.EXPIRED);
+        IntArrayList slots = index.listExpiringOutside(confirmedHour + 1, maxHour);
+        for (int i = slots.size() - 1; i >= 0; i--) {
+          int slot = slots.get(i);
+          boolean expired = index.getExpiryHour(slot) <= confirmedHour;
+          if ((expired || !index.hasFlag(slot, CopyIndex.AUTHORED)) && !isLocked(index, slot)) {
+            remove(index, slot, expired ? RemovalReason.EXPIRED : RemovalReason.EVICTED);
+          }
+        }
         index.trimToSize();
       }
     }
@@ -337,6 +344,7 @@ public final class CopyStore {
   /** Makes every local copy private. No handoff may be open. */
   public void endStay() {
     stateLog.markStayEnded();
+    weightsSavedHour = 0;
     new LabelMerger(this).mergeLocalIntoPrivate();
   }
 
@@ -353,11 +361,23 @@ public final class CopyStore {
     return log.trySync();
   }
 
+  /** Makes the next {@link #saveState} include every changed weight. */
+  public void markWeightsUnsaved() {
+    indexes.forEach(index -> index.unsavedSlots.moveFrom(index.reweightedSlots));
+  }
+
   /**
    * Saves what has changed. The local label and {@code stayState} hold only while {@code stayId} is
-   * current.
+   * current. Weights are estimates that each encounter changes, so those of copies are saved once
+   * an hour and in a new stay, and those of vaccines only with a snapshot.
    */
   public void saveState(long stayId, byte[] stayState) {
+    if (weightsSavedHour != getNowHour()) {
+      weightsSavedHour = getNowHour();
+      for (Label label : Label.VALUES) {
+        getCopies(label).unsavedSlots.moveFrom(getCopies(label).reweightedSlots);
+      }
+    }
     log.flush();
     CacheState.save(stateLog, log, indexes, stayId, stayState);
   }

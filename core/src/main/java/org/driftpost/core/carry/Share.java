@@ -18,8 +18,13 @@ public record Share(float weight, boolean atRelay, boolean urgent) {
       IntStream.range(0, 1 << Byte.SIZE).mapToObj(Share::createDecoded).toArray(Share[]::new);
 
   public byte encode(RandomSource random) {
+    return encode((byte) random.nextLong());
+  }
+
+  /** {@code randomByte} rounds the weight. */
+  public byte encode(byte randomByte) {
     int flags = (atRelay ? AT_RELAY_BIT : 0) | (urgent ? URGENT_BIT : 0);
-    return (byte) (Weight.encodeCoarse(weight, random) | flags);
+    return (byte) (Weight.encodeCoarse(weight, randomByte) | flags);
   }
 
   public static Share decode(byte code) {

@@ -45,6 +45,14 @@ final class SlotBits {
     put(source, 0);
   }
 
+  /** Sets each bit that {@code other} has, and clears it there. The capacities must be equal. */
+  void moveFrom(SlotBits other) {
+    for (int word = 0; word < words.length; word++) {
+      words[word] |= other.words[word];
+    }
+    other.clear();
+  }
+
   void clear() {
     Arrays.fill(words, 0);
   }

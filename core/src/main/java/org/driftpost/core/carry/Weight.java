@@ -42,7 +42,12 @@ public final class Weight {
 
   /** Returns the code that goes on air. Random rounding keeps the mean, and hides the value. */
   public static int encodeCoarse(float weight, RandomSource random) {
-    int noise = (int) (random.nextLong() >>> (Long.SIZE - COARSE_SHIFT));
+    return encodeCoarse(weight, (byte) random.nextLong());
+  }
+
+  /** The same with one random byte, which has more bits than a stored weight loses. */
+  public static int encodeCoarse(float weight, byte randomByte) {
+    int noise = (randomByte & 0xff) << (COARSE_SHIFT - Byte.SIZE);
     return encodeCoarse(Float.intBitsToFloat(Float.floatToRawIntBits(weight) + noise));
   }
 

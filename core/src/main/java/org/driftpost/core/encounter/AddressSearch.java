@@ -13,6 +13,7 @@ import org.driftpost.core.encounter.wire.Request;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.policy.Disclosure;
+import org.jspecify.annotations.Nullable;
 
 /** The recipient's side of a round: turns its expected addresses into a query, or into requests. */
 final class AddressSearch {
@@ -25,17 +26,13 @@ final class AddressSearch {
   /** The addresses of about 200 channels. With more, a query omits some channels' next one. */
   private static final int MAX_QUERIED_ADDRESS_COUNT = 5 * Query.MAX_VALUE_COUNT;
 
-  /** A pass over the addresses waits for one new announced entry for this many of them. */
-  private static final int ADDRESSES_PER_NEW_ENTRY = 64;
-
   private final LinkSession session;
   private final NodeParts node;
   private final Role peerRole;
   private final LongArrayList addresses = new LongArrayList();
-  private final LongArrayList hashes = new LongArrayList();
   private final BitSet matchedAddresses = new BitSet();
   private int maxTestCount;
-  private int testedEntryCount;
+  private @Nullable TestedAddresses tested;
 
   AddressSearch(LinkSession session, Role peerRole) {
     this.session = session;
@@ -90,19 +87,7 @@ final class AddressSearch {
 
   /** Returns the requests after the latest page: the new matches, and a decoy half the time. */
   List<Request> createRequests(ValueTable table, Page page, AddressPrf salt, boolean withDecoy) {
-    if (maxTestCount == 0) {
-      if (addresses.isEmpty()) {
-        node.endpoint().collectExpectedAddresses(peerRole, addresses);
-      }
-      maxTestCount = addresses.size() + Math.max(MAX_FOLLOWING_TESTS, addresses.size() / 2);
-      node.counters().add(Counter.ANNOUNCEMENTS_TESTED, 1);
-    }
-    if (!page.last()
-        && (table.getSize() - testedEntryCount) * ADDRESSES_PER_NEW_ENTRY < addresses.size()) {
-      return List.of();
-    }
-    testedEntryCount = table.getSize();
-    LongArrayList entries = findMatches(table, salt);
+    LongArrayList entries = findMatches(table, page, salt);
     if (!session.link().isFast()) {
       entries.resize(Math.min(entries.size(), Request.MAX_ENTRY_COUNT - 1));
     }
@@ -116,27 +101,52 @@ final class AddressSearch {
   }
 
   /** Returns the request entry of each new match. */
-  private LongArrayList findMatches(ValueTable table, AddressPrf salt) {
+  private LongArrayList findMatches(ValueTable table, Page page, AddressPrf salt) {
+    TestedAddresses values = tested == null ? createTestedAddresses(salt, table.valueBits) : tested;
+    tested = values;
     LongArrayList entries = new LongArrayList();
     if (table.getSize() > 1L << (table.valueBits - MIN_MARGIN_BITS)) {
       return entries;
     }
-    for (int i = 0; i < addresses.size(); i++) {
-      if (i == hashes.size()) {
-        node.counters().add(Counter.ADDRESS_TESTS, addresses.size() - i);
-        hashes.resize(addresses.size());
-        salt.apply(addresses.buffer, i, addresses.size() - i, hashes.buffer, i);
-      }
-      int value = Page.getValue(hashes.buffer[i], table.valueBits);
-      int pageIndex = table.findPage(value);
-      if (pageIndex != ValueTable.ABSENT && !matchedAddresses.get(i)) {
-        matchedAddresses.set(i);
-        entries.add(Request.toEntry(pageIndex, value));
-        if (addresses.size() < maxTestCount) {
-          node.endpoint().collectFollowingAddresses(addresses.get(i), addresses);
-        }
+    int pageIndex = table.getPageCount() - 1;
+    values.forEachMatch(
+        page.values(), position -> addMatch(position, pageIndex, values, entries));
+    // An address that follows a match can be on any page so far.
+    for (int position = values.getSize(); position < addresses.size(); position++) {
+      addNewAddresses(values);
+      int foundPage = table.findPage(values.getValue(position));
+      if (foundPage != ValueTable.ABSENT) {
+        addMatch(position, foundPage, values, entries);
       }
     }
     return entries;
+  }
+
+  private TestedAddresses createTestedAddresses(AddressPrf salt, int valueBits) {
+    if (addresses.isEmpty()) {
+      node.endpoint().collectExpectedAddresses(peerRole, addresses);
+    }
+    maxTestCount = addresses.size() + Math.max(MAX_FOLLOWING_TESTS, addresses.size() / 2);
+    node.counters().add(Counter.ANNOUNCEMENTS_TESTED, 1);
+    TestedAddresses values = new TestedAddresses(salt, valueBits, addresses.size());
+    addNewAddresses(values);
+    return values;
+  }
+
+  private void addNewAddresses(TestedAddresses values) {
+    if (values.getSize() < addresses.size()) {
+      node.counters().add(Counter.ADDRESS_TESTS, addresses.size() - values.getSize());
+      values.addNew(addresses);
+    }
+  }
+
+  private void addMatch(int position, int pageIndex, TestedAddresses values, LongArrayList entries) {
+    if (!matchedAddresses.get(position)) {
+      matchedAddresses.set(position);
+      entries.add(Request.toEntry(pageIndex, values.getValue(position)));
+      if (addresses.size() < maxTestCount) {
+        node.endpoint().collectFollowingAddresses(addresses.get(position), addresses);
+      }
+    }
   }
 }

@@ -105,7 +105,8 @@ final class OfferSender {
     openWeights = new float[positions.size()];
     openEntryCount = padded ? nextOfferCount : entries.getSize() - newEntry;
     int[] values = new int[openEntryCount];
-    byte[] shares = new byte[openEntryCount];
+    // Each random byte rounds the share that replaces it.
+    byte[] shares = node.random().nextBytes(openEntryCount);
     int count = 0;
     for (int i = 0; i < slots.length; i++) {
       if (openEntries[i] == newEntry + count) {
@@ -115,7 +116,8 @@ final class OfferSender {
                 : forwarding.getShare(selection.getIndex(positions.get(i)), slots[i]);
         openWeights[i] = share.weight();
         values[count] = candidateValues[i];
-        shares[count++] = share.encode(node.random());
+        shares[count] = share.encode(shares[count]);
+        count++;
       }
     }
     addPadding(values, shares, count);

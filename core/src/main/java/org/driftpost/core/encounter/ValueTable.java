@@ -19,6 +19,7 @@ final class ValueTable {
   private final List<int[]> pages = new ArrayList<>();
   private long[] filter = new long[1];
   private int filterMask;
+  private int filteredPageCount;
   private int size;
 
   ValueTable(int valueBits) {
@@ -29,16 +30,24 @@ final class ValueTable {
   void addPage(int[] values) {
     pages.add(values);
     size += values.length;
-    boolean growing = size * FILTER_BITS_PER_VALUE / 2 > filterMask;
-    if (growing) {
+  }
+
+  /** Most announcements are never searched, so the filter is built at the first search. */
+  private void updateFilter() {
+    if (size * FILTER_BITS_PER_VALUE / 2 > filterMask) {
       filterMask = Integer.highestOneBit(size) * FILTER_BITS_PER_VALUE - 1;
       filter = new long[filterMask / Long.SIZE + 1];
+      filteredPageCount = 0;
     }
-    for (int[] page : growing ? pages : List.of(values)) {
-      for (int value : page) {
+    for (; filteredPageCount < pages.size(); filteredPageCount++) {
+      for (int value : pages.get(filteredPageCount)) {
         filter[(value & filterMask) >>> 6] |= 1L << value;
       }
     }
+  }
+
+  int getPageCount() {
+    return pages.size();
   }
 
   int getSize() {
@@ -47,6 +56,7 @@ final class ValueTable {
 
   /** Returns the index of the last page that has {@code value}, or {@link #ABSENT}. */
   int findPage(int value) {
+    updateFilter();
     int pageIndex = isCandidate(value) ? pages.size() - 1 : ABSENT;
     while (pageIndex != ABSENT && Arrays.binarySearch(pages.get(pageIndex), value) < 0) {
       pageIndex--;
@@ -56,8 +66,12 @@ final class ValueTable {
 
   /** Passes each of {@code slots} that matches to {@code handler}, which must move no slot. */
   void scan(CopyIndex index, IntArrayList slots, AddressPrf salt, IntConsumer handler) {
+    if (size == 0 || slots.isEmpty()) {
+      return;
+    }
+    updateFilter();
     long[] hashes = new long[SCAN_CHUNK];
-    for (int start = 0; size > 0 && start < slots.size(); start += SCAN_CHUNK) {
+    for (int start = 0; start < slots.size(); start += SCAN_CHUNK) {
       int count = Math.min(SCAN_CHUNK, slots.size() - start);
       for (int i = 0; i < count; i++) {
         hashes[i] = index.getAddress(slots.buffer[start + i]);

@@ -305,6 +305,7 @@ public final class LoadedNode implements EncounterHost {
       commit();
       ownCopies.runDueTasks();
       commit();
+      copies.markWeightsUnsaved();
       saveState();
       // A node that only runs single commands has no due tasks.
       endpoint.resumeDeletion();

@@ -53,6 +53,7 @@ class CachePropertyTest {
       } else if (draw < 960) {
         store.flush();
       } else if (draw < 975) {
+        store.markWeightsUnsaved();
         store.saveState(stayId, new byte[0]);
         if (random.nextInt(2) == 0) {
           loadStore();

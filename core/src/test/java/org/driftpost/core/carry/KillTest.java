@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,6 +56,34 @@ class KillTest {
     runMaintenance();
 
     assertThat(phone.storage.getWrittenBytes() - writtenBytes).isBetween(1L, 200L);
+  }
+
+  @Test
+  void changedWeightsAreSavedOnceAnHour() {
+    network.clock.advanceSeconds(3600 - network.clock.getWallMillis() / 1000 % 3600);
+    runMaintenance();
+    network.createPeer(0, 0).answerOffers(Offer.HELD).visit(phone);
+    long writtenBytes = phone.storage.getWrittenBytes();
+    runMaintenance();
+    assertThat(phone.storage.getWrittenBytes() - writtenBytes).isLessThan(200);
+
+    network.clock.advanceSeconds(3600);
+    runMaintenance();
+
+    TestDevice killed = new TestDevice(phone, 1);
+    phone.node.close();
+    assertThat(listShares(killed)).isEqualTo(listShares(new TestDevice(phone, 1)));
+  }
+
+  /** Returns the halved weights that the device offers. */
+  private List<Float> listShares(TestDevice device) {
+    return network.createPeer(0, 0).visit(device).offers.stream()
+        .flatMap(
+            offer ->
+                IntStream.range(0, offer.shares().length)
+                    .mapToObj(i -> Share.decode(offer.shares()[i]).weight()))
+        .sorted()
+        .toList();
   }
 
   private void giveCopies(int count) {
