@@ -133,6 +133,7 @@ public final class RunCommand extends CommandSupport implements Callable<Integer
     try (Daemon daemon = new Daemon(directory, options, settings, List.of(createExtension()), log);
         WipeWatcher unused = new WipeWatcher(directory.getPath(), daemon::close)) {
       Runtime.getRuntime().addShutdownHook(new Thread(daemon::close));
+      NativeCryptoLoader.startLoading(log);
       if (exitWithStdin) {
         Thread watcher = new Thread(() -> closeAtEndOfInput(daemon, log));
         watcher.setDaemon(true);
