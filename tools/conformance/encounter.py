@@ -128,8 +128,8 @@ class Encounter:
         return compute_sha256(self.link.handshake_hash, purpose, initiator, round_number)
 
     def compute_offer_value(self, envelope, is_own):
-        salt = compute_sha256(self.derive_salt(b"o", is_own), bytes(4))
-        return encode_integer(compute_prf(salt, get_address(envelope)) >> 32, 4)
+        salted_hash = compute_prf(self.derive_salt(b"a", is_own), get_address(envelope))
+        return encode_integer(salted_hash & 0xFFFFFFFF, 4)
 
     def _compute_own_value(self, envelope):
         salted_hash = compute_prf(self.derive_salt(b"a", is_own=True), get_address(envelope))

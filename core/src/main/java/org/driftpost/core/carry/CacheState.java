@@ -135,7 +135,8 @@ final class CacheState {
       }
     }
     for (int i = 0; i < indexes.size(); i++) {
-      putEntries(indexes.get(i), unsavedSlots.get(i), i % 2 == 0 ? 0 : PRIVATE_BIT, output, positions);
+      putEntries(
+          indexes.get(i), unsavedSlots.get(i), i % 2 == 0 ? 0 : PRIVATE_BIT, output, positions);
       output.putChar((char) ((indexes.get(i).getSize() + SIZE_UNIT_COUNT - 1) / SIZE_UNIT_COUNT));
     }
     if (snapshot) {
@@ -158,7 +159,8 @@ final class CacheState {
     SavedSegment saved = segmentsBySequence.getOrDefault(segment.sequence, new SavedSegment());
     int unitCount = segment.size / OFFSET_UNIT_BYTES + 1;
     if (attributesByUnit.length < unitCount) {
-      int maxBytes = segmentsBySequence.values().stream().mapToInt(s -> s.coveredBytes).max().orElse(0);
+      int maxBytes =
+          segmentsBySequence.values().stream().mapToInt(s -> s.coveredBytes).max().orElse(0);
       attributesByUnit = new long[Math.max(unitCount, maxBytes / OFFSET_UNIT_BYTES + 1)];
     }
     Arrays.fill(attributesByUnit, 0, unitCount, DEAD);

@@ -277,7 +277,7 @@ public final class CopyIndex {
       remainingCount -= Long.bitCount(bits);
       for (; bits != 0; bits &= bits - 1) {
         int slot = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        heavier[word] |= getHeavierBit(weightCodesByZone, slot) << slot;
+        heavier[word] |= (long) getHeavierBit(weightCodesByZone, slot) << slot;
       }
     }
     return found.listSlots();
@@ -289,13 +289,13 @@ public final class CopyIndex {
       int word = slot / Long.SIZE;
       long bits = 0;
       for (int wordEnd = Math.min(end, (word + 1) * Long.SIZE); slot < wordEnd; slot++) {
-        bits |= getHeavierBit(weightCodesByZone, slot) << slot;
+        bits |= (long) getHeavierBit(weightCodesByZone, slot) << slot;
       }
       heavier[word] |= bits;
     }
   }
 
-  private long getHeavierBit(int[] weightCodesByZone, int slot) {
+  private int getHeavierBit(int[] weightCodesByZone, int slot) {
     return (weightCodesByZone[zones[slot]] - weights[slot]) >>> (Integer.SIZE - 1);
   }
 

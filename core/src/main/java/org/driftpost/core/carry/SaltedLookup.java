@@ -8,7 +8,7 @@ import org.driftpost.core.crypto.AddressPrf;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds copies and vaccines by the top 32 bits of their addresses' hashes under one salt. The first
+ * Finds copies and vaccines by the low 32 bits of their addresses' hashes under one salt. The first
  * search hashes the whole store, and a later one only the slots that have changed.
  * journal/offer-matching.md explains why no index can avoid the first pass.
  *
@@ -31,6 +31,11 @@ public final class SaltedLookup {
   private final int[] removalCounts;
   private @Nullable SaltedTable table;
   private long tableGeneration;
+
+  public interface HashHandler {
+    /** Gets the hashes of {@code count} slots from {@code firstSlot}. It must move no slot. */
+    void handleHashes(CopyIndex index, int firstSlot, long[] hashes, int count);
+  }
 
   /** The result of a search. */
   public static final class Matches {
@@ -62,6 +67,11 @@ public final class SaltedLookup {
     removalCounts = new int[indexes.size()];
   }
 
+  /** Passes every hash to {@code handler}. The next search then needs no pass of its own. */
+  public void scanStore(HashHandler handler) {
+    rebuildTable(borrowTable(), handler);
+  }
+
   public Matches findMatches(int[] values) {
     Matches matches = new Matches(indexes, values.length);
     if (values.length == 0) {
@@ -85,7 +95,7 @@ public final class SaltedLookup {
       int key = candidates.buffer[2 * i + 1];
       int indexNumber = SaltedTable.getIndexNumber(key);
       int slot = SaltedTable.getSlot(key);
-      if ((int) (hashes[i] >>> Integer.SIZE) == values[position]
+      if ((int) hashes[i] == values[position]
           && slot < hashedSizes[indexNumber]) {
         matches.slots[indexNumber][position] = Math.max(slot, matches.slots[indexNumber][position]);
       }
@@ -96,15 +106,24 @@ public final class SaltedLookup {
   private SaltedTable updateTable() {
     SaltedTable current = borrowTable();
     if (current != table || current.getGeneration() != tableGeneration || !tryAddChanges(current)) {
-      current.rebuild(indexes, salt);
-      table = current;
-      tableGeneration = current.getGeneration();
+      rebuildTable(current, (index, firstSlot, hashes, count) -> {});
     }
+    recordSizes();
+    return current;
+  }
+
+  private void rebuildTable(SaltedTable borrowed, HashHandler handler) {
+    borrowed.rebuild(indexes, salt, handler);
+    table = borrowed;
+    tableGeneration = borrowed.getGeneration();
+    recordSizes();
+  }
+
+  private void recordSizes() {
     for (int i = 0; i < indexes.size(); i++) {
       hashedSizes[i] = indexes.get(i).getSize();
       removalCounts[i] = indexes.get(i).getRemovalCount();
     }
-    return current;
   }
 
   /** The cache grows only once two lookups have competed for a table. */

@@ -48,7 +48,7 @@ final class SaltedTable {
     return generation;
   }
 
-  void rebuild(List<CopyIndex> indexes, AddressPrf salt) {
+  void rebuild(List<CopyIndex> indexes, AddressPrf salt, SaltedLookup.HashHandler handler) {
     generation++;
     int entryCount = indexes.stream().mapToInt(CopyIndex::getSize).sum();
     int bucketCount = Integer.highestOneBit(Math.max(BATCH_COUNT, entryCount / 2));
@@ -70,6 +70,7 @@ final class SaltedTable {
         int count = Math.min(BATCH_COUNT, index.getSize() - start);
         index.hashAddresses(salt, start, count, hashes);
         insertHashes(count);
+        handler.handleHashes(index, start, hashes, count);
       }
     }
     firstEntries[indexes.size()] = nextEntry;
@@ -130,7 +131,7 @@ final class SaltedTable {
     int shift = bucketShift;
     int firstEntry = nextEntry;
     for (int i = 0; i < count; i++) {
-      int value = (int) (batch[i] >>> Integer.SIZE);
+      int value = (int) batch[i];
       entryLinks[firstEntry + i] = value << ENTRY_BITS | bucketHeads[value >>> shift];
       bucketHeads[value >>> shift] = firstEntry + i;
     }

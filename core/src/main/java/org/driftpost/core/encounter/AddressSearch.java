@@ -109,8 +109,7 @@ final class AddressSearch {
       return entries;
     }
     int pageIndex = table.getPageCount() - 1;
-    values.forEachMatch(
-        page.values(), position -> addMatch(position, pageIndex, values, entries));
+    values.forEachMatch(page.values(), position -> addMatch(position, pageIndex, values, entries));
     // An address that follows a match can be on any page so far.
     for (int position = values.getSize(); position < addresses.size(); position++) {
       addNewAddresses(values);
@@ -140,7 +139,8 @@ final class AddressSearch {
     }
   }
 
-  private void addMatch(int position, int pageIndex, TestedAddresses values, LongArrayList entries) {
+  private void addMatch(
+      int position, int pageIndex, TestedAddresses values, LongArrayList entries) {
     if (!matchedAddresses.get(position)) {
       matchedAddresses.set(position);
       entries.add(Request.toEntry(pageIndex, values.getValue(position)));

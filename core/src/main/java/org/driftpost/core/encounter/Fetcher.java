@@ -1,11 +1,11 @@
 package org.driftpost.core.encounter;
 
-import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongHashSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Label;
+import org.driftpost.core.carry.SaltedLookup;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.Query;
@@ -31,6 +31,7 @@ final class Fetcher {
   private final Forwarding forwarding;
   private final AddressSearch search;
   private final VaccineSender vaccines;
+  private final SaltedLookup lookup;
   private final ArrayDeque<Reply> replies = new ArrayDeque<>();
 
   /** The matches of the peer's query, which its requests may name again. */
@@ -50,7 +51,9 @@ final class Fetcher {
       int roundNumber,
       Role peerRole,
       Forwarding forwarding,
-      VaccineSender vaccines) {
+      VaccineSender vaccines,
+      SaltedLookup lookup) {
+    this.lookup = lookup;
     this.forwarding = forwarding;
     this.vaccines = vaccines;
     node = session.node();
@@ -98,14 +101,28 @@ final class Fetcher {
       awaitsRequests = query.announcement() == Query.Announcement.WHOLE && fastLink;
       startAnnouncement(awaitsRequests);
     }
-    if (query.zones().length > 0) {
-      ValueTable table = new ValueTable(Query.VALUE_BITS);
-      table.addPage(query.values());
-      for (Label label : forwarding.disclosure().labels()) {
-        CopyIndex index = node.copies().getCopies(label);
-        IntArrayList slots = forwarding.findTested(index, query.zones());
-        table.scan(index, slots, peerSalt, slot -> addReply(index, index.getAddress(slot)));
-      }
+    if (query.zones().length > 0 && forwarding.disclosure().carriedCopies()) {
+      findQueried(query);
+    }
+  }
+
+  /** Shares the round's one pass over the store with the offers, which follow the query. */
+  private void findQueried(Query query) {
+    ValueTable table = new ValueTable(Query.VALUE_BITS);
+    table.addPage(query.values());
+    CopyIndex localCopies = node.copies().getCopies(Label.LOCAL);
+    CopyIndex privateCopies = node.copies().getCopies(Label.PRIVATE);
+    lookup.scanStore(
+        (index, firstSlot, hashes, count) -> {
+          if (index == localCopies || index == privateCopies) {
+            table.forEachMatch(hashes, count, i -> handleMatch(query, index, firstSlot + i));
+          }
+        });
+  }
+
+  private void handleMatch(Query query, CopyIndex index, int slot) {
+    if (forwarding.isQueried(index.getZone(slot), query.zones())) {
+      addReply(index, index.getAddress(slot));
     }
   }
 

@@ -57,7 +57,7 @@ final class OfferSender {
   private long remainingBytes;
 
   OfferSender(LinkSession session, int roundNumber, Forwarding forwarding) {
-    salt = session.createOfferSalt(roundNumber, 0, true);
+    salt = session.createSalt(roundNumber, true);
     this.forwarding = forwarding;
     node = session.node();
     giver = session.giver();

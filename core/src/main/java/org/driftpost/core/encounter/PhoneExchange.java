@@ -37,14 +37,14 @@ final class PhoneExchange implements Round {
     node = session.node();
     handoffs = session.receiver();
     offers = new OfferSender(session, roundNumber, forwarding);
-    lookup = new SaltedLookup(node.copies(), session.createOfferSalt(roundNumber, 0, false));
+    lookup = new SaltedLookup(node.copies(), session.createSalt(roundNumber, false));
     vaccines =
         new VaccineSender(
             node.copies(),
             forwarding.disclosure().labels(),
             forwarding.getPayloadBudgetBytes(),
             session.link());
-    fetcher = new Fetcher(session, roundNumber, peerRole, forwarding, vaccines);
+    fetcher = new Fetcher(session, roundNumber, peerRole, forwarding, vaccines, lookup);
   }
 
   @Override

@@ -57,7 +57,8 @@ final class ValueTable {
   /** Returns the index of the last page that has {@code value}, or {@link #ABSENT}. */
   int findPage(int value) {
     updateFilter();
-    int pageIndex = isCandidate(value) ? pages.size() - 1 : ABSENT;
+    boolean candidate = (filter[(value & filterMask) >>> 6] >>> value & 1) != 0;
+    int pageIndex = candidate ? pages.size() - 1 : ABSENT;
     while (pageIndex != ABSENT && Arrays.binarySearch(pages.get(pageIndex), value) < 0) {
       pageIndex--;
     }
@@ -66,10 +67,6 @@ final class ValueTable {
 
   /** Passes each of {@code slots} that matches to {@code handler}, which must move no slot. */
   void scan(CopyIndex index, IntArrayList slots, AddressPrf salt, IntConsumer handler) {
-    if (size == 0 || slots.isEmpty()) {
-      return;
-    }
-    updateFilter();
     long[] hashes = new long[SCAN_CHUNK];
     for (int start = 0; start < slots.size(); start += SCAN_CHUNK) {
       int count = Math.min(SCAN_CHUNK, slots.size() - start);
@@ -77,16 +74,23 @@ final class ValueTable {
         hashes[i] = index.getAddress(slots.buffer[start + i]);
       }
       salt.apply(hashes, 0, count, hashes, 0);
-      for (int i = 0; i < count; i++) {
-        int value = Page.getValue(hashes[i], valueBits);
-        if (isCandidate(value) && findPage(value) != ABSENT) {
-          handler.accept(slots.buffer[start + i]);
-        }
+      int offset = start;
+      forEachMatch(hashes, count, i -> handler.accept(slots.buffer[offset + i]));
+    }
+  }
+
+  /** Passes the index of each of the first {@code count} hashes that matches to {@code handler}. */
+  void forEachMatch(long[] hashes, int count, IntConsumer handler) {
+    updateFilter();
+    long[] bits = filter;
+    int mask = bits.length - 1;
+    int shift = Long.SIZE - valueBits;
+    for (int i = 0; i < count; i++) {
+      int value = (int) (hashes[i] >>> shift);
+      if ((bits[value >>> 6 & mask] >>> value & 1) != 0 && findPage(value) != ABSENT) {
+        handler.accept(i);
       }
     }
   }
 
-  private boolean isCandidate(int value) {
-    return (filter[(value & filterMask) >>> 6] >>> value & 1) != 0;
-  }
 }

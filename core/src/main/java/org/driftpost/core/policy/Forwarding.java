@@ -30,8 +30,13 @@ public interface Forwarding {
    */
   Selection selectAnnounced(boolean whole);
 
-  /** Returns the slots to test against a query for {@code zones}, or with none an announcement. */
-  default IntArrayList findTested(CopyIndex index, int... zones) {
+  /** Returns whether a query for {@code zones} gets a matching copy for {@code destination}. */
+  default boolean isQueried(int destination, int[] zones) {
+    return false;
+  }
+
+  /** Returns the slots to test against an announcement. */
+  default IntArrayList findTested(CopyIndex index) {
     return new IntArrayList();
   }
 

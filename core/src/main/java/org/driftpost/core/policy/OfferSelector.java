@@ -57,5 +57,4 @@ final class OfferSelector {
     int floodBytes = round.budget().getBytes(FLOOD_SECONDS);
     return new OfferQueue(builder, sampled, values.getMinPrice(), floodBytes, round.seed());
   }
-
 }

@@ -38,7 +38,8 @@ public final class Selection {
       int position = nextPositions[key >>> RANK_SHIFT]++;
       if (position < size) {
         keys[position] = key;
-        addresses[position] = indexes[key >>> CopyIndex.SLOT_BITS & 1].getAddress(key & (PRIVATE_BIT - 1));
+        addresses[position] =
+            indexes[key >>> CopyIndex.SLOT_BITS & 1].getAddress(key & (PRIVATE_BIT - 1));
       }
     }
   }

@@ -77,8 +77,15 @@ record WeightedForwarding(
   }
 
   @Override
-  public IntArrayList findTested(CopyIndex index, int... zones) {
-    IntArrayList slots = index.findHeavier(createZoneFilter(zones), LISTED_WINDOW_COUNT, seed);
+  public boolean isQueried(int destination, int[] zones) {
+    return Arrays.stream(zones)
+        .anyMatch(
+            zone -> zone < valuation.getZoneCount() && valuation.resolveZone(zone) == destination);
+  }
+
+  @Override
+  public IntArrayList findTested(CopyIndex index) {
+    IntArrayList slots = index.findHeavier(createZoneFilter(), LISTED_WINDOW_COUNT, seed);
     if (slots.size() <= MAX_TESTED_COUNT) {
       return slots;
     }
@@ -91,15 +98,10 @@ record WeightedForwarding(
     return tested;
   }
 
-  /** Returns the weight codes that every copy for {@code zones}, or else this zone, exceeds. */
-  private int[] createZoneFilter(int... zones) {
+  /** Returns the weight codes that every copy for this zone exceeds. */
+  private int[] createZoneFilter() {
     int[] minWeightCodes = new int[valuation.getZoneCount()];
-    Arrays.setAll(
-        minWeightCodes,
-        zone -> zones.length == 0 && valuation.isLocal(zone) ? -1 : Weight.CODE_LIMIT);
-    Arrays.stream(zones)
-        .filter(zone -> zone < minWeightCodes.length)
-        .forEach(zone -> minWeightCodes[valuation.resolveZone(zone)] = -1);
+    Arrays.setAll(minWeightCodes, zone -> valuation.isLocal(zone) ? -1 : Weight.CODE_LIMIT);
     return minWeightCodes;
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.testing.ScriptedPeer;
@@ -69,6 +70,21 @@ class SaltedOfferTest {
         .hasSize(held.size())
         .doesNotHaveDuplicates();
     assertThat(peer.offeredEnvelopes).hasSameSizeAs(held);
+  }
+
+  @Test
+  void queryFindsEveryCopyOfALargeStoreButOnlyInItsZones() {
+    List<byte[]> held = network.createEnvelopes(30_000, 0, network.getZone(0));
+    List<byte[]> otherZone = network.createEnvelopes(5, 0, network.getZone(1));
+    network.createPeer(0, 0).sendCopies(held, 0.001f).sendCopies(otherZone, 0.001f).visit(phone);
+    List<byte[]> expected = IntStream.range(0, 100).mapToObj(i -> held.get(300 * i)).toList();
+
+    ScriptedPeer peer =
+        network.createPeer(0, 0).query(expected).query(otherZone, network.getZone(0)).visit(phone);
+
+    assertThat(TestNetwork.getAddresses(peer.replies))
+        .containsAll(TestNetwork.getAddresses(expected))
+        .doesNotContainAnyElementsOf(TestNetwork.getAddresses(otherZone));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.driftpost.core.testing;
 
+import com.carrotsearch.hppc.IntHashSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -64,9 +65,10 @@ public final class RecordLog implements NodeListener {
   }
 
   private static boolean hasEntry(byte[] index, byte[] envelope) {
-    int length = BlockFormat.ENTRY_BYTES;
-    return IntStream.range(0, BlockFormat.ENTRY_COUNT)
-        .anyMatch(i -> Arrays.equals(index, i * length, (i + 1) * length, envelope, 1, 1 + length));
+    IntHashSet entries = new IntHashSet();
+    BlockContent.forEachEntry(index, entries::add);
+    int prefix = ByteBuffer.wrap(envelope).getInt(1);
+    return entries.contains(prefix) || entries.contains(prefix & ~0xff);
   }
 
   private List<byte[]> listUploadedItems(BlockCipher cipher) {

@@ -86,7 +86,6 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   private byte[] handshakeHash = new byte[0];
   private boolean initiator;
   private byte[] nodeSalt = new byte[0];
-  private byte[] firstOfferSalt = new byte[0];
 
   public ScriptedPeer(TestNetwork network, Role role, LinkProperties properties) {
     this.network = network;
@@ -187,7 +186,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
 
   /** Returns the share of {@code address} in the node's first offer. */
   public Share getOfferedShare(long address) {
-    int value = Offer.computeValues(new AddressPrf(firstOfferSalt), new long[] {address})[0];
+    int value = Offer.computeValues(new AddressPrf(nodeSalt), new long[] {address})[0];
     Offer offer = offers.get(0);
     return Share.decode(offer.shares()[IntArrayList.from(offer.values()).indexOf(value)]);
   }
@@ -252,7 +251,6 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   @Override
   public void handleEstablished(byte[] handshakeHash, boolean initiator) {
     nodeSalt = Salt.deriveAnnouncementSalt(handshakeHash, !initiator, 0);
-    firstOfferSalt = Salt.deriveOfferSalt(handshakeHash, !initiator, 0, 0);
     this.handshakeHash = handshakeHash;
     this.initiator = initiator;
     startRound();
@@ -264,16 +262,15 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
         new LinkProof(keyring, nowSeconds, network.getZone(site), handshakeHash, initiator);
     ByteBuffer claim = ByteBuffer.allocate(1 + Claim.BYTES).put(RecordKind.CLAIM);
     new Claim(true, Heading.NONE, 0, 0, 0).encode(claim);
+    AddressPrf salt = new AddressPrf(Salt.deriveAnnouncementSalt(handshakeHash, initiator, 0));
     if (!probedEnvelopes.isEmpty()) {
       long[] addresses =
           TestNetwork.getAddresses(probedEnvelopes).stream().mapToLong(Long::longValue).toArray();
-      AddressPrf offerSalt = new AddressPrf(Salt.deriveOfferSalt(handshakeHash, initiator, 0, 0));
-      int[] offerValues = Offer.computeValues(offerSalt, addresses);
+      int[] offerValues = Offer.computeValues(salt, addresses);
       byte[] shares = new byte[addresses.length];
       Arrays.fill(shares, (byte) Weight.encodeCoarse(0.1f));
       records.addFirst(new Offer(offerValues, shares).encode());
     }
-    AddressPrf salt = new AddressPrf(Salt.deriveAnnouncementSalt(handshakeHash, initiator, 0));
     int[] values =
         queriedAddresses.stream()
             .mapToInt(address -> Page.getValue(salt.apply(address), Query.VALUE_BITS))

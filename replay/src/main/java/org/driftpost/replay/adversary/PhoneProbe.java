@@ -92,7 +92,7 @@ final class PhoneProbe {
       List<ByteBuffer> offers = link.exchangeRecords(RecordKind.OFFER);
       for (int number = 0; !offers.isEmpty(); number++) {
         Offer offer = Offer.decode(offers.get(0));
-        recorder.addOffer(offer, Salt.deriveOfferSalt(link.handshakeHash, false, 0, 0));
+        recorder.addOffer(offer, Salt.deriveAnnouncementSalt(link.handshakeHash, false, 0));
         link.outgoing.add(answerOffer(offer.shares(), number == 0 ? MAX_REQUEST_COUNT : 0));
         declineBatches(link);
         offers = link.exchangeRecords(RecordKind.OFFER);
@@ -170,7 +170,7 @@ final class PhoneProbe {
   private IntStream findHeld(ProbeLink link, long[] addresses) {
     byte[] shares = new byte[addresses.length];
     Arrays.fill(shares, Share.NONE.encode(random));
-    AddressPrf salt = new AddressPrf(Salt.deriveOfferSalt(link.handshakeHash, true, 0, 0));
+    AddressPrf salt = new AddressPrf(Salt.deriveAnnouncementSalt(link.handshakeHash, true, 0));
     link.outgoing.add(new Offer(Offer.computeValues(salt, addresses), shares).encode());
     List<ByteBuffer> bodies = link.exchangeRecords(RecordKind.OFFER_ANSWER);
     byte[] answers =

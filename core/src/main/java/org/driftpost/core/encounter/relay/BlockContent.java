@@ -4,8 +4,10 @@ import static org.driftpost.core.encounter.relay.BlockFormat.CONTENT_BYTES;
 import static org.driftpost.core.encounter.relay.BlockFormat.ENTRY_BYTES;
 import static org.driftpost.core.encounter.relay.BlockFormat.ENTRY_COUNT;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.function.IntConsumer;
+import org.bouncycastle.util.Pack;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.Weight;
 import org.driftpost.core.envelope.Envelope;
@@ -16,9 +18,15 @@ public final class BlockContent {
   private static final int VACCINE_PREFIX = 1;
   private static final int ENVELOPE_BIT = 0x80;
   private static final int URGENT_BIT = 0x40;
+  private static final int INDEX_BYTES = ENTRY_COUNT * ENTRY_BYTES;
+
+  /** The last int of an index of wide entries. */
+  private static final int WIDE_MARK = 1;
+
+  private static final int MARK_OFFSET = INDEX_BYTES - Integer.BYTES;
 
   private final ByteBuffer content = ByteBuffer.allocate(CONTENT_BYTES);
-  private final ByteBuffer index = ByteBuffer.allocate(ENTRY_COUNT * ENTRY_BYTES);
+  private final IntArrayList entries = new IntArrayList(ENTRY_COUNT);
 
   /** Receives an envelope of a block, at {@code offset} of its content. */
   public interface EnvelopeHandler {
@@ -27,7 +35,7 @@ public final class BlockContent {
 
   /** Returns whether an envelope of {@code length} bytes fits. */
   public boolean canAddEnvelope(int length) {
-    return index.hasRemaining() && content.remaining() > length;
+    return entries.size() < ENTRY_COUNT && content.remaining() > length;
   }
 
   public boolean canAddVaccine() {
@@ -37,8 +45,7 @@ public final class BlockContent {
   /** Adds the envelope at the start of {@code buffer}, with a coarse {@code weightCode}. */
   public void addEnvelope(byte[] buffer, int weightCode, boolean urgent) {
     addUnlistedEnvelope(buffer, weightCode, urgent);
-    int entry = BlockFormat.toEntry(Envelope.getAddress(buffer, 0));
-    index.put((byte) (entry >>> Short.SIZE)).putShort((short) entry);
+    entries.add(BlockFormat.toEntry(Envelope.getAddress(buffer, 0)));
   }
 
   /** As {@link #addEnvelope}, without an entry in the index. */
@@ -56,7 +63,12 @@ public final class BlockContent {
   }
 
   byte[] getIndex() {
-    return index.array();
+    ByteBuffer index = ByteBuffer.allocate(INDEX_BYTES);
+    boolean wide = entries.size() * Integer.BYTES <= MARK_OFFSET;
+    for (int entry : entries.toArray()) {
+      index.put(Pack.intToBigEndian(entry), 0, wide ? Integer.BYTES : ENTRY_BYTES);
+    }
+    return wide ? index.putInt(MARK_OFFSET, WIDE_MARK).array() : index.array();
   }
 
   /**
@@ -80,10 +92,11 @@ public final class BlockContent {
     }
   }
 
-  /** Passes each entry of {@code index}. */
-  static void forEachEntry(byte[] index, IntConsumer handler) {
-    for (ByteBuffer entries = ByteBuffer.wrap(index); entries.hasRemaining(); ) {
-      int entry = (entries.get() & 0xff) << Short.SIZE | (entries.getShort() & 0xffff);
+  /** Passes each entry of {@code index}. The low byte of a narrow one is 0. */
+  public static void forEachEntry(byte[] index, IntConsumer handler) {
+    boolean wide = Pack.bigEndianToInt(index, MARK_OFFSET) == WIDE_MARK;
+    for (ByteBuffer input = ByteBuffer.wrap(index, 0, wide ? MARK_OFFSET : INDEX_BYTES); input.hasRemaining(); ) {
+      int entry = wide ? input.getInt() : input.getShort() << Short.SIZE | (input.get() & 0xff) << Byte.SIZE;
       if (entry != 0) {
         handler.accept(entry);
       }

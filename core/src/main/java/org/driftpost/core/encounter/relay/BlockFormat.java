@@ -10,7 +10,9 @@ public final class BlockFormat {
   /** The most envelopes in a block, each of which has an entry in its index. */
   public static final int ENTRY_COUNT = 24;
 
+  /** An entry has this much of an address, or a whole int if the block's entries then still fit. */
   public static final int ENTRY_BYTES = 3;
+
   public static final int CONTENT_BYTES = 2048;
 
   /** An encrypted index, with its nonce. */
@@ -35,8 +37,13 @@ public final class BlockFormat {
 
   private BlockFormat() {}
 
-  /** Returns the index entry of the envelope at {@code address}. */
+  /** Returns the wide index entry of the envelope at {@code address}. */
   static int toEntry(long address) {
-    return (int) (address >>> (Long.SIZE - ENTRY_BYTES * Byte.SIZE));
+    return (int) (address >>> Integer.SIZE);
+  }
+
+  /** Returns what remains of {@code entry} in an index of narrow entries. */
+  static int narrowEntry(int entry) {
+    return entry & -(1 << Byte.SIZE);
   }
 }

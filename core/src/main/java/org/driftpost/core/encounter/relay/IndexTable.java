@@ -45,9 +45,18 @@ final class IndexTable {
     }
   }
 
-  /** Returns the position of the latest block that lists {@code address}; negative if none does. */
+  /** Returns the position of a block that lists {@code address}; negative if none does. */
   int findPosition(long address) {
     int entry = BlockFormat.toEntry(address);
+    int position = findEntry(entry);
+    if (position != UNLISTED && position != DROPPED) {
+      return position;
+    }
+    int narrowPosition = findEntry(BlockFormat.narrowEntry(entry));
+    return narrowPosition == UNLISTED ? position : narrowPosition;
+  }
+
+  private int findEntry(int entry) {
     return positions.getOrDefault(entry, earlierPositions.getOrDefault(entry, UNLISTED));
   }
 

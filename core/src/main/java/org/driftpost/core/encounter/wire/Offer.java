@@ -28,13 +28,16 @@ public record Offer(int[] values, byte[] shares) {
 
   private static final int ANSWERS_PER_BYTE = 4;
 
-  /** Returns the value by which the offer with {@code salt} names each of {@code addresses}. */
+  /**
+   * Returns the value by which an offer names each of {@code addresses}: the low bits of its hash,
+   * which are independent of the top bits that a query or an announcement with this salt has.
+   */
   public static int[] computeValues(AddressPrf salt, long[] addresses) {
     long[] hashes = new long[addresses.length];
     salt.apply(addresses, 0, addresses.length, hashes, 0);
     int[] values = new int[hashes.length];
     for (int i = 0; i < values.length; i++) {
-      values[i] = Page.getValue(hashes[i], VALUE_BITS);
+      values[i] = (int) hashes[i];
     }
     return values;
   }

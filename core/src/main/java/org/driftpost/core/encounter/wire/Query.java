@@ -34,7 +34,7 @@ public record Query(int[] zones, Announcement announcement, int[] values) {
   public static final int MAX_ZONE_COUNT = 4;
   public static final int MAX_VALUE_COUNT = RicePage.MAX_VALUES;
 
-  /** Among 25,000 tested copies, one query in three has a false match, which acts as a decoy. */
+  /** A full query has one false match, which acts as a decoy, in 65,000 copies for its zones. */
   public static final int VALUE_BITS = 26;
 
   private static final int NO_ZONE = 0xffff;

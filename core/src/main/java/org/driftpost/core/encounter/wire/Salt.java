@@ -7,12 +7,12 @@ import org.driftpost.core.crypto.Sha256;
 public final class Salt {
   private Salt() {}
 
-  /** Returns the key under which the given side hashes the addresses that it announces. */
+  /** Returns the key under which the given side hashes the addresses that it lists. */
   public static byte[] deriveAnnouncementSalt(byte[] handshakeHash, boolean initiator, int round) {
     return derive(handshakeHash, 'a', initiator, round);
   }
 
-  /** All offers of a round between phones have the {@code offerNumber} 0. */
+  /** Each offer between gateways has its own salt. */
   public static byte[] deriveOfferSalt(
       byte[] handshakeHash, boolean initiator, int round, int offerNumber) {
     return Sha256.hash(

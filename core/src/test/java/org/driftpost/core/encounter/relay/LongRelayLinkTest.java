@@ -84,7 +84,7 @@ class LongRelayLinkTest {
   @ValueSource(booleans = {false, true})
   void carriedEnvelopeReachesItsRecipientDespiteAPrefixCollision(boolean inSameUpload) {
     List<byte[]> envelopes = network.sealMessages(phone, 1, 1);
-    byte[] colliding = createCollision(envelopes.get(0));
+    byte[] colliding = createCollision(envelopes.get(0), Integer.BYTES);
     TestDevice carrier = network.addPhone(0);
     network.createPeer(0, 0).sendCopies(envelopes, 1).visit(carrier);
     if (inSameUpload) {
@@ -102,13 +102,35 @@ class LongRelayLinkTest {
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void heaviestCopyOfAFullUploadIsUploadedDespiteAPrefixCollision() {
+    assertHeaviestCopyIsUploaded(Integer.BYTES);
+  }
+
+  @Test
+  void addressesThatShareThreeBytesDoNotCollide() {
+    assertHeaviestCopyIsUploaded(BlockFormat.ENTRY_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 17, 18, 23, 24})
+  void indexListsEachEnvelopeOfABlock(int envelopeCount) {
+    BlockContent block = new BlockContent();
+    List<byte[]> envelopes = network.createEnvelopes(envelopeCount, 0, 0);
+    envelopes.forEach(envelope -> block.addEnvelope(envelope, 0, false));
+    IndexTable table = new IndexTable();
+
+    BlockContent.forEachEntry(block.getIndex(), entry -> table.add(entry, 7));
+
+    assertThat(TestNetwork.getAddresses(envelopes)).allMatch(address -> table.findPosition(address) == 7);
+  }
+
+  private void assertHeaviestCopyIsUploaded(int sharedByteCount) {
     List<byte[]> envelopes = network.createEnvelopes(1, 6, 0);
     network
         .createPeer(0, 0)
         .sendCopies(envelopes, 4)
         .sendCopies(network.createEnvelopes(1000, 15, 0), 0.1f)
         .visit(phone);
-    ScriptedUploader.upload(network, 0, relay, List.of(createCollision(envelopes.get(0))));
+    ScriptedUploader.upload(network, 0, relay, List.of(createCollision(envelopes.get(0), sharedByteCount)));
     log.clear();
 
     network.meet(phone, relay);
@@ -308,10 +330,10 @@ class LongRelayLinkTest {
     assertThat(log.listIndexedEnvelopes(network.createCipher(0))).hasSameSizeAs(envelopes);
   }
 
-  /** Returns an envelope with another address, and the index entry of {@code envelope}. */
-  private static byte[] createCollision(byte[] envelope) {
+  /** Returns an envelope with another address that starts like that of {@code envelope}. */
+  private static byte[] createCollision(byte[] envelope, int sharedByteCount) {
     byte[] colliding = envelope.clone();
-    colliding[1 + BlockFormat.ENTRY_BYTES] ^= 1;
+    colliding[1 + sharedByteCount] ^= 1;
     return colliding;
   }
 
