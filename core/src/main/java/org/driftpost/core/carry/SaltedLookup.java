@@ -95,8 +95,7 @@ public final class SaltedLookup {
       int key = candidates.buffer[2 * i + 1];
       int indexNumber = SaltedTable.getIndexNumber(key);
       int slot = SaltedTable.getSlot(key);
-      if ((int) hashes[i] == values[position]
-          && slot < hashedSizes[indexNumber]) {
+      if ((int) hashes[i] == values[position] && slot < hashedSizes[indexNumber]) {
         matches.slots[indexNumber][position] = Math.max(slot, matches.slots[indexNumber][position]);
       }
     }

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.function.IntConsumer;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.crypto.AddressPrf;
-import org.driftpost.core.encounter.wire.Page;
 
 /** The peer's salted hashes: sorted pages, behind a bit filter because nearly all lookups miss. */
 final class ValueTable {
@@ -92,5 +91,4 @@ final class ValueTable {
       }
     }
   }
-
 }

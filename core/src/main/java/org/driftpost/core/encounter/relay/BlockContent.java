@@ -95,8 +95,12 @@ public final class BlockContent {
   /** Passes each entry of {@code index}. The low byte of a narrow one is 0. */
   public static void forEachEntry(byte[] index, IntConsumer handler) {
     boolean wide = Pack.bigEndianToInt(index, MARK_OFFSET) == WIDE_MARK;
-    for (ByteBuffer input = ByteBuffer.wrap(index, 0, wide ? MARK_OFFSET : INDEX_BYTES); input.hasRemaining(); ) {
-      int entry = wide ? input.getInt() : input.getShort() << Short.SIZE | (input.get() & 0xff) << Byte.SIZE;
+    for (ByteBuffer input = ByteBuffer.wrap(index, 0, wide ? MARK_OFFSET : INDEX_BYTES);
+        input.hasRemaining(); ) {
+      int entry =
+          wide
+              ? input.getInt()
+              : input.getShort() << Short.SIZE | (input.get() & 0xff) << Byte.SIZE;
       if (entry != 0) {
         handler.accept(entry);
       }

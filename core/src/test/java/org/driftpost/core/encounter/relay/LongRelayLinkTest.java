@@ -120,7 +120,8 @@ class LongRelayLinkTest {
 
     BlockContent.forEachEntry(block.getIndex(), entry -> table.add(entry, 7));
 
-    assertThat(TestNetwork.getAddresses(envelopes)).allMatch(address -> table.findPosition(address) == 7);
+    assertThat(TestNetwork.getAddresses(envelopes))
+        .allMatch(address -> table.findPosition(address) == 7);
   }
 
   private void assertHeaviestCopyIsUploaded(int sharedByteCount) {
@@ -130,7 +131,8 @@ class LongRelayLinkTest {
         .sendCopies(envelopes, 4)
         .sendCopies(network.createEnvelopes(1000, 15, 0), 0.1f)
         .visit(phone);
-    ScriptedUploader.upload(network, 0, relay, List.of(createCollision(envelopes.get(0), sharedByteCount)));
+    ScriptedUploader.upload(
+        network, 0, relay, List.of(createCollision(envelopes.get(0), sharedByteCount)));
     log.clear();
 
     network.meet(phone, relay);
