@@ -4,7 +4,6 @@ import com.carrotsearch.hppc.BitMixer;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.IntConsumer;
@@ -57,6 +56,7 @@ public final class CopyIndex {
   private static final int BACKOFF_SHIFT = HINT_BITS + EXPIRY_BITS;
   private static final int MAX_BACKOFF = 7;
   private static final int MIN_SPARE_COUNT = 16;
+  private static final int SMALL_SPARE_COUNT = 512;
   private static final int MAX_SHARED_PREFIX_COUNT = 4;
   private static final int LOGGED_REMOVAL_COUNT = 256;
 
@@ -66,14 +66,14 @@ public final class CopyIndex {
   /** Secret and odd, so that a peer cannot choose addresses that collide in the table. */
   private final long tableMultiplier;
 
-  /**
-   * The slots that have changed since the state was saved, by more than a back-off or half an
-   * octave of weight. Bits from the size on mean nothing.
-   */
-  final BitSet unsavedSlots = new BitSet();
+  /** The slots that have changed since the state was saved, in more than weight or back-off. */
+  final SlotBits unsavedSlots = new SlotBits();
+
+  /** The slots whose weights have changed by half an octave since they were saved. */
+  final SlotBits reweightedSlots = new SlotBits();
 
   /** See {@link #isAcknowledged}. Only a gateway sets any bit. */
-  private final BitSet acknowledgedSlots = new BitSet(0);
+  private final SlotBits acknowledgedSlots = new SlotBits();
 
   private long[] addresses = new long[0];
 
@@ -88,14 +88,14 @@ public final class CopyIndex {
 
   private char[] flagsAndLengths = new char[0];
 
-  /** Of a cache copy's bytes; 0 until a loaded copy's segment has been verified. */
+  /** Of a cache copy's bytes. */
   private char[] checksums = new char[0];
 
   /** Linear probing. An entry is a tag of hash bits above slot + 1, so a miss reads no address. */
   private int[] table = new int[1];
 
-  /** A bit for each slot that has lately been added, or is authored. */
-  private long[] recentBits = new long[0];
+  /** The slots that have lately been added, or are authored. */
+  private final SlotBits recentSlots = new SlotBits();
 
   private final Set<Long> urgentAddresses = new LinkedHashSet<>();
 
@@ -105,6 +105,10 @@ public final class CopyIndex {
   private int removalCount;
   private int size;
   private long urgentBytes;
+
+  /** Never read: it keeps the compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedSum;
 
   private long cacheBytes;
   private long countedBytes;
@@ -146,7 +150,7 @@ public final class CopyIndex {
 
   public void setWeight(int slot, float weight) {
     int code = Weight.encode(weight);
-    markUnsavedIf(slot, (code ^ weights[slot]) >>> Weight.HALF_OCTAVE_SHIFT != 0);
+    reweightedSlots.setIf(slot, (code ^ weights[slot]) >>> Weight.HALF_OCTAVE_SHIFT != 0);
     weights[slot] = (char) code;
   }
 
@@ -177,7 +181,7 @@ public final class CopyIndex {
   }
 
   public void setHint(int slot, int hint) {
-    markUnsavedIf(slot, hint != getHint(slot));
+    unsavedSlots.setIf(slot, hint != getHint(slot));
     expiriesAndHints[slot] = (expiriesAndHints[slot] & ~NO_HINT) | hint;
   }
 
@@ -204,11 +208,11 @@ public final class CopyIndex {
 
   /** Returns whether a gateway at the end of the copy's route has confirmed that it stores it. */
   public boolean isAcknowledged(int slot) {
-    return acknowledgedSlots.get(slot);
+    return acknowledgedSlots.get(slot) == 1;
   }
 
   public void markAcknowledged(int slot) {
-    markUnsavedIf(slot, !isAcknowledged(slot));
+    unsavedSlots.setIf(slot, !isAcknowledged(slot));
     acknowledgedSlots.set(slot);
   }
 
@@ -261,23 +265,55 @@ public final class CopyIndex {
   public IntArrayList findHeavier(int[] weightCodesByZone, int maxCount, long seed) {
     int count = Math.min(size, maxCount);
     int start = count == size ? 0 : (int) ((seed >>> 1) % size);
-    IntArrayList slots = new IntArrayList(count + 1);
-    int[] buffer = slots.buffer;
-    int foundCount = 0;
-    for (int position = start; position < start + count; position++) {
-      int slot = position < size ? position : position - size;
-      buffer[foundCount] = slot;
-      foundCount += (weightCodesByZone[zones[slot]] - weights[slot]) >>> (Integer.SIZE - 1);
-    }
-    slots.elementsCount = foundCount;
+    SlotBits found = new SlotBits();
+    found.resize(addresses.length);
+    long[] heavier = found.words;
+    long[] recentBits = recentSlots.words;
+    markHeavier(weightCodesByZone, start, Math.min(size, start + count), heavier);
+    markHeavier(weightCodesByZone, 0, start + count - size, heavier);
     int remainingCount = count < size ? count : 0;
     for (int word = recentBits.length - 1; word >= 0 && remainingCount > 0; word--) {
-      for (long bits = recentBits[word]; bits != 0; bits &= bits - 1, remainingCount--) {
+      long bits = recentBits[word];
+      remainingCount -= Long.bitCount(bits);
+      for (; bits != 0; bits &= bits - 1) {
         int slot = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        if ((slot < start ? slot + size : slot) >= start + count
-            && weights[slot] > weightCodesByZone[zones[slot]]) {
-          slots.add(slot);
-        }
+        heavier[word] |= (long) getHeavierBit(weightCodesByZone, slot) << slot;
+      }
+    }
+    return found.listSlots();
+  }
+
+  /** A bit for each slot costs neither a branch nor a store whose address depends on a load. */
+  private void markHeavier(int[] weightCodesByZone, int start, int end, long[] heavier) {
+    for (int slot = start; slot < end; ) {
+      int word = slot / Long.SIZE;
+      long bits = 0;
+      for (int wordEnd = Math.min(end, (word + 1) * Long.SIZE); slot < wordEnd; slot++) {
+        bits |= (long) getHeavierBit(weightCodesByZone, slot) << slot;
+      }
+      heavier[word] |= bits;
+    }
+  }
+
+  private int getHeavierBit(int[] weightCodesByZone, int slot) {
+    return (weightCodesByZone[zones[slot]] - weights[slot]) >>> (Integer.SIZE - 1);
+  }
+
+  /**
+   * Starts loading the copy's attributes. A loop of these calls overlaps cache misses that a loop
+   * with unpredictable branches would wait for one by one.
+   */
+  public void prefetchAttributes(int slot) {
+    prefetchedSum += weights[slot] + zones[slot] + expiriesAndHints[slot] + flagsAndLengths[slot];
+  }
+
+  /** Returns the slots whose expiry hours are outside the inclusive range, ascending. */
+  IntArrayList listExpiringOutside(int minHour, int maxHour) {
+    IntArrayList slots = new IntArrayList();
+    for (int slot = 0; slot < size; slot++) {
+      int hour = getExpiryHour(slot);
+      if (hour < minHour || hour > maxHour) {
+        slots.add(slot);
       }
     }
     return slots;
@@ -291,12 +327,17 @@ public final class CopyIndex {
 
   /** Passes the slot of each {@link #AUTHORED} copy to {@code action}, which must move none. */
   public void forEachAuthored(IntConsumer action) {
-    BitSet.valueOf(recentBits).stream().filter(slot -> hasFlag(slot, AUTHORED)).forEach(action);
+    IntArrayList slots = recentSlots.listSlots();
+    for (int i = 0; i < slots.size(); i++) {
+      if (hasFlag(slots.buffer[i], AUTHORED)) {
+        action.accept(slots.buffer[i]);
+      }
+    }
   }
 
-  /** Returns whether the copy has lately been added, or is this node's own. */
-  public boolean isRecent(int slot) {
-    return (recentBits[slot / Long.SIZE] >>> slot & 1) != 0;
+  /** Returns 1 if the copy has lately been added or is this node's own, and otherwise 0. */
+  public int getRecentBit(int slot) {
+    return recentSlots.get(slot);
   }
 
   /**
@@ -304,6 +345,7 @@ public final class CopyIndex {
    * the rounds so far have not passed it on.
    */
   public void ageRecent(long seed) {
+    long[] recentBits = recentSlots.words;
     for (int word = 0; word < recentBits.length; word++) {
       long hash = BitMixer.mix64(seed + word);
       long bits = recentBits[word] & hash & Long.rotateLeft(hash, 21) & Long.rotateLeft(hash, 42);
@@ -378,7 +420,7 @@ public final class CopyIndex {
   int add(long address, int location, int length, int zone, int expiryHour, int flags) {
     assert !contains(address) : "the address is already in the index";
     if (size == addresses.length) {
-      resize(size + size / 4 + MIN_SPARE_COUNT);
+      resize(size + getSpareCount());
     }
     int slot = size++;
     unsavedSlots.set(slot);
@@ -390,12 +432,12 @@ public final class CopyIndex {
     flagsAndLengths[slot] = (char) (flags << LENGTH_BITS | length);
     checksums[slot] = 0;
     insertIntoTable(slot);
-    recentBits[slot / Long.SIZE] |= 1L << slot;
+    recentSlots.set(slot);
     chargeBytes(slot, 1);
     return slot;
   }
 
-  /** Adds the copy at {@code slot} of {@code source}, whose payload it then shares. */
+  /** Moves a copy from the other label at the end of a stay. The caller clears {@code source}. */
   int addFrom(CopyIndex source, int slot) {
     int added =
         add(
@@ -408,8 +450,27 @@ public final class CopyIndex {
     weights[added] = source.weights[slot];
     checksums[added] = source.checksums[slot];
     setHint(added, source.getHint(slot));
-    acknowledgedSlots.set(added, source.isAcknowledged(slot));
+    acknowledgedSlots.put(added, source.acknowledgedSlots.get(slot));
+    unsavedSlots.put(added, source.unsavedSlots.get(slot));
+    reweightedSlots.put(added, source.reweightedSlots.get(slot));
     return added;
+  }
+
+  /** Clears what held only in the stay that has ended. The saved state needs no entry for it. */
+  void resetStayAttributes() {
+    for (int slot = 0; slot < size; slot++) {
+      setBackoff(slot, 0);
+      if (!hasFlag(slot, AUTHORED)) {
+        flagsAndLengths[slot] = (char) (flagsAndLengths[slot] & ~(AT_RELAY << LENGTH_BITS));
+      }
+    }
+  }
+
+  /** Makes space for {@code count} copies, and for the next few. */
+  void ensureCapacity(int count) {
+    if (count > addresses.length) {
+      resize(count + count / 32);
+    }
   }
 
   void remove(int slot) {
@@ -418,7 +479,6 @@ public final class CopyIndex {
     removeFromTable(findTableIndex(slot));
     int last = --size;
     if (slot != last) {
-      unsavedSlots.set(slot, unsavedSlots.get(last));
       table[findTableIndex(last)] += slot - last;
       addresses[slot] = addresses[last];
       locations[slot] = locations[last];
@@ -427,12 +487,11 @@ public final class CopyIndex {
       expiriesAndHints[slot] = expiriesAndHints[last];
       flagsAndLengths[slot] = flagsAndLengths[last];
       checksums[slot] = checksums[last];
-      acknowledgedSlots.set(slot, isAcknowledged(last));
-      recentBits[slot / Long.SIZE] &= ~(1L << slot);
-      recentBits[slot / Long.SIZE] |= (recentBits[last / Long.SIZE] >>> last & 1) << slot;
     }
-    recentBits[last / Long.SIZE] &= ~(1L << last);
-    acknowledgedSlots.clear(last);
+    unsavedSlots.move(last, slot);
+    reweightedSlots.move(last, slot);
+    acknowledgedSlots.move(last, slot);
+    recentSlots.move(last, slot);
   }
 
   void clear() {
@@ -442,15 +501,18 @@ public final class CopyIndex {
     countedBytes = 0;
     urgentBytes = 0;
     urgentAddresses.clear();
-    acknowledgedSlots.clear();
     resize(0);
   }
 
   /** Returns spare memory once it exceeds what one growth step leaves. */
   void trimToSize() {
-    if (addresses.length > size + size / 3 + 2 * MIN_SPARE_COUNT) {
-      resize(size + size / 8);
+    if (addresses.length > size + getSpareCount() * 5 / 4) {
+      resize(size + getSpareCount() / 2);
     }
+  }
+
+  private int getSpareCount() {
+    return MIN_SPARE_COUNT + Math.max(size / 8, Math.min(size / 2, SMALL_SPARE_COUNT));
   }
 
   private void chargeUrgency(int slot, int sign) {
@@ -461,12 +523,6 @@ public final class CopyIndex {
       } else {
         urgentAddresses.remove(addresses[slot]);
       }
-    }
-  }
-
-  private void markUnsavedIf(int slot, boolean changed) {
-    if (changed) {
-      unsavedSlots.set(slot);
     }
   }
 
@@ -487,7 +543,10 @@ public final class CopyIndex {
     expiriesAndHints = Arrays.copyOf(expiriesAndHints, capacity);
     flagsAndLengths = Arrays.copyOf(flagsAndLengths, capacity);
     checksums = Arrays.copyOf(checksums, capacity);
-    recentBits = Arrays.copyOf(recentBits, (capacity + Long.SIZE - 1) / Long.SIZE);
+    unsavedSlots.resize(capacity);
+    reweightedSlots.resize(capacity);
+    acknowledgedSlots.resize(capacity);
+    recentSlots.resize(capacity);
     table = new int[capacity + capacity / 3 + 1];
     for (int slot = 0; slot < size; slot++) {
       insertIntoTable(slot);

@@ -1,10 +1,10 @@
 package org.driftpost.core.testing;
 
+import com.carrotsearch.hppc.IntHashSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.encounter.relay.BlockCipher;
 import org.driftpost.core.encounter.relay.BlockContent;
@@ -64,9 +64,10 @@ public final class RecordLog implements NodeListener {
   }
 
   private static boolean hasEntry(byte[] index, byte[] envelope) {
-    int length = BlockFormat.ENTRY_BYTES;
-    return IntStream.range(0, BlockFormat.ENTRY_COUNT)
-        .anyMatch(i -> Arrays.equals(index, i * length, (i + 1) * length, envelope, 1, 1 + length));
+    IntHashSet entries = new IntHashSet();
+    BlockContent.forEachEntry(index, entries::add);
+    int prefix = ByteBuffer.wrap(envelope).getInt(1);
+    return entries.contains(prefix) || entries.contains(prefix & ~0xff);
   }
 
   private List<byte[]> listUploadedItems(BlockCipher cipher) {
