@@ -23,7 +23,7 @@ Two further allowances were not counted:
 
 | Allowance | Decision |
 |---|---|
-| An unblock cleared the witnesses of a removal that a restored block causes | Removed. The creator signs that removal also after the unblock. `ExclusionCheckTest.unblockBeforeTheCatchUpDoesNotUndoTheRemovalByARestoredBlock` |
+| An unblock cleared the witnesses of a removal that a restored block causes | Removed, by a rule: a block that was in force in this incarnation ends a lost disk's additions, also if the creator learns of them after the unblock. Before, the order of arrival decided. `ExclusionCheckTest.unblockBeforeTheCatchUpDoesNotUndoTheRemovalByARestoredBlock` |
 | An excluded device may read an earlier attempt of a message whose latest attempt was still queued | Narrowed to the attempts of which a copy had left before the exclusion, and counted as `exempt in transit before an exclusion`. Carriers hold those copies, the device has their keys, and the promise covers what is sent by one that knows of the removal. The queued attempt stays forbidden |
 
 **A message from a clock that is ahead** is shown at once, up to a lead of 2 days. Release 0.4.0 accepted the same messages, but held those over 15 minutes ahead, because a restored node told old messages from new ones by their dates.

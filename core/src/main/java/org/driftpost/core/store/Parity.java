@@ -18,9 +18,6 @@ final class Parity {
   /** The bytes of a checkpoint besides its columns: a position, a sequence and a checksum. */
   static final int CHECKPOINT_OVERHEAD_BYTES = 2 * Long.BYTES + EntryFormat.CHECKSUM_BYTES;
 
-  /** Checkpoints alternate between these files, so that a crash leaves one. */
-  static final List<String> FILE_NAMES = Arrays.asList("parity-0", "parity-1");
-
   private static final long NONE = -1;
 
   /** It covers the log before {@code endPosition}, without the segment {@code omittedSequence}. */
@@ -36,6 +33,7 @@ final class Parity {
   private final SegmentTable segments;
   private final Storage storage;
   private final byte[] columns;
+  private String namePrefix = "";
 
   /** The files that exist. The first holds the checkpoint that is certainly durable. */
   private final List<String> storedNames = new ArrayList<>(2);
@@ -57,12 +55,13 @@ final class Parity {
 
   /** Reads the stored checkpoints, before recovery changes any file. */
   void loadCheckpoints() throws IOException {
+    namePrefix = String.format("parity-%08x-", segments.getHead().salt);
     storedNames.addAll(storage.listFiles());
-    storedNames.retainAll(FILE_NAMES);
+    storedNames.retainAll(Arrays.asList(getFileName(0), getFileName(1)));
     for (String name : storedNames) {
       byte[] file = SegmentRewriter.readFile(storage, name);
       if (file.length > CHECKPOINT_OVERHEAD_BYTES
-          && EntryFormat.hasValidChecksum(new CRC32(), file, 0, file.length, getSalt())) {
+          && EntryFormat.hasValidChecksum(new CRC32(), file, 0, file.length, 0)) {
         ByteBuffer input = ByteBuffer.wrap(file);
         byte[] stored =
             Arrays.copyOfRange(file, 2 * Long.BYTES, file.length - EntryFormat.CHECKSUM_BYTES);
@@ -186,12 +185,12 @@ final class Parity {
         .putLong(omittedSequence)
         .put(columns);
     addBytes(coveredBytes, seal, seal.length);
-    EntryFormat.writeChecksum(new CRC32(), file, 0, file.length, getSalt());
+    EntryFormat.writeChecksum(new CRC32(), file, 0, file.length, 0);
 
     checkpointEnd = NONE;
     int keptCount = Math.min(1, storedNames.size());
     deleteFiles(keptCount, storedNames.size());
-    String name = FILE_NAMES.get(storedNames.contains(FILE_NAMES.get(0)) ? 1 : 0);
+    String name = getFileName(storedNames.contains(getFileName(0)) ? 1 : 0);
     try {
       storage.append(name, file, 0, file.length);
     } catch (IOException diskIsFull) {
@@ -215,8 +214,9 @@ final class Parity {
     }
   }
 
-  private int getSalt() {
-    return segments.getHead().salt;
+  /** Checkpoints alternate between two files, so that a crash leaves one. */
+  private String getFileName(int index) {
+    return namePrefix + index;
   }
 
   private static void xorIntoColumns(byte[] columns, int offset, byte[] bytes, int length) {

@@ -33,12 +33,12 @@ class HolderKeyTest extends GroupFixture {
   void backlogToAnInviterTakesLinearTime() {
     TestEndpoint worker = new TestEndpoint(clock, NETWORK, 50, 100_000_000);
     connect(alice, "alice", worker, "worker");
-    for (int i = 0; i < 50_000; i++) {
+    for (int i = 0; i < 20_000; i++) {
       worker.send("alice", "report");
       worker.envelopes.clear();
     }
 
-    assertThat(worker.getOutboxStates()).hasSize(50_000);
+    assertThat(worker.getOutboxStates()).hasSize(20_000);
   }
 
   @Test

@@ -8,6 +8,7 @@ import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.store.RecordType;
+import org.driftpost.core.testing.IncompressibleText;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kills a node at each disk operation of a confirmation that merges two contacts. */
 class InterruptedMergeTest extends GroupFixture {
-  private static final String PADDING = "x".repeat(200);
+  private static final String PADDING = IncompressibleText.createString(200);
 
   private final TestEndpoint ben = addContact("ben");
   private final TestEndpoint dana = new TestEndpoint(clock, NETWORK, 99, 400_000);
@@ -52,6 +53,37 @@ class InterruptedMergeTest extends GroupFixture {
     queueMessages("ben", 5);
 
     assertKillsChangeNothing(newPhone);
+  }
+
+  /** Both phones write in the same seconds, and each one's messages arrive in reverse (GR110). */
+  @Test
+  void killsKeepTheOrderOfMessagesFromTheSameSeconds() {
+    TestEndpoint newPhone = replaceDevice("ben");
+    connect(newPhone, "ben new", dana, "dana");
+    List<String> texts = new ArrayList<>();
+    List<byte[]> reversed = new ArrayList<>();
+    for (int index = 0; index < 24; index++) {
+      clock.advanceSeconds(index % 6 == 0 ? 1 : 0);
+      TestEndpoint author = index % 2 == 0 ? ben : newPhone;
+      texts.add((index % 2 == 0 ? "old " : "new ") + index);
+      author.send("dana", texts.get(index));
+      reversed.addAll(0, author.takeEnvelopes());
+    }
+    reversed.forEach(envelope -> dana.fetch(List.of(envelope)));
+    TestEndpoint.exchangeDirectly(dana, ben);
+    alice.getMessenger().introduceContacts("ben", "dana");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertKillsChangeNothing(newPhone);
+
+    List<String> conversation = describeConversation(dana, "ben new");
+    for (String author : List.of("old ", "new ")) {
+      assertThat(conversation.stream().filter(text -> text.startsWith(author)))
+          .isEqualTo(texts.stream().filter(text -> text.startsWith(author)).toList());
+    }
+    assertThat(conversation.subList(0, texts.size()))
+        .map(text -> texts.indexOf(text) / 6)
+        .isSorted();
   }
 
   /** Returns the phone that dana has as "ben new", and that is offered for "ben". */

@@ -99,7 +99,7 @@ class ParityTest {
     store.eraseDeadRecords();
 
     assertThat(storage.containsBytes(secret)).isFalse();
-    assertThat(storage.listFiles()).filteredOn(Parity.FILE_NAMES::contains).hasSize(1);
+    assertThat(storage.listFiles()).filteredOn(name -> name.startsWith("parity-")).hasSize(1);
   }
 
   private RecordStore createSegments() {

@@ -196,6 +196,8 @@ public final class ContactCommands {
     contact.name = contacts.selectUnusedName(contact.name.isEmpty() ? "contact" : contact.name);
     contact.status = Status.ACCEPTED;
     contact.unblockSerial = contacts.getBlockSerial() + 1;
+    // A block from a backup ends the lost disk's additions, whenever this node learns of them.
+    contact.blockIncarnation = identity.getIncarnation();
     Device device = devices.find(contact.deviceId);
     if (device == null || device.isImported() || device.getHomeZone() == Zones.NONE) {
       binder.inviteAgain(contact);

@@ -32,6 +32,7 @@ import org.driftpost.core.channel.wire.KeyShare;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.text.NetworkTable;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
@@ -175,7 +176,7 @@ public final class DirectDelivery {
     boolean fits =
         putPacket(
             offer,
-            packets.createItemPacket(offer.session().getChannel(), due),
+            packets.createItemPacket(offer.session().getChannel(), due, NetworkTable.NO_ID),
             dispatcher.findPosition(device, itemId, offer.sessionId(), offer.chainNumber()),
             output);
     if (fits) {
@@ -236,7 +237,9 @@ public final class DirectDelivery {
       int index = flaggedIndex & ~DirectRecords.HAS_LEFT;
       ByteBuffer item = DirectRecords.getFramed(input);
       Packet packet =
-          item == null ? null : DirectRecords.getPacket(item, current.chain.getDefaultStream());
+          item == null
+              ? null
+              : DirectRecords.getPacket(item, current.chain.getDefaultStream(), packets.codec());
       if (packet == null) {
         break;
       }
