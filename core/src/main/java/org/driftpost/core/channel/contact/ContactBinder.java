@@ -234,6 +234,13 @@ record ContactBinder(
     contact.blockIncarnation = identity.getIncarnation();
   }
 
+  /** A block from a backup still ends the lost disk's additions, whenever they become known. */
+  void unblock(ContactRecord contact) {
+    contact.status = ContactRecord.Status.ACCEPTED;
+    contact.unblockSerial = contacts.getBlockSerial() + 1;
+    contact.blockIncarnation = identity.getIncarnation();
+  }
+
   /** Opens an invitation for a contact that has no device, saves, and returns its URI. */
   String invite(ContactRecord contact) {
     PendingInvitation invitation = invitations.create(contact.id);

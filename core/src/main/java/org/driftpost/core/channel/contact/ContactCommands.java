@@ -194,10 +194,7 @@ public final class ContactCommands {
     }
     invitations.requireHandshake();
     contact.name = contacts.selectUnusedName(contact.name.isEmpty() ? "contact" : contact.name);
-    contact.status = Status.ACCEPTED;
-    contact.unblockSerial = contacts.getBlockSerial() + 1;
-    // A block from a backup ends the lost disk's additions, whenever this node learns of them.
-    contact.blockIncarnation = identity.getIncarnation();
+    binder.unblock(contact);
     Device device = devices.find(contact.deviceId);
     if (device == null || device.isImported() || device.getHomeZone() == Zones.NONE) {
       binder.inviteAgain(contact);
