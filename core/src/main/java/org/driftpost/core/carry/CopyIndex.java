@@ -48,12 +48,19 @@ public final class CopyIndex {
   public static final int SLOT_BITS = 22;
 
   private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
-  private static final int LENGTH_BITS = 9;
-  private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
-  private static final int HINT_BITS = 8;
-  private static final int EXPIRY_BITS = 21;
-  private static final int EXPIRY_MASK = (1 << EXPIRY_BITS) - 1;
-  private static final int BACKOFF_SHIFT = HINT_BITS + EXPIRY_BITS;
+
+  // The fields of an element of attributes, from the low bits.
+  private static final int WEIGHT_MASK = Weight.CODE_LIMIT - 1;
+  private static final int ZONE_SHIFT = 16;
+  private static final int HINT_SHIFT = 32;
+  private static final int EXPIRY_SHIFT = 40;
+  private static final int EXPIRY_MASK = (1 << 21) - 1;
+  private static final int BACKOFF_SHIFT = 61;
+
+  // The fields of an element of payloads, below which is the location.
+  private static final int CHECKSUM_SHIFT = 32;
+  private static final int LENGTH_SHIFT = 48;
+
   private static final int MAX_BACKOFF = 7;
   private static final int MIN_SPARE_COUNT = 16;
   private static final int SMALL_SPARE_COUNT = 512;
@@ -77,19 +84,16 @@ public final class CopyIndex {
 
   private long[] addresses = new long[0];
 
-  /** A record ID if the copy is counted, and otherwise a location in the {@link CacheLog}. */
-  private int[] locations = new int[0];
+  /** The weight, zone, hint, expiry hour and back-off, which an offer reads together. */
+  private long[] attributes = new long[0];
 
-  private char[] weights = new char[0];
-  private char[] zones = new char[0];
+  private byte[] flags = new byte[0];
 
-  /** From the high bits: the back-off, the expiry hour, the hint. */
-  private int[] expiriesAndHints = new int[0];
-
-  private char[] flagsAndLengths = new char[0];
-
-  /** Of a cache copy's bytes. */
-  private char[] checksums = new char[0];
+  /**
+   * A record ID if the copy is counted, and otherwise a location in the {@link CacheLog}; the
+   * checksum of a cache copy; the length.
+   */
+  private long[] payloads = new long[0];
 
   /** Linear probing. An entry is a tag of hash bits above slot + 1, so a miss reads no address. */
   private int[] table = new int[1];
@@ -141,57 +145,55 @@ public final class CopyIndex {
   }
 
   public int getWeightCode(int slot) {
-    return weights[slot];
+    return (int) attributes[slot] & WEIGHT_MASK;
   }
 
   public float getWeight(int slot) {
-    return Weight.decode(weights[slot]);
+    return Weight.decode(getWeightCode(slot));
   }
 
   public void setWeight(int slot, float weight) {
     int code = Weight.encode(weight);
-    reweightedSlots.setIf(slot, (code ^ weights[slot]) >>> Weight.HALF_OCTAVE_SHIFT != 0);
-    weights[slot] = (char) code;
+    reweightedSlots.setIf(slot, (code ^ getWeightCode(slot)) >>> Weight.HALF_OCTAVE_SHIFT != 0);
+    setField(attributes, slot, 0, WEIGHT_MASK, code);
   }
 
   /** Returns the destination zone. */
   public int getZone(int slot) {
-    return zones[slot];
+    return (int) attributes[slot] >>> ZONE_SHIFT;
   }
 
   /** Returns the expiry in hours since the Unix epoch. */
   public int getExpiryHour(int slot) {
-    return expiriesAndHints[slot] >>> HINT_BITS & EXPIRY_MASK;
+    return (int) (attributes[slot] >>> EXPIRY_SHIFT) & EXPIRY_MASK;
   }
 
   /** Returns how many offers of the copy in a row have found it held, up to 7. */
   public int getBackoff(int slot) {
-    return expiriesAndHints[slot] >>> BACKOFF_SHIFT;
+    return (int) (attributes[slot] >>> BACKOFF_SHIFT);
   }
 
   public void setBackoff(int slot, int backoff) {
-    expiriesAndHints[slot] =
-        (expiriesAndHints[slot] & ((1 << BACKOFF_SHIFT) - 1))
-            | Math.min(MAX_BACKOFF, backoff) << BACKOFF_SHIFT;
+    setField(attributes, slot, BACKOFF_SHIFT, MAX_BACKOFF, Math.min(MAX_BACKOFF, backoff));
   }
 
   /** Returns the lowest quantized route cost that the envelope is known to have had. */
   public int getHint(int slot) {
-    return expiriesAndHints[slot] & NO_HINT;
+    return (int) (attributes[slot] >>> HINT_SHIFT) & NO_HINT;
   }
 
   public void setHint(int slot, int hint) {
     unsavedSlots.setIf(slot, hint != getHint(slot));
-    expiriesAndHints[slot] = (expiriesAndHints[slot] & ~NO_HINT) | hint;
+    setField(attributes, slot, HINT_SHIFT, NO_HINT, hint);
   }
 
   public int getLength(int slot) {
-    return flagsAndLengths[slot] & LENGTH_MASK;
+    return (int) (payloads[slot] >>> LENGTH_SHIFT);
   }
 
-  /** Returns whether the copy has any of {@code flags}. */
-  public boolean hasFlag(int slot, int flags) {
-    return (getFlags(slot) & flags) != 0;
+  /** Returns whether the copy has any flag of {@code mask}. */
+  public boolean hasFlag(int slot, int mask) {
+    return (flags[slot] & mask) != 0;
   }
 
   /** Sets or clears flags other than {@link #COUNTED} and {@link #AUTHORED}. */
@@ -200,9 +202,8 @@ public final class CopyIndex {
       return;
     }
     unsavedSlots.set(slot);
-    int bits = flag << LENGTH_BITS;
     chargeUrgency(slot, -1);
-    flagsAndLengths[slot] = (char) ((flagsAndLengths[slot] & ~bits) | (value ? bits : 0));
+    flags[slot] = (byte) ((flags[slot] & ~flag) | (value ? flag : 0));
     chargeUrgency(slot, 1);
   }
 
@@ -296,7 +297,7 @@ public final class CopyIndex {
   }
 
   private int getHeavierBit(int[] weightCodesByZone, int slot) {
-    return (weightCodesByZone[zones[slot]] - weights[slot]) >>> (Integer.SIZE - 1);
+    return (weightCodesByZone[getZone(slot)] - getWeightCode(slot)) >>> (Integer.SIZE - 1);
   }
 
   /**
@@ -304,7 +305,7 @@ public final class CopyIndex {
    * with unpredictable branches would wait for one by one.
    */
   public void prefetchAttributes(int slot) {
-    prefetchedSum += weights[slot] + zones[slot] + expiriesAndHints[slot] + flagsAndLengths[slot];
+    prefetchedSum += (int) attributes[slot] + flags[slot];
   }
 
   /** Returns the slots whose expiry hours are outside the inclusive range, ascending. */
@@ -351,7 +352,7 @@ public final class CopyIndex {
       long bits = recentBits[word] & hash & Long.rotateLeft(hash, 21) & Long.rotateLeft(hash, 42);
       for (; bits != 0; bits &= bits - 1) {
         int slot = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        if (!hasFlag(slot, AUTHORED) && weights[slot] < HEAVY_WEIGHT_CODE) {
+        if (!hasFlag(slot, AUTHORED) && getWeightCode(slot) < HEAVY_WEIGHT_CODE) {
           recentBits[word] ^= Long.lowestOneBit(bits);
         }
       }
@@ -396,28 +397,28 @@ public final class CopyIndex {
   }
 
   int getFlags(int slot) {
-    return flagsAndLengths[slot] >>> LENGTH_BITS;
+    return flags[slot];
   }
 
   int getLocation(int slot) {
-    return locations[slot];
+    return (int) payloads[slot];
   }
 
   void setLocation(int slot, int location) {
     unsavedSlots.set(slot);
-    locations[slot] = location;
+    setField(payloads, slot, 0, 0xffffffffL, location);
   }
 
   int getChecksum(int slot) {
-    return checksums[slot];
+    return (char) (payloads[slot] >>> CHECKSUM_SHIFT);
   }
 
   void setChecksum(int slot, int checksum) {
-    checksums[slot] = (char) checksum;
+    setField(payloads, slot, CHECKSUM_SHIFT, 0xffff, checksum);
   }
 
   /** Adds a copy of an absent address, with the least weight and no hint, and returns its slot. */
-  int add(long address, int location, int length, int zone, int expiryHour, int flags) {
+  int add(long address, int location, int length, int zone, int expiryHour, int flagBits) {
     assert !contains(address) : "the address is already in the index";
     if (size == addresses.length) {
       resize(size + getSpareCount());
@@ -425,12 +426,13 @@ public final class CopyIndex {
     int slot = size++;
     unsavedSlots.set(slot);
     addresses[slot] = address;
-    locations[slot] = location;
-    weights[slot] = (char) Weight.encode(0);
-    zones[slot] = (char) zone;
-    expiriesAndHints[slot] = Math.min(EXPIRY_MASK, expiryHour) << HINT_BITS | NO_HINT;
-    flagsAndLengths[slot] = (char) (flags << LENGTH_BITS | length);
-    checksums[slot] = 0;
+    attributes[slot] =
+        (long) Math.min(EXPIRY_MASK, expiryHour) << EXPIRY_SHIFT
+            | (long) NO_HINT << HINT_SHIFT
+            | (long) zone << ZONE_SHIFT
+            | Weight.encode(0);
+    flags[slot] = (byte) flagBits;
+    payloads[slot] = (long) length << LENGTH_SHIFT | Integer.toUnsignedLong(location);
     insertIntoTable(slot);
     recentSlots.set(slot);
     chargeBytes(slot, 1);
@@ -442,14 +444,13 @@ public final class CopyIndex {
     int added =
         add(
             source.addresses[slot],
-            source.locations[slot],
+            source.getLocation(slot),
             source.getLength(slot),
-            source.zones[slot],
+            source.getZone(slot),
             source.getExpiryHour(slot),
             source.getFlags(slot));
-    weights[added] = source.weights[slot];
-    checksums[added] = source.checksums[slot];
-    setHint(added, source.getHint(slot));
+    attributes[added] = source.attributes[slot];
+    payloads[added] = source.payloads[slot];
     acknowledgedSlots.put(added, source.acknowledgedSlots.get(slot));
     unsavedSlots.put(added, source.unsavedSlots.get(slot));
     reweightedSlots.put(added, source.reweightedSlots.get(slot));
@@ -461,7 +462,7 @@ public final class CopyIndex {
     for (int slot = 0; slot < size; slot++) {
       setBackoff(slot, 0);
       if (!hasFlag(slot, AUTHORED)) {
-        flagsAndLengths[slot] = (char) (flagsAndLengths[slot] & ~(AT_RELAY << LENGTH_BITS));
+        flags[slot] = (byte) (flags[slot] & ~AT_RELAY);
       }
     }
   }
@@ -481,12 +482,9 @@ public final class CopyIndex {
     if (slot != last) {
       table[findTableIndex(last)] += slot - last;
       addresses[slot] = addresses[last];
-      locations[slot] = locations[last];
-      weights[slot] = weights[last];
-      zones[slot] = zones[last];
-      expiriesAndHints[slot] = expiriesAndHints[last];
-      flagsAndLengths[slot] = flagsAndLengths[last];
-      checksums[slot] = checksums[last];
+      attributes[slot] = attributes[last];
+      flags[slot] = flags[last];
+      payloads[slot] = payloads[last];
     }
     unsavedSlots.move(last, slot);
     reweightedSlots.move(last, slot);
@@ -515,6 +513,10 @@ public final class CopyIndex {
     return MIN_SPARE_COUNT + Math.max(size / 8, Math.min(size / 2, SMALL_SPARE_COUNT));
   }
 
+  private static void setField(long[] column, int slot, int shift, long mask, int value) {
+    column[slot] = (column[slot] & ~(mask << shift)) | (value & mask) << shift;
+  }
+
   private void chargeUrgency(int slot, int sign) {
     if (hasFlag(slot, URGENT)) {
       urgentBytes += (long) sign * getLength(slot);
@@ -537,12 +539,9 @@ public final class CopyIndex {
 
   private void resize(int capacity) {
     addresses = Arrays.copyOf(addresses, capacity);
-    locations = Arrays.copyOf(locations, capacity);
-    weights = Arrays.copyOf(weights, capacity);
-    zones = Arrays.copyOf(zones, capacity);
-    expiriesAndHints = Arrays.copyOf(expiriesAndHints, capacity);
-    flagsAndLengths = Arrays.copyOf(flagsAndLengths, capacity);
-    checksums = Arrays.copyOf(checksums, capacity);
+    attributes = Arrays.copyOf(attributes, capacity);
+    flags = Arrays.copyOf(flags, capacity);
+    payloads = Arrays.copyOf(payloads, capacity);
     unsavedSlots.resize(capacity);
     reweightedSlots.resize(capacity);
     acknowledgedSlots.resize(capacity);
