@@ -308,6 +308,11 @@ public final class CopyIndex {
     prefetchedSum += (int) attributes[slot] + flags[slot];
   }
 
+  /** As {@link #prefetchAttributes}, for the table entry at which a search will start. */
+  void prefetchEntry(long address) {
+    prefetchedSum += table[getHomeIndex(address)];
+  }
+
   /** Returns the slots whose expiry hours are outside the inclusive range, ascending. */
   IntArrayList listExpiringOutside(int minHour, int maxHour) {
     IntArrayList slots = new IntArrayList();

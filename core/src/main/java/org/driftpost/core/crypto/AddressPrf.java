@@ -3,6 +3,7 @@ package org.driftpost.core.crypto;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.GeneralSecurityException;
+import java.security.Provider;
 import javax.crypto.Cipher;
 import javax.crypto.spec.SecretKeySpec;
 import org.bouncycastle.util.Pack;
@@ -21,7 +22,14 @@ public final class AddressPrf {
   /** The buffers of a batch fit in the level 1 cache. */
   private static final int BATCH_BLOCKS = 256;
 
-  private static final ThreadLocal<Engine> ENGINES = Backend.cachePerThread(Engine::new);
+  /** For fewer inputs, loading the key into a native provider costs more than it saves. */
+  private static final int MIN_BULK_COUNT = 128;
+
+  private static final String ALGORITHM = "AES/ECB/NoPadding";
+  private static final ThreadLocal<Engine> ENGINES =
+      Backend.cachePerThread(() -> new Engine(Cipher.getInstance(ALGORITHM)));
+
+  private static volatile ThreadLocal<Engine> bulkEngines = ENGINES;
 
   // A node holds hundreds of keys, so they are not kept as key objects.
   private final long keyLow;
@@ -36,6 +44,14 @@ public final class AddressPrf {
     keyHigh = Pack.littleEndianToLong(key, Long.BYTES);
   }
 
+  /**
+   * Makes this process map large arrays with {@code provider} instead of the platform's default.
+   * Conscrypt takes 2.4 ns a block, and the JDK 5 ns, but 0.7 with vector AES instructions.
+   */
+  public static void useBulkProvider(Provider provider) {
+    bulkEngines = Backend.cachePerThread(() -> new Engine(Cipher.getInstance(ALGORITHM, provider)));
+  }
+
   public long apply(long input) {
     Engine engine = ENGINES.get();
     engine.input.putLong(0, input);
@@ -45,7 +61,7 @@ public final class AddressPrf {
 
   /** Maps {@code count} inputs. {@code output} may be {@code input}, at the same offset. */
   public void apply(long[] input, int offset, int count, long[] output, int outputOffset) {
-    Engine engine = ENGINES.get();
+    Engine engine = (count < MIN_BULK_COUNT ? ENGINES : bulkEngines).get();
     long[] words = engine.words;
     for (int start = 0; start < count; start += BATCH_BLOCKS) {
       int blockCount = Math.min(BATCH_BLOCKS, count - start);
@@ -70,8 +86,8 @@ public final class AddressPrf {
     private final Cipher cipher;
     private @Nullable AddressPrf loadedPrf;
 
-    Engine() throws GeneralSecurityException {
-      cipher = Cipher.getInstance("AES/ECB/NoPadding");
+    Engine(Cipher cipher) {
+      this.cipher = cipher;
     }
 
     void encryptBlocks(AddressPrf prf, int blockCount) {

@@ -14,6 +14,8 @@ import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.platform.RandomSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PrimitivesTest {
   private final RandomSource random = new Random(1)::nextLong;
@@ -88,8 +90,12 @@ class PrimitivesTest {
         .doesNotHaveDuplicates();
   }
 
-  @Test
-  void addressPrfIsTruncatedAesInBatchesAndSingly() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void addressPrfIsTruncatedAesInBatchesAndSingly(boolean nativeBatches) {
+    assumeTrue(!nativeBatches || Conscrypt.isAvailable());
+    AddressPrf.useBulkProvider(
+        nativeBatches ? Conscrypt.newProvider() : Security.getProvider("SunJCE"));
     // AES-128 maps the zero block under the zero key to 66e94bd4ef8a2c3b884cfa59ca342b2e.
     AddressPrf zeroKeyPrf = new AddressPrf(new byte[16]);
     AddressPrf prf = new AddressPrf(key);
