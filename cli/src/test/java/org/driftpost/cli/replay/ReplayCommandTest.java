@@ -160,7 +160,7 @@ class ReplayCommandTest {
     assertThat(timing.path("critical_path_s").asDouble())
         .isPositive()
         .isLessThan(timing.path("wall_s").asDouble());
-    assertThat(timing.at("/thread_s/waiting_for/other_workers").asDouble()).isPositive();
+    assertThat(timing.at("/remote_encounter_ms/median").asDouble()).isPositive();
   }
 
   @Test

@@ -9,8 +9,8 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes snapshots as the consecutive records of one archive, which has each envelope once. Not
- * thread-safe.
+ * Encodes snapshots as the consecutive records of one archive, which has each envelope once.
+ * Thread-safe.
  *
  * <p>A record is a CRC-32C of its rest, its length, the node, the snapshot's length, and tokens. A
  * token is a 4-byte position in the archive and a 2-byte length; or a negated 4-byte length and
@@ -21,39 +21,68 @@ final class ArchiveEncoder {
   private static final int NODE_OFFSET = 8;
   private static final int SNAPSHOT_LENGTH_OFFSET = 12;
   private static final int HEADER_BYTES = 16;
+  private static final int REFERENCE_BYTES = Integer.BYTES + Short.BYTES;
+  private static final int LITERAL = -1;
 
   private final LongIntHashMap positionByHash = new LongIntHashMap();
   private int size;
 
-  /** Returns the length of the records so far, which is the position of the next. */
-  int getSize() {
+  /** A record, and its position in the archive. */
+  record Encoded(int position, byte[] bytes) {}
+
+  /** Returns the length of the records so far. */
+  synchronized int getSize() {
     return size;
   }
 
-  byte[] encodeRecord(int node, Snapshot snapshot) {
-    byte[] source = snapshot.bytes();
+  Encoded encodeRecord(int node, Snapshot snapshot) {
+    ByteBuffer source = ByteBuffer.wrap(snapshot.bytes());
     IntArrayList ranges = snapshot.envelopeRanges();
-    // A reference and the header of the next literal are shorter than any envelope.
-    byte[] record = new byte[HEADER_BYTES + Integer.BYTES + source.length];
-    ByteBuffer target = ByteBuffer.wrap(record).position(HEADER_BYTES);
+    long[] hashes = new long[ranges.size() / 2];
+    Arrays.setAll(hashes, i -> computeHash(source, ranges.get(2 * i), ranges.get(2 * i + 1)));
+    int[] references = new int[hashes.length];
+    Encoded encoded = reserveRecord(snapshot, hashes, references);
+    ByteBuffer target = ByteBuffer.wrap(encoded.bytes).position(HEADER_BYTES);
     int literalStart = 0;
-    for (int index = 0; index < ranges.size(); index += 2) {
-      int start = ranges.get(index);
-      int end = ranges.get(index + 1);
-      long hash = computeHash(ByteBuffer.wrap(source), start, end);
-      int literalPosition = size + target.position() + Integer.BYTES + start - literalStart;
-      if (!positionByHash.putIfAbsent(hash, literalPosition)) {
-        putLiteral(target, source, literalStart, start);
-        target.putInt(positionByHash.get(hash)).putShort((short) (end - start));
-        literalStart = end;
+    for (int index = 0; index < references.length; index++) {
+      if (references[index] != LITERAL) {
+        int start = ranges.get(2 * index);
+        putLiteral(target, snapshot.bytes(), literalStart, start);
+        literalStart = ranges.get(2 * index + 1);
+        target.putInt(references[index]).putShort((short) (literalStart - start));
       }
     }
-    putLiteral(target, source, literalStart, source.length);
+    putLiteral(target, snapshot.bytes(), literalStart, source.limit());
     int length = target.position();
-    target.position(LENGTH_OFFSET).putInt(length).putInt(node).putInt(source.length);
+    target.position(LENGTH_OFFSET).putInt(length).putInt(node).putInt(source.limit());
     target.putInt(0, computeChecksum(target, 0, length));
-    size = Math.addExact(size, length);
-    return Arrays.copyOf(record, length);
+    return encoded;
+  }
+
+  /** The only serial step: fills {@code references}, and returns the record without content. */
+  private synchronized Encoded reserveRecord(Snapshot snapshot, long[] hashes, int[] references) {
+    IntArrayList ranges = snapshot.envelopeRanges();
+    int position = size;
+    int end = position + HEADER_BYTES;
+    int literalStart = 0;
+    for (int index = 0; index < hashes.length; index++) {
+      int literalBytes = ranges.get(2 * index) - literalStart;
+      int slot = positionByHash.indexOf(hashes[index]);
+      if (positionByHash.indexExists(slot)) {
+        references[index] = positionByHash.indexGet(slot);
+        end += getLiteralTokenBytes(literalBytes) + REFERENCE_BYTES;
+        literalStart = ranges.get(2 * index + 1);
+      } else {
+        references[index] = LITERAL;
+        positionByHash.indexInsert(slot, hashes[index], end + Integer.BYTES + literalBytes);
+      }
+    }
+    size = Math.addExact(end, getLiteralTokenBytes(snapshot.bytes().length - literalStart));
+    return new Encoded(position, new byte[size - position]);
+  }
+
+  private static int getLiteralTokenBytes(int literalBytes) {
+    return literalBytes == 0 ? 0 : Integer.BYTES + literalBytes;
   }
 
   /** Returns the record at {@code position}, or null if it is absent or damaged. */

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -41,6 +42,9 @@ public final class SnapshotStore {
   /** A snapshot of the run that was listed last. */
   public record Key(int period, int node) {}
 
+  /** The location of one record. */
+  public record Part(long runId, int period, long archiveId, int position, int length) {}
+
   /** The nodes of one archive. A {@code replica} was written by another worker. */
   public record NodeSet(int period, boolean replica, int[] nodes) {}
 
@@ -63,31 +67,41 @@ public final class SnapshotStore {
     return nodesByPeriod.keySet().stream().reduce(0, Math::max);
   }
 
-  /** Returns the total wall time of {@link #writePart}. */
+  /** Returns the total wall time of the writes. */
   public long getWriteNanos() {
     return writeNanos.sum();
   }
 
-  /** Returns the argument of {@link #writePart} for the record at {@code position}. */
-  static byte[] createPart(long runId, int period, long archiveId, int position, byte[] record) {
-    byte[] part = new byte[PART_HEADER_BYTES + record.length];
-    ByteBuffer.wrap(part)
-        .putLong(runId)
-        .putInt(period)
-        .putLong(archiveId)
-        .putInt(position)
-        .put(record);
-    return part;
+  /** The parts of an archive may be written in any order. */
+  void writePart(Part part, byte[] record) {
+    writeFile(part, false, ByteBuffer.wrap(record));
   }
 
-  /** The parts of an archive may be written in any order. */
-  public void writePart(byte[] part, boolean replica) {
+  /** Returns a part that this store has written, as the argument of {@link #importReplica}. */
+  public byte[] exportPart(Part part) {
+    ByteBuffer target = ByteBuffer.allocate(PART_HEADER_BYTES + part.length);
+    target.putLong(part.runId).putInt(part.period).putLong(part.archiveId).putInt(part.position);
+    try (RandomAccessFile file = new RandomAccessFile(getPath(part, false).toFile(), "r")) {
+      file.seek(part.position);
+      file.readFully(target.array(), PART_HEADER_BYTES, part.length);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return target.array();
+  }
+
+  public void importReplica(byte[] exported) {
+    ByteBuffer source = ByteBuffer.wrap(exported);
+    int length = exported.length - PART_HEADER_BYTES;
+    Part part =
+        new Part(source.getLong(), source.getInt(), source.getLong(), source.getInt(), length);
+    writeFile(part, true, source);
+  }
+
+  private void writeFile(Part part, boolean replica, ByteBuffer source) {
     long startNanos = System.nanoTime();
-    ByteBuffer source = ByteBuffer.wrap(part);
-    String name = HEX.toHexDigits(source.getLong()) + "-" + source.getInt() + "-";
-    name += HEX.toHexDigits(source.getLong()) + (replica ? ".replica" : ".archive");
-    try (FileChannel file = FileChannel.open(directory.resolve(name), CREATE, WRITE)) {
-      file.position(source.getInt());
+    try (FileChannel file = FileChannel.open(getPath(part, replica), CREATE, WRITE)) {
+      file.position(part.position);
       while (source.hasRemaining()) {
         file.write(source);
       }
@@ -95,6 +109,12 @@ public final class SnapshotStore {
       throw new UncheckedIOException(e);
     }
     writeNanos.add(System.nanoTime() - startNanos);
+  }
+
+  private Path getPath(Part part, boolean replica) {
+    String name =
+        HEX.toHexDigits(part.runId) + "-" + part.period + "-" + HEX.toHexDigits(part.archiveId);
+    return directory.resolve(name + (replica ? ".replica" : ".archive"));
   }
 
   /** Returns a snapshot that {@link #listSnapshots} has listed. */

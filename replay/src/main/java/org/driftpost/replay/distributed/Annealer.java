@@ -9,7 +9,9 @@ import java.util.SplittableRandom;
  *
  * <p>A part's load is the weight of its vertices and of its cut edges. The objective is the sum of
  * a high power of each part's load per speed, so it falls both with the cut and with the imbalance.
- * The first {@code speeds.length} vertices never move.
+ * The stored bytes have such a term too, which matters only well above a fair share: travellers
+ * have the largest stores and meet each other, and would exhaust one worker's memory. The first
+ * {@code speeds.length} vertices never move.
  */
 final class Annealer {
   private static final int EXPONENT = 16;
@@ -17,12 +19,17 @@ final class Annealer {
   /** One proposal in this many ignores the edges, so that a part without a cut can gain work. */
   private static final int RANDOM_TARGET_PERIOD = 32;
 
+  /** A byte costs as much as load where a part has this multiple of its fair share. */
+  private static final double BYTES_TOLERANCE = 1.4;
+
   private final WeightedGraph graph;
   private final int[] parts;
   private final double[] speeds;
   private final SplittableRandom random;
   private final long[] loads;
+  private final long[] bytes;
   private final double meanDuration;
+  private final double toleratedBytesPerSpeed;
 
   /** Changes {@code parts}, the part of each vertex, in place. */
   Annealer(WeightedGraph graph, int[] parts, double[] speeds, SplittableRandom random) {
@@ -35,6 +42,9 @@ final class Annealer {
     int[] initialParts = parts.clone();
     Arrays.fill(parts, 0);
     loads[0] = Arrays.stream(graph.vertexWeights).sum();
+    bytes = new long[speeds.length];
+    bytes[0] = Arrays.stream(graph.vertexBytes).sum();
+    toleratedBytesPerSpeed = BYTES_TOLERANCE * Math.max(1, bytes[0]) / Arrays.stream(speeds).sum();
     for (int vertex = 0; vertex < parts.length; vertex++) {
       moveVertex(vertex, initialParts[vertex]);
     }
@@ -65,6 +75,8 @@ final class Annealer {
     int source = parts[vertex];
     long sourceLoad = loads[source];
     long targetLoad = loads[target];
+    long sourceBytes = bytes[source];
+    long targetBytes = bytes[target];
     double oldPenalty = getPenalty(source) + getPenalty(target);
     moveVertex(vertex, target);
     if (partner >= 0) {
@@ -77,6 +89,8 @@ final class Annealer {
       }
       loads[source] = sourceLoad;
       loads[target] = targetLoad;
+      bytes[source] = sourceBytes;
+      bytes[target] = targetBytes;
     }
   }
 
@@ -96,18 +110,26 @@ final class Annealer {
     }
     loads[source] -= graph.vertexWeights[vertex] + cutWeight - 2 * sourceWeight;
     loads[target] += graph.vertexWeights[vertex] + cutWeight - 2 * targetWeight;
+    bytes[source] -= graph.vertexBytes[vertex];
+    bytes[target] += graph.vertexBytes[vertex];
     parts[vertex] = target;
   }
 
   /** Scaled so that its slope is 1 at the part's fair load. */
   private double getPenalty(int part) {
     double fairLoad = speeds[part] * meanDuration;
-    double ratio = loads[part] / fairLoad;
+    double bytesRatio = bytes[part] / (speeds[part] * toleratedBytesPerSpeed);
+    return (raiseToExponent(loads[part] / fairLoad) + raiseToExponent(bytesRatio))
+        * fairLoad
+        / EXPONENT;
+  }
+
+  private static double raiseToExponent(double ratio) {
     double power = 1;
     for (int index = 0; index < EXPONENT; index++) {
       power *= ratio;
     }
-    return power * fairLoad / EXPONENT;
+    return power;
   }
 
   private int pickNeighbor(int vertex) {

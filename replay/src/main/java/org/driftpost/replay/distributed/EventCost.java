@@ -6,8 +6,8 @@ import org.driftpost.replay.scenario.LinkType;
 
 /**
  * Estimates of the work for an event, in units of one side of a local radio encounter between
- * phones. An encounter's sides are its nodes. The estimates only guide the placement, and the
- * measured speeds absorb their error.
+ * phones. An encounter's sides are its nodes. The estimates only guide the placement, and {@link
+ * LoadEstimator} corrects them for each node.
  */
 enum EventCost {
   /** Between neighbours, its turns share packets with those of many other encounters. */
@@ -23,6 +23,9 @@ enum EventCost {
 
   /** A send or a fault. */
   NEGLIGIBLE(0, 0, 0);
+
+  /** The time of a unit until it is measured, and of a unit of network cost or move cost. */
+  static final int NOMINAL_MICROS = 1000;
 
   /** The shutdown and the boot of a node at the start of a period. */
   static final int RESTART_COST = 5;

@@ -14,8 +14,8 @@ enum MessageType {
   /** Coordinator, without response: the nodes that move at the start of the next period. */
   START_PERIOD(false),
   GET_STATUS(false),
-  /** Coordinator: return the size of each hosted node's files. */
-  GET_STORE_SIZES(false),
+  /** Coordinator: return what each node has cost since the last such request. */
+  TAKE_LOAD_REPORT(false),
   /** Coordinator: delete the snapshots that a newer complete checkpoint has replaced. */
   PRUNE_SNAPSHOTS(true),
   /** Coordinator: return where the time of a finished attempt went. */

@@ -48,7 +48,11 @@ final class Messages {
    */
   record Moves(int period, Map<Integer, Integer> targetByNode, List<NodeSpec> arrivals) {}
 
-  record StoreSizes(Map<Integer, Long> bytesByNode) {}
+  /** {@code storedBytes} is 0 for a node that has left. */
+  record NodeLoad(int node, long finishedCost, long cpuNanos, long storedBytes) {}
+
+  /** What a worker has done since its last report. {@code busyNanos} is a sum over its threads. */
+  record LoadReport(long busyNanos, List<NodeLoad> nodes) {}
 
   /**
    * Why an attempt stopped on a worker.

@@ -15,8 +15,8 @@ import org.driftpost.replay.engine.ScenarioEvents;
 /**
  * Places the nodes for each period of an attempt, and sends the workers its moves and events.
  *
- * <p>A period is planned while the one before it still runs: late enough to use the speeds that
- * were measured in it, and early enough that no worker runs out of events. Workers buffer what they
+ * <p>A period is planned while the one before it still runs: late enough to use the times that were
+ * measured in it, and early enough that no worker runs out of events. Workers buffer what they
  * cannot run yet, which is a few percent of their nodes' state.
  */
 final class PeriodPlanner implements AutoCloseable {
@@ -38,7 +38,8 @@ final class PeriodPlanner implements AutoCloseable {
   /** By worker, the unsent events, each after the worker that has its other node. */
   private final List<ByteBuf> batches;
 
-  private final SpeedEstimator speeds;
+  private final double[] threadCounts;
+  private final LoadEstimator loads;
   private final Placement placement;
   private final int firstPeriod;
   private List<Messages.Status> statuses = List.of();
@@ -50,15 +51,15 @@ final class PeriodPlanner implements AutoCloseable {
     connections = members.stream().map(WorkerPool.PooledWorker::connection).toList();
     batches = members.stream().map(member -> Unpooled.buffer()).toList();
     events = new ScenarioEvents(run.scenario(), run.settings());
-    speeds =
-        new SpeedEstimator(
-            members.stream().mapToDouble(member -> member.inventory().threadCount()).toArray());
+    threadCounts =
+        members.stream().mapToDouble(member -> member.inventory().threadCount()).toArray();
+    loads = new LoadEstimator(run.storedBytes());
     placement = new Placement(run.scenario(), run.settings(), members.size());
     if (firstPeriod > 0) {
       placement.startFrom(checkpoint.findHolders(run.scenario().getNodeCount()));
     }
     placement.readPeriod(firstPeriod);
-    firstPlan = placement.createPlan(speeds.getSpeeds(), run.storedBytes());
+    firstPlan = placement.createPlan(threadCounts, loads);
   }
 
   /** Thread-safe. */
@@ -84,9 +85,9 @@ final class PeriodPlanner implements AutoCloseable {
       long backlogCost =
           Math.max((long) (BACKLOG_SHARE * cost), MIN_BACKLOG_COST * connections.size());
       placement.readPeriod(period + 1);
-      measureSpeedsAt(sentCost - backlogCost);
-      fetchStoreSizes();
-      int[] nextPlan = placement.createPlan(speeds.getSpeeds(), run.storedBytes());
+      waitForCost(sentCost - backlogCost);
+      fetchLoads();
+      int[] nextPlan = placement.createPlan(threadCounts, loads);
       moveCount += sendMoves(period + 1, plan, nextPlan);
       plan = nextPlan;
     }
@@ -99,25 +100,20 @@ final class PeriodPlanner implements AutoCloseable {
   }
 
   /** Waits until the workers have finished {@code finishedCost} in all. */
-  private synchronized void measureSpeedsAt(long finishedCost) throws InterruptedException {
+  private synchronized void waitForCost(long finishedCost) throws InterruptedException {
     while (statuses.stream().mapToLong(Messages.Status::finishedCost).sum() < finishedCost) {
       wait();
     }
-    if (!statuses.isEmpty()) {
-      speeds.update(statuses);
-    }
   }
 
-  private void fetchStoreSizes() throws InterruptedException {
+  private void fetchLoads() throws InterruptedException {
     List<CompletableFuture<byte[]>> responses =
         connections.stream()
-            .map(connection -> connection.call(MessageType.GET_STORE_SIZES, Connection.EMPTY))
+            .map(connection -> connection.call(MessageType.TAKE_LOAD_REPORT, Connection.EMPTY))
             .toList();
     try {
       for (CompletableFuture<byte[]> response : responses) {
-        Messages.decode(RpcTransport.getResult(response), Messages.StoreSizes.class)
-            .bytesByNode()
-            .forEach((node, bytes) -> run.storedBytes()[node] = bytes);
+        loads.update(Messages.decode(RpcTransport.getResult(response), Messages.LoadReport.class));
       }
     } catch (IOException expected) {
       // The next status request fails too, and ends the attempt.
@@ -168,7 +164,13 @@ final class PeriodPlanner implements AutoCloseable {
     if (otherWorker != worker) {
       appendEvent(otherWorker, event, worker);
     }
-    return EventCost.classify(event, run.scenario()::isRelay).getTotalCost(otherWorker != worker);
+    EventCost cost = EventCost.classify(event, run.scenario()::isRelay);
+    if (event instanceof Event.EncounterSlice slice) {
+      for (int node : new int[] {slice.node(), slice.peer()}) {
+        loads.addPendingCost(node, cost.getSideCost(run.scenario().isRelay(node)));
+      }
+    }
+    return cost.getTotalCost(otherWorker != worker);
   }
 
   private void appendEvent(int worker, Event event, int otherWorker) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * few nodes move, and the workers finish together. It has no effect on the result of a replay.
  *
  * <p>The graph has a fixed vertex for each worker, and then one for each node. An edge's weight is
- * what two workers pay if it is cut.
+ * the microseconds that each of two workers pays if it is cut.
  */
 final class Placement implements AutoCloseable {
   /** The first placement starts from a poor partition, and the later ones from a good one. */
@@ -57,13 +57,9 @@ final class Placement implements AutoCloseable {
         slice -> slice.timeSeconds() < startSeconds + periodSeconds, this::addEncounter);
   }
 
-  /**
-   * Returns each node's worker, with loads in proportion to {@code speeds}.
-   *
-   * @param storedBytes by node, the size of its files, or 0 if that is unknown
-   */
-  int[] createPlan(double[] speeds, long[] storedBytes) {
-    addStores(storedBytes);
+  /** Returns each node's worker, so that workers of these {@code speeds} finish together. */
+  int[] createPlan(double[] speeds, LoadEstimator loads) {
+    applyLoads(loads);
     int[] lastWorkers = lastWorkerByNode;
     IntArrayList parts = IntArrayList.from(IntStream.range(0, workerCount).toArray());
     parts.add(lastWorkers != null ? lastWorkers : splitByHome(graph, speeds));
@@ -76,19 +72,17 @@ final class Placement implements AutoCloseable {
     return lastWorkerByNode;
   }
 
-  /**
-   * Gives the stores as much weight as the encounters. Travellers have the largest stores and meet
-   * each other, so by encounters alone they share one worker and exhaust its memory.
-   */
-  private void addStores(long[] storedBytes) {
-    double totalWeight = (double) Arrays.stream(graph.vertexWeights).sum();
-    double weightPerByte = totalWeight / Math.max(1, Arrays.stream(storedBytes).sum());
-    for (int node = 0; node < storedBytes.length; node++) {
-      graph.vertexWeights[workerCount + node] +=
-          EventCost.RESTART_COST + (long) (weightPerByte * storedBytes[node]);
+  /** A worker that is behind starts with its backlog, and so gets less of the next period. */
+  private void applyLoads(LoadEstimator loads) {
+    for (int node = 0; node < scenario.getNodeCount(); node++) {
+      int vertex = workerCount + node;
+      long cost = graph.vertexWeights[vertex] + EventCost.RESTART_COST;
+      graph.vertexWeights[vertex] = loads.estimateMicros(node, cost);
+      graph.vertexBytes[vertex] = loads.storedBytes[node];
       if (lastWorkerByNode != null) {
-        long moveCost = EventCost.computeMoveCost(storedBytes[node]);
-        graph.addEdge(workerCount + node, lastWorkerByNode[node], moveCost);
+        graph.vertexWeights[lastWorkerByNode[node]] += loads.estimatePendingMicros(node);
+        long moveCost = EventCost.computeMoveCost(loads.storedBytes[node]);
+        graph.addEdge(vertex, lastWorkerByNode[node], moveCost * EventCost.NOMINAL_MICROS);
       }
     }
   }
@@ -101,7 +95,8 @@ final class Placement implements AutoCloseable {
     EventCost cost = EventCost.classify(slice, scenario::isRelay);
     graph.vertexWeights[first] += cost.getSideCost(scenario.isRelay(slice.node()));
     graph.vertexWeights[second] += cost.getSideCost(scenario.isRelay(slice.peer()));
-    graph.addEdge(first, second, cost.networkCost + (visit ? VISITOR_NETWORK_COST : 0));
+    long networkCost = cost.networkCost + (visit ? VISITOR_NETWORK_COST : 0L);
+    graph.addEdge(first, second, networkCost * EventCost.NOMINAL_MICROS);
   }
 
   /** Orders the nodes by area and village, and cuts that order in proportion to the speeds. */

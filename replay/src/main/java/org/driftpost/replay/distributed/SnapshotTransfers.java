@@ -32,6 +32,7 @@ final class SnapshotTransfers {
 
   private final Assignment assignment;
   private final SnapshotStore store;
+  private final Replicator replicator;
   private final PeerLinks peers;
   private final TaskScheduler scheduler;
 
@@ -45,9 +46,14 @@ final class SnapshotTransfers {
   private int checkpointPeriod;
 
   SnapshotTransfers(
-      Assignment assignment, SnapshotStore store, PeerLinks peers, TaskScheduler scheduler) {
+      Assignment assignment,
+      SnapshotStore store,
+      Replicator replicator,
+      PeerLinks peers,
+      TaskScheduler scheduler) {
     this.assignment = assignment;
     this.store = store;
+    this.replicator = replicator;
     this.peers = peers;
     this.scheduler = scheduler;
   }
@@ -77,30 +83,23 @@ final class SnapshotTransfers {
   /** Saves a device that is shut down, if the attempt takes checkpoints. */
   void submitSave(ReplayDevice device, int period) throws InterruptedException {
     if (assignment.checkpoints()) {
-      submitTask(
-          device,
-          Activity.CHECKPOINT,
-          this::reserveTransfer,
-          (task, unused) -> saveSnapshot(device, period));
+      scheduler.submit(Activity.CHECKPOINT, () -> saveSnapshot(device, period), device.index);
     }
   }
 
   private void saveSnapshot(ReplayDevice device, int period) {
-    byte[] part = getWriter(period).encodePart(device.index, device.createSnapshot());
-    store.writePart(part, false);
-    int workerCount = assignment.workers().size();
-    // Neighbours in the list of workers are the likeliest to fail together.
-    int replicaWorker = (assignment.workerIndex() + workerCount / 2) % workerCount;
-    CompletableFuture<byte[]> replica =
-        workerCount == 1
-            ? CompletableFuture.completedFuture(Connection.EMPTY)
-            : peers.call(replicaWorker, MessageType.PUT_SNAPSHOT, part);
-    replica.thenRun(this::releaseTransfer).thenRun(() -> countUnsaved(period, -1));
+    SnapshotStore.Part part =
+        getWriter(period).writeSnapshot(device.index, device.createSnapshot());
+    if (assignment.workers().size() == 1) {
+      countUnsaved(period, -1);
+    } else {
+      replicator.submit(part, () -> countUnsaved(period, -1));
+    }
   }
 
   private synchronized ArchiveWriter getWriter(int period) {
     return writersByPeriod.computeIfAbsent(
-        period, unused -> new ArchiveWriter(assignment.runId(), period));
+        period, unused -> new ArchiveWriter(store, assignment.runId(), period));
   }
 
   /** Boots a new device from the checkpoint. */

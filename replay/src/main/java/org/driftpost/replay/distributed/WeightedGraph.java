@@ -19,10 +19,12 @@ final class WeightedGraph {
   }
 
   final long[] vertexWeights;
+  final long[] vertexBytes;
   final Edges[] edges;
 
   WeightedGraph(int vertexCount) {
     vertexWeights = new long[vertexCount];
+    vertexBytes = new long[vertexCount];
     edges = new Edges[vertexCount];
     Arrays.setAll(
         edges, vertex -> new Edges(new IntArrayList(), new LongArrayList(), new IntIntHashMap()));
@@ -40,6 +42,7 @@ final class WeightedGraph {
     WeightedGraph contracted = new WeightedGraph(clusterCount);
     for (int vertex = 0; vertex < clusters.length; vertex++) {
       contracted.vertexWeights[clusters[vertex]] += vertexWeights[vertex];
+      contracted.vertexBytes[clusters[vertex]] += vertexBytes[vertex];
       for (int edge = 0; edge < edges[vertex].neighbors.size(); edge++) {
         int neighbor = edges[vertex].neighbors.get(edge);
         if (neighbor > vertex) {

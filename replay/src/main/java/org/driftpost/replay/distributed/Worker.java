@@ -52,8 +52,8 @@ public final class Worker implements AutoCloseable {
       case GET_STATUS -> {
         return Messages.encode(getAttempt(connection).getStatus());
       }
-      case GET_STORE_SIZES -> {
-        return Messages.encode(getAttempt(connection).getStoreSizes());
+      case TAKE_LOAD_REPORT -> {
+        return Messages.encode(getAttempt(connection).takeLoadReport());
       }
       case GET_PROFILE -> {
         return Messages.encode(getAttempt(connection).getProfile());
@@ -68,7 +68,7 @@ public final class Worker implements AutoCloseable {
           startAttempt(connection, Messages.decode(payload, Messages.Assignment.class));
       case EVENTS, START_PERIOD ->
           getAttempt(connection).inputs.add(new WorkerAttempt.FeedMessage(type, payload));
-      case PUT_SNAPSHOT -> snapshots.writePart(payload, true);
+      case PUT_SNAPSHOT -> snapshots.importReplica(payload);
       case PRUNE_SNAPSHOTS -> {
         Messages.SnapshotRange range = Messages.decode(payload, Messages.SnapshotRange.class);
         snapshots.deleteSnapshots(range.runId(), period -> period < range.period());

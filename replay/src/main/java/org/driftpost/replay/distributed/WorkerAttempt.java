@@ -3,14 +3,16 @@ package org.driftpost.replay.distributed;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import org.driftpost.replay.checkpoint.SnapshotStore;
@@ -42,6 +44,7 @@ final class WorkerAttempt extends Shard implements AutoCloseable {
   final BlockingQueue<FeedMessage> inputs = new LinkedBlockingQueue<>();
   private final Assignment assignment;
   private final PeerLinks peers;
+  private final Replicator replicator;
   private final SnapshotTransfers transfers;
   private final RemoteEncounters remoteEncounters;
   private final TaskRunner runner;
@@ -53,6 +56,8 @@ final class WorkerAttempt extends Shard implements AutoCloseable {
   private final AtomicReference<@Nullable Failure> failure = new AtomicReference<>();
   private final long startCpuNanos = JvmMeters.getProcessCpuNanos();
   private final long startNetworkNanos = JvmMeters.sumThreadCpuNanos(RpcTransport.THREAD_NAME);
+  private final AtomicLongArray unreportedCosts;
+  private long reportedBusyNanos;
   private final SnapshotStore snapshots;
   private final long startWriteNanos;
   private volatile @Nullable ProcessProfile profile;
@@ -68,10 +73,15 @@ final class WorkerAttempt extends Shard implements AutoCloseable {
     this.coordinator = coordinator;
     this.assignment = assignment;
     snapshots = worker.snapshots;
+    unreportedCosts = new AtomicLongArray(assignment.settings().nodeCount());
     startWriteNanos = snapshots.getWriteNanos();
     Arrays.stream(assignment.relays()).forEach(relays::set);
     peers = new PeerLinks(worker, assignment, cause -> failure.compareAndSet(null, cause));
-    transfers = new SnapshotTransfers(assignment, worker.snapshots, peers, scheduler);
+    int workerCount = assignment.workers().size();
+    // Neighbours in the list of workers are the likeliest to fail together.
+    int replicaWorker = (assignment.workerIndex() + workerCount / 2) % workerCount;
+    replicator = new Replicator(snapshots, peers, replicaWorker, this::recordFailure);
+    transfers = new SnapshotTransfers(assignment, snapshots, replicator, peers, scheduler);
     remoteEncounters = new RemoteEncounters(scheduler, this);
     runner = new TaskRunner(scheduler, peers::flushTurns);
     if (worker.threadCount == 1) {
@@ -84,6 +94,11 @@ final class WorkerAttempt extends Shard implements AutoCloseable {
   void startFeeder() {
     feeder.setDaemon(true);
     feeder.start();
+    replicator.start();
+  }
+
+  private void recordFailure(Throwable cause) {
+    failure.compareAndSet(null, new Failure(cause.toString(), -1));
   }
 
   /** Takes in {@link MessageType#TURNS} or {@link MessageType#MOVE_NODE}. */
@@ -105,7 +120,7 @@ final class WorkerAttempt extends Shard implements AutoCloseable {
   Messages.Status getStatus() {
     Throwable taskFailure = scheduler.getFailure();
     if (taskFailure != null) {
-      failure.compareAndSet(null, new Failure(taskFailure.toString(), -1));
+      recordFailure(taskFailure);
     }
     return new Messages.Status(
         progressSeconds,
@@ -125,10 +140,20 @@ final class WorkerAttempt extends Shard implements AutoCloseable {
   }
 
   /** The sizes may be stale, since the nodes are running. */
-  Messages.StoreSizes getStoreSizes() {
-    Map<Integer, Long> bytesByNode = new HashMap<>();
-    devices.forEach((node, device) -> bytesByNode.put(node, device.disk.getUsedBytes()));
-    return new Messages.StoreSizes(bytesByNode);
+  Messages.LoadReport takeLoadReport() {
+    long[] cpuNanos = scheduler.takeNodeCpuNanos();
+    List<Messages.NodeLoad> loads = new ArrayList<>();
+    for (int node = 0; node < cpuNanos.length; node++) {
+      ReplayDevice device = devices.get(node);
+      long cost = unreportedCosts.getAndSet(node, 0);
+      if (device != null || cost > 0) {
+        long storedBytes = device == null ? 0 : device.disk.getUsedBytes();
+        loads.add(new Messages.NodeLoad(node, cost, cpuNanos[node], storedBytes));
+      }
+    }
+    long previousNanos = reportedBusyNanos;
+    reportedBusyNanos = runner.getBusyNanos() * runner.getThreadCount();
+    return new Messages.LoadReport(reportedBusyNanos - previousNanos, loads);
   }
 
   /** Returns the next node logs, each after its node, and no bytes after the last. */
@@ -156,6 +181,7 @@ final class WorkerAttempt extends Shard implements AutoCloseable {
     super.recordSide(slice, node, remote);
     EventCost cost = EventCost.classify(slice, relays::get);
     finishedCost.add(cost.getSideCost(relays.get(node)) + (remote ? cost.networkCost : 0));
+    unreportedCosts.addAndGet(node, cost.getSideCost(relays.get(node)));
     (remote ? remoteSideCount : localSideCount).increment();
   }
 
@@ -195,7 +221,7 @@ final class WorkerAttempt extends Shard implements AutoCloseable {
               snapshots.getWriteNanos() - startWriteNanos);
       remainingLogs = getLogs().iterator();
     } catch (InterruptedException | RuntimeException e) {
-      failure.compareAndSet(null, new Failure(e.toString(), -1));
+      recordFailure(e);
     }
   }
 
@@ -234,6 +260,7 @@ final class WorkerAttempt extends Shard implements AutoCloseable {
   @Override
   public void close() {
     feeder.interrupt();
+    replicator.close();
     peers.close();
     runner.close();
   }

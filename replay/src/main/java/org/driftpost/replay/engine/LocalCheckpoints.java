@@ -60,10 +60,9 @@ final class LocalCheckpoints {
     // Another build's snapshots differ, and must not be mixed with these.
     store.deleteSnapshots(inputId, saved -> saved == period);
     shard.scheduler.beginSnapshotPhase("checkpoint " + period);
-    ArchiveWriter writer = new ArchiveWriter(inputId, period);
+    ArchiveWriter writer = new ArchiveWriter(store, inputId, period);
     for (ReplayDevice device : shard.devices.values()) {
-      Runnable action =
-          () -> store.writePart(writer.encodePart(device.index, device.createSnapshot()), false);
+      Runnable action = () -> writer.writeSnapshot(device.index, device.createSnapshot());
       shard.submitLocal(device, Activity.CHECKPOINT, action);
     }
     shard.scheduler.waitUntilDrained();

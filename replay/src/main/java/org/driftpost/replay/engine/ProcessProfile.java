@@ -39,10 +39,10 @@ public record ProcessProfile(
   public enum IdleCause {
     /** No task was pending: the trace had not been read or sent yet. */
     EVENTS,
-    /** A node waited for a snapshot, or for the capacity to send one. */
-    SNAPSHOTS,
     /** A node waited for its peer on another worker. */
     OTHER_WORKERS,
+    /** A node waited for a snapshot, or for the capacity to send one. */
+    SNAPSHOTS,
     /** Every pending task depended on one that another thread was running. */
     OTHER_THREADS
   }

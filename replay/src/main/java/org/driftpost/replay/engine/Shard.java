@@ -46,7 +46,7 @@ public class Shard {
     this.timeSliceNanos = timeSliceNanos;
     endSeconds = settings.durationSeconds();
     issuer = new CodeIssuer(settings);
-    scheduler = new TaskScheduler(settings.nodeCount() + VisitBatches.SLOT_COUNT);
+    scheduler = new TaskScheduler(settings.nodeCount());
     visitBatches = new VisitBatches(settings, scheduler);
   }
 

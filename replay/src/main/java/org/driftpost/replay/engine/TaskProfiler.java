@@ -46,12 +46,20 @@ final class TaskProfiler {
   /** By activity, the tasks that wait for {@link TaskScheduler#resume}. */
   private final int[] suspendedCounts = new int[Activity.values().length];
 
+  private long[] nodeCpuNanos;
   private int idleThreadCount;
   private IdleCause idleCause = IdleCause.EVENTS;
   private long idleUpdateNanos = startNanos;
 
   TaskProfiler(int nodeCount) {
-    pathNanos = new long[nodeCount];
+    pathNanos = new long[nodeCount + VisitBatches.SLOT_COUNT];
+    nodeCpuNanos = new long[nodeCount];
+  }
+
+  long[] takeNodeCpuNanos() {
+    long[] taken = nodeCpuNanos;
+    nodeCpuNanos = new long[taken.length];
+    return taken;
   }
 
   void recordReady(NodeTask task) {
@@ -64,6 +72,13 @@ final class TaskProfiler {
     cpuNanos.merge(task.activity, taskCpuNanos, Long::sum);
     task.phase.cpuNanos += taskCpuNanos;
     task.cpuNanos += taskCpuNanos;
+    // A visit holds a slot in place of its relay, so the visitor is charged for both sides.
+    boolean shared = task.nodes[task.nodes.length - 1] < nodeCpuNanos.length;
+    for (int node : task.nodes) {
+      if (node < nodeCpuNanos.length) {
+        nodeCpuNanos[node] += shared ? taskCpuNanos / task.nodes.length : taskCpuNanos;
+      }
+    }
     if (finished) {
       recordFinish(task);
     } else {
@@ -107,13 +122,12 @@ final class TaskProfiler {
     idleThreadCount += idleThreadChange;
     if (pendingCount == 0) {
       idleCause = IdleCause.EVENTS;
+    } else if (isSuspended(Activity.REMOTE_ENCOUNTER)) {
+      idleCause = IdleCause.OTHER_WORKERS;
     } else if (isSuspended(Activity.CHECKPOINT) || isSuspended(Activity.MOVE)) {
       idleCause = IdleCause.SNAPSHOTS;
     } else {
-      idleCause =
-          isSuspended(Activity.REMOTE_ENCOUNTER)
-              ? IdleCause.OTHER_WORKERS
-              : IdleCause.OTHER_THREADS;
+      idleCause = IdleCause.OTHER_THREADS;
     }
   }
 

@@ -51,7 +51,7 @@ public final class TaskRunner implements AutoCloseable {
     return busyNanos.sum() / getThreadCount();
   }
 
-  int getThreadCount() {
+  public int getThreadCount() {
     return Math.max(1, threadExits.size());
   }
 

@@ -108,7 +108,7 @@ public final class TaskScheduler {
   private volatile @Nullable Throwable failure;
 
   TaskScheduler(int nodeCount) {
-    lastTasks = new NodeTask[nodeCount];
+    lastTasks = new NodeTask[nodeCount + VisitBatches.SLOT_COUNT];
     profiler = new TaskProfiler(nodeCount);
   }
 
@@ -120,6 +120,11 @@ public final class TaskScheduler {
   /** Names the phase of the checkpoints and moves that are submitted from now on. */
   public void beginSnapshotPhase(String name) {
     snapshotPhase = new TaskProfiler.Phase(name);
+  }
+
+  /** Returns the CPU time of each node's tasks since the last call. */
+  public long[] takeNodeCpuNanos() {
+    return readProfiler(TaskProfiler::takeNodeCpuNanos);
   }
 
   /** Applies {@code reader} to the measurements so far. */
@@ -148,7 +153,7 @@ public final class TaskScheduler {
     }
   }
 
-  void submit(Activity activity, Runnable action, int... nodes) throws InterruptedException {
+  public void submit(Activity activity, Runnable action, int... nodes) throws InterruptedException {
     submit(
         new NodeTask(activity, false, nodes) {
           @Override

@@ -20,22 +20,26 @@ class SnapshotStoreTest {
     byte[] second = Arrays.copyOfRange(first, 100, 1_010);
     ArchiveEncoder encoder = new ArchiveEncoder();
     byte[] firstRecord =
-        encoder.encodeRecord(9, new Snapshot(first, IntArrayList.from(100, 400, 700, 1_000)));
+        encoder
+            .encodeRecord(9, new Snapshot(first, IntArrayList.from(100, 400, 700, 1_000)))
+            .bytes();
     byte[] secondRecord =
-        encoder.encodeRecord(4, new Snapshot(second, IntArrayList.from(0, 300, 600, 900)));
+        encoder.encodeRecord(4, new Snapshot(second, IntArrayList.from(0, 300, 600, 900))).bytes();
     assertThat(secondRecord.length).isLessThan(second.length - 550);
     SnapshotStore store = new SnapshotStore(directory);
 
-    store.writePart(SnapshotStore.createPart(-5, 2, 7, firstRecord.length, secondRecord), true);
+    store.writePart(
+        new SnapshotStore.Part(-5, 2, 7, firstRecord.length, secondRecord.length), secondRecord);
     assertThat(store.listSnapshots(-5).get(0).nodes()).isEmpty();
 
-    store.writePart(SnapshotStore.createPart(-5, 2, 7, 0, firstRecord), true);
+    store.writePart(new SnapshotStore.Part(-5, 2, 7, 0, firstRecord.length), firstRecord);
     assertThat(store.listSnapshots(-5).get(0).nodes()).containsExactly(9, 4);
     assertThat(store.read(new SnapshotStore.Key(2, 9))).isEqualTo(first);
     assertThat(store.read(new SnapshotStore.Key(2, 4))).isEqualTo(second);
 
     secondRecord[secondRecord.length - 1]++;
-    store.writePart(SnapshotStore.createPart(-5, 2, 7, firstRecord.length, secondRecord), true);
+    store.writePart(
+        new SnapshotStore.Part(-5, 2, 7, firstRecord.length, secondRecord.length), secondRecord);
     assertThat(store.listSnapshots(-5).get(0).nodes()).containsExactly(9);
     assertThatThrownBy(() -> store.read(new SnapshotStore.Key(2, 4)))
         .hasMessageContaining("no snapshot");

@@ -1,6 +1,7 @@
 package org.driftpost.replay.distributed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,6 +27,8 @@ class PlacementTest {
   private static final double[] EQUAL_SPEEDS = {1, 1};
 
   private final long[] storedBytes = new long[EAST_RELAY + 1];
+
+  private final LoadEstimator loads = new LoadEstimator(storedBytes);
 
   @TempDir Path directory;
 
@@ -70,9 +73,36 @@ class PlacementTest {
     }
   }
 
+  @Test
+  void workerWithABacklogOrExpensiveNodesLosesNodes() throws IOException {
+    try (Placement placement = createPlacement()) {
+      int[] first = createPlan(placement, 0, EQUAL_SPEEDS);
+      // A phone costs about 120 in a period, so this is a third of a period.
+      int phone =
+          IntStream.range(0, PHONE_COUNT).filter(node -> first[node] == 0).min().orElseThrow();
+      loads.addPendingCost(phone, 125 * PHONE_COUNT / 3);
+      int[] second = createPlan(placement, 1, EQUAL_SPEEDS);
+      assertThat(Arrays.stream(second, 0, PHONE_COUNT).sum()).isEqualTo(PHONE_COUNT * 2 / 3);
+
+      loads.addPendingCost(phone, -125 * PHONE_COUNT / 3);
+      List<Messages.NodeLoad> expensive =
+          IntStream.range(0, PHONE_COUNT)
+              .filter(node -> second[node] == 1)
+              .peek(node -> loads.addPendingCost(node, 100))
+              .mapToObj(node -> new Messages.NodeLoad(node, 100, 400_000_000, 0))
+              .toList();
+      loads.update(new Messages.LoadReport(expensive.size() * 400_000_000L, expensive));
+      int[] third = createPlan(placement, 2, EQUAL_SPEEDS);
+      long[] micros = new long[2];
+      IntStream.range(0, PHONE_COUNT)
+          .forEach(node -> micros[third[node]] += loads.estimateMicros(node, 1));
+      assertThat(micros[0]).isCloseTo(micros[1], withinPercentage(15));
+    }
+  }
+
   private int[] createPlan(Placement placement, int period, double[] speeds) {
     placement.readPeriod(period);
-    return placement.createPlan(speeds, storedBytes);
+    return placement.createPlan(speeds, loads);
   }
 
   /** Even teams live in the west. */

@@ -1,5 +1,7 @@
 package org.driftpost.replay.engine;
 
+import org.driftpost.replay.engine.ProcessProfile.IdleCause;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -61,6 +63,30 @@ class TaskSchedulerTest {
     runCommands();
 
     assertThat(steps).doesNotContain("dropped");
+  }
+
+  @Test
+  void idleTimeIsChargedToTheSuspendedTaskAndThePathFollowsItsPeer() throws InterruptedException {
+    TaskScheduler.NodeTask remote =
+        new TaskScheduler.NodeTask(Activity.REMOTE_ENCOUNTER, true, 0) {
+          @Override
+          protected boolean run() {
+            joinPeer(7_000_000_000L, 1_000_000_000L);
+            return steps.contains("idle");
+          }
+        };
+    scheduler.submit(remote);
+    submit("dependent", false, 0, 1);
+    runCommands();
+    Thread.sleep(20);
+    scheduler.resume(remote);
+    runCommands();
+
+    Map<IdleCause, Long> idleNanos = scheduler.readProfiler(tasks -> Map.copyOf(tasks.idleNanos));
+    assertThat(idleNanos).containsOnlyKeys(IdleCause.EVENTS, IdleCause.OTHER_WORKERS);
+    assertThat(idleNanos.get(IdleCause.OTHER_WORKERS)).isGreaterThan(19_000_000);
+    long pathNanos = scheduler.readProfiler(tasks -> tasks.criticalPathNanos);
+    assertThat(pathNanos).isBetween(8_000_000_000L, 9_000_000_000L);
   }
 
   private void submit(String name, boolean urgent, int... nodes) throws InterruptedException {
