@@ -78,7 +78,8 @@ final class Placement implements AutoCloseable {
       int vertex = workerCount + node;
       long cost = graph.vertexWeights[vertex] + EventCost.RESTART_COST;
       graph.vertexWeights[vertex] = loads.estimateMicros(node, cost);
-      graph.vertexBytes[vertex] = loads.storedBytes[node];
+      // Until the sizes are known, they count as equal.
+      graph.vertexBytes[vertex] = Math.max(1, loads.storedBytes[node]);
       if (lastWorkerByNode != null) {
         graph.vertexWeights[lastWorkerByNode[node]] += loads.estimatePendingMicros(node);
         long moveCost = EventCost.computeMoveCost(loads.storedBytes[node]);

@@ -1,12 +1,12 @@
 package org.driftpost.replay.engine;
 
-import org.driftpost.replay.engine.ProcessProfile.IdleCause;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.driftpost.replay.engine.ProcessProfile.IdleCause;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
