@@ -48,7 +48,7 @@ final class SaltedTable {
     return generation;
   }
 
-  void rebuild(List<CopyIndex> indexes, AddressPrf salt) {
+  void rebuild(List<CopyIndex> indexes, AddressPrf salt, SaltedLookup.HashHandler handler) {
     generation++;
     int entryCount = indexes.stream().mapToInt(CopyIndex::getSize).sum();
     int bucketCount = Integer.highestOneBit(Math.max(BATCH_COUNT, entryCount / 2));
@@ -70,6 +70,7 @@ final class SaltedTable {
         int count = Math.min(BATCH_COUNT, index.getSize() - start);
         index.hashAddresses(salt, start, count, hashes);
         insertHashes(count);
+        handler.handleHashes(index, start, hashes, count);
       }
     }
     firstEntries[indexes.size()] = nextEntry;
@@ -95,15 +96,30 @@ final class SaltedTable {
   /** Returns pairs of a position in {@code values} and a key that may have that value. */
   IntArrayList findCandidates(int[] values) {
     IntArrayList candidates = new IntArrayList(2 * values.length + 16);
+    int[] positions = new int[values.length];
+    int[] entries = new int[values.length];
+    int[] loadedLinks = new int[values.length];
     for (int position = 0; position < values.length; position++) {
-      int value = values[position];
-      for (int entry = heads[value >>> bucketShift]; entry != 0; ) {
-        int link = links[entry];
-        if ((link & ~ENTRY_MASK) == value << ENTRY_BITS) {
-          candidates.add(position, getKey(entry));
-        }
-        entry = link & ENTRY_MASK;
+      positions[position] = position;
+      entries[position] = heads[values[position] >>> bucketShift];
+    }
+    // All chains advance together, so that their cache misses overlap. Entry 0 links to itself.
+    for (int count = values.length; count > 0; ) {
+      for (int i = 0; i < count; i++) {
+        loadedLinks[i] = links[entries[i]];
       }
+      int remainingCount = 0;
+      for (int i = 0; i < count; i++) {
+        int position = positions[i];
+        if ((loadedLinks[i] & ~ENTRY_MASK) == values[position] << ENTRY_BITS && entries[i] != 0) {
+          candidates.add(position, getKey(entries[i]));
+        }
+        int next = loadedLinks[i] & ENTRY_MASK;
+        positions[remainingCount] = position;
+        entries[remainingCount] = next;
+        remainingCount += -next >>> (Integer.SIZE - 1);
+      }
+      count = remainingCount;
     }
     return candidates;
   }
@@ -115,7 +131,7 @@ final class SaltedTable {
     int shift = bucketShift;
     int firstEntry = nextEntry;
     for (int i = 0; i < count; i++) {
-      int value = (int) (batch[i] >>> Integer.SIZE);
+      int value = (int) batch[i];
       entryLinks[firstEntry + i] = value << ENTRY_BITS | bucketHeads[value >>> shift];
       bucketHeads[value >>> shift] = firstEntry + i;
     }
