@@ -13,6 +13,7 @@ import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.network.ZoneMap;
+import org.driftpost.core.text.NetworkTable;
 import org.driftpost.operator.plan.NameList;
 import org.driftpost.operator.plan.RelayRow;
 
@@ -42,6 +43,11 @@ public record NetworkChange(
         lines.add("Set " + setting.getName() + " from " + before + " to " + after + ".");
       }
     }
+    List<NetworkTable> tables = next.network().getTextCodec().getNetworkTables();
+    tables.stream()
+        .skip(previous.network().getTextCodec().getNetworkTables().size())
+        .forEach(
+            table -> lines.add("Added a text table of " + table.getEncoded().length + " bytes."));
     for (RelayEntry relay : next.relays()) {
       RelayEntry old = previousEntries.get(relay.name());
       if (old == null) {

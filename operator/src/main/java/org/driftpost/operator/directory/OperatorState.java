@@ -29,6 +29,7 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.network.SiteTree;
 import org.driftpost.core.network.ZoneMap;
+import org.driftpost.core.text.NetworkTable;
 import org.driftpost.host.storage.SecretSource;
 import org.driftpost.operator.plan.RelayLayout;
 import org.driftpost.operator.plan.RelayRow;
@@ -80,9 +81,14 @@ public record OperatorState(
     return network.getSerialNumber() == other.network.getSerialNumber()
         && listRows().equals(other.listRows())
         && office.equals(other.office)
+        && listTextTableIds().equals(other.listTextTableIds())
         && network.getDesign() == other.network.getDesign()
         && Arrays.stream(Setting.values())
             .allMatch(each -> network.get(each) == other.network.get(each));
+  }
+
+  private List<Integer> listTextTableIds() {
+    return network.getTextCodec().getNetworkTables().stream().map(NetworkTable::getId).toList();
   }
 
   /** Returns the time from which relays need each edition; empty if the file has no snapshot. */
