@@ -142,7 +142,7 @@ public abstract class Channel {
     session.keyUpdateDueSeconds =
         resetBeyond(session.keyUpdateDueSeconds, limitSeconds + KeyUpdate.PERIOD_SECONDS);
     if (session.keyUpdate != null) {
-      session.keyUpdate.scheduleRepeat(0);
+      session.keyUpdate.repeatDueSeconds = 0;
     }
     // A repeat that is due within limitSeconds may still have been sealed under the wrong date.
     session.scheduleHandshakes(0);

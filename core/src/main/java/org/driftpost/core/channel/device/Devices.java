@@ -11,27 +11,13 @@ import org.driftpost.core.platform.RandomSource;
 import org.jspecify.annotations.Nullable;
 
 /** The devices that this node knows. Every change only stages; the caller has reserved space. */
-public final class Devices {
+public record Devices(
+    Channels channels,
+    Identity identity,
+    RandomSource random,
+    ZoneResolver zones,
+    Handshaker handshaker) {
   private static final int MIN_SECRET_BYTES = 16;
-
-  private final Channels channels;
-  private final Identity identity;
-  private final RandomSource random;
-  private final ZoneResolver zones;
-  private final Handshaker handshaker;
-
-  public Devices(
-      Channels channels,
-      Identity identity,
-      RandomSource random,
-      ZoneResolver zones,
-      Handshaker handshaker) {
-    this.channels = channels;
-    this.identity = identity;
-    this.random = random;
-    this.zones = zones;
-    this.handshaker = handshaker;
-  }
 
   public @Nullable Device find(long deviceId) {
     return channels.find(deviceId) instanceof Device device ? device : null;

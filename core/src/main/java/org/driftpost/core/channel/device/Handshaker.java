@@ -107,7 +107,11 @@ public record Handshaker(
 
   /** Listens for the holder of {@code invitation}. */
   public void awaitInitiation(Session session, Invitation invitation) {
-    session.awaitInitiation(identity.getPrivateKey(), invitation);
+    session.enter(Session.State.INVITED);
+    session.staticPrivateKey = identity.getPrivateKey();
+    session.invitationSecret = invitation.secret();
+    session.invitationEpoch = invitation.firstEpoch();
+    session.addReceiveChain(ReceiveChain.Kind.INVITATION, 0, invitation.createKeyChain());
     channels.markRekeyed(session.channel);
   }
 
@@ -178,7 +182,7 @@ public record Handshaker(
   /** Abandons the send chain, and repeats a reset with a new share until the contact answers. */
   public void startRecovery(Session session) {
     byte[] privateKey = random.nextBytes(Fields.KEY_BYTES);
-    session.markKeysFresh();
+    session.loaded = false;
     session.recovery.startReset(clock.getNowSeconds());
     // The contact lacks the root key until the first handshake has reached it.
     session.handshakes.removeIf(handshake -> handshake.kind != ReceiveChain.Kind.INVITATION);
@@ -383,8 +387,8 @@ public record Handshaker(
         .setSender(peer.incarnation(), peer.stream());
 
     // An early update ends the time in which a recovery accepts older keys.
-    session.scheduleKeyUpdate(
-        session.recoveryKeys.hasUpdated() ? 0 : clock.getNowSeconds() + KeyUpdate.PERIOD_SECONDS);
+    session.keyUpdateDueSeconds =
+        session.recoveryKeys.hasUpdated() ? 0 : clock.getNowSeconds() + KeyUpdate.PERIOD_SECONDS;
     channels.markRekeyed(session.channel);
   }
 

@@ -16,40 +16,17 @@ import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** The pending invitations. Every change only stages, and a refusal precedes every change. */
-public final class Invitations {
-  private final Carrier carrier;
-  private final ChannelStore store;
-  private final Channels channels;
-  private final Devices devices;
-  private final Identity identity;
-  private final NodeClock clock;
-  private final RandomSource random;
-  private final ZoneResolver zones;
-  private final Handshaker handshaker;
-  private final int networkId;
-
-  public Invitations(
-      Channels channels,
-      Identity identity,
-      NodeClock clock,
-      RandomSource random,
-      ZoneResolver zones,
-      Carrier carrier,
-      ChannelStore store,
-      Devices devices,
-      Handshaker handshaker,
-      int networkId) {
-    this.channels = channels;
-    this.identity = identity;
-    this.clock = clock;
-    this.random = random;
-    this.zones = zones;
-    this.carrier = carrier;
-    this.store = store;
-    this.devices = devices;
-    this.handshaker = handshaker;
-    this.networkId = networkId;
-  }
+public record Invitations(
+    Channels channels,
+    Identity identity,
+    NodeClock clock,
+    RandomSource random,
+    ZoneResolver zones,
+    Carrier carrier,
+    ChannelStore store,
+    Devices devices,
+    Handshaker handshaker,
+    int networkId) {
 
   public @Nullable PendingInvitation find(long invitationId) {
     return channels.find(invitationId) instanceof PendingInvitation invitation ? invitation : null;

@@ -29,18 +29,6 @@ public final class KeyUpdate {
     this.share = share;
   }
 
-  public KeyShare getShare() {
-    return share;
-  }
-
-  public long getRepeatDueSeconds() {
-    return repeatDueSeconds;
-  }
-
-  public byte @Nullable [] getPrivateKey() {
-    return privateKey;
-  }
-
   public @Nullable KeyChain getNextSendKeys() {
     return nextSendKeys;
   }
@@ -59,10 +47,6 @@ public final class KeyUpdate {
       update.nextSendKeys = KeyChain.decode(input);
     }
     return update;
-  }
-
-  public void scheduleRepeat(long repeatDueSeconds) {
-    this.repeatDueSeconds = repeatDueSeconds;
   }
 
   public void acceptPeerShare(KeyShare peerShare, KeyChain sendKeys) {

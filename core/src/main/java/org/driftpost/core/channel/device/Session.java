@@ -11,9 +11,7 @@ import java.util.stream.Stream;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.KeyChain;
-import org.driftpost.core.channel.wire.KeyShare;
 import org.driftpost.core.channel.wire.Zones;
-import org.driftpost.core.crypto.X25519;
 import org.jspecify.annotations.Nullable;
 
 /** The keys shared with one device of a contact, and the state machine of their handshake. */
@@ -151,10 +149,6 @@ public final class Session {
     return loaded;
   }
 
-  public long getKeyUpdateDueSeconds() {
-    return keyUpdateDueSeconds;
-  }
-
   public @Nullable KeyUpdate getKeyUpdate() {
     return keyUpdate;
   }
@@ -169,10 +163,6 @@ public final class Session {
 
   public List<PendingHandshake> getHandshakes() {
     return Collections.unmodifiableList(handshakes);
-  }
-
-  public boolean isFirstInitiator() {
-    return firstInitiator;
   }
 
   public Channel getChannel() {
@@ -239,14 +229,6 @@ public final class Session {
     return recoverySendChain;
   }
 
-  public void awaitInitiation(byte[] privateKey, Invitation invitation) {
-    enter(State.INVITED);
-    staticPrivateKey = privateKey;
-    invitationSecret = invitation.secret();
-    invitationEpoch = invitation.firstEpoch();
-    addReceiveChain(ReceiveChain.Kind.INVITATION, 0, invitation.createKeyChain());
-  }
-
   public void acceptInvitation(byte[] privateKey, Invitation invitation) {
     staticPrivateKey = privateKey;
     peerStaticKey = invitation.staticKey();
@@ -266,10 +248,6 @@ public final class Session {
     invitationSecret = null;
     usedInvitation =
         new UsedInvitation(sessionId, new SendChain(Invitation.createRejectionChain(secret)));
-  }
-
-  public void markKeysFresh() {
-    loaded = false;
   }
 
   public void forgetInvitation() {
@@ -304,12 +282,6 @@ public final class Session {
 
   public void scheduleHandshakes(long dueSeconds) {
     handshakes.forEach(handshake -> handshake.schedule(dueSeconds));
-  }
-
-  public KeyUpdate startKeyUpdate(byte[] privateKey, int firstEpoch) {
-    KeyShare share = new KeyShare(X25519.generatePublicKey(privateKey), firstEpoch, 0);
-    keyUpdate = new KeyUpdate(privateKey, share);
-    return keyUpdate;
   }
 
   /** Switches to the keys of the running update, and returns false if it has none yet. */
@@ -571,10 +543,6 @@ public final class Session {
     return chain.kind == ReceiveChain.Kind.REPLY
         ? handshakes.stream().noneMatch(handshake -> handshake.sessionId == chain.sessionId)
         : !chain.kind.isPermanent();
-  }
-
-  public void scheduleKeyUpdate(long keyUpdateDueSeconds) {
-    this.keyUpdateDueSeconds = keyUpdateDueSeconds;
   }
 
   public void setPeerStaticKey(byte @Nullable [] peerStaticKey) {

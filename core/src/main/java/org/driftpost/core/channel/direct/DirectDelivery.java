@@ -36,59 +36,27 @@ import org.driftpost.core.text.NetworkTable;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
-/** Moves packets between the channels and the items of direct records. Every method only stages. */
-public final class DirectDelivery {
-  private final HandshakeHandler handshakes;
-  final Traffics traffics;
-  private final Carrier carrier;
-  final ChannelStore store;
-  final Channels channels;
-  final NodeClock clock;
-  final RandomSource random;
-  final ZoneResolver zones;
-  final AddressTable addresses;
-  final Dispatcher dispatcher;
-
-  /**
-   * The owners of this node's lists. An owner cannot offer thousands of channels, so each member
-   * offers the owner's, and the owner then offers that member's.
-   */
-  final Supplier<List<Device>> listOwners;
-
-  private final Receiver receiver;
-  private final PacketBuilder packets;
-  private final Receipts receipts;
-
-  public DirectDelivery(
-      ChannelStore store,
-      Channels channels,
-      NodeClock clock,
-      AddressTable addresses,
-      Dispatcher dispatcher,
-      ZoneResolver zones,
-      Receipts receipts,
-      HandshakeHandler handshakes,
-      Traffics traffics,
-      Carrier carrier,
-      Receiver receiver,
-      PacketBuilder packets,
-      RandomSource random,
-      Supplier<List<Device>> listOwners) {
-    this.store = store;
-    this.channels = channels;
-    this.clock = clock;
-    this.addresses = addresses;
-    this.dispatcher = dispatcher;
-    this.zones = zones;
-    this.receipts = receipts;
-    this.handshakes = handshakes;
-    this.traffics = traffics;
-    this.carrier = carrier;
-    this.receiver = receiver;
-    this.packets = packets;
-    this.random = random;
-    this.listOwners = listOwners;
-  }
+/**
+ * Moves packets between the channels and the items of direct records. Every method only stages.
+ *
+ * @param listOwners the owners of this node's lists. An owner cannot offer thousands of channels,
+ *     so each member offers the owner's, and the owner then offers that member's
+ */
+public record DirectDelivery(
+    ChannelStore store,
+    Channels channels,
+    NodeClock clock,
+    AddressTable addresses,
+    Dispatcher dispatcher,
+    ZoneResolver zones,
+    Receipts receipts,
+    HandshakeHandler handshakes,
+    Traffics traffics,
+    Carrier carrier,
+    Receiver receiver,
+    PacketBuilder packets,
+    RandomSource random,
+    Supplier<List<Device>> listOwners) {
 
   /** Returns the answer to an offer of {@code chain}, or null if it exceeds {@code maxBytes}. */
   @Nullable Packet createAnswer(ReceiveChain chain, int maxBytes) {

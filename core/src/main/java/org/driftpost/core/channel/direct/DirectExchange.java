@@ -43,7 +43,7 @@ public final class DirectExchange {
     this.readiness = readiness;
     this.slots = slots;
     this.delivery = delivery;
-    keyVersion = delivery.channels.getKeyVersion();
+    keyVersion = delivery.channels().getKeyVersion();
     sender = new DirectSender(delivery, ownSalt, peerSalt);
     receiver = new DirectReceiver(delivery, ownSalt, peerSalt);
   }
@@ -54,9 +54,9 @@ public final class DirectExchange {
       return null;
     }
     readiness.runDeferredTasks();
-    if (keyVersion != delivery.channels.getKeyVersion()) {
+    if (keyVersion != delivery.channels().getKeyVersion()) {
       // The handshake may also have come in an envelope, beside these slots.
-      keyVersion = delivery.channels.getKeyVersion();
+      keyVersion = delivery.channels().getKeyVersion();
       receiver.findMatches();
       receiver.matches.values().forEach(window -> sender.requestOffer(window.chain.getChannel()));
     }
@@ -77,7 +77,7 @@ public final class DirectExchange {
     if (sentCount > 0 && hasContent) {
       fillSlot(slot);
       // A record must not vouch for state that a crash could undo.
-      delivery.store.commit();
+      delivery.store().commit();
     }
     if (slot.position() == 0 && !slots.isPadded()) {
       return null;
@@ -97,7 +97,7 @@ public final class DirectExchange {
     }
     if (changed) {
       readiness.runDeferredTasks();
-      delivery.store.commit();
+      delivery.store().commit();
     }
   }
 
@@ -144,12 +144,13 @@ public final class DirectExchange {
   private void offerPending(Channel recognized) {
     Device device = recognized.findDevice();
     Channel channel = recognized instanceof Device own ? own.getSendingChannel() : recognized;
-    if (delivery.channels.isActive(channel)
-        || (device != null && delivery.traffics.hasCoveredItem(device))) {
+    if (delivery.channels().isActive(channel)
+        || (device != null && delivery.traffics().hasCoveredItem(device))) {
       sender.requestOffer(channel);
       // A slow link has no slots for a second offer's packets, so the next round starts with it.
-      delivery.channels.markActive(
-          channel, delivery.clock.getNowSeconds() + Durations.HOUR_SECONDS);
+      delivery
+          .channels()
+          .markActive(channel, delivery.clock().getNowSeconds() + Durations.HOUR_SECONDS);
     }
   }
 

@@ -69,7 +69,7 @@ final class DirectReceiver {
   byte[] createRequest(boolean ready) {
     List<Long> addresses = new ArrayList<>();
     if (ready && peerSummary != null) {
-      AddressList expected = delivery.addresses.getDirectAddresses();
+      AddressList expected = delivery.addresses().getDirectAddresses();
       int[] values =
           DirectSummary.computeValues(peerSalt, expected.getAddresses(), expected.getSize());
       for (int i = 0; i < values.length; i++) {
@@ -82,9 +82,9 @@ final class DirectReceiver {
       }
     }
     // Each match has the same chance if there are too many.
-    int start = delivery.random.nextInt(Math.max(1, addresses.size()));
+    int start = delivery.random().nextInt(Math.max(1, addresses.size()));
     Collections.rotate(addresses, start);
-    return DirectSummary.encodeRequest(ownSalt, addresses, delivery.random);
+    return DirectSummary.encodeRequest(ownSalt, addresses, delivery.random());
   }
 
   boolean hasDueRecord() {
@@ -122,7 +122,7 @@ final class DirectReceiver {
     if (plaintext == null || delivery.applyItems(window, plaintext) == 0) {
       return false;
     }
-    delivery.channels.saveIfStored(window.chain.getChannel());
+    delivery.channels().saveIfStored(window.chain.getChannel());
     if (window.chain.kind.carriesMessages() && !receiptsDue.contains(entry)) {
       receiptsDue.add(entry);
     }
@@ -130,7 +130,7 @@ final class DirectReceiver {
   }
 
   void findMatches() {
-    AddressList expected = delivery.addresses.getDirectAddresses();
+    AddressList expected = delivery.addresses().getDirectAddresses();
     long[] entries =
         DirectRecords.computeEntries(peerSalt, expected.getAddresses(), expected.getSize());
     for (int i = 0; i < entries.length; i++) {
@@ -147,7 +147,7 @@ final class DirectReceiver {
   private boolean canAnswer(ReceiveChain chain) {
     Session session = chain.getChannel().getSession();
     boolean isRecovered = !session.recovery.isUnconfirmed() || session.sendsOn(chain.sessionId);
-    return delivery.channels.isOpen(chain.getChannel())
+    return delivery.channels().isOpen(chain.getChannel())
         && (isRecovered || !chain.kind.carriesMessages());
   }
 

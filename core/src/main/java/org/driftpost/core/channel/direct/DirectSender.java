@@ -118,20 +118,22 @@ final class DirectSender {
       queueRequestedPackets();
       return offer;
     }
-    packetsDue.removeIf(offer -> !offer.isLive(delivery.channels));
+    packetsDue.removeIf(offer -> !offer.isLive(delivery.channels()));
     if (packetsDue.isEmpty() || maxBytes <= DirectRecords.SEALED_OVERHEAD_BYTES) {
       return null;
     }
     DirectOffer offer = packetsDue.getFirst();
     ArrayDeque<Long> unsent = Objects.requireNonNull(unsentIds.get(offer));
     ByteBuffer plaintext = ByteBuffer.allocate(maxBytes - DirectRecords.SEALED_OVERHEAD_BYTES);
-    delivery.channels.callIsolated(
-        offer.session().getChannel(),
-        false,
-        () -> {
-          delivery.putItems(offer, unsent, plaintext);
-          return true;
-        });
+    delivery
+        .channels()
+        .callIsolated(
+            offer.session().getChannel(),
+            false,
+            () -> {
+              delivery.putItems(offer, unsent, plaintext);
+              return true;
+            });
     if (plaintext.position() == 0) {
       return null;
     }
@@ -145,7 +147,7 @@ final class DirectSender {
   /** Returns whether it staged a change. */
   boolean handleReceipts(int entry, byte[] ciphertext) {
     for (DirectOffer offer : offers) {
-      if (offer.entry() == entry && offer.isLive(delivery.channels)) {
+      if (offer.entry() == entry && offer.isLive(delivery.channels())) {
         ByteBuffer plaintext =
             DirectRecords.open(DirectRecords.RECEIPTS, deriveKey(offer), ciphertext);
         Packet packet =
@@ -160,13 +162,15 @@ final class DirectSender {
     if (!unsentIds.containsKey(offer)) {
       queuePackets(offer);
       if (offer.entry() >= ENTRY_COUNT
-          && delivery.channels.isActive(offer.session().getChannel())) {
+          && delivery.channels().isActive(offer.session().getChannel())) {
         // A slow link has no slots left for these packets, so the next round starts with them.
-        delivery.channels.markActive(offer.session().getChannel(), Epochs.NEVER);
+        delivery.channels().markActive(offer.session().getChannel(), Epochs.NEVER);
       }
     }
-    return delivery.channels.callIsolated(
-        offer.session().getChannel(), false, () -> delivery.applyAnswer(offer, packet));
+    return delivery
+        .channels()
+        .callIsolated(
+            offer.session().getChannel(), false, () -> delivery.applyAnswer(offer, packet));
   }
 
   private void queuePackets(DirectOffer offer) {
@@ -183,7 +187,7 @@ final class DirectSender {
     int firstIndex = offers.size();
     for (Channel channel : selected) {
       Session session = channel.getSession();
-      if (delivery.channels.isOpen(channel) && session.getSendChain() != null) {
+      if (delivery.channels().isOpen(channel) && session.getSendChain() != null) {
         for (PendingHandshake handshake : session.getHandshakes()) {
           addOffer(firstIndex, session, handshake.chain, handshake);
         }
@@ -195,7 +199,7 @@ final class DirectSender {
       DirectOffer offer = firstIndex + i < offers.size() ? offers.get(firstIndex + i) : null;
       addresses[i] =
           offer == null
-              ? delivery.random.nextLong()
+              ? delivery.random().nextLong()
               : offer.chain().getDirectAddress(offer.epoch());
     }
     offerCount++;
@@ -212,7 +216,7 @@ final class DirectSender {
     if (position >= ENTRY_COUNT || isOffered(chain, handshake)) {
       return;
     }
-    int epoch = chain.getEpoch(delivery.clock.getNowSeconds());
+    int epoch = chain.getEpoch(delivery.clock().getNowSeconds());
     int earlierIndex = findOffer(session.getChannel(), chain.getDirectAddress(epoch));
     DirectOffer earlier = earlierIndex < 0 ? null : offers.get(earlierIndex);
     int entry = earlier == null ? offerCount * ENTRY_COUNT + position : earlier.entry();

@@ -42,7 +42,7 @@ final class PendingChains {
     selectChains();
     List<Long> addresses = new ArrayList<>(listedChains.size());
     listedChains.forEach(listed -> addresses.add(listed.address()));
-    return DirectSummary.encode(ownSalt, addresses, delivery.random);
+    return DirectSummary.encode(ownSalt, addresses, delivery.random());
   }
 
   /** Returns the listed chains that the body of a {@code request} names, with their channels. */
@@ -69,17 +69,17 @@ final class PendingChains {
    * contacts are the likeliest peers; then the others. A random start gives each its turn.
    */
   private void selectChannels() {
-    List<Channel> older = delivery.channels.listActive();
+    List<Channel> older = delivery.channels().listActive();
     while (!older.isEmpty() && channels.size() < QUARTER_OFFER_COUNT) {
       channels.add(older.remove(older.size() - 1));
     }
-    List<Channel> owners = new ArrayList<>(delivery.listOwners.get());
+    List<Channel> owners = new ArrayList<>(delivery.listOwners().get());
     owners.removeAll(channels);
     rotateRandomly(owners);
     channels.addAll(owners.subList(0, Math.min(owners.size(), QUARTER_OFFER_COUNT)));
     rotateRandomly(older);
     for (Channel channel : older) {
-      if (channels.size() < 3 * QUARTER_OFFER_COUNT && delivery.zones.hasSameHome(channel)) {
+      if (channels.size() < 3 * QUARTER_OFFER_COUNT && delivery.zones().hasSameHome(channel)) {
         channels.add(channel);
       }
     }
@@ -88,7 +88,7 @@ final class PendingChains {
   }
 
   private void rotateRandomly(List<Channel> list) {
-    Collections.rotate(list, list.size() < 2 ? 0 : delivery.random.nextInt(list.size()));
+    Collections.rotate(list, list.size() < 2 ? 0 : delivery.random().nextInt(list.size()));
   }
 
   /** One chain identifies a channel, so each channel has a value before any has a second. */
@@ -96,7 +96,7 @@ final class PendingChains {
     Map<SendChain, Channel> furtherChains = new LinkedHashMap<>();
     for (Channel channel : channels) {
       SendChain sendChain = channel.getSession().getSendChain();
-      if (delivery.channels.isOpen(channel) && sendChain != null) {
+      if (delivery.channels().isOpen(channel) && sendChain != null) {
         List<SendChain> chains = new ArrayList<>(2);
         chains.add(sendChain);
         for (PendingHandshake handshake : channel.getSession().getHandshakes()) {
@@ -113,7 +113,7 @@ final class PendingChains {
 
   private void addChain(SendChain chain, Channel channel) {
     if (listedChains.size() < DirectSummary.VALUE_COUNT) {
-      long address = chain.getDirectAddress(chain.getEpoch(delivery.clock.getNowSeconds()));
+      long address = chain.getDirectAddress(chain.getEpoch(delivery.clock().getNowSeconds()));
       listedChains.add(new ListedChain(address, channel, chain));
     }
   }

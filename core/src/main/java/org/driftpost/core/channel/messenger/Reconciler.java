@@ -22,6 +22,7 @@ import org.driftpost.core.channel.state.DueSet;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.Suspensions;
 import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.time.NodeClock;
@@ -52,6 +53,9 @@ public final class Reconciler implements Readiness {
   private int checkedEpoch = -1;
   private int handledCorrectionCount;
   private long previousWallSeconds;
+
+  /** This node's zones when every channel was last scheduled. */
+  private int scheduledZones = Zones.UNKNOWN;
 
   /** Until this time a contact or a group may lag, and so may yet need any device's keys. */
   private long postponedUntilSeconds;
@@ -140,7 +144,8 @@ public final class Reconciler implements Readiness {
   public void reconcile() {
     sealShared();
     if (isReady()) {
-      scheduler.runChangedChannels();
+      // The timers wait for a peer.
+      scheduler.runChannels(0);
       applyChanges();
     }
   }
@@ -162,7 +167,11 @@ public final class Reconciler implements Readiness {
     }
     unsentResets.runDueTasks();
     sealShared();
-    scheduler.runDueTasks();
+    if (scheduledZones != scheduler.zones().getOwnZones()) {
+      scheduledZones = scheduler.zones().getOwnZones();
+      scheduler.scheduleAll();
+    }
+    scheduler.runChannels(clock.getNowSeconds());
     reconcile();
   }
 

@@ -3,6 +3,7 @@ package org.driftpost.core.channel.protocol;
 import java.util.Objects;
 import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.KeyUpdater;
 import org.driftpost.core.channel.device.Session;
 import org.driftpost.core.channel.device.ZoneResolver;
 import org.driftpost.core.channel.device.ZoneState;

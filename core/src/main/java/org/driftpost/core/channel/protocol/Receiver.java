@@ -11,6 +11,7 @@ import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Channels;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Handshaker;
+import org.driftpost.core.channel.device.KeyUpdater;
 import org.driftpost.core.channel.device.ReceiveChain;
 import org.driftpost.core.channel.device.ReceiveWindow;
 import org.driftpost.core.channel.device.Session;

@@ -13,12 +13,26 @@ import org.driftpost.core.channel.device.ZoneResolver;
 import org.driftpost.core.channel.state.Carrier.Priority;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Epochs;
-import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.policy.AddressingPolicy;
 import org.driftpost.core.time.NodeClock;
 
 /** Runs the timers of each channel: handshakes, items, zone updates, receipts and searches. */
-public final class Scheduler {
+public record Scheduler(
+    ChannelStore store,
+    HolderKeys holderKeys,
+    Channels channels,
+    NodeClock clock,
+    ZoneResolver zones,
+    ItemSender sender,
+    ContactSearch search,
+    Transmitter transmitter,
+    Handshaker handshaker,
+    AddressingPolicy policy,
+    Receipts receipts,
+    Dispatcher dispatcher,
+    Connections connections,
+    ZoneUpdater zoneUpdater,
+    Timeouts timeouts) {
   /** The pause before a task that lacked space is tried again. */
   public static final int RETRY_SECONDS = 600;
 
@@ -34,80 +48,17 @@ public final class Scheduler {
   private static final int MAX_HANDSHAKE_DOUBLINGS = 8;
   private static final int MAX_HANDSHAKE_INTERVAL_SECONDS = 2 * Epochs.EPOCH_SECONDS;
 
-  private final ZoneResolver zones;
-  private final ItemSender sender;
-  private final ContactSearch search;
-  private final Transmitter transmitter;
-  private final Handshaker handshaker;
-  private final AddressingPolicy policy;
-  private final Receipts receipts;
-  private final ChannelStore store;
-  private final Dispatcher dispatcher;
-  private final Connections connections;
-  private final ZoneUpdater zoneUpdater;
-  private final Timeouts timeouts;
-  private final HolderKeys holderKeys;
-  private final Channels channels;
-  private final NodeClock clock;
-
-  /** This node's zones when every channel was last examined. */
-  private int scannedZones = Zones.UNKNOWN;
-
-  public Scheduler(
-      ChannelStore store,
-      HolderKeys holderKeys,
-      Channels channels,
-      NodeClock clock,
-      ZoneResolver zones,
-      ItemSender sender,
-      ContactSearch search,
-      Transmitter transmitter,
-      Handshaker handshaker,
-      AddressingPolicy policy,
-      Receipts receipts,
-      Dispatcher dispatcher,
-      Connections connections,
-      ZoneUpdater zoneUpdater,
-      Timeouts timeouts) {
-    this.holderKeys = holderKeys;
-    this.channels = channels;
-    this.clock = clock;
-    this.zones = zones;
-    this.sender = sender;
-    this.search = search;
-    this.transmitter = transmitter;
-    this.handshaker = handshaker;
-    this.policy = policy;
-    this.receipts = receipts;
-    this.store = store;
-    this.dispatcher = dispatcher;
-    this.connections = connections;
-    this.zoneUpdater = zoneUpdater;
-    this.timeouts = timeouts;
-  }
-
-  /** Runs the channels whose timers are due. Cheap if there is none. */
-  public void runDueTasks() {
-    int ownZones = zones.getOwnZones();
-    if (ownZones != scannedZones) {
-      scannedZones = ownZones;
-      scheduleAll();
-    }
-    runChannels(clock.getNowSeconds());
-  }
-
-  /** Runs only the channels that have new keys or new items. Other timers wait for a peer. */
-  public void runChangedChannels() {
-    runChannels(0);
-  }
-
   public void scheduleAll() {
     channels.getListening().stream()
         .filter(channel -> channel.getSession().hasRootKey())
         .forEach(channel -> channels.schedule(channel, NEXT_ROUND_SECONDS));
   }
 
-  private void runChannels(long limitSeconds) {
+  /**
+   * Runs the channels whose timers are due by {@code limitSeconds}; with 0, only those that have
+   * new keys or new items. Cheap if there is none.
+   */
+  public void runChannels(long limitSeconds) {
     // A channel that its own run makes due again waits for the next call.
     for (Channel channel : channels.pollScheduled(limitSeconds)) {
       long dueSeconds = channels.callIsolated(channel, Epochs.NEVER, () -> runChannel(channel));

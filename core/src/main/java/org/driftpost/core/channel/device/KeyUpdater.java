@@ -1,10 +1,5 @@
-package org.driftpost.core.channel.protocol;
+package org.driftpost.core.channel.device;
 
-import org.driftpost.core.channel.device.Channels;
-import org.driftpost.core.channel.device.Handshaker;
-import org.driftpost.core.channel.device.KeyUpdate;
-import org.driftpost.core.channel.device.ReceiveChain;
-import org.driftpost.core.channel.device.Session;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
@@ -36,33 +31,33 @@ public record KeyUpdater(
   private static final int REPEAT_SECONDS = 12 * Durations.HOUR_SECONDS;
 
   /** Returns whether the next packet should carry a share, even at the cost of a larger class. */
-  boolean isShareDue(Session session) {
-    KeyUpdate update = session.getKeyUpdate();
-    return session.getState() == Session.State.ESTABLISHED
+  public boolean isShareDue(Session session) {
+    KeyUpdate update = session.keyUpdate;
+    return session.state == Session.State.ESTABLISHED
         && clock.getNowSeconds()
-            >= (update == null ? session.getKeyUpdateDueSeconds() : update.getRepeatDueSeconds());
+            >= (update == null ? session.keyUpdateDueSeconds : update.repeatDueSeconds);
   }
 
   /** Returns the share for a packet with space for it, or null. Starts an update that is due. */
-  @Nullable KeyShare takeShare(Session session) {
-    if (session.getKeyUpdate() == null && !isShareDue(session)) {
+  public @Nullable KeyShare takeShare(Session session) {
+    if (session.keyUpdate == null && !isShareDue(session)) {
       return null;
     }
     KeyUpdate update = startUpdate(session);
-    update.scheduleRepeat(clock.getNowSeconds() + REPEAT_SECONDS);
-    return update.getShare();
+    update.repeatDueSeconds = clock.getNowSeconds() + REPEAT_SECONDS;
+    return update.share;
   }
 
   /** Handles an authentic packet on a final chain. */
-  void handlePacket(ReceiveChain chain, Packet packet) {
+  public void handlePacket(ReceiveChain chain, Packet packet) {
     Session session = chain.getChannel().getSession();
-    if (session.getState() != Session.State.ESTABLISHED || chain.sessionId != session.getId()) {
+    if (session.state != Session.State.ESTABLISHED || chain.sessionId != session.id) {
       return;
     }
-    if (chain.updateCount == session.getUpdateCount() + 1) {
+    if (chain.updateCount == session.updateCount + 1) {
       finishUpdate(session);
     }
-    if (packet.keyShare() != null && chain.updateCount == session.getUpdateCount()) {
+    if (packet.keyShare() != null && chain.updateCount == session.updateCount) {
       try {
         applyShare(chain, packet.keyShare(), Epochs.getEpoch(packet.sealedSeconds()));
       } catch (MalformedDataException lowOrderKey) {
@@ -75,29 +70,32 @@ public record KeyUpdater(
     Session session = chain.getChannel().getSession();
     KeyUpdate update = startUpdate(session);
     boolean peerHasShare = peerShare.peerKeyCheck() != 0;
-    if ((peerHasShare && peerShare.peerKeyCheck() != update.getShare().computeCheck())
-        || (update.getPrivateKey() == null
-            && update.getShare().peerKeyCheck() != peerShare.computeCheck())) {
+    if ((peerHasShare && peerShare.peerKeyCheck() != update.share.computeCheck())
+        || (update.privateKey == null && update.share.peerKeyCheck() != peerShare.computeCheck())) {
       // One side has drawn two shares for this update, so its disk was rolled back or cloned.
       handshaker.startRecovery(session);
       return;
     }
-    if (update.getPrivateKey() != null) {
-      byte[] sharedSecret = X25519.agree(update.getPrivateKey(), peerShare.publicKey());
+    if (update.privateKey != null) {
+      byte[] sharedSecret = X25519.agree(update.privateKey, peerShare.publicKey());
       deriveKeys(chain, update, sharedSecret, peerShare, peerEpoch);
     }
     if (peerHasShare) {
       finishUpdate(session);
     } else {
-      update.scheduleRepeat(0);
-      channels.markActive(session.getChannel(), Epochs.NEVER);
+      update.repeatDueSeconds = 0;
+      channels.markActive(session.channel, Epochs.NEVER);
     }
   }
 
   private KeyUpdate startUpdate(Session session) {
-    return session.getKeyUpdate() != null
-        ? session.getKeyUpdate()
-        : session.startKeyUpdate(random.nextBytes(Fields.KEY_BYTES), handshaker.getFirstEpoch());
+    if (session.keyUpdate == null) {
+      byte[] privateKey = random.nextBytes(Fields.KEY_BYTES);
+      byte[] publicKey = X25519.generatePublicKey(privateKey);
+      session.keyUpdate =
+          new KeyUpdate(privateKey, new KeyShare(publicKey, handshaker.getFirstEpoch(), 0));
+    }
+    return session.keyUpdate;
   }
 
   private void deriveKeys(
@@ -107,9 +105,9 @@ public record KeyUpdater(
       KeyShare peerShare,
       int peerEpoch) {
     Session session = chain.getChannel().getSession();
-    KeyShare ownShare = update.getShare();
-    KeyShare first = session.isFirstInitiator() ? ownShare : peerShare;
-    KeyShare second = session.isFirstInitiator() ? peerShare : ownShare;
+    KeyShare ownShare = update.share;
+    KeyShare first = session.firstInitiator ? ownShare : peerShare;
+    KeyShare second = session.firstInitiator ? peerShare : ownShare;
     byte[] secret =
         Kdf.derive(
             session.getRootKey(),
@@ -118,13 +116,13 @@ public record KeyUpdater(
             first.publicKey(),
             second.publicKey());
     int firstEpoch = Math.min(ownShare.firstEpoch(), peerShare.firstEpoch());
-    update.acceptPeerShare(peerShare, createChain(secret, session.isFirstInitiator(), firstEpoch));
-    KeyChain receiveKeys = createChain(secret, !session.isFirstInitiator(), firstEpoch);
+    update.acceptPeerShare(peerShare, createChain(secret, session.firstInitiator, firstEpoch));
+    KeyChain receiveKeys = createChain(secret, !session.firstInitiator, firstEpoch);
     receiveKeys.eraseBefore(getFirstReceiveEpoch(peerEpoch));
     session.addNextReceiveChain(chain, receiveKeys);
     session.recoveryKeys.addNewest(Kdf.derive(secret, "driftpost recovery"));
     identity.requestErasure();
-    channels.markRekeyed(session.getChannel());
+    channels.markRekeyed(session.channel);
   }
 
   /**
