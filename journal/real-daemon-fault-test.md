@@ -120,3 +120,18 @@ member that leaves, or from a list's owner before its restore. The last, of 9 da
 | A team message was `delivered` and never shown | A restored author reused a lost message's position | 7cefb5bc, unless the member has deleted the lost message |
 
 The test was not repeated after the second fix, and has not run on separate machines or with power loss for this release.
+
+## Contacts that stay `connecting`
+
+One long run showed two nodes that were never restored as `connecting` for 78 s. Its records were not kept, so I measured every such span in a new run
+(9 daemons, `--zone-count 2 --seed 3 --fault-seconds 180 --calm-seconds 90`: 165 kills, 16 full disks, 4 restores, no violation).
+
+| Pairs | Longest span |
+|---|---|
+| Never restored | 32 s, all in the first minute |
+| A restored node, with a carrier to its contact | 90 s |
+| A restored node whose zone has only its contacts | 126 s, until the calm phase |
+
+The plan keeps contacts apart in the fault phase, and a node is up for about 6 s at a time, so a handshake waits for carriers. Every pair was connected within 3 s of the start of the calm phase.
+That explains a span of 78 s in the fault phase. One in the calm phase would be a stall like the two of [GR155](bugs/GR155.md), of which one needs no restore but a block, which this test does not make.
+The figure `max_connecting_seconds_in_calm_phase` now tells the two apart.

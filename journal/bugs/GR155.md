@@ -18,5 +18,6 @@ The merge rules are unchanged, and the models have no catch-up and no pair hands
 
 | Cause | Rule | Test |
 |---|---|---|
+| As for 7375, but B had restored a backup in between, and its lost disk's answer was a reset. The counts of two incarnations cannot be compared | A later incarnation also makes a message 1 later. `PairConvergenceTest` now draws such histories for two nodes: 1 of 1,500 failed before, and none of 8,000 after | `PairHandshakeTest.handshakeOfARestoredDeviceThatPrecedesItsLostDisksResetIsAnswered` |
 | A loss query ended with its oldest message, but stayed due, and its younger messages got no new query until the device was next marked | An ended query marks its device | `RestoreReportTest.queryIsRenewedWhenItsOldestMessageCanNoLongerBeResent` |
 | A full reconciliation did work that a full store had postponed by 10 minutes, once space was free | `checkReconciled` counts that work as pending, which it is | |

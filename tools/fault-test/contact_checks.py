@@ -25,6 +25,11 @@ def check_contacts(histories, report):
                 if contact["safety_number"]:
                     pair = frozenset((history.name, aliases.get(contact["name"], contact["name"])))
                     safety_numbers[pair].add(contact["safety_number"])
+            if any(one["state"] == "connecting" for one in listing.response):
+                # Before the calm phase, contacts never meet and may have no carrier in common.
+                seconds = round(listing.start - history.get_set_up()["calm_time"])
+                figure = "max_connecting_seconds_in_calm_phase"
+                report.figures[figure] = max(report.figures[figure], seconds)
         for contact in listings[-1].response:
             if contact["name"] in expected_names and contact["state"] != "established":
                 report.add_violation("contact", f"{history.name} ends with {contact}")

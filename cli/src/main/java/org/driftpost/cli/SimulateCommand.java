@@ -54,13 +54,14 @@ final class SimulateCommand extends CommandSupport implements Callable<Integer> 
     PrintWriter out = getCommandLine().getOut();
     Simulator.Result result =
         Simulator.runSeeds(
-            firstSeed, lastSeed, kinds, trace ? 1 : threadCount, trace ? out::println : null);
-    for (var failure : result.failures().entrySet()) {
-      out.println(Simulator.describeFailure(failure.getKey(), failure.getValue()));
-      if (trace) {
-        failure.getValue().printStackTrace(out);
-      }
-    }
+            firstSeed, lastSeed, kinds, trace ? 1 : threadCount, trace ? out::println : null,
+            (seed, failure) -> {
+              out.println(Simulator.describeFailure(seed, failure));
+              if (trace) {
+                failure.printStackTrace(out);
+              }
+              out.flush();
+            });
     result.statistics().forEach((statistic, count) -> printCount(statistic.name(), count));
     printCount("violations", result.failures().size());
     return result.failures().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;

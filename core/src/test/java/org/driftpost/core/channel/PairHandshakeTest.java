@@ -6,6 +6,7 @@ import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.testing.SettableClock;
+import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -147,6 +148,29 @@ class PairHandshakeTest extends GroupFixture {
     initiator.carry(answer);
     initiator.eraseEnvelopes();
     TestEndpoint.exchangeEnvelopes(initiator, responder, 2 * RECEIPT_HOURS);
+
+    assertEstablished();
+    assertThat(ben.getContact("alice").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void handshakeOfARestoredDeviceThatPrecedesItsLostDisksResetIsAnswered(boolean swapsRoles) {
+    TestEndpoint initiator = swapsRoles ? ben : alice;
+    TestEndpoint restored = swapsRoles ? alice : ben;
+    restore(restored, restored.storage.copy());
+    MemoryStorage backup = restored.storage.copy();
+    blockAndUnblock(initiator);
+    // A node that was restored recently answers with a reset.
+    restored.fetch(initiator.takeEnvelopes());
+    List<byte[]> answer = restored.takeEnvelopes();
+    restore(restored, backup);
+    blockAndUnblock(restored);
+
+    initiator.fetch(restored.takeEnvelopes());
+    initiator.eraseEnvelopes();
+    initiator.carry(answer);
+    TestEndpoint.exchangeEnvelopes(initiator, restored, 2 * RECEIPT_HOURS);
 
     assertEstablished();
     assertThat(ben.getContact("alice").state()).isEqualTo(Contact.State.ESTABLISHED);

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.driftpost.replay.engine.NativeCrypto;
@@ -42,13 +43,17 @@ public final class Simulator {
 
   private Simulator() {}
 
-  /** Runs the seeds of {@code kinds} in an inclusive range; {@code log} gets their events. */
+  /**
+   * Runs the seeds of {@code kinds} in an inclusive range. {@code log} gets their events, and {@code
+   * failureListener} each failure as it occurs, on the thread of its run.
+   */
   public static Result runSeeds(
       long firstSeed,
       long lastSeed,
       Set<Kind> kinds,
       int threadCount,
-      @Nullable Consumer<String> log)
+      @Nullable Consumer<String> log,
+      BiConsumer<Long, Throwable> failureListener)
       throws InterruptedException {
     NativeCrypto.install();
     Result result = new Result(new ConcurrentSkipListMap<>(), new ConcurrentSkipListMap<>());
@@ -58,7 +63,8 @@ public final class Simulator {
             LongStream.generate(nextSeed::getAndIncrement)
                 .takeWhile(seed -> seed <= lastSeed)
                 .filter(seed -> kinds.contains(getKind(seed)))
-                .forEach(seed -> runSeed(seed, log, result));
+                .filter(seed -> !runSeed(seed, log, result))
+                .forEach(seed -> failureListener.accept(seed, result.failures.get(seed)));
     ExecutorService threads = Executors.newFixedThreadPool(threadCount);
     threads.invokeAll(Collections.nCopies(threadCount, Executors.callable(worker)));
     threads.shutdown();
@@ -71,7 +77,8 @@ public final class Simulator {
     return "seed " + seed + ": " + cause + "\n  ./driftpost simulate --trace --seeds " + seed;
   }
 
-  private static void runSeed(long seed, @Nullable Consumer<String> log, Result result) {
+  /** Returns whether the run has no violation. */
+  private static boolean runSeed(long seed, @Nullable Consumer<String> log, Result result) {
     SimulationContext context = new SimulationContext(seed, log);
     try {
       switch (getKind(seed)) {
@@ -86,6 +93,7 @@ public final class Simulator {
     for (Statistic statistic : Statistic.values()) {
       result.statistics.merge(statistic, context.statistics[statistic.ordinal()], Long::sum);
     }
+    return !result.failures.containsKey(seed);
   }
 
   private static Kind getKind(long seed) {

@@ -47,7 +47,7 @@ class SimulatorTest {
 
   private static Simulator.Result runSeeds(Simulator.Kind kind, long firstSeed, int seedCount)
       throws InterruptedException {
-    return Simulator.runSeeds(firstSeed, firstSeed + seedCount - 1, Set.of(kind), 2, null);
+    return Simulator.runSeeds(firstSeed, firstSeed + seedCount - 1, Set.of(kind), 2, null, (seed, failure) -> {});
   }
 
   @ParameterizedTest
@@ -72,8 +72,8 @@ class SimulatorTest {
   void seedDeterminesEveryEvent() throws InterruptedException {
     List<String> firstLog = new ArrayList<>();
     List<String> secondLog = new ArrayList<>();
-    Simulator.runSeeds(1, 20, ALL_KINDS, 1, firstLog::add);
-    Simulator.runSeeds(1, 20, ALL_KINDS, 1, secondLog::add);
+    Simulator.runSeeds(1, 20, ALL_KINDS, 1, firstLog::add, (seed, failure) -> {});
+    Simulator.runSeeds(1, 20, ALL_KINDS, 1, secondLog::add, (seed, failure) -> {});
     assertThat(secondLog).isNotEmpty().isEqualTo(firstLog);
   }
 }

@@ -227,8 +227,10 @@ public final class Device extends Channel {
   }
 
   boolean isLaterSession(SenderState sender) {
-    return getLabel(sender.incarnation()) == peerIncarnation
-        && (byte) (sender.sessionSerial() - peerSessionSerial) > 0;
+    long incarnation = peerIncarnation ^ baseIncarnation;
+    return sender.incarnation() == incarnation
+        ? (byte) (sender.sessionSerial() - peerSessionSerial) > 0
+        : sender.incarnation() > incarnation;
   }
 
   /** After a number is taken, the caller calls {@link Devices#saveStream}. */
