@@ -2,6 +2,7 @@ package org.driftpost.core;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.SharedStorage;
@@ -483,6 +484,7 @@ public final class Node implements AutoCloseable {
     int zone = node.movement.getCurrentZone();
     long cacheBytes =
         node.copies.getCacheBytes(Label.LOCAL) + node.copies.getCacheBytes(Label.PRIVATE);
+    IntPredicate hasKey = keyZone -> !node.keyring.getZoneKeys(keyZone, nowSeconds).isEmpty();
     return new NodeStatus(
         node.role,
         node.network.isAdHoc(),
@@ -503,9 +505,10 @@ public final class Node implements AutoCloseable {
         node.endpoint.listSuspendedNames(),
         enroller.getStatus(),
         node.needsPosition(),
-        node.role == Role.PHONE
-            && zone >= 0
-            && node.keyring.getZoneKeys(zone, nowSeconds).isEmpty(),
+        node.role == Role.PHONE && zone >= 0 && !hasKey.test(zone),
+        node.getPreferences().privateTravel()
+            ? List.of()
+            : node.movement.suggestCourierRoute(hasKey),
         node.getPreferences().stationaryPosition() != null,
         node.getPreferences().privateTravel(),
         !node.getPreferences().travelChosen() && node.keyring.offersPrivateTravel(),

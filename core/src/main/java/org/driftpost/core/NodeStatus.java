@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param suspendedNames the contacts and groups whose tasks a bug has failed
  * @param positionNeeded whether the phone lacks a recent fix, and so only receives and carries
  * @param zoneKeyMissing whether it is not enrolled in or next to its current zone
+ * @param suggestedCourierRoute the zones of a route on which it often lacks a key, the home first;
+ *     empty with private travel
  * @param carryChoiceNeeded whether the owner has yet to decide for or against private travel
  * @param lastEncounterSeconds the wall time of the latest encounter since the start, or 0
  */
@@ -36,6 +38,7 @@ public record NodeStatus(
     EnrollmentStatus enrollment,
     boolean positionNeeded,
     boolean zoneKeyMissing,
+    List<Integer> suggestedCourierRoute,
     boolean stationary,
     boolean privateTravel,
     boolean carryChoiceNeeded,

@@ -1,6 +1,8 @@
 package org.driftpost.core.routing;
 
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.IntPredicate;
 import org.driftpost.core.model.Durations;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
@@ -269,6 +271,11 @@ public final class MovementTracker {
     return stationary || history.getCurrentZone() == NO_ZONE
         ? Heading.NONE
         : new HeadingPredictor(history, routes, clock.getNowSeconds()).predictHeading();
+  }
+
+  /** Returns the zones for which the owner should ask for a courier's code, the home first. */
+  public List<Integer> suggestCourierRoute(IntPredicate hasKey) {
+    return CourierSuggestion.findRoute(history, hasKey);
   }
 
   public RouteTable getRoutes() {

@@ -5,6 +5,8 @@ import static org.driftpost.host.api.JsonViews.toZone;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import org.driftpost.core.Node;
 import org.driftpost.core.NodeStatus;
 import org.driftpost.core.channel.api.Messenger;
@@ -15,6 +17,7 @@ import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.model.Trip;
 import org.driftpost.core.network.NetworkFile;
+import org.jspecify.annotations.Nullable;
 
 /** The node's status for its owner, with a warning for each condition that needs attention. */
 final class StatusReport {
@@ -65,6 +68,9 @@ final class StatusReport {
     InboxReport inbox = new InboxReport(node.getMessenger().getInboxStatus());
     inbox.addWarnings(warnings);
     addEnrollmentWarnings(warnings, status);
+    String courierRoute = formatCourierRoute(network, status);
+    Warning.COURIER_SUGGESTED.addIf(courierRoute != null, warnings, String.valueOf(courierRoute));
+    report.put("suggested_courier_route", courierRoute);
     contactWarnings.addWarnings(node.getMessenger(), warnings);
     report.put("current_village", Villages.formatZone(network, status.currentZone()));
     report.put("home_village", Villages.formatZone(network, status.homeZone()));
@@ -76,6 +82,17 @@ final class StatusReport {
     report.put("last_encounter", JsonViews.formatOptionalTime(status.lastEncounterSeconds()));
     host.describeLinks(report);
     return report;
+  }
+
+  /** A phone without a valid code lacks every key, and has another warning. */
+  private static @Nullable String formatCourierRoute(NetworkFile network, NodeStatus status) {
+    return status.suggestedCourierRoute().isEmpty() || status.enrollment().state() != State.ENROLLED
+        ? null
+        : status.suggestedCourierRoute().stream()
+            .map(
+                zone ->
+                    Optional.ofNullable(Villages.formatZone(network, zone)).orElse("zone " + zone))
+            .collect(Collectors.joining("; "));
   }
 
   private void addDeviceWarnings(ArrayNode warnings, NodeStatus status) {

@@ -38,6 +38,9 @@ enum Warning {
   ENROLLMENT_PENDING("Enrollment is not complete. Stay near the phone that showed the code."),
   ENROLLMENT_REVOKED("The operator has revoked this device's keys. %s with a new code."),
   ENROLLED_ELSEWHERE("You seem to have moved to another zone. %s with your new village's code."),
+  COURIER_SUGGESTED(
+      "This phone often travels where it has no keys. As a courier it would carry messages there too, but relays could follow it."
+          + " If you agree, ask the operator for a courier's code for this route: %s."),
   CONTACT_NEEDS_DECISION("%s of your contacts need a decision. Run 'driftpost contact list'."),
   MESSAGES_REFUSED(
       "%s of your messages are missing on a recipient's device, which may have shown them earlier."

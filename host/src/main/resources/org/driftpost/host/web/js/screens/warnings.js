@@ -14,6 +14,7 @@ const STORAGE_KEY = 'dismissedWarnings';
 // The owner can do nothing more about these, so they can leave the conversation list.
 const DISMISSIBLE_CODES = [
   'ad_hoc_network',
+  'courier_suggested',
   'privacy_off',
   'records_undecodable',
   'restored',
@@ -47,6 +48,7 @@ const STEPS_BY_CODE = {
   enrollment_expired: ENROLLMENT_STEP,
   enrollment_revoked: ENROLLMENT_STEP,
   enrolled_elsewhere: ENROLLMENT_STEP,
+  courier_suggested: ENROLLMENT_STEP,
 };
 
 const readDismissedCodes = () => JSON.parse(localStorage.getItem(STORAGE_KEY) || '[]');
@@ -85,7 +87,7 @@ function createWarning({ code, message, isApp, isOpen }) {
     { 'data-code': code },
     createElement('h2', {}, translate(getWarningTitleKey(code))),
     hasTranslation(textKey)
-      ? createParagraph(textKey)
+      ? createParagraph(textKey, { route: getStatus().suggested_courier_route })
       : createElement('p', { lang: 'en' }, message),
     buttons.some(Boolean) && createElement('div.buttons', {}, buttons),
   );
