@@ -22,7 +22,7 @@ MAX_BATCH_ITEMS = 24
 VALUE_BITS = 20
 LAST_PAGE = 0x80
 # A resident with no heading, no admission value and no relay affinity.
-STAY = bytes.fromhex("8000003f00")
+STAY = bytes.fromhex("803f" + 3 * "000000")
 # Weight code 0 and no progress hint.
 ITEM_PREFIX = b"\0\xff"
 TIMEOUT_SECONDS = 30

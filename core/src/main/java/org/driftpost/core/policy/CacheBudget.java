@@ -156,7 +156,9 @@ final class CacheBudget {
       return 0;
     }
     Valuation valuation = valuations.get();
-    Claim own = new Claim(movement.isInReceivingZone(), movement.predictHeading(), 0, 0, 0);
+    Claim own =
+        new Claim(
+            Claim.Kind.PHONE, movement.isInReceivingZone(), movement.predictHeadings(), 0, 0, 0);
     float[] utilities = valuation.computeUtilities(own);
     boolean gateway = custody.isGateway();
     return ValueEviction.evict(
@@ -172,14 +174,9 @@ final class CacheBudget {
   private float computeValue(CopyIndex index, int slot, Valuation valuation, float[] utilities) {
     int destination = index.getZone(slot);
     boolean local = destination == movement.getHomeZone() || valuation.isLocal(destination);
-    float hubUtility = index.hasFlag(slot, CopyIndex.AT_RELAY) ? 0 : Valuation.HUB_UTILITY / 2;
-    float factor = getTimeAndAgeFactor(valuation.getRemainingHours(index, slot), local);
-    float value = index.getWeight(slot) * (utilities[destination] + hubUtility) * factor;
+    float relayUtility = index.hasFlag(slot, CopyIndex.AT_RELAY) ? 0 : Valuation.RELAY_UTILITY / 2;
+    float factor = Valuation.getTimeFactor(valuation.getRemainingHours(index, slot), local);
+    float value = index.getWeight(slot) * (utilities[destination] + relayUtility) * factor;
     return index.hasFlag(slot, CopyIndex.URGENT) ? 1 : value;
-  }
-
-  static float getTimeAndAgeFactor(int remainingHours, boolean local) {
-    return Valuation.getTimeFactor(remainingHours)
-        * (local ? 1 : Valuation.getAgeFactor(remainingHours));
   }
 }

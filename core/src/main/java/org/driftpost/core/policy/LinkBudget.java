@@ -12,7 +12,7 @@ final class LinkBudget {
   private static final double RADIO_BYTES_PER_SECOND = 2700;
 
   /** On a fast link the price stands for the receiver's storage, not for airtime. */
-  private static final float MIN_PRICE = 0.03f;
+  private static final float MIN_PRICE = 0.018f;
 
   /** At the owner's limit, a round carries little more than the two phones' own envelopes. */
   private static final int EXHAUSTED_DIVISOR = 80;

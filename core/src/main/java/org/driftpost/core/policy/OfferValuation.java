@@ -7,7 +7,7 @@ import org.driftpost.core.carry.Weight;
 /** What each copy is worth to the peer of one round, and whether that exceeds the link's price. */
 final class OfferValuation {
   /** On a fast link, the factor on the price of a transit copy for a phone that may leave. */
-  private static final float CARRIER_PRICE_FACTOR = 0.1f;
+  private static final float CARRIER_PRICE_FACTOR = 0.15f;
 
   private static final float CARRIER_PROBABILITY = 0.2f;
 
@@ -21,8 +21,9 @@ final class OfferValuation {
   private final Valuation valuation;
   private final float localPrice;
   private final float transitPrice;
-  private final float hubUtility;
+  private final float relayUtility;
   private final float[] utilities;
+  private final float[] giverFactors;
 
   OfferValuation(WeightedForwarding round) {
     this.round = round;
@@ -30,18 +31,25 @@ final class OfferValuation {
     Claim peer = round.peer();
     LinkBudget budget = round.budget();
     float price = budget.getPrice() * getLoadFactor();
-    boolean carrier = !peer.resident() || peer.heading().probability() > CARRIER_PROBABILITY;
+    boolean carrier =
+        !peer.resident()
+            || peer.kind() == Claim.Kind.STATION
+            || peer.getDepartureProbability() > CARRIER_PROBABILITY;
     transitPrice = price * (budget.fast && carrier ? CARRIER_PRICE_FACTOR : 1);
     localPrice = price * (budget.fast && peer.resident() ? RESIDENT_PRICE_FACTOR : 1);
-    hubUtility = Valuation.HUB_UTILITY * peer.relayAffinity();
-    utilities = valuation.computeUtilities(peer);
+    relayUtility =
+        peer.kind() == Claim.Kind.WITHHELD ? 0 : Valuation.RELAY_UTILITY * peer.relayAffinity();
+    utilities = round.peerUtilities();
+    giverFactors = valuation.computeGiverFactors(round.own());
   }
 
   /** Returns, by destination, a weight code that every copy with a positive rank exceeds. */
   int[] getMinWeightCodes() {
     int[] codes = new int[utilities.length];
     for (int zone = 0; zone < codes.length; zone++) {
-      codes[zone] = Weight.encode(getPrice(zone) / (utilities[zone] + hubUtility)) - 1;
+      float maxFactor =
+          (utilities[zone] + relayUtility) * giverFactors[zone] * Valuation.MAX_COPY_FACTOR;
+      codes[zone] = Weight.encode(getPrice(zone) / maxFactor) - 1;
     }
     return codes;
   }
@@ -57,9 +65,9 @@ final class OfferValuation {
     boolean atRelay = index.hasFlag(slot, CopyIndex.AT_RELAY);
     float value =
         index.getWeight(slot)
-            * (utilities[destination] + (atRelay ? 0 : hubUtility))
-            * Valuation.getTimeFactor(remainingHours)
-            * valuation.getHintFactor(index, slot);
+            * (utilities[destination] + (atRelay ? 0 : relayUtility))
+            * giverFactors[destination]
+            * valuation.getCopyFactor(index, slot);
     float rank =
         valuation.isLocal(destination) ? value : value * Valuation.getAgeFactor(remainingHours);
     if (remainingHours > 0 && round.copies().isUnsent(index, slot)) {

@@ -63,6 +63,7 @@ public final class RelayVisit {
   private final CopyStore copies;
   private final Valuation valuation;
   private final float[] utilities;
+  private final float[] giverFactors;
   private final RandomSource random;
   private final CacheBudget cacheBudget;
   private int remainingUrgentCount;
@@ -82,6 +83,7 @@ public final class RelayVisit {
     this.isolated = isolated;
     this.uploadsAuthored = uploadsAuthored;
     utilities = valuation.computeUtilities(own);
+    giverFactors = valuation.computeGiverFactors(own);
   }
 
   /**
@@ -140,8 +142,8 @@ public final class RelayVisit {
     }
     float value =
         index.getWeight(slot)
-            * Valuation.getTimeFactor(remainingHours)
-            * valuation.getHintFactor(index, slot)
+            * giverFactors[index.getZone(slot)]
+            * valuation.getCopyFactor(index, slot)
             * (local ? THIS_ZONE_FACTOR : Valuation.getAgeFactor(remainingHours))
             * (index.hasFlag(slot, CopyIndex.AT_RELAY) ? REPEAT_FACTOR : 1);
     if (listing != Listing.HELD
@@ -199,7 +201,7 @@ public final class RelayVisit {
     int destination = valuation.resolveZone(Envelope.getZone(buffer, offset));
     int expiryHour = (int) (Envelope.getExpirySeconds(buffer, offset) / 3600);
     boolean local = valuation.isLocal(destination);
-    float factor = CacheBudget.getTimeAndAgeFactor(expiryHour - valuation.nowHour, local);
+    float factor = Valuation.getTimeFactor(expiryHour - valuation.nowHour, local);
     float value = weight * utilities[destination] * factor;
     return value > MIN_KEPT_VALUE && value > cacheBudget.getAdmissionValue();
   }

@@ -23,7 +23,7 @@ record SprayPolicy(CopyStore copies, CountedEviction eviction, int initialCount)
 
   @Override
   public Claim createClaim(LinkProperties link, LinkClass peerClass, boolean enrolled) {
-    return Claim.STATIONARY;
+    return Claim.RESIDENT;
   }
 
   @Override

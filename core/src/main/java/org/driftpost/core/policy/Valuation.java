@@ -3,55 +3,102 @@ package org.driftpost.core.policy;
 import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
 
 import java.util.Arrays;
+import java.util.List;
 import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.routing.Heading;
 import org.driftpost.core.routing.RouteTable;
 
 /**
- * The factors of a copy's value in one zone and hour: value = weight x the holder's utility for the
- * destination x the chance of still arriving in time. journal/replication-model.md has the
- * measurements behind the constants.
+ * The factors of a copy's value in one zone and hour: value = weight x the receiver's utility for
+ * the destination x the copy's own factor. An optimizer chose the constants:
+ * journal/value-function.md.
  */
 final class Valuation {
-  /** The utility of a resident for an envelope of its zone. */
-  static final float LOCAL_UTILITY = 2;
-
   /** The utility that a phone near a relay adds for an envelope that no relay here has had. */
-  static final float HUB_UTILITY = 0.5f;
+  static final float RELAY_UTILITY = 0.4f;
 
-  /** The utility of any phone for any envelope: it meets others, who may be better. */
+  /** The utility of a station for any envelope in transit. */
+  static final float STATION_UTILITY = 2;
+
+  /** The utilities for an envelope of this zone. */
+  private static final float RESIDENT_UTILITY = 2;
+
+  private static final float VISITOR_UTILITY = 0.1f;
+
+  /** The utility of any phone for an envelope in transit: it meets others, who may be better. */
   private static final float BASE_UTILITY = 0.05f;
 
-  /** The utility of a certain move along the cheapest route to the destination. */
-  static final float HEADING_UTILITY = 4;
+  /** The same for a phone that withholds its claim. */
+  private static final float UNKNOWN_UTILITY = 0.55f;
 
-  /** The factor on the value of a copy whose envelope has been nearer to its destination. */
-  private static final float BEHIND_FACTOR = 0.3f;
+  /** The utility of a certain trip that saves {@link #FULL_PROGRESS} of the route cost. */
+  private static final float TRIP_UTILITY = 5;
+
+  private static final float FULL_PROGRESS = 5;
+
+  /** A holder that will itself make that progress divides a copy's value by 1 plus this. */
+  private static final float OWN_TRIP_DISCOUNT = 3;
+
+  /** The factor of a copy whose envelope has been nearer; it halves with each further distance. */
+  private static final float BEHIND_FACTOR = 0.7f;
+
+  private static final float BEHIND_HALVING_HINT_STEPS = 6;
+  private static final float MIN_BEHIND_EXPONENT = -10;
+
+  /** The factor of a copy that no resident of this zone is known to have. */
+  private static final float UNDEPOSITED_FACTOR = 1.2f;
 
   /** With this long left, an envelope has half its chance. */
-  private static final float HALF_CHANCE_HOURS = 6;
+  private static final float HALF_CHANCE_HOURS = 7;
+
+  private static final float LOCAL_HALF_CHANCE_HOURS = 4;
+
+  /** The time that a route takes at best. */
+  private static final float HOURS_PER_COST = 0.4f;
 
   /** The header's expiry is this much later than the message's, on average. */
   private static final float EXPIRY_SLACK_HOURS = 2;
 
   private static final int MAX_LIFETIME_HOURS = 76;
-  private static final double AGE_HALF_LIFE_HOURS = 20;
+  private static final double AGE_HALF_LIFE_HOURS = 28;
 
   /** The remaining hours at which the age factor is 1. */
   private static final int REFERENCE_HOURS = 50;
 
+  /** A long envelope takes more of a link, but often holds several messages. */
+  private static final double LENGTH_EXPONENT = -0.4;
+
+  private static final double REFERENCE_BYTES = 150;
   private static final float HINT_STEPS_PER_ROOT_COST = 20;
-  private static final float[] TIME_FACTORS = new float[MAX_LIFETIME_HOURS + 1];
+  private static final float[] LOCAL_CHANCES = computeChances(LOCAL_HALF_CHANCE_HOURS);
+  private static final float[] TRANSIT_CHANCES = computeChances(HALF_CHANCE_HOURS);
   private static final float[] AGE_FACTORS = new float[MAX_LIFETIME_HOURS + 1];
+  private static final float[] LENGTH_FACTORS = new float[Envelope.MAX_BYTES + 1];
+
+  /** By the hint here less the copy's, plus {@link CopyIndex#NO_HINT}. */
+  private static final float[] HINT_FACTORS = new float[2 * CopyIndex.NO_HINT + 1];
 
   static {
-    for (int remaining = 0; remaining <= MAX_LIFETIME_HOURS; remaining++) {
-      float hours = Math.max(remaining / 4f, remaining - EXPIRY_SLACK_HOURS);
-      TIME_FACTORS[remaining] =
-          hours * hours / (hours * hours + HALF_CHANCE_HOURS * HALF_CHANCE_HOURS);
-      AGE_FACTORS[remaining] =
-          (float) StrictMath.pow(2, (remaining - REFERENCE_HOURS) / AGE_HALF_LIFE_HOURS);
+    for (int hours = 0; hours < AGE_FACTORS.length; hours++) {
+      AGE_FACTORS[hours] =
+          (float) StrictMath.pow(2, (hours - REFERENCE_HOURS) / AGE_HALF_LIFE_HOURS);
+    }
+    for (int length = 0; length < LENGTH_FACTORS.length; length++) {
+      double ratio = length <= Envelope.MAX_CONTROL_BYTES ? 1 : length / REFERENCE_BYTES;
+      LENGTH_FACTORS[length] = (float) StrictMath.pow(ratio, LENGTH_EXPONENT);
+    }
+    Arrays.fill(HINT_FACTORS, UNDEPOSITED_FACTOR);
+    HINT_FACTORS[CopyIndex.NO_HINT] = 1;
+    for (int steps = 1; steps <= CopyIndex.NO_HINT; steps++) {
+      float exponent = Math.max(MIN_BEHIND_EXPONENT, -steps / BEHIND_HALVING_HINT_STEPS);
+      HINT_FACTORS[CopyIndex.NO_HINT + steps] = BEHIND_FACTOR * (float) StrictMath.pow(2, exponent);
     }
   }
+
+  /** No {@link #getCopyFactor} exceeds this. */
+  static final float MAX_COPY_FACTOR =
+      UNDEPOSITED_FACTOR * LENGTH_FACTORS[Envelope.MAX_CONTROL_BYTES + 1];
 
   final int zone;
   final int nowHour;
@@ -69,6 +116,15 @@ final class Valuation {
     Arrays.setAll(hints, i -> computeHint(costs[i]));
   }
 
+  private static float[] computeChances(float halfChanceHours) {
+    float[] chances = new float[MAX_LIFETIME_HOURS + 1];
+    for (int remaining = 0; remaining < chances.length; remaining++) {
+      float hours = Math.max(remaining / 4f, remaining - EXPIRY_SLACK_HOURS);
+      chances[remaining] = hours * hours / (hours * hours + halfChanceHours * halfChanceHours);
+    }
+    return chances;
+  }
+
   /** Steps widen with the cost, so that one byte resolves both villages and districts. */
   static int computeHint(float cost) {
     return Math.min(CopyIndex.NO_HINT - 1, (int) (HINT_STEPS_PER_ROOT_COST * Math.sqrt(cost)));
@@ -76,26 +132,48 @@ final class Valuation {
 
   /** Returns the utility of the node that makes {@code claim}, by destination. */
   float[] computeUtilities(Claim claim) {
-    float probability = claim.heading().probability();
-    float[] headingCosts = probability == 0 ? costs : getHeadingCosts(claim.heading().zone());
-    // A route's cost is at least 1, which is also that of a gateway's move.
-    float moveCost = probability == 0 ? 1 : Math.max(1, costs[claim.heading().zone()]);
-    float[] utilities = new float[costs.length];
+    float baseUtility =
+        switch (claim.kind()) {
+          case PHONE -> BASE_UTILITY;
+          case WITHHELD -> claim.resident() ? UNKNOWN_UTILITY : BASE_UTILITY;
+          case STATION -> STATION_UTILITY;
+        };
+    float localUtility = claim.resident() ? RESIDENT_UTILITY : VISITOR_UTILITY;
+    float[] utilities = computeProgress(claim.headings());
     for (int destination = 0; destination < costs.length; destination++) {
-      float progress = Math.max(0, costs[destination] - headingCosts[destination]) / moveCost;
       utilities[destination] =
-          isLocal(destination) && claim.resident()
-              ? LOCAL_UTILITY
-              : BASE_UTILITY + probability * HEADING_UTILITY * Math.min(1, progress);
+          isLocal(destination) ? localUtility : baseUtility + TRIP_UTILITY * utilities[destination];
     }
     return utilities;
   }
 
-  /** A gateway names its own zone, and can take any route from there. */
-  private float[] getHeadingCosts(int headingZone) {
-    return headingZone == zone
-        ? routes.computeCostsAfterOneMove(zone)
-        : routes.getCosts(headingZone);
+  /** Returns, by destination, the factor for giving away what the holder may itself carry on. */
+  float[] computeGiverFactors(Claim own) {
+    float[] factors = computeProgress(own.headings());
+    for (int destination = 0; destination < costs.length; destination++) {
+      factors[destination] = 1 / (1 + OWN_TRIP_DISCOUNT * factors[destination]);
+    }
+    return factors;
+  }
+
+  /** Returns, by destination, the expected share of full progress at a trip's best stop. */
+  private float[] computeProgress(List<Heading> headings) {
+    float[] progress = new float[costs.length];
+    for (int i = 0; i < headings.size() && zone != NO_ZONE; i++) {
+      Heading heading = headings.get(i);
+      float[] lowestCosts = costs.clone();
+      for (int stop : routes.findPath(zone, routes.resolveZone(heading.zone()))) {
+        float[] stopCosts = routes.getCosts(stop);
+        for (int destination = 0; destination < costs.length; destination++) {
+          lowestCosts[destination] = Math.min(lowestCosts[destination], stopCosts[destination]);
+        }
+      }
+      for (int destination = 0; destination < costs.length; destination++) {
+        float savedCost = costs[destination] - lowestCosts[destination];
+        progress[destination] += heading.probability() * Math.min(1, savedCost / FULL_PROGRESS);
+      }
+    }
+    return progress;
   }
 
   int getZoneCount() {
@@ -114,13 +192,37 @@ final class Valuation {
     return costs[destination];
   }
 
-  static float getTimeFactor(int remainingHours) {
-    return TIME_FACTORS[Math.max(0, Math.min(MAX_LIFETIME_HOURS, remainingHours))];
+  /**
+   * Returns the factor for the copy's remaining time, progress hint and length, without its age.
+   */
+  float getCopyFactor(CopyIndex index, int slot) {
+    int destination = index.getZone(slot);
+    return getChance(destination, getRemainingHours(index, slot))
+        * HINT_FACTORS[CopyIndex.NO_HINT + hints[destination] - index.getHint(slot)]
+        * LENGTH_FACTORS[index.getLength(slot)];
+  }
+
+  /** Returns the chance that an envelope can still arrive in time. */
+  private float getChance(int destination, int remainingHours) {
+    // An estimate of the route that is too high must not strand an envelope.
+    int routeHours = Math.min(remainingHours * 3 / 4, (int) (costs[destination] * HOURS_PER_COST));
+    float[] chances = isLocal(destination) ? LOCAL_CHANCES : TRANSIT_CHANCES;
+    return chances[clampHours(remainingHours - routeHours)];
+  }
+
+  /** Returns the product of the chance and the age factor, for an envelope without a route. */
+  static float getTimeFactor(int remainingHours, boolean local) {
+    int hours = clampHours(remainingHours);
+    return local ? LOCAL_CHANCES[hours] : TRANSIT_CHANCES[hours] * AGE_FACTORS[hours];
   }
 
   /** Ranks an envelope in transit: an old one has most likely been carried onward already. */
   static float getAgeFactor(int remainingHours) {
-    return AGE_FACTORS[Math.max(0, Math.min(MAX_LIFETIME_HOURS, remainingHours))];
+    return AGE_FACTORS[clampHours(remainingHours)];
+  }
+
+  private static int clampHours(int hours) {
+    return Math.max(0, Math.min(MAX_LIFETIME_HOURS, hours));
   }
 
   int getRemainingHours(CopyIndex index, int slot) {
@@ -132,12 +234,9 @@ final class Valuation {
     return hints[destination];
   }
 
+  /** Returns whether the envelope has been nearer to its destination than this copy is. */
   boolean isAhead(CopyIndex index, int slot) {
     return index.getHint(slot) < getHintHere(index.getZone(slot));
-  }
-
-  float getHintFactor(CopyIndex index, int slot) {
-    return isAhead(index, slot) ? BEHIND_FACTOR : 1;
   }
 
   /** Records that the envelope has reached this zone's residents or relay. */

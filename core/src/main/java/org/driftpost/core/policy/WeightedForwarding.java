@@ -8,17 +8,20 @@ import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.Share;
 import org.driftpost.core.carry.Weight;
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.network.Setting;
 
 /**
  * Weighted replication between two phones: offer while a copy's value exceeds the link's price.
  *
+ * @param peerUtilities by destination
  * @param disclosedAddresses the own envelopes that peers without the zone key took in this stay
  */
 record WeightedForwarding(
     CopyStore copies,
     Disclosure disclosure,
     Valuation valuation,
+    float[] peerUtilities,
     LinkBudget budget,
     Claim own,
     Claim peer,
@@ -26,6 +29,9 @@ record WeightedForwarding(
     boolean linkClasses,
     long seed)
     implements Forwarding {
+  /** What is new to a station is rarer in its zone than the share says. */
+  private static final float STATION_WEIGHT = 1;
+
   private static final float ANNOUNCEMENT_ENTRY_BYTES = 1.6f;
 
   private static final float QUERY_VALUE_BYTES = 2.2f;
@@ -137,7 +143,10 @@ record WeightedForwarding(
 
   @Override
   public void handleSent(CopyIndex index, int slot, Share share) {
-    giveWeight(index, slot, share.weight());
+    // A station meets many phones, and keeps its weight for those that take the copy further.
+    float utility = peerUtilities[index.getZone(slot)] / Valuation.STATION_UTILITY;
+    boolean station = own.kind() == Claim.Kind.STATION;
+    giveWeight(index, slot, share.weight() * (station ? Math.min(1, utility) : 1));
     index.setBackoff(slot, 0);
     if (!disclosure.carriedCopies()) {
       disclosedAddresses.add(index.getAddress(slot));
@@ -160,7 +169,7 @@ record WeightedForwarding(
       // The peer could otherwise mark an unsent envelope, and recognize it in another zone.
       return;
     }
-    giveWeight(index, slot, weight);
+    giveWeight(index, slot, hasStation() ? 0 : weight);
     index.setBackoff(slot, index.getBackoff(slot) + 1);
     if (atRelay) {
       index.setFlag(slot, CopyIndex.AT_RELAY, true);
@@ -171,6 +180,19 @@ record WeightedForwarding(
     float weight = index.getWeight(slot);
     // Another link may have taken weight since the offer.
     index.setWeight(slot, Math.max(weight - givenWeight, weight / 4));
+    markShared(index, slot);
+  }
+
+  /** A station renews what it receives, so merging weights with it would inflate them. */
+  private boolean hasStation() {
+    return own.kind() == Claim.Kind.STATION || peer.kind() == Claim.Kind.STATION;
+  }
+
+  /** Records that both nodes have the envelope. A station serves its zone as a relay does. */
+  private void markShared(CopyIndex index, int slot) {
+    if (hasStation() && disclosure.carriedCopies()) {
+      index.setFlag(slot, CopyIndex.AT_RELAY, true);
+    }
     if (peer.resident() || own.resident()) {
       valuation.markDeposited(index, slot);
     }
@@ -178,26 +200,28 @@ record WeightedForwarding(
 
   @Override
   public void mergeOffer(CopyIndex index, int slot, Share share) {
-    takeShare(index, slot, share);
+    takeShare(index, slot, share, hasStation() ? 0 : share.weight());
     index.setBackoff(slot, index.getBackoff(slot) + 1);
   }
 
   @Override
   public void handleReceived(CopyIndex index, int slot, Share share, int hint) {
     index.setHint(slot, Math.min(hint, index.getHint(slot)));
-    takeShare(index, slot, share);
+    boolean renewed =
+        own.kind() == Claim.Kind.STATION
+            && !valuation.isAhead(index, slot)
+            && index.getLength(slot) > Envelope.MAX_CONTROL_BYTES;
+    takeShare(index, slot, share, renewed ? STATION_WEIGHT : share.weight());
   }
 
-  private void takeShare(CopyIndex index, int slot, Share share) {
-    index.setWeight(slot, index.getWeight(slot) + share.weight());
+  private void takeShare(CopyIndex index, int slot, Share share, float weight) {
+    index.setWeight(slot, index.getWeight(slot) + weight);
     if (share.urgent()) {
       copies.markUrgent(index, slot);
     }
     if (share.atRelay()) {
       index.setFlag(slot, CopyIndex.AT_RELAY, true);
     }
-    if (peer.resident() || own.resident()) {
-      valuation.markDeposited(index, slot);
-    }
+    markShared(index, slot);
   }
 }

@@ -3,6 +3,7 @@ package org.driftpost.core.policy;
 import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
 
 import com.carrotsearch.hppc.LongHashSet;
+import java.util.List;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
@@ -11,7 +12,6 @@ import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.platform.Platform;
-import org.driftpost.core.routing.Heading;
 import org.driftpost.core.routing.MovementTracker;
 
 /** Weighted replication with vaccines, inside the disclosure rules of the link classes. */
@@ -38,6 +38,7 @@ final class ZonedPolicy implements RoutingPolicy {
   private final GatewayCustody custody;
   private final Quarantine quarantine;
   private final boolean blindRelay;
+  private final boolean courier;
 
   /** The own envelopes that peers without the zone key have taken during this stay. */
   private final LongHashSet disclosedAddresses = new LongHashSet(0);
@@ -89,6 +90,7 @@ final class ZonedPolicy implements RoutingPolicy {
             platform.clock());
     quarantine = new Quarantine(copies, network, platform);
     stayZone = movement.getCurrentZone();
+    courier = keyring.isCourier();
     blindRelay = Policies.isBlindRelay(network, keyring.getRole());
     sweepNumber = copies.getNowHour() / WeightAging.SWEEP_HOURS;
   }
@@ -108,7 +110,7 @@ final class ZonedPolicy implements RoutingPolicy {
   public Claim createClaim(LinkProperties link, LinkClass peerClass, boolean enrolled) {
     return Disclosure.isTrusted(peerClass, link.isGateway())
         ? createClaim(link)
-        : new Claim(enrolled, Heading.NONE, 0, 0, enrolled ? 1 : 0);
+        : Claim.createWithheld(enrolled);
   }
 
   private Claim createClaim(LinkProperties link) {
@@ -120,14 +122,14 @@ final class ZonedPolicy implements RoutingPolicy {
     boolean storing = !usage.isFlashExhausted() && cacheBudget.hasCacheSpace();
     float admissionValue = storing ? cacheBudget.getAdmissionValue() : 1;
     if (getZone() == NO_ZONE) {
-      return new Claim(!linkClasses, Heading.NONE, admissionValue, throttle, 0);
+      return new Claim(Claim.Kind.PHONE, !linkClasses, List.of(), admissionValue, throttle, 0);
     }
-    // A phone with private travel would erase what its heading attracts.
-    Heading predicted = privateTravel ? Heading.NONE : movement.predictHeading();
-    Heading heading = nowMillis < gatewayEndMillis ? new Heading(getZone(), 1) : predicted;
+    boolean station = nowMillis < gatewayEndMillis || (courier && movement.isStationary());
     return new Claim(
+        station ? Claim.Kind.STATION : Claim.Kind.PHONE,
         movement.isInReceivingZone(),
-        heading,
+        // A phone with private travel would erase what its headings attract.
+        privateTravel ? List.of() : movement.predictHeadings(),
         admissionValue,
         throttle,
         linkClasses ? movement.getRelayAffinity() : 0);
@@ -151,6 +153,7 @@ final class ZonedPolicy implements RoutingPolicy {
         copies,
         disclosure,
         valuation,
+        valuation.computeUtilities(peer),
         budget,
         own,
         peer,

@@ -1,6 +1,7 @@
 package org.driftpost.core.routing;
 
-/** The zone that a node most probably enters next, and that probability. */
+/** The far end of a trip that a node may make next, and the probability of that trip. */
 public record Heading(int zone, float probability) {
-  public static final Heading NONE = new Heading(MovementTracker.NO_ZONE, 0);
+  /** The most that a node predicts and claims. */
+  public static final int MAX_COUNT = 3;
 }

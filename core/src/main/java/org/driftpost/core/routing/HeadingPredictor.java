@@ -4,14 +4,19 @@ import static org.driftpost.core.model.Durations.DAY_SECONDS;
 import static org.driftpost.core.model.Durations.HOUR_SECONDS;
 import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.driftpost.core.routing.MovementHistory.Visit;
 
-/** Predicts a phone's next zone from what followed its own earlier visits to the current one. */
+/** Predicts a phone's next trip from those that followed its earlier visits to the current zone. */
 record HeadingPredictor(MovementHistory history, RouteTable routes, long nowSeconds) {
   private static final float STATED_TRIP_PROBABILITY = 0.9f;
+
+  /** A trip ends this long after its departure, unless it has returned earlier. */
+  private static final int TRIP_SECONDS = 10 * HOUR_SECONDS;
 
   /** A visitor who has stayed this long is half as likely to go home next. */
   private static final float SETTLING_SECONDS = 8 * HOUR_SECONDS;
@@ -24,35 +29,37 @@ record HeadingPredictor(MovementHistory history, RouteTable routes, long nowSeco
   /** The evidence of a visit that had another origin, or was much shorter than this one. */
   private static final float DISSIMILAR_EVIDENCE = 0.2f;
 
-  Heading predictHeading() {
+  /** Returns the trips that are worth most to a sender: the likely and the long ones. */
+  List<Heading> predictHeadings() {
     int zone = history.getCurrentZone();
     int tripZone = history.getStatedTripZone(nowSeconds);
     if (tripZone != NO_ZONE && tripZone != zone) {
-      return new Heading(routes.getNextHop(zone, tripZone), STATED_TRIP_PROBABILITY);
+      return List.of(new Heading(tripZone, STATED_TRIP_PROBABILITY));
     }
     Map<Integer, Float> evidenceByZone = new TreeMap<>();
-    float moveEvidence = collectMoves(evidenceByZone);
+    float tripEvidence = collectTrips(evidenceByZone);
     float totalEvidence;
-    if (zone == history.getHomeZone()) {
+    if (zone == history.getHomeZone() || history.getHomeZone() == NO_ZONE) {
       float observedDays =
           (float) (nowSeconds - history.getVisits().get(0).startSeconds()) / DAY_SECONDS;
-      totalEvidence = Math.max(observedDays + 1, moveEvidence + 0.5f);
+      totalEvidence = Math.max(observedDays + 1, tripEvidence + 0.5f);
     } else {
-      evidenceByZone.merge(
-          routes.getNextHop(zone, history.getHomeZone()), getReturnEvidence(), Float::sum);
-      totalEvidence = moveEvidence + 1;
+      evidenceByZone.merge(history.getHomeZone(), getReturnEvidence(), Float::sum);
+      totalEvidence = tripEvidence + 1;
     }
-    Heading best = Heading.NONE;
-    for (Map.Entry<Integer, Float> entry : evidenceByZone.entrySet()) {
-      if (entry.getValue() / totalEvidence > best.probability()) {
-        best = new Heading(entry.getKey(), entry.getValue() / totalEvidence);
-      }
-    }
-    return best;
+    float[] costs = routes.getCosts(zone);
+    return evidenceByZone.entrySet().stream()
+        .filter(entry -> costs[entry.getKey()] < RouteTable.UNREACHABLE)
+        .map(entry -> new Heading(entry.getKey(), entry.getValue() / totalEvidence))
+        .sorted(
+            Comparator.comparingDouble(
+                heading -> -heading.probability() * Math.sqrt(costs[heading.zone()])))
+        .limit(Heading.MAX_COUNT)
+        .collect(Collectors.toList());
   }
 
-  /** Adds the evidence of each earlier departure from the current zone, and returns its sum. */
-  private float collectMoves(Map<Integer, Float> evidenceByZone) {
+  /** Adds the evidence of each earlier trip from the current zone, and returns its sum. */
+  private float collectTrips(Map<Integer, Float> evidenceByZone) {
     List<Visit> visits = history.getVisits();
     long dwellSeconds = nowSeconds - history.getArrivalSeconds();
     float sum = 0;
@@ -67,10 +74,24 @@ record HeadingPredictor(MovementHistory history, RouteTable routes, long nowSeco
         evidence = sameOrigin ? SAME_ORIGIN_EVIDENCE : DISSIMILAR_EVIDENCE;
         evidence *= 3 * staySeconds + PASSAGE_SECONDS > dwellSeconds ? 1 : DISSIMILAR_EVIDENCE;
       }
-      evidenceByZone.merge(visits.get(i + 1).zone(), evidence, Float::sum);
+      evidenceByZone.merge(findFarEnd(visits.subList(i + 1, visits.size())), evidence, Float::sum);
       sum += evidence;
     }
     return sum;
+  }
+
+  /** Returns the zone with the highest route cost on the trip with which {@code visits} start. */
+  private int findFarEnd(List<Visit> visits) {
+    float[] costs = routes.getCosts(history.getCurrentZone());
+    long endSeconds = visits.get(0).startSeconds() + TRIP_SECONDS;
+    int farEnd = visits.get(0).zone();
+    for (Visit visit : visits) {
+      if (visit.zone() == history.getCurrentZone() || visit.startSeconds() > endSeconds) {
+        break;
+      }
+      farEnd = costs[visit.zone()] > costs[farEnd] ? visit.zone() : farEnd;
+    }
+    return farEnd;
   }
 
   private float getReturnEvidence() {

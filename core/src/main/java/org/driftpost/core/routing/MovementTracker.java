@@ -267,10 +267,11 @@ public final class MovementTracker {
     return getCurrentZone() == getHomeZone() || getCurrentZone() == getTripZone();
   }
 
-  public Heading predictHeading() {
+  public List<Heading> predictHeadings() {
     return stationary || history.getCurrentZone() == NO_ZONE
-        ? Heading.NONE
-        : new HeadingPredictor(history, routes, clock.getNowSeconds()).predictHeading();
+        ? List.of()
+        : new HeadingPredictor(history, routes.getOverland(), clock.getNowSeconds())
+            .predictHeadings();
   }
 
   /** Returns the zones for which the owner should ask for a courier's code, the home first. */

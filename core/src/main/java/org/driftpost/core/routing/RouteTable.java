@@ -1,5 +1,6 @@
 package org.driftpost.core.routing;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -16,10 +17,13 @@ import org.driftpost.core.network.ZoneMap;
  */
 public final class RouteTable {
   /** The cost between two zones that no route joins. */
-  static final float UNREACHABLE = 1e6f;
+  public static final float UNREACHABLE = 1e6f;
 
   /** The daily trips at which waiting for a carrier costs as much as the crossing. */
-  private static final float BREAK_EVEN_TRIPS = 15;
+  private static final float BREAK_EVEN_TRIPS = 8;
+
+  /** Exceeds a day's travel, and bounds the work that a peer's claim can cause. */
+  private static final int MAX_PATH_LENGTH = 20;
 
   private static final Map<ZoneMap, RouteTable> TABLES = new WeakHashMap<>();
 
@@ -30,7 +34,10 @@ public final class RouteTable {
   private final int[] resolvedZones;
   private final AtomicReferenceArray<float[]> costsByOrigin;
 
-  private RouteTable(ZoneMap zones) {
+  private final RouteTable overland;
+
+  private RouteTable(ZoneMap zones, int[] gatewayZones) {
+    overland = gatewayZones.length == 0 ? this : new RouteTable(zones, new int[0]);
     edges = new Edge[zones.getZoneCount()][];
     resolvedZones = IntStream.range(0, edges.length).map(zones::resolveZone).toArray();
     costsByOrigin = new AtomicReferenceArray<>(edges.length);
@@ -42,18 +49,19 @@ public final class RouteTable {
     }
     // Without estimates every link has one trip a day, and the cost is then twice the hop count.
     float breakEvenTrips = Math.min(BREAK_EVEN_TRIPS, maxTrips);
-    Arrays.setAll(edges, zone -> findEdges(zones, zone, breakEvenTrips));
+    Arrays.setAll(edges, zone -> findEdges(zones, gatewayZones, zone, breakEvenTrips));
   }
 
   /** Returns the edges to adjoining zones, and from a gateway's zone to the other gateways. */
-  private static Edge[] findEdges(ZoneMap zones, int zone, float breakEvenTrips) {
+  private static Edge[] findEdges(
+      ZoneMap zones, int[] gatewayZones, int zone, float breakEvenTrips) {
     Map<Integer, Edge> edgesByNeighbor = new LinkedHashMap<>();
     for (int neighbor : zones.getNeighbors(zone)) {
       float cost = 1 + breakEvenTrips / Math.max(1, zones.getDailyTrips(zone, neighbor));
       edgesByNeighbor.put(neighbor, new Edge(neighbor, cost));
     }
-    if (Arrays.stream(zones.getGatewayZones()).anyMatch(gatewayZone -> gatewayZone == zone)) {
-      for (int gatewayZone : zones.getGatewayZones()) {
+    if (Arrays.stream(gatewayZones).anyMatch(gatewayZone -> gatewayZone == zone)) {
+      for (int gatewayZone : gatewayZones) {
         edgesByNeighbor.put(gatewayZone, new Edge(gatewayZone, 1));
       }
     }
@@ -61,10 +69,15 @@ public final class RouteTable {
     return edgesByNeighbor.values().toArray(new Edge[0]);
   }
 
-  static RouteTable getShared(ZoneMap zones) {
+  public static RouteTable getShared(ZoneMap zones) {
     synchronized (TABLES) {
-      return TABLES.computeIfAbsent(zones, RouteTable::new);
+      return TABLES.computeIfAbsent(zones, map -> new RouteTable(map, map.getGatewayZones()));
     }
+  }
+
+  /** Returns the table without the routes between gateways. */
+  public RouteTable getOverland() {
+    return overland;
   }
 
   public int getZoneCount() {
@@ -76,8 +89,20 @@ public final class RouteTable {
     return resolvedZones[zone];
   }
 
+  /** Returns the first zones that a traveller enters on the cheapest way from {@code zone}. */
+  public int[] findPath(int zone, int destination) {
+    IntArrayList path = new IntArrayList();
+    int hop = zone;
+    for (int next;
+        path.size() < MAX_PATH_LENGTH && (next = overland.getNextHop(hop, destination)) != hop;
+        hop = next) {
+      path.add(next);
+    }
+    return path.toArray();
+  }
+
   /** Returns the next zone on the cheapest route, or {@code zone} if there is none. */
-  public int getNextHop(int zone, int destination) {
+  private int getNextHop(int zone, int destination) {
     int bestZone = zone;
     float bestCost = zone == destination ? 0 : UNREACHABLE;
     for (Edge edge : edges[zone]) {
@@ -88,18 +113,6 @@ public final class RouteTable {
       }
     }
     return bestZone;
-  }
-
-  /** Returns the least cost to each destination from {@code zone} or a zone one route away. */
-  public float[] computeCostsAfterOneMove(int zone) {
-    float[] costs = getCosts(zone).clone();
-    for (Edge edge : edges[zone]) {
-      float[] neighborCosts = getCosts(edge.neighbor);
-      for (int destination = 0; destination < costs.length; destination++) {
-        costs[destination] = Math.min(costs[destination], neighborCosts[destination]);
-      }
-    }
-    return costs;
   }
 
   /** Returns the cost to each destination. The caller must not change the array. */

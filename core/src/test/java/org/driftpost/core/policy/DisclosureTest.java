@@ -10,7 +10,6 @@ import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.UsageLimits;
-import org.driftpost.core.routing.Heading;
 import org.driftpost.core.testing.ScriptedPeer;
 import org.driftpost.core.testing.ScriptedUploader;
 import org.driftpost.core.testing.TestDevice;
@@ -158,13 +157,12 @@ class DisclosureTest {
   void phoneWithPrivateTravelClaimsNoHeading() {
     TestDevice traveller = network.addPhone(1);
     traveller.setFix(HOME_SITE);
-    assertThat(createPeer(LinkClass.RESIDENT).visit(traveller).claims.get(0).heading())
-        .isNotEqualTo(Heading.NONE);
+    assertThat(createPeer(LinkClass.RESIDENT).visit(traveller).claims.get(0).headings())
+        .isNotEmpty();
 
     traveller.node.setPrivateTravel(true);
 
-    assertThat(createPeer(LinkClass.RESIDENT).visit(traveller).claims.get(0).heading())
-        .isEqualTo(Heading.NONE);
+    assertThat(createPeer(LinkClass.RESIDENT).visit(traveller).claims.get(0).headings()).isEmpty();
   }
 
   @Test

@@ -31,7 +31,6 @@ import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.policy.Claim;
-import org.driftpost.core.routing.Heading;
 
 /** A peer that speaks the wire protocol as a test tells it to, and logs what it receives. */
 public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
@@ -261,7 +260,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
     LinkProof proof =
         new LinkProof(keyring, nowSeconds, network.getZone(site), handshakeHash, initiator);
     ByteBuffer claim = ByteBuffer.allocate(1 + Claim.BYTES).put(RecordKind.CLAIM);
-    new Claim(true, Heading.NONE, 0, 0, 0).encode(claim);
+    Claim.RESIDENT.encode(claim);
     AddressPrf salt = new AddressPrf(Salt.deriveAnnouncementSalt(handshakeHash, initiator, 0));
     if (!probedEnvelopes.isEmpty()) {
       long[] addresses =

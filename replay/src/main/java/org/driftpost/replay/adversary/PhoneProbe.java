@@ -22,7 +22,6 @@ import org.driftpost.core.keys.ZoneKey;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.policy.Claim;
-import org.driftpost.core.routing.Heading;
 import org.driftpost.replay.adversary.ProbeChannel.ProbeLink;
 import org.driftpost.replay.adversary.Visit.Trait;
 
@@ -34,7 +33,7 @@ final class PhoneProbe {
   private static final int MAX_REQUEST_COUNT = 64;
 
   /** A claim that makes the phone offer little, since few copies have this admission value. */
-  private static final Claim FULL_CLAIM = new Claim(false, Heading.NONE, 1, 0, 0);
+  private static final Claim FULL_CLAIM = new Claim(Claim.Kind.PHONE, false, List.of(), 1, 0, 0);
 
   private static final Share COOKIE_SHARE = new Share(Float.MIN_NORMAL, true, false);
 
@@ -85,8 +84,8 @@ final class PhoneProbe {
 
   /** Counts what the phone offers and announces, and takes the first offer's heaviest copies. */
   void readOffers() {
-    // A gateway names its own zone, and is worth an offer for any destination.
-    Claim claim = new Claim(true, new Heading(recorder.site.zone, 1), 0, 0, 1);
+    // A station is worth an offer for any destination.
+    Claim claim = new Claim(Claim.Kind.STATION, true, List.of(), 0, 0, 1);
     try (ProbeLink link = openLink(channel.phone, claim)) {
       link.outgoing.add(new Query(new int[0], Query.Announcement.BUDGETED, new int[0]).encode());
       List<ByteBuffer> offers = link.exchangeRecords(RecordKind.OFFER);
