@@ -96,6 +96,17 @@ final class CacheState {
       indexes.forEach(index -> index.unsavedSlots.setBelow(index.getSize()));
       indexes.forEach(index -> index.reweightedSlots.clear());
     }
+    ByteBuffer batch = encodeBatch(log, indexes, stayId, stayState, snapshot);
+    if (snapshot) {
+      file.writeSnapshot(batch);
+    } else {
+      file.appendChanges(batch);
+    }
+  }
+
+  /** Encodes the unsaved entries, and marks them as saved. */
+  private static ByteBuffer encodeBatch(
+      CacheLog log, List<CopyIndex> indexes, long stayId, byte[] stayState, boolean snapshot) {
     int[] entryCounts = new int[COUNTED_GROUP + 1];
     List<IntArrayList> unsavedSlots = new ArrayList<>();
     for (CopyIndex index : indexes) {
@@ -139,11 +150,7 @@ final class CacheState {
           indexes.get(i), unsavedSlots.get(i), i % 2 == 0 ? 0 : PRIVATE_BIT, output, positions);
       output.putChar((char) ((indexes.get(i).getSize() + SIZE_UNIT_COUNT - 1) / SIZE_UNIT_COUNT));
     }
-    if (snapshot) {
-      file.writeSnapshot(output);
-    } else {
-      file.appendChanges(output);
-    }
+    return output;
   }
 
   /** Returns the sequence from which a new segment cannot be taken for one that is covered. */

@@ -47,8 +47,6 @@ public final class CopyIndex {
   /** Leaves bits of an int for a rank beside the slot. */
   public static final int SLOT_BITS = 22;
 
-  private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
-
   // The fields of an element of attributes, from the low bits.
   private static final int WEIGHT_MASK = Weight.CODE_LIMIT - 1;
   private static final int ZONE_SHIFT = 16;
@@ -70,8 +68,7 @@ public final class CopyIndex {
   /** Above what a relay's stream gives a copy, so few copies of a large store are this heavy. */
   private static final int HEAVY_WEIGHT_CODE = Weight.encode(0.6f);
 
-  /** Secret and odd, so that a peer cannot choose addresses that collide in the table. */
-  private final long tableMultiplier;
+  private final SlotTable table;
 
   /** The slots that have changed since the state was saved, in more than weight or back-off. */
   final SlotBits unsavedSlots = new SlotBits();
@@ -95,9 +92,6 @@ public final class CopyIndex {
    */
   private long[] payloads = new long[0];
 
-  /** Linear probing. An entry is a tag of hash bits above slot + 1, so a miss reads no address. */
-  private int[] table = new int[1];
-
   /** The slots that have lately been added, or are authored. */
   private final SlotBits recentSlots = new SlotBits();
 
@@ -118,7 +112,7 @@ public final class CopyIndex {
   private long countedBytes;
 
   CopyIndex(long tableSeed) {
-    tableMultiplier = tableSeed | 1;
+    table = new SlotTable(tableSeed);
   }
 
   public int getSize() {
@@ -226,14 +220,7 @@ public final class CopyIndex {
 
   /** Returns the slot of {@code address}, or {@link #ABSENT}. */
   public int find(long address) {
-    int tag = getTag(address);
-    for (int i = getHomeIndex(address); table[i] != 0; i = getNextIndex(i)) {
-      int slot = (table[i] & SLOT_MASK) - 1;
-      if ((table[i] & ~SLOT_MASK) == tag && addresses[slot] == address) {
-        return slot;
-      }
-    }
-    return ABSENT;
+    return table.find(address);
   }
 
   /** As {@link #find(long)}, but without a table lookup if the copy is still at {@code oldSlot}. */
@@ -241,21 +228,9 @@ public final class CopyIndex {
     return oldSlot < size && addresses[oldSlot] == address ? oldSlot : find(address);
   }
 
-  /** Returns the part of an address by which the table finds it. */
-  private static int getPrefix(long address) {
-    return (int) (address >>> Integer.SIZE);
-  }
-
   /** Returns whether so many addresses share the prefix of this one that they must be forged. */
   public boolean isCrowded(long address) {
-    int tag = getTag(address);
-    int count = 0;
-    for (int i = getHomeIndex(address); table[i] != 0; i = getNextIndex(i)) {
-      boolean tagged = (table[i] & ~SLOT_MASK) == tag;
-      count +=
-          tagged && getPrefix(addresses[(table[i] & SLOT_MASK) - 1]) == getPrefix(address) ? 1 : 0;
-    }
-    return count >= MAX_SHARED_PREFIX_COUNT;
+    return table.countSharedPrefixes(address) >= MAX_SHARED_PREFIX_COUNT;
   }
 
   /**
@@ -310,7 +285,7 @@ public final class CopyIndex {
 
   /** As {@link #prefetchAttributes}, for the table entry at which a search will start. */
   void prefetchEntry(long address) {
-    prefetchedSum += table[getHomeIndex(address)];
+    prefetchedSum += table.readHomeEntry(address);
   }
 
   /** Returns the slots whose expiry hours are outside the inclusive range, ascending. */
@@ -438,7 +413,7 @@ public final class CopyIndex {
             | Weight.encode(0);
     flags[slot] = (byte) flagBits;
     payloads[slot] = (long) length << LENGTH_SHIFT | Integer.toUnsignedLong(location);
-    insertIntoTable(slot);
+    table.insert(slot);
     recentSlots.set(slot);
     chargeBytes(slot, 1);
     return slot;
@@ -482,10 +457,10 @@ public final class CopyIndex {
   void remove(int slot) {
     removedSlots[removalCount++ & (LOGGED_REMOVAL_COUNT - 1)] = slot;
     chargeBytes(slot, -1);
-    removeFromTable(findTableIndex(slot));
+    table.remove(slot);
     int last = --size;
     if (slot != last) {
-      table[findTableIndex(last)] += slot - last;
+      table.move(last, slot);
       addresses[slot] = addresses[last];
       attributes[slot] = attributes[last];
       flags[slot] = flags[last];
@@ -551,55 +526,6 @@ public final class CopyIndex {
     reweightedSlots.resize(capacity);
     acknowledgedSlots.resize(capacity);
     recentSlots.resize(capacity);
-    table = new int[capacity + capacity / 3 + 1];
-    for (int slot = 0; slot < size; slot++) {
-      insertIntoTable(slot);
-    }
-  }
-
-  private void insertIntoTable(int slot) {
-    int i = getHomeIndex(addresses[slot]);
-    while (table[i] != 0) {
-      i = getNextIndex(i);
-    }
-    table[i] = getTag(addresses[slot]) | (slot + 1);
-  }
-
-  private int findTableIndex(int slot) {
-    int i = getHomeIndex(addresses[slot]);
-    while ((table[i] & SLOT_MASK) != slot + 1) {
-      i = getNextIndex(i);
-    }
-    return i;
-  }
-
-  /** Backward-shift deletion: later entries of the cluster move up, so no tombstone is needed. */
-  private void removeFromTable(int tableIndex) {
-    int gap = tableIndex;
-    for (int i = getNextIndex(gap); table[i] != 0; i = getNextIndex(i)) {
-      int home = getHomeIndex(addresses[(table[i] & SLOT_MASK) - 1]);
-      boolean staysReachable = gap < i ? home > gap && home <= i : home > gap || home <= i;
-      if (!staysReachable) {
-        table[gap] = table[i];
-        gap = i;
-      }
-    }
-    table[gap] = 0;
-  }
-
-  private int getHomeIndex(long address) {
-    return (int) (((hashPrefix(address) >>> Integer.SIZE) * table.length) >>> Integer.SIZE);
-  }
-
-  private int getNextIndex(int tableIndex) {
-    return tableIndex + 1 == table.length ? 0 : tableIndex + 1;
-  }
-
-  private int getTag(long address) {
-    return (int) hashPrefix(address) & ~SLOT_MASK;
-  }
-
-  private long hashPrefix(long address) {
-    return (address >>> Integer.SIZE) * tableMultiplier;
+    table.rebuild(addresses, size);
   }
 }

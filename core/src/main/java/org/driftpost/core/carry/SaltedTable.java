@@ -31,6 +31,12 @@ final class SaltedTable {
   /** For each entry, its tag above the previous entry of its bucket. */
   private int[] links = {};
 
+  // The buffers of a search.
+  private final IntArrayList candidates = new IntArrayList();
+  private int[] positions = {};
+  private int[] entries = {};
+  private int[] loadedLinks = {};
+
   private int bucketShift;
   private int nextEntry;
   private long generation;
@@ -93,12 +99,17 @@ final class SaltedTable {
     return true;
   }
 
-  /** Returns pairs of a position in {@code values} and a key that may have that value. */
+  /**
+   * Returns pairs of a position in {@code values} and a key that may have that value, in a list
+   * that the next call reuses.
+   */
   IntArrayList findCandidates(int[] values) {
-    IntArrayList candidates = new IntArrayList(2 * values.length + 16);
-    int[] positions = new int[values.length];
-    int[] entries = new int[values.length];
-    int[] loadedLinks = new int[values.length];
+    candidates.elementsCount = 0;
+    if (positions.length < values.length) {
+      positions = new int[values.length];
+      entries = new int[values.length];
+      loadedLinks = new int[values.length];
+    }
     for (int position = 0; position < values.length; position++) {
       positions[position] = position;
       entries[position] = heads[values[position] >>> bucketShift];

@@ -1,7 +1,9 @@
 package org.driftpost.core.crypto;
 
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.security.GeneralSecurityException;
 import java.security.Provider;
 import javax.crypto.Cipher;
@@ -70,9 +72,11 @@ public final class AddressPrf {
         words[2 * i + 1] = 0;
       }
       // Without an optimizing compiler, bulk copies take half the time of a call for each word.
-      engine.input.asLongBuffer().put(words, 0, 2 * blockCount);
+      ((Buffer) engine.inputWords).clear();
+      engine.inputWords.put(words, 0, 2 * blockCount);
       engine.encryptBlocks(this, blockCount);
-      engine.output.asLongBuffer().get(words, 0, 2 * blockCount);
+      ((Buffer) engine.outputWords).clear();
+      engine.outputWords.get(words, 0, 2 * blockCount);
       for (int i = 0; i < blockCount; i++) {
         output[outputOffset + start + i] = words[2 * i];
       }
@@ -82,6 +86,8 @@ public final class AddressPrf {
   private static final class Engine {
     final ByteBuffer input = allocateBlocks();
     final ByteBuffer output = allocateBlocks();
+    final LongBuffer inputWords = input.asLongBuffer();
+    final LongBuffer outputWords = output.asLongBuffer();
     final long[] words = new long[2 * BATCH_BLOCKS];
     private final Cipher cipher;
     private @Nullable AddressPrf loadedPrf;

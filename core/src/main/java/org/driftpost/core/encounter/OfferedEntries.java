@@ -27,7 +27,7 @@ final class OfferedEntries {
     int maxSize = values.size() + offeredValues.length;
     values.ensureCapacity(maxSize);
     if (2 * maxSize > table.length) {
-      table = new int[Math.max(MIN_TABLE_LENGTH, 8 * Integer.highestOneBit(maxSize))];
+      table = new int[Math.max(MIN_TABLE_LENGTH, 4 * Integer.highestOneBit(maxSize))];
       for (int entry = 0; entry < values.size(); entry++) {
         table[findTableIndex(values.buffer[entry])] = entry + 1;
       }

@@ -232,18 +232,21 @@ public final class OfferQueue {
     addAtLevel(candidates, index, slot, getLevel(value));
   }
 
-  /** As {@link #addCandidate} for each of {@code slots} whose value is positive. */
+  /**
+   * As {@link #addCandidate} for each of {@code slots} whose value is positive. It consumes the
+   * list.
+   */
   static void addCandidates(
       Selection.Builder candidates, CopyIndex index, IntArrayList slots, OfferValuation values) {
-    byte[] strata = new byte[slots.size()];
-    for (int i = 0; i < strata.length; i++) {
+    for (int i = 0; i < slots.size(); i++) {
       int slot = slots.buffer[i];
       float value = isWithheld(index, slot) ? 0 : values.computeRank(index, slot);
       // All ones for the value 0. A branch would be mispredicted for every third copy.
       int rejected = (Float.floatToRawIntBits(value) - 1) >> (Integer.SIZE - 1);
-      strata[i] = (byte) (getStratum(index, slot, getLevel(value)) | rejected);
+      int stratum = getStratum(index, slot, getLevel(value));
+      slots.buffer[i] = Selection.Builder.rankSlot(slot, stratum | rejected);
     }
-    candidates.addAtRanks(index, slots, strata);
+    candidates.addRanked(index, slots);
   }
 
   static void addAtLevel(Selection.Builder candidates, CopyIndex index, int slot, int level) {

@@ -1,6 +1,8 @@
 package org.driftpost.core.policy;
 
 import com.carrotsearch.hppc.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
@@ -33,13 +35,15 @@ public final class Selection {
       rankStarts[rank + 1] = Math.min(size, rankStarts[rank] + builder.countsByRank[rank]);
     }
     int[] nextPositions = rankStarts.clone();
-    for (int i = 0; i < builder.keys.size(); i++) {
-      int key = builder.keys.buffer[i];
-      int position = nextPositions[key >>> RANK_SHIFT]++;
-      if (position < size) {
-        keys[position] = key;
-        addresses[position] =
-            indexes[key >>> CopyIndex.SLOT_BITS & 1].getAddress(key & (PRIVATE_BIT - 1));
+    for (IntArrayList run : builder.keyRuns) {
+      for (int i = 0; i < run.size(); i++) {
+        int key = run.buffer[i];
+        int position = nextPositions[key >>> RANK_SHIFT]++;
+        if (position < size) {
+          keys[position] = key;
+          addresses[position] =
+              indexes[key >>> CopyIndex.SLOT_BITS & 1].getAddress(key & (PRIVATE_BIT - 1));
+        }
       }
     }
   }
@@ -100,6 +104,10 @@ public final class Selection {
     private final CopyIndex localIndex;
     private final CopyIndex privateIndex;
     private final IntArrayList keys = new IntArrayList(0);
+
+    /** {@link #keys}, and the lists that {@link #addRanked} has taken over. */
+    private final List<IntArrayList> keyRuns = new ArrayList<>(List.of(keys));
+
     private final int[] countsByRank = new int[RANK_COUNT];
 
     Builder(CopyStore copies) {
@@ -139,25 +147,34 @@ public final class Selection {
       keys.add(rank << RANK_SHIFT | (index == localIndex ? 0 : PRIVATE_BIT) | slot);
     }
 
-    /** As {@link #addAtRank} for each slot whose element of {@code ranks} is not negative. */
-    void addAtRanks(CopyIndex index, IntArrayList slots, byte[] ranks) {
-      keys.ensureCapacity(keys.size() + slots.size());
+    /** Returns an element for {@link #addRanked}. The rank -1 rejects the copy. */
+    static int rankSlot(int slot, int rank) {
+      return rank << RANK_SHIFT | slot;
+    }
+
+    /** Adds the results of {@link #rankSlot} with ranks up to 255, and takes over the list. */
+    void addRanked(CopyIndex index, IntArrayList rankedSlots) {
+      int[] buffer = rankedSlots.buffer;
       int labelBit = index == localIndex ? 0 : PRIVATE_BIT;
-      for (int start = 0; start < slots.size(); start += Long.SIZE) {
-        long added = 0;
-        for (int i = Math.min(slots.size(), start + Long.SIZE) - 1; i >= start; i--) {
-          added = added << 1 | ~ranks[i] >>> (Integer.SIZE - 1);
+      int count = 0;
+      for (int start = 0; start < rankedSlots.size(); start += Long.SIZE) {
+        long accepted = 0;
+        for (int i = Math.min(rankedSlots.size(), start + Long.SIZE) - 1; i >= start; i--) {
+          accepted = accepted << 1 | ~buffer[i] >>> (Integer.SIZE - 1);
         }
-        for (; added != 0; added &= added - 1) {
-          int i = start + Long.numberOfTrailingZeros(added);
-          countsByRank[ranks[i]]++;
-          keys.buffer[keys.elementsCount++] = ranks[i] << RANK_SHIFT | labelBit | slots.buffer[i];
+        for (; accepted != 0; accepted &= accepted - 1) {
+          int key = buffer[start + Long.numberOfTrailingZeros(accepted)];
+          countsByRank[key >>> RANK_SHIFT]++;
+          buffer[count++] = key | labelBit;
         }
       }
+      rankedSlots.elementsCount = count;
+      keyRuns.add(rankedSlots);
     }
 
     Selection build(int maxCount) {
-      return new Selection(this, Math.min(maxCount, keys.size()));
+      int count = keyRuns.stream().mapToInt(IntArrayList::size).sum();
+      return new Selection(this, Math.min(maxCount, count));
     }
   }
 }
