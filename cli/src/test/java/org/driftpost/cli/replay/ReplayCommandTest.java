@@ -127,6 +127,25 @@ class ReplayCommandTest {
   }
 
   @Test
+  void workerThatCannotWriteCheckpointsFinishesWithoutThem() {
+    Consumer<String> directoryRemover =
+        line -> {
+          if (line.contains("running on")) {
+            // The worker has opened its files, which have no names, and listed its snapshots.
+            assertThat(output.resolve("workers/worker-1").toFile().delete()).isTrue();
+          }
+          notices.add(line);
+        };
+    assertThat(runReplay(output, directoryRemover, "--local-workers=2", "--threads=2")).isZero();
+    assertThat(notices)
+        .anyMatch(line -> line.contains("skipping checkpoint 1"))
+        .noneMatch(line -> line.contains("is complete"))
+        .filteredOn(line -> line.contains("running on"))
+        .hasSize(1);
+    assertThat(output.resolve("deliveries.csv")).hasContent(expectedDeliveries);
+  }
+
+  @Test
   void resumedReplayGivesTheSameResultAndRefusesOtherOptions() throws IOException {
     String checkpoint = output.resolve("checkpoint").toString();
     assertThat(runReplay(output, notices::add, "--stop-hours=4", "--save-checkpoint", checkpoint))

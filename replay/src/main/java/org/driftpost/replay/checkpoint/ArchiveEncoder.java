@@ -1,88 +1,143 @@
 package org.driftpost.replay.checkpoint;
 
-import com.carrotsearch.hppc.BitMixer;
 import com.carrotsearch.hppc.IntArrayList;
-import com.carrotsearch.hppc.LongIntHashMap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import org.driftpost.core.carry.CacheItem;
+import org.driftpost.replay.disk.ContentSink;
+import org.driftpost.replay.disk.SharedItems;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes snapshots as the consecutive records of one archive, which has each envelope once.
- * Thread-safe.
+ * Encodes snapshots as the consecutive records of one archive, which has each shared item once. The
+ * items are never expanded, so the work follows the size of the record. Thread-safe.
  *
- * <p>A record is a CRC-32C of its rest, its length, the node, the snapshot's length, and tokens. A
- * token is a 4-byte position in the archive and a 2-byte length; or a negated 4-byte length and
- * that many bytes.
+ * <p>A record is a CRC-32C of its rest, its length, the node, the snapshot's length, the offset of
+ * its tokens, the items that no earlier record has, and the tokens. A token is the 4-byte position
+ * of an item in the archive; or a negated 4-byte length and that many bytes.
  */
 final class ArchiveEncoder {
   private static final int LENGTH_OFFSET = 4;
   private static final int NODE_OFFSET = 8;
   private static final int SNAPSHOT_LENGTH_OFFSET = 12;
-  private static final int HEADER_BYTES = 16;
-  private static final int REFERENCE_BYTES = Integer.BYTES + Short.BYTES;
-  private static final int LITERAL = -1;
-
-  private final LongIntHashMap positionByHash = new LongIntHashMap();
-  private int size;
+  private static final int TOKENS_OFFSET = 16;
+  private static final int HEADER_BYTES = 20;
+  private static final int SLOT_COUNT = 1 << SharedItems.SLOT_BITS;
+  private static final int[] EMPTY_PAGE = new int[SLOT_COUNT];
 
   /** A record, and its position in the archive. */
   record Encoded(int position, byte[] bytes) {}
+
+  private final SharedItems items;
+
+  /** These are retained, so that their references cannot come to mean other bytes. */
+  private final IntArrayList writtenReferences = new IntArrayList();
+
+  /** By page and slot, an item's position, or 0. Read without the lock, so 0 may be stale. */
+  private volatile int[][] positions = {};
+
+  private int size;
+
+  ArchiveEncoder(SharedItems items) {
+    this.items = items;
+  }
 
   /** Returns the length of the records so far. */
   synchronized int getSize() {
     return size;
   }
 
-  Encoded encodeRecord(int node, Snapshot snapshot) {
-    ByteBuffer source = ByteBuffer.wrap(snapshot.bytes());
-    IntArrayList ranges = snapshot.envelopeRanges();
-    long[] hashes = new long[ranges.size() / 2];
-    Arrays.setAll(hashes, i -> computeHash(source, ranges.get(2 * i), ranges.get(2 * i + 1)));
-    int[] references = new int[hashes.length];
-    Encoded encoded = reserveRecord(snapshot, hashes, references);
-    ByteBuffer target = ByteBuffer.wrap(encoded.bytes).position(HEADER_BYTES);
-    int literalStart = 0;
-    for (int index = 0; index < references.length; index++) {
-      if (references[index] != LITERAL) {
-        int start = ranges.get(2 * index);
-        putLiteral(target, snapshot.bytes(), literalStart, start);
-        literalStart = ranges.get(2 * index + 1);
-        target.putInt(references[index]).putShort((short) (literalStart - start));
-      }
+  Encoded encodeRecord(int node, Consumer<ContentSink> snapshot) {
+    RecordBuilder builder = new RecordBuilder();
+    snapshot.accept(builder);
+    IntArrayList addedReferences = new IntArrayList();
+    Encoded encoded = reserveRecord(builder, addedReferences);
+    int offset = HEADER_BYTES;
+    for (int reference : addedReferences.toArray()) {
+      items.read(reference, 0, encoded.bytes, offset, items.getLength(reference));
+      offset += items.getLength(reference);
     }
-    putLiteral(target, snapshot.bytes(), literalStart, source.limit());
-    int length = target.position();
-    target.position(LENGTH_OFFSET).putInt(length).putInt(node).putInt(source.limit());
-    target.putInt(0, computeChecksum(target, 0, length));
+    ByteBuffer record = ByteBuffer.wrap(encoded.bytes).position(LENGTH_OFFSET);
+    record.putInt(record.limit()).putInt(node).putInt(builder.snapshotBytes).putInt(offset);
+    builder.tokens.readBytes(record.position(offset));
+    record.putInt(0, computeChecksum(record, 0, record.limit()));
     return encoded;
   }
 
-  /** The only serial step: fills {@code references}, and returns the record without content. */
-  private synchronized Encoded reserveRecord(Snapshot snapshot, long[] hashes, int[] references) {
-    IntArrayList ranges = snapshot.envelopeRanges();
+  /** The only serial step: completes the tokens, and returns the record without content. */
+  private synchronized Encoded reserveRecord(RecordBuilder builder, IntArrayList addedReferences) {
     int position = size;
-    int end = position + HEADER_BYTES;
-    int literalStart = 0;
-    for (int index = 0; index < hashes.length; index++) {
-      int literalBytes = ranges.get(2 * index) - literalStart;
-      int slot = positionByHash.indexOf(hashes[index]);
-      if (positionByHash.indexExists(slot)) {
-        references[index] = positionByHash.indexGet(slot);
-        end += getLiteralTokenBytes(literalBytes) + REFERENCE_BYTES;
-        literalStart = ranges.get(2 * index + 1);
-      } else {
-        references[index] = LITERAL;
-        positionByHash.indexInsert(slot, hashes[index], end + Integer.BYTES + literalBytes);
+    size += HEADER_BYTES;
+    for (int tokenOffset : builder.unresolvedOffsets.toArray()) {
+      int reference = builder.tokens.getInt(tokenOffset);
+      if (findPosition(reference) == 0) {
+        items.tryRetain(reference);
+        addedReferences.add(reference);
+        setPosition(reference, size);
+        size = Math.addExact(size, items.getLength(reference));
       }
+      builder.tokens.setInt(tokenOffset, findPosition(reference));
     }
-    size = Math.addExact(end, getLiteralTokenBytes(snapshot.bytes().length - literalStart));
+    writtenReferences.addAll(addedReferences);
+    size = Math.addExact(size, builder.tokens.readableBytes());
     return new Encoded(position, new byte[size - position]);
   }
 
-  private static int getLiteralTokenBytes(int literalBytes) {
-    return literalBytes == 0 ? 0 : Integer.BYTES + literalBytes;
+  /** Ends the archive, once no call of {@link #encodeRecord} is running. */
+  synchronized void releaseItems() {
+    Arrays.stream(writtenReferences.toArray()).forEach(items::release);
+    writtenReferences.release();
+  }
+
+  private int findPosition(int reference) {
+    int[][] pages = positions;
+    int page = reference / SLOT_COUNT;
+    return page < pages.length ? pages[page][reference % SLOT_COUNT] : 0;
+  }
+
+  private void setPosition(int reference, int position) {
+    int[][] pages = positions;
+    int page = reference / SLOT_COUNT;
+    if (page >= pages.length) {
+      int[][] grown = Arrays.copyOf(pages, 2 * page + 1);
+      Arrays.fill(grown, pages.length, grown.length, EMPTY_PAGE);
+      positions = pages = grown;
+    }
+    if (pages[page] == EMPTY_PAGE) {
+      pages[page] = new int[SLOT_COUNT];
+    }
+    pages[page][reference % SLOT_COUNT] = position;
+  }
+
+  private final class RecordBuilder implements ContentSink {
+    final ByteBuf tokens = Unpooled.buffer(1 << 16);
+
+    /** The tokens that still hold a reference in place of a position. */
+    final IntArrayList unresolvedOffsets = new IntArrayList();
+
+    int snapshotBytes;
+
+    @Override
+    public void putLiteral(byte[] source, int offset, int length) {
+      if (length > 0) {
+        tokens.writeInt(-length).writeBytes(source, offset, length);
+        snapshotBytes += length;
+      }
+    }
+
+    @Override
+    public void putItem(int reference) {
+      int position = findPosition(reference);
+      if (position == 0) {
+        unresolvedOffsets.add(tokens.writerIndex());
+      }
+      tokens.writeInt(position == 0 ? reference : position);
+      snapshotBytes += items.getLength(reference);
+    }
   }
 
   /** Returns the record at {@code position}, or null if it is absent or damaged. */
@@ -102,10 +157,11 @@ final class ArchiveEncoder {
   record Entry(ByteBuffer archive, int start, int end, int node) {
     byte[] decodeSnapshot() {
       byte[] snapshot = new byte[archive.getInt(start + SNAPSHOT_LENGTH_OFFSET)];
-      ByteBuffer tokens = archive.slice(start, end - start).position(HEADER_BYTES);
+      ByteBuffer tokens =
+          archive.slice(start, end - start).position(archive.getInt(start + TOKENS_OFFSET));
       for (int offset = 0; tokens.hasRemaining(); ) {
         int token = tokens.getInt();
-        int length = token < 0 ? -token : tokens.getShort();
+        int length = token < 0 ? -token : CacheItem.getLength(archive.get(token));
         if (token < 0) {
           tokens.get(snapshot, offset, length);
         } else {
@@ -115,21 +171,6 @@ final class ArchiveEncoder {
       }
       return snapshot;
     }
-  }
-
-  private static void putLiteral(ByteBuffer target, byte[] source, int start, int end) {
-    if (end > start) {
-      target.putInt(start - end).put(source, start, end - start);
-    }
-  }
-
-  /** Two of a million envelopes have the same hash with a probability of 3e-8. */
-  private static long computeHash(ByteBuffer source, int start, int end) {
-    long hash = (long) end - start;
-    for (int offset = start; offset < end; offset += Long.BYTES) {
-      hash = BitMixer.mix64(hash ^ source.getLong(Math.min(offset, end - Long.BYTES)));
-    }
-    return hash;
   }
 
   private static int computeChecksum(ByteBuffer archive, int position, int length) {

@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.carrotsearch.hppc.IntArrayList;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -25,13 +24,15 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The archives of node snapshots in a directory. A replay is deterministic, so every attempt writes
  * the same snapshots, and a checkpoint may mix the archives of several attempts.
  *
  * <p>Files are not synced: an archive ends at its first damaged record, and the next attempt takes
- * the rest from the replica. Thread-safe.
+ * the rest from the replica. A failed write, as on a full disk, discards the files of its period.
+ * Thread-safe.
  */
 public final class SnapshotStore {
   private static final int PART_HEADER_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
@@ -49,6 +50,7 @@ public final class SnapshotStore {
   public record NodeSet(int period, boolean replica, int[] nodes) {}
 
   private final Path directory;
+  private final Map<Integer, String> writeErrors = new ConcurrentHashMap<>();
   private final LongAdder writeNanos = new LongAdder();
   private final Map<Key, ArchiveEncoder.Entry> entries = new ConcurrentHashMap<>();
 
@@ -77,15 +79,21 @@ public final class SnapshotStore {
     writeFile(part, false, ByteBuffer.wrap(record));
   }
 
-  /** Returns a part that this store has written, as the argument of {@link #importReplica}. */
-  public byte[] exportPart(Part part) {
+  /** Returns why each period was discarded, since the last {@link #listSnapshots}. */
+  public Map<Integer, String> getWriteErrors() {
+    return Map.copyOf(writeErrors);
+  }
+
+  /** Returns the argument of {@link #importReplica}, or null if the part's period is discarded. */
+  public byte @Nullable [] exportPart(Part part) {
     ByteBuffer target = ByteBuffer.allocate(PART_HEADER_BYTES + part.length);
     target.putLong(part.runId).putInt(part.period).putLong(part.archiveId).putInt(part.position);
     try (RandomAccessFile file = new RandomAccessFile(getPath(part, false).toFile(), "r")) {
       file.seek(part.position);
       file.readFully(target.array(), PART_HEADER_BYTES, part.length);
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      discardPeriod(part, e);
+      return null;
     }
     return target.array();
   }
@@ -99,6 +107,9 @@ public final class SnapshotStore {
   }
 
   private void writeFile(Part part, boolean replica, ByteBuffer source) {
+    if (writeErrors.containsKey(part.period)) {
+      return;
+    }
     long startNanos = System.nanoTime();
     try (FileChannel file = FileChannel.open(getPath(part, replica), CREATE, WRITE)) {
       file.position(part.position);
@@ -106,9 +117,19 @@ public final class SnapshotStore {
         file.write(source);
       }
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      discardPeriod(part, e);
     }
     writeNanos.add(System.nanoTime() - startNanos);
+  }
+
+  private void discardPeriod(Part part, IOException cause) {
+    if (writeErrors.putIfAbsent(part.period, cause.toString()) == null) {
+      try {
+        deleteSnapshots(part.runId, period -> period == part.period);
+      } catch (IOException e) {
+        writeErrors.put(part.period, cause + "; its files remain: " + e);
+      }
+    }
   }
 
   private Path getPath(Part part, boolean replica) {
@@ -128,6 +149,7 @@ public final class SnapshotStore {
 
   public synchronized List<NodeSet> listSnapshots(long runId) throws IOException {
     entries.clear();
+    writeErrors.clear();
     List<NodeSet> sets = new ArrayList<>();
     for (MatchResult name : listArchives(runId)) {
       int period = Integer.parseInt(name.group(2));

@@ -14,10 +14,11 @@ final class ChunkList {
   private final IntArrayList chunks = new IntArrayList();
   int size;
 
-  ChunkList(ChunkPool pool) {
+  /** A full chunk is spilled if the pool has more than {@code memoryBytes} in memory. */
+  ChunkList(ChunkPool pool, long memoryBytes) {
     memory = pool.memory;
     spill = pool.spill;
-    memoryBytes = pool.memoryBytes;
+    this.memoryBytes = memoryBytes;
   }
 
   void append(byte[] source, int offset, int length) {

@@ -10,28 +10,32 @@ import java.nio.file.StandardOpenOption;
  * The space of all simulated disks of a process, in fixed-size chunks outside the Java heap.
  *
  * <p>A chunk is filled in memory. If the pool is above its memory limit once the chunk is full, the
- * chunk moves to a temporary file, and gets a negative number. The shared envelopes and the last
- * chunk of each file count against the limit, but never move. Thread-safe.
+ * chunk moves to a temporary file, and gets a negative number. The last chunk of each file counts
+ * against the limit, but never moves. Thread-safe.
  */
 public final class ChunkPool implements AutoCloseable {
   static final int CHUNK_BYTES = 1 << 12;
 
   final long memoryBytes;
+
+  /** The lower limit for files that a node reads only when it starts, so that they spill first. */
+  final long coldMemoryBytes;
+
   final MemoryChunks memory;
   final SpillFile spill;
-  final SharedEnvelopes envelopes;
+  private volatile SharedItems items = new SharedItems();
   private final FileChannel emptyChannel;
   private final FileChannel spillChannel;
 
   /** Keeps up to {@code memoryBytes} in memory, and the rest in {@code spillDirectory}. */
   public ChunkPool(long memoryBytes, Path spillDirectory) throws IOException {
     this.memoryBytes = memoryBytes;
+    coldMemoryBytes = memoryBytes - memoryBytes / 4;
     Files.createDirectories(spillDirectory);
     emptyChannel = openTemporaryFile(spillDirectory);
     spillChannel = openTemporaryFile(spillDirectory);
     memory = new MemoryChunks(emptyChannel);
     spill = new SpillFile(spillChannel, spillDirectory);
-    envelopes = new SharedEnvelopes(memory);
   }
 
   private static FileChannel openTemporaryFile(Path directory) throws IOException {
@@ -42,7 +46,11 @@ public final class ChunkPool implements AutoCloseable {
         StandardOpenOption.DELETE_ON_CLOSE);
   }
 
-  /** Returns the largest size of the disks in memory, plus that of the spilled ones. */
+  public SharedItems getItems() {
+    return items;
+  }
+
+  /** Returns the largest size of the chunks in memory, plus that of the spilled ones. */
   public long getPeakBytes() {
     return memory.getPeakBytes() + spill.getPeakBytes();
   }
@@ -54,7 +62,7 @@ public final class ChunkPool implements AutoCloseable {
 
   /** Frees every chunk. No disk that was created before may be used afterwards. */
   public void reset() {
-    envelopes.clear();
+    items = new SharedItems();
     memory.releaseAll();
     spill.releaseAll();
   }

@@ -17,8 +17,8 @@ final class MemoryChunks {
   private static final int CHUNKS_PER_SLAB = 1 << 13;
   private static final int SLAB_BYTES = CHUNK_BYTES * CHUNKS_PER_SLAB;
 
-  /** 256 GiB, which is what a reference of {@link SharedEnvelopes} can address. */
-  private static final int MAX_SLAB_COUNT = 1 << 13;
+  /** Chunk numbers must fit an int. */
+  private static final int MAX_SLAB_COUNT = Integer.MAX_VALUE / CHUNKS_PER_SLAB;
 
   private final FileChannel emptyFile;
   private final IntStack freeChunks = new IntStack();

@@ -1,6 +1,5 @@
 package org.driftpost.replay.disk;
 
-import com.carrotsearch.hppc.IntArrayList;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import org.bouncycastle.util.Pack;
 import org.driftpost.core.platform.Storage;
 
 /**
@@ -33,6 +33,10 @@ public final class SimulatedDisk implements Storage {
     long result = peakBytes;
     peakBytes = usedBytes;
     return result;
+  }
+
+  public SharedItems getItems() {
+    return pool.getItems();
   }
 
   public long getUsedBytes() {
@@ -131,23 +135,17 @@ public final class SimulatedDisk implements Storage {
     return Math.toIntExact(total);
   }
 
-  /**
-   * Writes the name and the content of each file to {@code image}, a heap buffer. Returns the start
-   * and the end of each shared envelope in it.
-   */
-  public IntArrayList writeImage(ByteBuffer image) {
-    IntArrayList envelopeRanges = new IntArrayList();
-    image.putInt(files.size());
+  /** Writes the name and the content of each file. */
+  public void writeImage(ContentSink sink) {
+    sink.putLiteral(Pack.intToBigEndian(files.size()), 0, Integer.BYTES);
     files.forEach(
         (name, file) -> {
           byte[] nameBytes = name.getBytes(StandardCharsets.UTF_8);
-          int size = (int) file.size;
-          image.putInt(nameBytes.length).put(nameBytes).putInt(size);
-          file.read(0, image.array(), image.position(), size);
-          file.addEnvelopeRanges(image.position(), envelopeRanges);
-          image.position(image.position() + size);
+          ByteBuffer header = ByteBuffer.allocate(2 * Integer.BYTES + nameBytes.length);
+          header.putInt(nameBytes.length).put(nameBytes).putInt(file.size);
+          sink.putLiteral(header.array(), 0, header.position());
+          file.writeContent(sink);
         });
-    return envelopeRanges;
   }
 
   /** Adds the files of an image, all durable. */

@@ -1,18 +1,15 @@
 package org.driftpost.replay.disk;
 
 import static org.driftpost.replay.disk.TokenBuffer.MAX_LITERAL_BYTES;
-import static org.driftpost.replay.disk.TokenBuffer.NO_ENVELOPE;
 
-import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.SharedStorage;
-import org.driftpost.core.envelope.Envelope;
 
 /**
  * One append-only file of a simulated disk, compressed without loss: what looks like a stored
- * envelope becomes a reference to {@link SharedEnvelopes}. Any other content only compresses less.
- * Not thread-safe.
+ * envelope or vaccine becomes a reference to {@link SharedItems}. Any other content only compresses
+ * less. Not thread-safe.
  */
 final class SimulatedFile {
   /** The interval of the seek points, in file bytes. It exceeds the content of any token. */
@@ -22,7 +19,7 @@ final class SimulatedFile {
   private static final int ENVELOPE_TYPE_CODE = 4;
   private static final int TYPE_TO_BODY_BYTES = 12;
 
-  private final SharedEnvelopes envelopes;
+  private final SharedItems items;
   private final ChunkList tokens;
   private final boolean cacheFile;
   private final boolean opaque;
@@ -33,12 +30,12 @@ final class SimulatedFile {
   int size;
   int syncedSize;
 
-  /** By its name, a file has cache items, or log entries, or no envelopes at all. */
+  /** By its name, a file has cache items, or log entries, or no items at all. */
   SimulatedFile(ChunkPool pool, String name) {
     cacheFile = name.startsWith(SharedStorage.CACHE_PREFIX) && name.endsWith(".log");
     opaque = name.startsWith(SharedStorage.CACHE_PREFIX) && !cacheFile;
-    envelopes = pool.envelopes;
-    tokens = new ChunkList(pool);
+    items = pool.getItems();
+    tokens = new ChunkList(pool, opaque ? pool.coldMemoryBytes : pool.memoryBytes);
   }
 
   void sync() {
@@ -49,44 +46,55 @@ final class SimulatedFile {
     TokenBuffer buffer = TokenBuffer.getEmpty();
     int end = offset + length;
     for (int start = offset; start < end; ) {
-      start += appendToken(buffer, source, start, end);
+      start += appendToken(buffer, source, offset, start, end);
       if (buffer.isFull() || start == end) {
         buffer.flushTo(tokens);
       }
     }
   }
 
-  /** Adds the token that begins at {@code start}, and returns the length of its content. */
-  private int appendToken(TokenBuffer buffer, byte[] source, int start, int end) {
-    int literalEnd = Math.min(end, start + MAX_LITERAL_BYTES);
-    int sizeClass = NO_ENVELOPE;
-    int reference = SharedEnvelopes.NOT_SHARED;
-    for (int body = cacheFile ? start : start + TYPE_TO_BODY_BYTES;
-        !opaque && body < literalEnd; ) {
-      int length = CacheItem.getLength(source[body]);
-      if ((cacheFile || source[body - TYPE_TO_BODY_BYTES] == ENVELOPE_TYPE_CODE)
-          && CacheItem.isEnvelope(source[body])
-          && length <= end - body
-          && (cacheFile || getLengthField(source, body) == length)) {
-        reference = envelopes.acquire(Envelope.selectSizeClass(length), source, body);
-        if (reference != SharedEnvelopes.NOT_SHARED) {
-          sizeClass = Envelope.selectSizeClass(length);
-          literalEnd = body;
-        }
-      }
-      if (cacheFile && body > start && body + length > literalEnd && body < literalEnd) {
-        // The next token must start at an item.
-        literalEnd = body;
-      }
-      body += cacheFile ? Math.max(1, length) : 1;
-    }
+  /**
+   * Adds the token at {@code start} of a write from {@code offset}, and returns its content's
+   * length.
+   */
+  private int appendToken(TokenBuffer buffer, byte[] source, int offset, int start, int end) {
     if (size / SEEK_INTERVAL_BYTES == seekPoints.size()) {
       seekPoints.add((long) size << Integer.SIZE | (tokens.size + buffer.size));
     }
-    buffer.addToken(source, start, literalEnd - start, sizeClass, reference);
-    int contentLength = literalEnd - start + TokenBuffer.getEnvelopeLength(sizeClass);
-    size = Math.addExact(size, contentLength);
-    return contentLength;
+    int length = getItemLength(source, offset, start, end);
+    if (length > 0) {
+      buffer.addItem(items.acquire(source, start, length));
+    } else {
+      length = getLiteralLength(source, offset, start, end);
+      buffer.addLiteral(source, start, length);
+    }
+    size = Math.addExact(size, length);
+    return length;
+  }
+
+  /** Returns the length of the item at {@code start} if it is worth sharing, or else 0. */
+  private int getItemLength(byte[] source, int offset, int start, int end) {
+    int length = CacheItem.getLength(source[start]);
+    if (opaque || length < CacheItem.VACCINE_BYTES || length > end - start) {
+      return 0;
+    }
+    boolean stored =
+        cacheFile
+            || (start - offset >= TYPE_TO_BODY_BYTES
+                && source[start - TYPE_TO_BODY_BYTES] == ENVELOPE_TYPE_CODE
+                && getLengthField(source, start) == length);
+    return stored ? length : 0;
+  }
+
+  /** Returns the distance to the next item, or less. */
+  private int getLiteralLength(byte[] source, int offset, int start, int end) {
+    int limit = Math.min(end, start + MAX_LITERAL_BYTES);
+    int next =
+        opaque ? limit : start + (cacheFile ? Math.max(1, CacheItem.getLength(source[start])) : 1);
+    while (next < limit && getItemLength(source, offset, next, end) == 0) {
+      next++;
+    }
+    return Math.min(next, limit) - start;
   }
 
   /** Returns the length that a log entry states for the body at {@code body}. */
@@ -105,25 +113,16 @@ final class SimulatedFile {
     int first = findSeekPoint(start);
     TokenBuffer buffer =
         TokenBuffer.load(tokens, getTokenOffset(first), getTokenOffset(findSeekPoint(end - 1) + 1));
-    for (int tokenStart = getPosition(first); tokenStart < end && buffer.moveToNext(); ) {
-      int tokenEnd = tokenStart + buffer.getContentLength();
-      if (tokenEnd > start) {
-        int skipCount = Math.max(0, start - tokenStart);
-        int copyEnd = Math.min(end, tokenEnd) - tokenStart;
-        int targetOffset = offset + tokenStart + skipCount - start;
-        buffer.copyContent(envelopes, skipCount, copyEnd, target, targetOffset);
-      }
-      tokenStart = tokenEnd;
+    ArraySink sink = new ArraySink(items, start - getPosition(first), target, offset, length);
+    while (!sink.isFull()) {
+      buffer.decodeNext(sink);
     }
   }
 
-  /** Adds the start and the end of each shared envelope, if the file starts at {@code offset}. */
-  void addEnvelopeRanges(int offset, IntArrayList ranges) {
+  void writeContent(ContentSink sink) {
     TokenBuffer buffer = TokenBuffer.load(tokens, 0, tokens.size);
-    for (int start = offset; buffer.moveToNext(); start += buffer.getContentLength()) {
-      if (buffer.literalLength < buffer.getContentLength()) {
-        ranges.add(start + buffer.literalLength, start + buffer.getContentLength());
-      }
+    while (buffer.hasNext()) {
+      buffer.decodeNext(sink);
     }
   }
 
@@ -135,10 +134,7 @@ final class SimulatedFile {
     int point = findSeekPoint((int) newSize);
     byte[] retained = new byte[(int) newSize - getPosition(point)];
     read(getPosition(point), retained, 0, retained.length);
-    TokenBuffer buffer = TokenBuffer.load(tokens, getTokenOffset(point), tokens.size);
-    while (buffer.moveToNext()) {
-      buffer.releaseEnvelope(envelopes);
-    }
+    TokenBuffer.load(tokens, getTokenOffset(point), tokens.size).releaseItems(items);
     tokens.truncate(getTokenOffset(point));
     size = getPosition(point);
     seekPoints.resize(point);

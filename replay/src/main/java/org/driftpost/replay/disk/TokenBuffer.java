@@ -1,33 +1,26 @@
 package org.driftpost.replay.disk;
 
-import java.nio.ByteBuffer;
-import org.driftpost.core.envelope.Envelope;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
- * Writes and reads the tokens in which a file's content is kept. A token is a run of literal bytes,
- * and optionally a reference to the shared envelope that follows them in the file.
- *
- * <p>Its layout is a 2-byte header (the size class plus 1, or 0, above the literal length), the
- * 4-byte reference if there is one, and the literal bytes. Each thread reuses one instance.
+ * Writes and reads the tokens in which a file's content is kept. A token is 4 bytes: a reference to
+ * {@link SharedItems}, or the negated length of the literal bytes that follow it. Each thread
+ * reuses one instance.
  */
 final class TokenBuffer {
   static final int MAX_LITERAL_BYTES = 1024;
-  static final int NO_ENVELOPE = -1;
 
-  private static final int LENGTH_BITS = 11;
-  private static final int MAX_TOKEN_BYTES = Short.BYTES + Integer.BYTES + MAX_LITERAL_BYTES;
+  private static final int MAX_TOKEN_BYTES = Integer.BYTES + MAX_LITERAL_BYTES;
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
   private static final ThreadLocal<TokenBuffer> INSTANCES =
       ThreadLocal.withInitial(TokenBuffer::new);
 
   private byte[] bytes = new byte[8 * MAX_TOKEN_BYTES];
-  private ByteBuffer view = ByteBuffer.wrap(bytes);
   int size;
   private int nextOffset;
-
-  // The current token, after moveToNext.
-  int literalLength;
-  private int sizeClass;
-  private int reference;
 
   private TokenBuffer() {}
 
@@ -45,7 +38,6 @@ final class TokenBuffer {
     buffer.size = end - start;
     if (buffer.bytes.length < buffer.size) {
       buffer.bytes = new byte[buffer.size + buffer.size / 2];
-      buffer.view = ByteBuffer.wrap(buffer.bytes);
     }
     source.read(start, buffer.bytes, buffer.size);
     return buffer;
@@ -55,15 +47,15 @@ final class TokenBuffer {
     return size + MAX_TOKEN_BYTES > bytes.length;
   }
 
-  void addToken(byte[] literal, int offset, int length, int newSizeClass, int newReference) {
-    view.putShort(size, (short) ((newSizeClass + 1) << LENGTH_BITS | length));
-    size += Short.BYTES;
-    if (newSizeClass != NO_ENVELOPE) {
-      view.putInt(size, newReference);
-      size += Integer.BYTES;
-    }
-    System.arraycopy(literal, offset, bytes, size, length);
-    size += length;
+  void addItem(int reference) {
+    INTS.set(bytes, size, reference);
+    size += Integer.BYTES;
+  }
+
+  void addLiteral(byte[] source, int offset, int length) {
+    INTS.set(bytes, size, -length);
+    System.arraycopy(source, offset, bytes, size + Integer.BYTES, length);
+    size += Integer.BYTES + length;
   }
 
   void flushTo(ChunkList target) {
@@ -71,48 +63,29 @@ final class TokenBuffer {
     size = 0;
   }
 
-  /** Moves to the next token, and returns false after the last one. */
-  boolean moveToNext() {
-    if (nextOffset == size) {
-      return false;
-    }
-    int header = Short.toUnsignedInt(view.getShort(nextOffset));
-    nextOffset += Short.BYTES;
-    literalLength = header & ((1 << LENGTH_BITS) - 1);
-    sizeClass = (header >> LENGTH_BITS) - 1;
-    if (sizeClass != NO_ENVELOPE) {
-      reference = view.getInt(nextOffset);
-      nextOffset += Integer.BYTES;
-    }
-    nextOffset += literalLength;
-    return true;
+  boolean hasNext() {
+    return nextOffset < size;
   }
 
-  /** Returns the number of file bytes that the current token stands for. */
-  int getContentLength() {
-    return literalLength + getEnvelopeLength(sizeClass);
-  }
-
-  /** Copies the bytes from {@code start} to {@code end} of the current token's content. */
-  void copyContent(SharedEnvelopes envelopes, int start, int end, byte[] target, int offset) {
-    int literalCount = Math.max(0, Math.min(end, literalLength) - start);
-    if (literalCount > 0) {
-      System.arraycopy(bytes, nextOffset - literalLength + start, target, offset, literalCount);
-    }
-    if (end > literalLength) {
-      int position = start + literalCount - literalLength;
-      int length = end - start - literalCount;
-      envelopes.read(reference, sizeClass, position, target, offset + literalCount, length);
+  /** Passes the next token to {@code sink}. */
+  void decodeNext(ContentSink sink) {
+    int token = (int) INTS.get(bytes, nextOffset);
+    nextOffset += Integer.BYTES;
+    if (token >= 0) {
+      sink.putItem(token);
+    } else {
+      sink.putLiteral(bytes, nextOffset, -token);
+      nextOffset -= token;
     }
   }
 
-  void releaseEnvelope(SharedEnvelopes envelopes) {
-    if (sizeClass != NO_ENVELOPE) {
-      envelopes.release(reference, sizeClass);
+  void releaseItems(SharedItems items) {
+    while (hasNext()) {
+      int token = (int) INTS.get(bytes, nextOffset);
+      nextOffset += Integer.BYTES + Math.max(0, -token);
+      if (token >= 0) {
+        items.release(token);
+      }
     }
-  }
-
-  static int getEnvelopeLength(int sizeClass) {
-    return sizeClass == NO_ENVELOPE ? 0 : Envelope.getSizeClassBytes(sizeClass);
   }
 }

@@ -78,7 +78,7 @@ final class Attempt implements AutoCloseable {
       feederThread.setDaemon(true);
       feederThread.start();
       try {
-        waitUntilFinished(planner, feeding);
+        waitUntilFinished(planner, feeding, checkpoint.period());
         moveCount = getFeederResult(feeding);
       } finally {
         feeding.cancel(true);
@@ -141,9 +141,12 @@ final class Attempt implements AutoCloseable {
     return figures;
   }
 
-  /** Deletes the snapshots before {@code period}. A failure only leaves files behind. */
-  CompletableFuture<?> pruneSnapshots(int period) {
-    byte[] range = Messages.encode(new Messages.SnapshotRange(run.id(), period));
+  /**
+   * Deletes the snapshots from {@code startPeriod} to before {@code endPeriod}. A failure only
+   * leaves files behind.
+   */
+  CompletableFuture<?> pruneSnapshots(int startPeriod, int endPeriod) {
+    byte[] range = Messages.encode(new Messages.SnapshotRange(run.id(), startPeriod, endPeriod));
     return CompletableFuture.allOf(
             members.stream()
                 .map(member -> member.connection().call(MessageType.PRUNE_SNAPSHOTS, range))
@@ -151,18 +154,18 @@ final class Attempt implements AutoCloseable {
         .handle((unused, failure) -> true);
   }
 
-  private void waitUntilFinished(PeriodPlanner planner, FutureTask<Long> feeding)
+  private void waitUntilFinished(PeriodPlanner planner, FutureTask<Long> feeding, int firstPeriod)
       throws FailedException, InterruptedException {
-    int checkpointPeriod = 0;
+    int checkpointPeriod = firstPeriod;
     while (true) {
+      // From the previous statuses, so that the next ones have every error of that period.
+      int savedPeriod =
+          statuses.isEmpty() ? 0 : (int) summarizeStatuses(Status::checkpointPeriod).getMin();
       statuses = callAll(this::fetchStatus);
       planner.recordStatuses(statuses);
       progress.onProgress((int) summarizeStatuses(Status::progressSeconds).getMin());
-      int period = (int) summarizeStatuses(Status::checkpointPeriod).getMin();
-      if (period > checkpointPeriod) {
-        checkpointPeriod = period;
-        progress.onNotice("checkpoint " + period + " is complete");
-        pruneSnapshots(period);
+      while (checkpointPeriod < savedPeriod) {
+        finishCheckpoint(++checkpointPeriod);
       }
       if (statuses.stream().allMatch(Status::finished)) {
         return;
@@ -172,6 +175,22 @@ final class Attempt implements AutoCloseable {
       }
       Thread.sleep(Math.max(MIN_POLL_MILLIS, (long) POLL_MILLIS_PER_WORKER * members.size()));
     }
+  }
+
+  /** Keeps the checkpoint of {@code period} if it is complete, or else the one before it. */
+  private void finishCheckpoint(int period) {
+    for (int worker = 0; worker < members.size(); worker++) {
+      String error = statuses.get(worker).writeErrors().get(period);
+      if (error != null) {
+        progress.onNotice(
+            "skipping checkpoint %d, because worker %s could not write it: %s"
+                .formatted(period, members.get(worker).address(), error));
+        pruneSnapshots(period, period + 1);
+        return;
+      }
+    }
+    progress.onNotice("checkpoint " + period + " is complete");
+    pruneSnapshots(0, period);
   }
 
   /** Rethrows what the feeder threw, such as the error for a bad row of the scenario. */

@@ -61,7 +61,7 @@ public record Coordinator(
                   System.nanoTime() - startNanos,
                   attempt.workerStartNanos - startNanos,
                   attempt.profiles));
-          attempt.pruneSnapshots(Integer.MAX_VALUE).join();
+          attempt.pruneSnapshots(0, Integer.MAX_VALUE).join();
           return new DistributedResult(result, figures);
         } catch (Attempt.FailedException e) {
           progress.onNotice(String.valueOf(e.getMessage()));

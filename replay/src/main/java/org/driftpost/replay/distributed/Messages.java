@@ -16,8 +16,8 @@ final class Messages {
 
   private Messages() {}
 
-  /** The snapshots of run {@code runId} whose period is below {@code period}. */
-  record SnapshotRange(long runId, int period) {}
+  /** The snapshots of run {@code runId} from {@code startPeriod} to before {@code endPeriod}. */
+  record SnapshotRange(long runId, int startPeriod, int endPeriod) {}
 
   record Inventory(long buildChecksum, int threadCount, List<SnapshotStore.NodeSet> snapshots) {}
 
@@ -66,7 +66,9 @@ final class Messages {
    *
    * @param finishedCost the cost of the finished events, by {@link EventCost}
    * @param batchCount the messages with turns that the worker has sent
-   * @param checkpointPeriod the newest period whose snapshots are all stored and replicated
+   * @param checkpointPeriod the newest period whose snapshots are all stored and replicated, or
+   *     discarded
+   * @param writeErrors why the worker has discarded the snapshots of a period
    */
   record Status(
       int progressSeconds,
@@ -75,6 +77,7 @@ final class Messages {
       long finishedCost,
       long batchCount,
       int checkpointPeriod,
+      Map<Integer, String> writeErrors,
       long busyNanos,
       long cpuNanos,
       boolean finished,

@@ -36,7 +36,7 @@ final class Replicator implements AutoCloseable {
     thread.start();
   }
 
-  /** Runs {@code doneAction} once the other worker has written {@code part}. */
+  /** Runs {@code doneAction} once the other worker has {@code part}, or either has discarded it. */
   void submit(SnapshotStore.Part part, Runnable doneAction) {
     requests.add(new Request(part, doneAction));
   }
@@ -46,9 +46,14 @@ final class Replicator implements AutoCloseable {
     try {
       while (true) {
         Request request = requests.take();
+        byte[] exported = store.exportPart(request.part);
+        if (exported == null) {
+          request.doneAction.run();
+          continue;
+        }
         window.acquire();
         peers
-            .call(targetWorker, MessageType.PUT_SNAPSHOT, store.exportPart(request.part))
+            .call(targetWorker, MessageType.PUT_SNAPSHOT, exported)
             .thenRun(window::release)
             .thenRun(request.doneAction);
       }

@@ -12,6 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.driftpost.replay.checkpoint.ArchiveWriter;
 import org.driftpost.replay.checkpoint.SnapshotStore;
+import org.driftpost.replay.disk.SharedItems;
 import org.driftpost.replay.distributed.Messages.Assignment;
 import org.driftpost.replay.engine.Activity;
 import org.driftpost.replay.engine.ReplayDevice;
@@ -58,7 +59,7 @@ final class SnapshotTransfers {
     this.scheduler = scheduler;
   }
 
-  /** Returns the newest period whose snapshots are all stored and replicated. */
+  /** Returns the newest period whose snapshots are all stored and replicated, or discarded. */
   synchronized int getCheckpointPeriod() {
     return checkpointPeriod;
   }
@@ -89,7 +90,8 @@ final class SnapshotTransfers {
 
   private void saveSnapshot(ReplayDevice device, int period) {
     SnapshotStore.Part part =
-        getWriter(period).writeSnapshot(device.index, device.createSnapshot());
+        getWriter(period, device.disk.getItems())
+            .writeSnapshot(device.index, device::writeSnapshot);
     if (assignment.workers().size() == 1) {
       countUnsaved(period, -1);
     } else {
@@ -97,9 +99,9 @@ final class SnapshotTransfers {
     }
   }
 
-  private synchronized ArchiveWriter getWriter(int period) {
+  private synchronized ArchiveWriter getWriter(int period, SharedItems items) {
     return writersByPeriod.computeIfAbsent(
-        period, unused -> new ArchiveWriter(store, assignment.runId(), period));
+        period, unused -> new ArchiveWriter(store, items, assignment.runId(), period));
   }
 
   /** Boots a new device from the checkpoint. */
@@ -132,7 +134,7 @@ final class SnapshotTransfers {
   }
 
   private void sendNode(ReplayDevice device, int worker, long pathNanos) {
-    byte[] snapshot = device.createSnapshot().bytes();
+    byte[] snapshot = device.createSnapshot();
     byte[] payload = new byte[MOVE_HEADER_BYTES + snapshot.length];
     ByteBuffer.wrap(payload)
         .putLong(assignment.attemptId())
@@ -209,7 +211,11 @@ final class SnapshotTransfers {
     int next = Math.max(checkpointPeriod, assignment.period()) + 1;
     for (; unsavedCountByPeriod.remove(next, 0); next++) {
       checkpointPeriod = next;
-      writersByPeriod.remove(next);
+      ArchiveWriter writer = writersByPeriod.remove(next);
+      if (writer != null) {
+        // This may be a network thread, and there are millions of items.
+        CompletableFuture.runAsync(writer::finish);
+      }
     }
   }
 }

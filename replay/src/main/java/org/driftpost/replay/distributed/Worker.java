@@ -71,7 +71,8 @@ public final class Worker implements AutoCloseable {
       case PUT_SNAPSHOT -> snapshots.importReplica(payload);
       case PRUNE_SNAPSHOTS -> {
         Messages.SnapshotRange range = Messages.decode(payload, Messages.SnapshotRange.class);
-        snapshots.deleteSnapshots(range.runId(), period -> period < range.period());
+        snapshots.deleteSnapshots(
+            range.runId(), period -> period >= range.startPeriod() && period < range.endPeriod());
       }
       case TURNS, MOVE_NODE -> {
         WorkerAttempt current = active;

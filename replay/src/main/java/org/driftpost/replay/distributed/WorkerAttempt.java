@@ -129,6 +129,7 @@ final class WorkerAttempt extends Shard implements AutoCloseable {
         finishedCost.sum(),
         peers.getBatchCount(),
         transfers.getCheckpointPeriod(),
+        snapshots.getWriteErrors(),
         runner.getBusyNanos(),
         JvmMeters.getProcessCpuNanos() - startCpuNanos,
         remainingLogs != null,

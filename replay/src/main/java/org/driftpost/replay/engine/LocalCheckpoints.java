@@ -60,11 +60,15 @@ final class LocalCheckpoints {
     // Another build's snapshots differ, and must not be mixed with these.
     store.deleteSnapshots(inputId, saved -> saved == period);
     shard.scheduler.beginSnapshotPhase("checkpoint " + period);
-    ArchiveWriter writer = new ArchiveWriter(store, inputId, period);
+    ArchiveWriter writer = new ArchiveWriter(store, shard.pool.getItems(), inputId, period);
     for (ReplayDevice device : shard.devices.values()) {
-      Runnable action = () -> writer.writeSnapshot(device.index, device.createSnapshot());
+      Runnable action = () -> writer.writeSnapshot(device.index, device::writeSnapshot);
       shard.submitLocal(device, Activity.CHECKPOINT, action);
     }
     shard.scheduler.waitUntilDrained();
+    String error = store.getWriteErrors().get(period);
+    if (error != null) {
+      throw new IOException("cannot save the checkpoint in " + directory + ": " + error);
+    }
   }
 }

@@ -4,6 +4,7 @@ import static org.driftpost.replay.engine.NodeLog.pack;
 
 import com.carrotsearch.hppc.LongArrayList;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -21,8 +22,9 @@ import org.driftpost.core.platform.Platform;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.policy.Policies;
 import org.driftpost.host.loop.PhoneProfile;
-import org.driftpost.replay.checkpoint.Snapshot;
+import org.driftpost.replay.disk.ArraySink;
 import org.driftpost.replay.disk.ChunkPool;
+import org.driftpost.replay.disk.ContentSink;
 import org.driftpost.replay.disk.SimulatedDisk;
 import org.driftpost.replay.engine.NodeLog.Table;
 import org.driftpost.replay.scenario.DeviceKind;
@@ -275,12 +277,27 @@ public final class ReplayDevice {
     }
   }
 
-  public Snapshot createSnapshot() {
+  /** Returns all the state of a device that is shut down, for {@link #restore}. */
+  public byte[] createSnapshot() {
+    byte[] header = encodeHeader();
+    byte[] snapshot = Arrays.copyOf(header, header.length + disk.getImageBytes());
+    disk.writeImage(
+        new ArraySink(disk.getItems(), 0, snapshot, header.length, disk.getImageBytes()));
+    return snapshot;
+  }
+
+  /** Writes the bytes of {@link #createSnapshot} without expanding the shared items. */
+  public void writeSnapshot(ContentSink sink) {
+    byte[] header = encodeHeader();
+    sink.putLiteral(header, 0, header.length);
+    disk.writeImage(sink);
+  }
+
+  private byte[] encodeHeader() {
     ByteBuf header = Unpooled.buffer();
     state.write(header);
     log.write(header);
-    byte[] bytes = new byte[header.readableBytes() + disk.getImageBytes()];
-    return new Snapshot(bytes, disk.writeImage(ByteBuffer.wrap(bytes).put(header.nioBuffer())));
+    return ByteBufUtil.getBytes(header);
   }
 
   public void restore(byte[] snapshot) {

@@ -30,7 +30,7 @@ public class Shard {
 
   private final RunSettings settings;
   private final CodeIssuer issuer;
-  private final ChunkPool pool;
+  protected final ChunkPool pool;
   private final EncounterHook hook;
   private final long timeSliceNanos;
   private final long startCollectionNanos = JvmMeters.getCollectionNanos();

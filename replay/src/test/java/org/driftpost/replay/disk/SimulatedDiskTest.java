@@ -82,7 +82,7 @@ class SimulatedDiskTest {
       original.append("full", bytes, 0, bytes.length);
       original.append("empty", bytes, 0, 0);
       ByteBuffer image = ByteBuffer.allocate(original.getImageBytes());
-      original.writeImage(image);
+      original.writeImage(new ArraySink(pool.getItems(), 0, image.array(), 0, image.limit()));
 
       SimulatedDisk copy = new SimulatedDisk(pool);
       copy.readImage(image.rewind());

@@ -36,7 +36,7 @@ class ReplayDeviceTest {
       original.observer.onMessageDelivered(1);
 
       ReplayDevice restored = new ReplayDevice(spec, settings, new CodeIssuer(settings), pool);
-      restored.restore(original.createSnapshot().bytes());
+      restored.restore(original.createSnapshot());
       original.boot();
 
       assertThat(restored.state.unreadCount).isOne();

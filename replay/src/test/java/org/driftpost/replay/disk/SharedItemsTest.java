@@ -7,19 +7,20 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class SharedEnvelopesTest {
+class SharedItemsTest {
   private static final int STORED_ENVELOPE_COUNT = 5_000;
 
   @TempDir Path directory;
@@ -28,9 +29,9 @@ class SharedEnvelopesTest {
   void secondStoreOfTheSameEnvelopesTakesAFifthOfItsSize() throws IOException {
     try (ChunkPool pool = new ChunkPool(Long.MAX_VALUE, directory)) {
       fillStore(pool, 0);
-      long firstBytes = pool.memory.getUsedBytes();
+      long firstBytes = getUsedBytes(pool);
       SimulatedDisk second = fillStore(pool, 0);
-      assertThat(pool.memory.getUsedBytes() - firstBytes).isLessThan(second.getUsedBytes() / 5);
+      assertThat(getUsedBytes(pool) - firstBytes).isLessThan(second.getUsedBytes() / 5);
     }
   }
 
@@ -38,11 +39,11 @@ class SharedEnvelopesTest {
   void erasedEnvelopesFreeSpaceForNewOnes() throws IOException {
     try (ChunkPool pool = new ChunkPool(Long.MAX_VALUE, directory)) {
       fillStore(pool, 0).erase();
-      long firstBytes = pool.memory.getUsedBytes();
+      long firstBytes = getUsedBytes(pool);
       for (int round = 1; round < 10; round++) {
         fillStore(pool, round * STORED_ENVELOPE_COUNT).erase();
       }
-      assertThat(pool.memory.getUsedBytes()).isLessThan(firstBytes * 3 / 2);
+      assertThat(getUsedBytes(pool)).isLessThan(firstBytes * 3 / 2);
     }
   }
 
@@ -55,46 +56,74 @@ class SharedEnvelopesTest {
   }
 
   @Test
-  void envelopeAbove128GibibytesDoesNotOverwriteALowerChunk() throws IOException {
+  void cacheFileTakesFourBytesForAKnownEnvelopeOrVaccine() throws IOException {
+    ByteBuffer content = ByteBuffer.allocate(STORED_ENVELOPE_COUNT * 2 * Envelope.MAX_BYTES);
+    for (int seed = 0; seed < STORED_ENVELOPE_COUNT; seed++) {
+      byte[] envelope = createEnvelope(seed);
+      content.put(envelope).put(CacheItem.createVaccine(envelope, 1, seed));
+    }
     try (ChunkPool pool = new ChunkPool(Long.MAX_VALUE, directory)) {
-      try {
-        // These chunks are never written, so they take only address space.
-        while (pool.memory.getUsedBytes() < 128L << 30) {
-          pool.memory.allocateChunk();
-        }
-      } catch (UncheckedIOException e) {
-        Assumptions.abort("cannot map 128 GiB: " + e.getMessage());
-      }
-      byte[] envelope = new byte[Envelope.getSizeClassBytes(0)];
-      Arrays.fill(envelope, (byte) 7);
-
-      int reference = pool.envelopes.acquire(0, envelope, 0);
-
-      byte[] copy = new byte[envelope.length];
-      pool.envelopes.read(reference, 0, 0, copy, 0, copy.length);
-      assertThat(copy).isEqualTo(envelope);
-      assertThat(pool.memory.sliceChunk(0)).isEqualTo(ByteBuffer.allocate(ChunkPool.CHUNK_BYTES));
+      new SimulatedDisk(pool).append("cache-1.log", content.array(), 0, content.position());
+      long firstBytes = getUsedBytes(pool);
+      new SimulatedDisk(pool).append("cache-2.log", content.array(), 0, content.position());
+      assertThat(getUsedBytes(pool) - firstBytes)
+          .isLessThan(STORED_ENVELOPE_COUNT * 2 * 4 + ChunkPool.CHUNK_BYTES);
     }
   }
 
+  @Test
+  void itemsKeepTheirBytesWhileOtherThreadsReleaseAndReuseTheSlots() {
+    SharedItems items = new SharedItems();
+    List<byte[]> envelopes =
+        IntStream.range(0, 8).mapToObj(i -> createEnvelope(i * Envelope.SIZE_CLASS_COUNT)).toList();
+    IntStream.range(0, 400_000)
+        .parallel()
+        .forEach(
+            step -> {
+              byte[] envelope = envelopes.get(step % envelopes.size());
+              int reference = items.acquire(envelope, 0, envelope.length);
+              byte[] copy = new byte[envelope.length];
+              items.read(reference, 0, copy, 0, copy.length);
+              items.release(reference);
+              assertThat(Arrays.mismatch(copy, envelope)).isEqualTo(-1);
+            });
+  }
+
+  @Test
+  void filesThatAreReadOnlyAtTheStartSpillFirst() throws IOException {
+    byte[] bytes = new byte[1 << 20];
+    try (ChunkPool pool = new ChunkPool(bytes.length, directory)) {
+      SimulatedDisk disk = new SimulatedDisk(pool);
+      disk.append("cache-state1", bytes, 0, bytes.length);
+      long spilledBytes = pool.spill.getUsedBytes();
+      disk.append("cache-1.log", bytes, 0, bytes.length / 5);
+      assertThat(pool.spill.getUsedBytes()).isPositive().isEqualTo(spilledBytes);
+    }
+  }
+
+  private static long getUsedBytes(ChunkPool pool) {
+    return pool.memory.getUsedBytes() + pool.getItems().getAllocatedBytes();
+  }
+
   private static void compareWithArray(ChunkPool pool, Random random) {
+    String name = random.nextBoolean() ? "log" : "cache-1.log";
     SimulatedDisk disk = new SimulatedDisk(pool);
     byte[] expected = new byte[1 << 22];
     int size = 0;
     try {
       for (int step = 0; step < 1_000; step++) {
         byte[] entries = createEntries(random);
-        disk.append("log", entries, 0, entries.length);
+        disk.append(name, entries, 0, entries.length);
         System.arraycopy(entries, 0, expected, size, entries.length);
         size += entries.length;
         if (random.nextInt(4) == 0) {
           size -= random.nextInt(Math.min(size, random.nextInt(50) == 0 ? size : 5_000) + 1);
-          disk.truncate("log", size);
+          disk.truncate(name, size);
         }
         int start = random.nextInt(size + 1);
         byte[] actual = new byte[random.nextInt(Math.min(size - start, 6_000) + 1)];
-        disk.read("log", start, actual, 0, actual.length);
-        assertThat(disk.getSize("log")).isEqualTo(size);
+        disk.read(name, start, actual, 0, actual.length);
+        assertThat(disk.getSize(name)).isEqualTo(size);
         assertThat(actual).isEqualTo(Arrays.copyOfRange(expected, start, start + actual.length));
       }
     } catch (IOException e) {
