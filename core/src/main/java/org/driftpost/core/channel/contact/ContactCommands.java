@@ -194,8 +194,7 @@ public final class ContactCommands {
     }
     invitations.requireHandshake();
     contact.name = contacts.selectUnusedName(contact.name.isEmpty() ? "contact" : contact.name);
-    contact.status = Status.ACCEPTED;
-    contact.unblockSerial = contacts.getBlockSerial() + 1;
+    binder.unblock(contact);
     Device device = devices.find(contact.deviceId);
     if (device == null || device.isImported() || device.getHomeZone() == Zones.NONE) {
       binder.inviteAgain(contact);

@@ -11,9 +11,7 @@ import java.util.stream.Stream;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.KeyChain;
-import org.driftpost.core.channel.wire.KeyShare;
 import org.driftpost.core.channel.wire.Zones;
-import org.driftpost.core.crypto.X25519;
 import org.jspecify.annotations.Nullable;
 
 /** The keys shared with one device of a contact, and the state machine of their handshake. */
@@ -60,7 +58,6 @@ public final class Session {
   private static final int HAS_USED_INVITATION = 2;
   private static final int FIRST_INITIATOR = 4;
   private static final int HAS_RECOVERY_SEND_CHAIN = 8;
-  private static final int RESET_BY_IMPORT = 16;
   private static final int HOLDER_KEY_CHAIN_COUNT_SHIFT = 5;
 
   /** Each chain costs an envelope for each day without an answer. */
@@ -68,9 +65,6 @@ public final class Session {
 
   Channel channel;
   State state = State.NONE;
-
-  /** Whether it was connected until its import, which alone has caused the pending reset. */
-  boolean isResetByImport;
 
   /** This node's static private key; null on an imported channel, which derives its own. */
   byte @Nullable [] staticPrivateKey;
@@ -155,10 +149,6 @@ public final class Session {
     return loaded;
   }
 
-  public long getKeyUpdateDueSeconds() {
-    return keyUpdateDueSeconds;
-  }
-
   public @Nullable KeyUpdate getKeyUpdate() {
     return keyUpdate;
   }
@@ -173,10 +163,6 @@ public final class Session {
 
   public List<PendingHandshake> getHandshakes() {
     return Collections.unmodifiableList(handshakes);
-  }
-
-  public boolean isFirstInitiator() {
-    return firstInitiator;
   }
 
   public Channel getChannel() {
@@ -243,14 +229,6 @@ public final class Session {
     return recoverySendChain;
   }
 
-  public void awaitInitiation(byte[] privateKey, Invitation invitation) {
-    enter(State.INVITED);
-    staticPrivateKey = privateKey;
-    invitationSecret = invitation.secret();
-    invitationEpoch = invitation.firstEpoch();
-    addReceiveChain(ReceiveChain.Kind.INVITATION, 0, invitation.createKeyChain());
-  }
-
   public void acceptInvitation(byte[] privateKey, Invitation invitation) {
     staticPrivateKey = privateKey;
     peerStaticKey = invitation.staticKey();
@@ -270,10 +248,6 @@ public final class Session {
     invitationSecret = null;
     usedInvitation =
         new UsedInvitation(sessionId, new SendChain(Invitation.createRejectionChain(secret)));
-  }
-
-  public void markKeysFresh() {
-    loaded = false;
   }
 
   public void forgetInvitation() {
@@ -308,12 +282,6 @@ public final class Session {
 
   public void scheduleHandshakes(long dueSeconds) {
     handshakes.forEach(handshake -> handshake.schedule(dueSeconds));
-  }
-
-  public KeyUpdate startKeyUpdate(byte[] privateKey, int firstEpoch) {
-    KeyShare share = new KeyShare(X25519.generatePublicKey(privateKey), firstEpoch, 0);
-    keyUpdate = new KeyUpdate(privateKey, share);
-    return keyUpdate;
   }
 
   /** Switches to the keys of the running update, and returns false if it has none yet. */
@@ -356,7 +324,6 @@ public final class Session {
 
   private void setState(State next) {
     assert state.canEnter(next) : "a session cannot go from " + state + " to " + next;
-    isResetByImport &= next == State.INITIATED;
     state = next;
   }
 
@@ -487,8 +454,7 @@ public final class Session {
 
   void encode(ByteBuffer output) {
     int flags =
-        (isResetByImport ? RESET_BY_IMPORT : 0)
-            | (keyUpdate != null ? HAS_KEY_UPDATE : 0)
+        (keyUpdate != null ? HAS_KEY_UPDATE : 0)
             | (usedInvitation != null ? HAS_USED_INVITATION : 0)
             | (firstInitiator ? FIRST_INITIATOR : 0)
             | (recoverySendChain != null ? HAS_RECOVERY_SEND_CHAIN : 0)
@@ -525,7 +491,6 @@ public final class Session {
     state = State.values()[Fields.getVarint(input)];
     int flags = Fields.getVarint(input);
     firstInitiator = (flags & FIRST_INITIATOR) != 0;
-    isResetByImport = (flags & RESET_BY_IMPORT) != 0;
     updateCount = Fields.getVarint(input);
     invitationEpoch = Fields.getVarint(input);
     keyUpdateDueSeconds = Fields.getLongVarint(input);
@@ -578,10 +543,6 @@ public final class Session {
     return chain.kind == ReceiveChain.Kind.REPLY
         ? handshakes.stream().noneMatch(handshake -> handshake.sessionId == chain.sessionId)
         : !chain.kind.isPermanent();
-  }
-
-  public void scheduleKeyUpdate(long keyUpdateDueSeconds) {
-    this.keyUpdateDueSeconds = keyUpdateDueSeconds;
   }
 
   public void setPeerStaticKey(byte @Nullable [] peerStaticKey) {

@@ -1,6 +1,8 @@
 package org.driftpost.core.channel.messenger;
 
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.driftpost.core.channel.device.Device;
@@ -20,6 +22,7 @@ import org.driftpost.core.channel.state.DueSet;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.Suspensions;
 import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.time.NodeClock;
@@ -51,8 +54,14 @@ public final class Reconciler implements Readiness {
   private int handledCorrectionCount;
   private long previousWallSeconds;
 
+  /** This node's zones when every channel was last scheduled. */
+  private int scheduledZones = Zones.UNKNOWN;
+
   /** Until this time a contact or a group may lag, and so may yet need any device's keys. */
   private long postponedUntilSeconds;
+
+  /** The devices whose work awaits a retry. */
+  private final Set<Long> postponedDeviceIds = new LinkedHashSet<>(0);
 
   /** Each of {@code parts} may use the earlier ones. */
   public Reconciler(
@@ -135,7 +144,8 @@ public final class Reconciler implements Readiness {
   public void reconcile() {
     sealShared();
     if (isReady()) {
-      scheduler.runChangedChannels();
+      // The timers wait for a peer.
+      scheduler.runChannels(0);
       applyChanges();
     }
   }
@@ -157,7 +167,11 @@ public final class Reconciler implements Readiness {
     }
     unsentResets.runDueTasks();
     sealShared();
-    scheduler.runDueTasks();
+    if (scheduledZones != scheduler.zones().getOwnZones()) {
+      scheduledZones = scheduler.zones().getOwnZones();
+      scheduler.scheduleAll();
+    }
+    scheduler.runChannels(clock.getNowSeconds());
     reconcile();
   }
 
@@ -207,6 +221,7 @@ public final class Reconciler implements Readiness {
   private boolean reconcileNextDevice(long nowSeconds) {
     long deviceId = changes.pollDevice(nowSeconds);
     if (deviceId != DueSet.NONE) {
+      postponedDeviceIds.remove(deviceId);
       runForDevice(deviceId, this::reconcileDevice);
       return true;
     }
@@ -258,6 +273,7 @@ public final class Reconciler implements Readiness {
   }
 
   private void retryLater(long deviceId) {
+    postponedDeviceIds.add(deviceId);
     changes.markDeviceAt(deviceId, clock.getNowSeconds() + Scheduler.RETRY_SECONDS);
   }
 
@@ -273,6 +289,8 @@ public final class Reconciler implements Readiness {
     runDeferredTasks();
     // An item ends by the clock alone, and the scheduler notices that later.
     devices.list().forEach(dispatcher::removeEnded);
+    // No event tells that space has become free, so this work is pending until its timer.
+    postponedDeviceIds.forEach(changes::markDevice);
     reconcile();
     long changeCount = countChanges();
     markAll();
