@@ -39,6 +39,7 @@ class AdversaryReplayTest {
   @TempDir Path directory;
   private int linkBytesPerSecond = 2700;
   private int linkMtuBytes = 255;
+  private int visitSeconds = 15;
 
   /**
    * Two villages of 100. Everyone writes to one contact in the other village, and visits both
@@ -74,7 +75,7 @@ class AdversaryReplayTest {
         encounters.append(
             timeSeconds
                 + ","
-                + (timeSeconds + 15)
+                + (timeSeconds + visitSeconds)
                 + ","
                 + phone
                 + ","
@@ -225,6 +226,8 @@ class AdversaryReplayTest {
   private double measureTagBytes(AdversaryKeys keys) throws Exception {
     linkBytesPerSecond = 22_000;
     linkMtuBytes = 670;
+    // The probes before a read take 12 s, and the read 3 s.
+    visitSeconds = 18;
     int secondPassSeconds = 100 + 20 * PHONE_COUNT;
     Map<Boolean, Double> meanBytesByTagged =
         listActiveVisits(keys, 0).stream()
