@@ -61,3 +61,58 @@ took the share from 2.2% to 0.6%, and the total did not move (445 and 444 s).
 
 [Timed alternately](cost-of-0.4.0.md#processing-time) with c1cafcf, the CPU time is 1.12 times as long and the wall time 0.72 times, against goals of
 0.5 and 0.4. The threads are busy for 83% of the time instead of 50%, and a phone exchanges 12.3 MB a day instead of 8.8.
+
+## Release 0.5.0
+
+After [one pass a round](offer-matching.md), the profile is cache misses: both nodes are cold, and each of about 3,400 offered entries touches several arrays on both sides.
+All runs are `--hardware android` under async-profiler, on a shared AMD EPYC with a load of 50 to 100, so only concurrent runs and shares of a profile compare.
+
+### Each change by itself
+
+`highlands` 0.02, seed 7, from a checkpoint at 72 h to 96 h (54,828 encounters). Cells are samples of 10 ms in the changed code, of 48,000 in all. The ciphers took 2,220 to 2,320 in each run.
+
+| Change | Code | Before | After |
+|---|---|---|---|
+| All chains of an offer advance together | Searching the salted table | 1,900 | 1,030 |
+| The query shares the offers' pass | Query and pass | 4,990 | 3,100 |
+| Bit masks and tables in place of branches | Selecting candidates | 4,750 | 3,460 |
+| Slots are found and prefetched in a loop of their own; offered entries are in a table by value | Creating offers | 2,730 | 2,110 |
+| The same prefetch | Applying answers, with the selection over the whole store | 2,600 | 2,050 |
+| Weights are saved hourly, and the end of a stay is one flag | Saving the state | 1,120 | 640 |
+| All of these | The encounters' threads | 39,150 | 32,660 |
+| Then: weight, zone, hint, expiry and back-off in one word | Answering offers; creating them; selecting | 2,570; 2,110; 3,460 | 2,060; 1,920; 3,780 |
+
+The last row gains only 0.8%, because a selection now reads 8 bytes a slot. It stays, since larger stores have more misses and the same window.
+Delivery was 71.40 / 95.05% before and 71.40 / 95.02% after (24 h / 72 h, with the same first three days).
+Not measured by themselves: ranking candidates in place, a search's reused buffers, and prefetching a batch's lookups. An encounter allocated 2.2 MB before those, 55% of it in offers and selection.
+
+### A full phone
+
+`scripts/run-benchmark phone` with C1, 532,000 copies. The 0.4.0 column is from another machine.
+
+| | 0.4.0 | Now | Cause |
+|---|---|---|---|
+| Allocated at opening | 310 MB | OPEN_MB MB | The saved state has the indexes' sizes, and one buffer reads every file |
+| Read in the next four encounters | 86 MB | 1.7 MB | A header file has each item's checksum, so no segment is verified again |
+| Allocated by a change of zone | 117 MB | 31 MB | One growth step, and entries written in place |
+| State appended in a repeated encounter | | 12 kB, from 145 | Weights are saved hourly |
+
+**A failure:** keeping a moved copy's "saved" bit made a change of zone take 2 s. `java.util.BitSet` scans for its highest word after each clear. The index has its own bit arrays now.
+The change still writes 3.4 MB, because it renews most weights.
+
+A kill now loses up to an hour of changes to copies' weights, and those to vaccines' weights since the last snapshot. New copies, removals, flags and hints are saved as before.
+
+### Compaction
+
+A compaction deleted a segment and then rewrote its live items, so a power loss in between lost copies that a gateway had acknowledged. It now appends, syncs and then deletes, on every node.
+The cache leaves one segment free for that. If the durable log has taken that space, a node that has never been asked to sync its cache deletes first, and any other postpones the compaction. `CompactionTest` cuts the power at each step.
+
+### Not built
+
+| Idea | Why |
+|---|---|
+| An index of sorted, immutable runs | An entry has 25 bytes of columns, 5.3 of hash table and 6 to 10% of spare capacity. Runs would save at most 8 of those 33 bytes. But slots would no longer be in order of arrival, which recency needs, and every lookup would miss once in each run. The pass over the store gains nothing from the order |
+| Valuation on demand | A round of `survey` 0.02 valuates 12,300 copies, accepts 8,900 and offers 1,750, for 8 to 10% of the CPU. The lightest levels have 60% of the candidates and 15% of the offers, so valuating a quarter of them would save about 2% (estimate), and would lose their copies when a peer lacks many |
+| A pool for each round's selection | It is 9% of the allocation, and rounds have no common end at which to return it |
+
+What is left follows the number of offered entries and of stored copies, which routing decides. In a round's first sample, old copies that were found held three times in a row are 41% of the entries, and 1% of them are wanted. They are offered for their weights.

@@ -15,4 +15,6 @@ The case's observer lacks the zone key, and since [K47](K47.md) gets only paddin
 **Cost:** The receiver hashes its whole store for each offer, at most 128 times a round, which [nearly doubles](../cost-of-0.4.0.md#processing-time) a replay's CPU time. A peer of 0.3.0 gets copies that it already holds, each once on a link, and
 5 s of payload in a round instead of 60 s. It sends no vaccine in answer to an offer.
 
+**Since 0.5.0** a round has one salt and lists an address once, so the receiver [hashes its store once a round](../offer-matching.md).
+
 **Test:** `SaltedOfferTest`, and the simulator's P4 check.
