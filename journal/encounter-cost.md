@@ -92,7 +92,7 @@ Not measured by themselves: ranking candidates in place, a search's reused buffe
 
 | | 0.4.0 | Now | Cause |
 |---|---|---|---|
-| Allocated at opening | 310 MB | OPEN_MB MB | The saved state has the indexes' sizes, and one buffer reads every file |
+| Allocated at opening | 310 MB | 69 MB, of which 25 are the file cipher's | The saved state has the indexes' sizes, and one buffer reads every file |
 | Read in the next four encounters | 86 MB | 1.7 MB | A header file has each item's checksum, so no segment is verified again |
 | Allocated by a change of zone | 117 MB | 31 MB | One growth step, and entries written in place |
 | State appended in a repeated encounter | | 12 kB, from 145 | Weights are saved hourly |
