@@ -54,7 +54,11 @@ final class SimulateCommand extends CommandSupport implements Callable<Integer> 
     PrintWriter out = getCommandLine().getOut();
     Simulator.Result result =
         Simulator.runSeeds(
-            firstSeed, lastSeed, kinds, trace ? 1 : threadCount, trace ? out::println : null,
+            firstSeed,
+            lastSeed,
+            kinds,
+            trace ? 1 : threadCount,
+            trace ? out::println : null,
             (seed, failure) -> {
               out.println(Simulator.describeFailure(seed, failure));
               if (trace) {

@@ -40,7 +40,8 @@ class PairConvergenceTest extends GroupFixture {
     endpoints.forEach(endpoint -> backups.put(endpoint, endpoint.storage.copy()));
 
     for (int step = 0; step < STEP_COUNT; step++) {
-      clock.advanceSeconds(List.of(0, 1, 60, HOUR_SECONDS, 3 * HOUR_SECONDS).get(random.nextInt(5)));
+      clock.advanceSeconds(
+          List.of(0, 1, 60, HOUR_SECONDS, 3 * HOUR_SECONDS).get(random.nextInt(5)));
       runRandomStep(endpoints.get(random.nextInt(2)));
     }
     for (int hour = 0; hour < RECOVERY_HOURS && (hour < 6 || !isConnected()); hour++) {

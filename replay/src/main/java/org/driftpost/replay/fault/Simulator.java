@@ -44,8 +44,8 @@ public final class Simulator {
   private Simulator() {}
 
   /**
-   * Runs the seeds of {@code kinds} in an inclusive range. {@code log} gets their events, and {@code
-   * failureListener} each failure as it occurs, on the thread of its run.
+   * Runs the seeds of {@code kinds} in an inclusive range. {@code log} gets their events, and
+   * {@code failureListener} each failure as it occurs, on the thread of its run.
    */
   public static Result runSeeds(
       long firstSeed,

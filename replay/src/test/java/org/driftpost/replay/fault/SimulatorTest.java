@@ -47,7 +47,8 @@ class SimulatorTest {
 
   private static Simulator.Result runSeeds(Simulator.Kind kind, long firstSeed, int seedCount)
       throws InterruptedException {
-    return Simulator.runSeeds(firstSeed, firstSeed + seedCount - 1, Set.of(kind), 2, null, (seed, failure) -> {});
+    return Simulator.runSeeds(
+        firstSeed, firstSeed + seedCount - 1, Set.of(kind), 2, null, (seed, failure) -> {});
   }
 
   @ParameterizedTest

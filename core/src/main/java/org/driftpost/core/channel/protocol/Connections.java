@@ -256,7 +256,8 @@ public record Connections(
 
   /**
    * Returns whether this node has answered that message 1, or the device has given it up for this
-   * node's. One that the device began after its answer states a later incarnation or a higher count.
+   * node's. One that the device began after its answer states a later incarnation or a higher
+   * count.
    */
   private boolean isSettledHandshake(Device device, Packet packet, long sessionId) {
     return device.getSession().findReceiveChain(Kind.EARLY, sessionId) != null
