@@ -30,6 +30,7 @@ import org.driftpost.core.channel.mailbox.Mailbox;
 import org.driftpost.core.channel.messenger.Reconciler;
 import org.driftpost.core.channel.messenger.Retention;
 import org.driftpost.core.channel.messenger.StoredMessenger;
+import org.driftpost.core.channel.protocol.BundleSealer;
 import org.driftpost.core.channel.protocol.Connections;
 import org.driftpost.core.channel.protocol.ContactSearch;
 import org.driftpost.core.channel.protocol.Dispatcher;
@@ -130,22 +131,11 @@ public final class Endpoint {
     packets = new PacketBuilder(clock, zones, keyUpdater, receipts, network.getTextCodec());
     Sealer sealer = new Sealer(store, channels, clock, random, zones, carrier);
     Transmissions transmissions = new Transmissions(store, channels, carrier);
+    BundleSealer bundles =
+        new BundleSealer(policy, sealer, packets, transmissions, listener, counters);
     ItemSender sender =
         new ItemSender(
-            channels,
-            clock,
-            store,
-            zones,
-            policy,
-            receipts,
-            sealer,
-            packets,
-            transmissions,
-            traffics,
-            timeouts,
-            changes,
-            listener,
-            counters);
+            channels, clock, store, zones, bundles, transmissions, traffics, timeouts, changes);
     dispatcher =
         new Dispatcher(store, channels, clock, carrier, traffics, transmissions, receipts, sender);
     unsentResets = new UnsentResets(channels, carrier, clock);

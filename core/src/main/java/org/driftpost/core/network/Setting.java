@@ -25,6 +25,9 @@ public enum Setting {
   /** The most re-sends of one message for an overdue receipt. */
   MAX_RESENDS(2, 0, 16),
 
+  /** The most messages and notices in one envelope. At 1, a length shows no burst. */
+  MAX_BUNDLE_ITEMS(16, 1, 16),
+
   // Routing.
 
   /** The copies with which an envelope starts in the baseline design. */

@@ -11,10 +11,15 @@ import org.driftpost.core.network.Setting;
  * @param routesByZone whether an envelope's zone selects its route, and so its address space
  * @param sendsReceipts whether receipts, re-sends and zone updates travel in envelopes
  * @param maxResendCount the most re-sends of one message for an overdue receipt
+ * @param maxBundleItemCount the most messages and notices in one envelope
  * @param privacyDelaySeconds the unit of the random delays that hide what caused a packet
  */
 public record AddressingPolicy(
-    boolean routesByZone, boolean sendsReceipts, int maxResendCount, double privacyDelaySeconds) {
+    boolean routesByZone,
+    boolean sendsReceipts,
+    int maxResendCount,
+    int maxBundleItemCount,
+    double privacyDelaySeconds) {
   /** 16 addresses in each of a channel's four live epochs. */
   private static final int BASELINE_TESTS_PER_CHANNEL = 4 * 16;
 
@@ -37,6 +42,7 @@ public record AddressingPolicy(
         network.getDesign() == Design.ZONED,
         network.getInt(Setting.RECEIPTS) == 1,
         network.getInt(Setting.MAX_RESENDS),
+        network.getInt(Setting.MAX_BUNDLE_ITEMS),
         network.get(Setting.PRIVACY_DELAY_SECONDS));
   }
 

@@ -68,7 +68,7 @@ final class TestEndpoint implements Carrier, NodeListener {
   /** The addresses of the envelopes of which this endpoint no longer holds a copy. */
   private final Set<Long> removedAddresses = new HashSet<>();
 
-  private final NetworkFile network;
+  private NetworkFile network;
   private final SeededRandom random;
 
   TestEndpoint(SettableClock clock, NetworkFile network, long seed, long capacityBytes) {
@@ -294,6 +294,11 @@ final class TestEndpoint implements Carrier, NodeListener {
     store = Upgrade.open(() -> RecordStore.open(storage, NodeListener.NONE), random, () -> {});
     nodeClock = new NodeClock(clock, store);
     endpoint = new Endpoint(false, network, store, nodeClock, random, this, counters, this);
+  }
+
+  void installNetwork(NetworkFile file) {
+    network = file;
+    restart();
   }
 
   void restore(MemoryStorage backup) {

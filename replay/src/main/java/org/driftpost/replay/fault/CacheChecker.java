@@ -33,16 +33,16 @@ final class CacheChecker implements Device.Observer {
     /** Set during an encounter with a peer that has only such envelopes. */
     boolean flooding;
 
-    private final Map<Long, Long> messageIdsByAddress = new HashMap<>();
+    private final Map<Long, Set<Long>> messageIdsByAddress = new HashMap<>();
     private final Set<Long> deliveredMessageIds = new HashSet<>();
     final Map<String, Message> messagesByText = new LinkedHashMap<>();
 
     /** Other envelopes, such as zone updates, are accepted without a delivery. */
     private boolean holdsUndeliveredMessage(long address) {
-      Long id = messageIdsByAddress.get(address);
-      return id != null
-          && !deliveredMessageIds.contains(id)
-          && messagesByText.values().stream().anyMatch(message -> id.equals(message.id));
+      Set<Long> ids = messageIdsByAddress.getOrDefault(address, Set.of());
+      return messagesByText.values().stream()
+          .anyMatch(
+              message -> ids.contains(message.id) && !deliveredMessageIds.contains(message.id));
     }
   }
 
@@ -51,7 +51,7 @@ final class CacheChecker implements Device.Observer {
   private final Set<Long> erasedAddresses = new HashSet<>();
 
   /** By address. A send that a crash undoes leaves its address to the next envelope. */
-  private final Map<Long, Long> stagedMessageIds = new HashMap<>();
+  private final Map<Long, Set<Long>> stagedMessageIds = new HashMap<>();
 
   /** Set while the node handles cache copies among which none can be its own message. */
   private boolean handlingForgedCopies;
@@ -63,7 +63,8 @@ final class CacheChecker implements Device.Observer {
 
   @Override
   public void onEnvelopeCreated(long messageId, long address, int destinationZone) {
-    stagedMessageIds.put(address, messageId);
+    Set<Long> ids = stagedMessageIds.computeIfAbsent(address, unused -> new HashSet<>());
+    device.context.countIf(ids.add(messageId) && ids.size() > 1, Statistic.BUNDLED_MESSAGES);
     int epoch = (int) (device.clock.getWallMillis() / SimulationContext.DAY_MILLIS);
     history.forgedVaccines.add(Vaccine.create(address, destinationZone, epoch));
   }

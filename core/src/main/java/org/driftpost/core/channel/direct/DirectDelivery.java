@@ -177,7 +177,7 @@ public final class DirectDelivery {
         putPacket(
             offer,
             packets.createItemPacket(offer.session().getChannel(), due, NetworkTable.NO_ID),
-            dispatcher.findPosition(device, itemId, offer.sessionId(), offer.chainNumber()),
+            dispatcher.sharePosition(device, itemId, offer.sessionId(), offer.chainNumber()),
             output);
     if (fits) {
       due.traffic().handleDeparture(device, itemId, device.getPeerIncarnation());

@@ -34,7 +34,8 @@ public record Dispatcher(
     ItemSender sender) {
   /** The space that the sealing of one item to two zones can take. */
   public static final int ITEM_BYTES =
-      2 * RecordStore.getRecordBytes(Envelope.MAX_BYTES) + RecordStore.getRecordBytes(84);
+      2 * RecordStore.getRecordBytes(Envelope.MAX_BYTES)
+          + RecordStore.getRecordBytes(Transmission.TYPICAL_BYTES);
 
   /** The place of an item's latest envelope. */
   public record Position(int space, int index, boolean hasLeft) {}
@@ -94,9 +95,15 @@ public record Dispatcher(
 
   private void remove(Transmission transmission) {
     boolean freesShare = transmission.usesShare() && transmission.recordId >= 0;
+    if (transmission.hasLeft && transmission.getEndSeconds() <= clock.getWallSeconds()) {
+      // An ended packet has no effect, so the others need no new envelope.
+      transmissions.forgetSharedEnvelopes(transmission);
+    }
     transmissions.remove(transmission);
     // Its acknowledgments may now have to leave alone, and its channel may have become idle.
-    channels.schedule(transmission.device.getSendingChannel(), Scheduler.NEXT_ROUND_SECONDS);
+    Channel channel = transmission.device.getSendingChannel();
+    channels.schedule(
+        channel, Math.min(sender.getDueSeconds(channel), Scheduler.NEXT_ROUND_SECONDS));
     if (freesShare) {
       sender.handleFreedShare(transmission.device);
     }
@@ -124,10 +131,10 @@ public record Dispatcher(
 
   /** Stages that a copy of the envelope at {@code address} leaves. It moves no envelope. */
   public void handleEnvelopeSent(long address) {
-    Transmission transmission = transmissions.findByAddress(address);
-    if (transmission == null) {
-      return;
-    }
+    transmissions.listByAddress(address).forEach(member -> handleDeparture(member, address));
+  }
+
+  private void handleDeparture(Transmission transmission, long address) {
     Device device = transmission.device;
     transmissions.markLeft(transmission);
     traffics.handleDeparture(device, transmission.item.id(), transmission.incarnation);
@@ -140,11 +147,12 @@ public record Dispatcher(
     }
   }
 
+  /** A recipient releases a vaccine only once every packet of the envelope has had its effect. */
   public void handleVaccine(long address) {
-    Transmission transmission = transmissions.findByAddress(address);
-    if (transmission == null) {
-      return;
-    }
+    transmissions.listByAddress(address).forEach(member -> handleVaccine(member, address));
+  }
+
+  private void handleVaccine(Transmission transmission, long address) {
     Device device = transmission.device;
     channels.markAnswered(device.getSendingChannel(), clock.getNowSeconds());
     if (!transmission.needsReceipt) {
@@ -181,6 +189,9 @@ public record Dispatcher(
       Transmission transmission, boolean vaccinates, long vaccinatedAddress) {
     if (traffics.findDue(transmission.device, transmission.item.id()) != null) {
       return;
+    }
+    if (transmission.hasLeft || vaccinates) {
+      transmissions.forgetSharedEnvelopes(transmission);
     }
     long endSeconds = transmission.getEnvelopeEndSeconds();
     if (vaccinates && endSeconds > clock.getNowSeconds()) {
@@ -224,8 +235,11 @@ public record Dispatcher(
         : found.get(0);
   }
 
-  /** Returns the item's latest envelope if it is on that chain of that session, or null. */
-  public @Nullable Position findPosition(
+  /**
+   * For a direct delivery: returns the item's latest envelope if it is on that chain of that
+   * session and no other item needs it, or null.
+   */
+  public @Nullable Position sharePosition(
       Device device, long itemId, long sessionId, int chainNumber) {
     Transmission transmission = transmissions.find(device, itemId);
     if (transmission == null
@@ -235,7 +249,11 @@ public record Dispatcher(
       return null;
     }
     Sealer.Address latest = transmission.addresses.get(transmission.addresses.size() - 1);
-    return new Position(latest.space(), transmission.index, transmission.hasLeft);
+    // The device retires that address, so no further item may join the envelope.
+    transmissions.setUnsentBundle(device, null);
+    return transmissions.isShared(latest)
+        ? null
+        : new Position(latest.space(), transmission.index, transmission.hasLeft);
   }
 
   /** Returns whether {@code channel} carries an unexpired item. */

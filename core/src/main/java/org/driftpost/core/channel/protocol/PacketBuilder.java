@@ -117,28 +117,21 @@ public record PacketBuilder(
         : new Receipts.Filled(packet, Packet.NO_IDS);
   }
 
-  /** Returns the size class in which {@code packet} and its options leave. */
-  int selectSizeClass(Channel channel, Packet packet, boolean growsForReceipts) {
-    int sizeClass =
-        Sealer.selectSizeClass(packet, getPreferredBytes(channel, packet, growsForReceipts));
+  /** Returns the size class in which {@code packet} and its options follow {@code earlierBytes}. */
+  int selectSizeClass(Channel channel, int earlierBytes, Packet packet, boolean growsForReceipts) {
+    int preferredBytes = earlierBytes + getPreferredBytes(channel, packet, growsForReceipts);
+    int sizeClass = Sealer.selectSizeClass(packet, preferredBytes);
     if (sizeClass == Envelope.SIZE_CLASS_COUNT - 1
         && packet.kind() == Packet.Kind.MESSAGE
         && !keyUpdater.isShareDue(channel.getSession())) {
       // The step to the largest class costs more than a receipt of its own.
-      int packetBytes = packet.getEncodedBytes(getDefaultStream(channel));
+      int packetBytes = earlierBytes + packet.getEncodedBytes(getDefaultStream(channel));
       return Math.max(sizeClass - 1, Sealer.selectSizeClass(packet, packetBytes));
     }
     return sizeClass;
   }
 
-  /** As {@link #fillPacket}, up to the capacity of {@code sizeClass}. */
-  Receipts.Filled fillEnvelope(
-      Channel channel, Packet packet, int sizeClass, boolean withReceipts) {
-    int maxBytes = Envelope.getSizeClassBytes(sizeClass) - Sealer.OVERHEAD_BYTES;
-    return fillPacket(channel, packet, maxBytes, withReceipts);
-  }
-
-  private boolean needsStatus(Channel channel, Packet packet) {
+  boolean needsStatus(Channel channel, Packet packet) {
     ZoneState state = channel.getZones();
     return packet.replyRequested()
         || (channel instanceof Device device && device.getReplies().isReplyPending())

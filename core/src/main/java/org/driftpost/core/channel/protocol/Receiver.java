@@ -3,8 +3,10 @@ package org.driftpost.core.channel.protocol;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.device.Channel;
@@ -77,21 +79,18 @@ public record Receiver(
     if (CountMarker.isMarkerIndex(match.index())) {
       return acceptMarker(match, packets.get(0), expirySeconds);
     }
-    boolean isApplied = true;
-    for (int position = 0; position < packets.size(); position++) {
-      Outcome outcome = applyPacket(window, match.index(), packets.get(position));
-      if (outcome == Outcome.DEFERRED) {
-        if (position > 0) {
-          channels.saveIfStored(window.chain.getChannel());
-        }
-        return false;
+    Set<Outcome> outcomes = EnumSet.noneOf(Outcome.class);
+    packets.forEach(packet -> outcomes.add(applyPacket(window, match.index(), packet)));
+    if (outcomes.remove(Outcome.DEFERRED)) {
+      if (!outcomes.isEmpty()) {
+        channels.saveIfStored(window.chain.getChannel());
       }
-      isApplied &= outcome == Outcome.APPLIED;
+      return false;
     }
-    if (isApplied && window.chain.kind.hasVaccines()) {
+    if (outcomes.equals(EnumSet.of(Outcome.APPLIED)) && window.chain.kind.hasVaccines()) {
       carrier.addOwnVaccine(window.createVaccine(match.index()), expirySeconds);
     }
-    finishEnvelope(match, packets.get(0), hash);
+    finishEnvelope(match, packets.get(packets.size() - 1), hash);
     return true;
   }
 

@@ -1,7 +1,10 @@
 package org.driftpost.core.channel.protocol;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Channels;
 import org.driftpost.core.channel.device.SendChain;
@@ -29,6 +32,9 @@ public record Sealer(
     Carrier carrier) {
   static final int OVERHEAD_BYTES = Envelope.HEADER_BYTES + Siv.OVERHEAD_BYTES;
 
+  /** The most by which the ends of one envelope's packets differ. */
+  static final int MAX_END_SPREAD_SECONDS = Durations.HOUR_SECONDS;
+
   /** The address of one envelope, as the values from which its vaccine also derives. */
   record Address(int space, long secret) {
     long computeValue() {
@@ -36,12 +42,24 @@ public record Sealer(
     }
   }
 
-  /** A packet with the size class of its envelopes, and the default stream of their chain. */
-  record Payload(Packet packet, int sizeClass, long defaultStream) {
+  /** Packets with the size class of their envelopes, and the default stream of their chain. */
+  record Payload(List<Packet> packets, int sizeClass, long defaultStream) {
     /** Selects the smallest size class. */
     Payload(Packet packet, long defaultStream) {
-      this(packet, selectSizeClass(packet, packet.getEncodedBytes(defaultStream)), defaultStream);
+      this(
+          List.of(packet),
+          selectSizeClass(packet, packet.getEncodedBytes(defaultStream)),
+          defaultStream);
     }
+
+    /** Returns the packet that has the channel's options. */
+    Packet getLast() {
+      return packets.get(packets.size() - 1);
+    }
+  }
+
+  static int getCapacityBytes(int sizeClass) {
+    return Envelope.getSizeClassBytes(sizeClass) - OVERHEAD_BYTES;
   }
 
   static int selectSizeClass(Packet packet, int packetBytes) {
@@ -56,12 +74,17 @@ public record Sealer(
 
   /** Reserves space for an envelope to each zone; returns false without space or addresses. */
   boolean canSend(SendChain chain, int[] destinations) {
+    return canSend(chain, destinations, 0);
+  }
+
+  boolean canSend(SendChain chain, int[] destinations, int furtherBytes) {
     for (int zone : destinations) {
       if (chain.getCount(getSpace(chain, zone)) == SendChain.MAX_INDEX_COUNT) {
         return false;
       }
     }
-    return store.reserveSpace(destinations.length * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
+    return store.reserveSpace(
+        furtherBytes + destinations.length * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
   }
 
   /** Returns the address space of an envelope that leaves now. */
@@ -71,8 +94,15 @@ public record Sealer(
 
   /** Sends at the next index of the zone's space. The caller saves the chain's count. */
   Address sendNext(Channel channel, SendChain chain, Payload payload, int zone, Priority priority) {
+    return sendCounted(
+        channel, chain, payload, zone, chain.takeIndex(getSpace(chain, zone)), priority);
+  }
+
+  /** Sends at an {@code index} that the caller has taken from the zone's space. */
+  Address sendCounted(
+      Channel channel, SendChain chain, Payload payload, int zone, int index, Priority priority) {
     int space = getSpace(chain, zone);
-    Packet packet = payload.packet();
+    Packet packet = payload.getLast();
     Packet.Status status = packet.status();
     if (status != null) {
       packet =
@@ -83,8 +113,10 @@ public record Sealer(
                   chain.getPreviousEpochCount(space)));
     }
     channels.addMarkerCandidate(channel);
-    Payload counted = new Payload(packet, payload.sizeClass(), payload.defaultStream());
-    return sendAt(chain.keys, counted, zone, space, chain.takeIndex(space), priority);
+    List<Packet> packets = new ArrayList<>(payload.packets());
+    packets.set(packets.size() - 1, packet);
+    Payload counted = new Payload(packets, payload.sizeClass(), payload.defaultStream());
+    return sendAt(chain.keys, counted, zone, space, index, priority);
   }
 
   /** Sends at one index, in place of an own envelope that is there. */
@@ -114,13 +146,18 @@ public record Sealer(
   }
 
   private byte[] encrypt(Payload payload, byte[] epochKey, long address, int zone) {
-    Packet packet = payload.packet();
+    LongSummaryStatistics ends =
+        payload.packets().stream().mapToLong(Packet::getEndSeconds).summaryStatistics();
     // The slack hides the sealing time. The envelope rounds its expiry up to an hour.
-    int slackSeconds = random.nextInt(Envelope.MAX_EXPIRY_SLACK_SECONDS - Durations.HOUR_SECONDS);
-    byte[] envelope =
-        Envelope.create(payload.sizeClass(), address, packet.getEndSeconds() + slackSeconds, zone);
+    long limitSeconds = ends.getMin() + Envelope.MAX_EXPIRY_SLACK_SECONDS - Durations.HOUR_SECONDS;
+    long expirySeconds = ends.getMax() + random.nextInt((int) (limitSeconds - ends.getMax()));
+    byte[] envelope = Envelope.create(payload.sizeClass(), address, expirySeconds, zone);
     ByteBuffer plaintext = ByteBuffer.allocate(envelope.length - OVERHEAD_BYTES);
-    packet.encode(plaintext, Envelope.getExpirySeconds(envelope, 0), payload.defaultStream());
+    Packet.encodeAll(
+        payload.packets(),
+        plaintext,
+        Envelope.getExpirySeconds(envelope, 0),
+        payload.defaultStream());
     byte[] header = Arrays.copyOf(envelope, Envelope.HEADER_BYTES);
     byte[] ciphertext = Siv.seal(KeyChain.deriveEnvelopeKey(epochKey), header, plaintext.array());
     System.arraycopy(ciphertext, 0, envelope, Envelope.HEADER_BYTES, ciphertext.length);

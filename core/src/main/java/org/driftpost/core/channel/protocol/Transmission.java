@@ -9,13 +9,17 @@ import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.state.Carrier.Priority;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.envelope.Envelope;
 import org.jspecify.annotations.Nullable;
 
-/** What is due to one device in one envelope, and the copies of it that may still be delivered. */
+/** An item that is due to one device, and the envelopes with it that may still be delivered. */
 final class Transmission {
   /** More than re-sends to two zones need. An older envelope is withdrawn and forgotten. */
   static final int MAX_ENVELOPE_COUNT = 8;
+
+  /** The length of a record with envelopes to two zones. */
+  static final int TYPICAL_BYTES = 84;
 
   private static final int VERSION = 1;
 
@@ -81,6 +85,12 @@ final class Transmission {
   /** Returns when the first envelope of its present period ends, if the item lasts that long. */
   long getRenewalSeconds() {
     return periodStartSeconds + Envelope.MAX_TTL_SECONDS;
+  }
+
+  /** Returns whether {@code address} is among those of its latest sealing. */
+  boolean isLatest(Sealer.Address address) {
+    int latestCount = Zones.getTrip(zones) == Zones.NONE ? 1 : 2;
+    return addresses.lastIndexOf(address) >= Math.max(0, addresses.size() - latestCount);
   }
 
   Priority getPriority() {

@@ -17,7 +17,6 @@ import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
-import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,7 @@ public final class Transmissions {
     /** By the item's ID, oldest first. */
     private final Map<Long, Transmission> byId = new LinkedHashMap<>(2);
 
-    /** Those that have become due since the last sealing. */
+    /** Those that have become due, or lost a shared envelope, since the last sealing. */
     final List<Transmission> added = new ArrayList<>(0);
 
     /** When all of them next need to be examined. */
@@ -39,6 +38,9 @@ public final class Transmissions {
 
     /** How many of them count toward the share. */
     int sharedCount;
+
+    /** The latest bundle, until one of its envelopes leaves or one of its items changes. */
+    private @Nullable Bundle unsentBundle;
 
     Collection<Transmission> getAll() {
       return byId.values();
@@ -49,8 +51,8 @@ public final class Transmissions {
   private final Carrier carrier;
   private final Map<Long, Queue> queues = new LinkedHashMap<>(0);
 
-  /** Never iterated. */
-  private final LongObjectHashMap<Transmission> byAddress = new LongObjectHashMap<>(0);
+  /** The transmissions that each envelope holds. Never iterated. */
+  private final LongObjectHashMap<List<Transmission>> byAddress = new LongObjectHashMap<>(0);
 
   private final IntArrayList orphanedRecordIds = new IntArrayList(0);
   private int sharedCount;
@@ -79,13 +81,13 @@ public final class Transmissions {
    * item is then sealed again.
    */
   private void reloadEnvelopes(Transmission transmission) {
-    List<Sealer.Address> addresses = transmission.addresses;
-    int latestCount = Zones.getTrip(transmission.zones) == Zones.NONE ? 1 : 2;
-    for (int i = 0; i < addresses.size(); i++) {
-      long address = addresses.get(i).computeValue();
-      byAddress.put(address, transmission);
-      if (!carrier.reloadOwnEnvelope(address, transmission.getPriority())
-          && i >= addresses.size() - latestCount) {
+    for (Sealer.Address address : transmission.addresses) {
+      long value = address.computeValue();
+      List<Transmission> members = listByAddress(value);
+      members.add(transmission);
+      byAddress.put(value, members);
+      if (!carrier.reloadOwnEnvelope(value, transmission.getPriority())
+          && transmission.isLatest(address)) {
         transmission.sessionId = 0;
       }
     }
@@ -117,8 +119,23 @@ public final class Transmissions {
     return queue == null ? null : queue.byShortId.get(shortId);
   }
 
-  @Nullable Transmission findByAddress(long address) {
-    return byAddress.get(address);
+  /** Returns a new list of those that the envelope at {@code address} holds. */
+  List<Transmission> listByAddress(long address) {
+    return new ArrayList<>(byAddress.getOrDefault(address, List.of()));
+  }
+
+  /** Returns the device's latest bundle if no peer has taken any of its envelopes, or null. */
+  @Nullable Bundle findUnsentBundle(Device device) {
+    Bundle bundle = Objects.requireNonNull(findQueue(device)).unsentBundle;
+    return bundle != null
+            && bundle.envelopes.stream()
+                .allMatch(each -> carrier.holdsUnsentEnvelope(each.address().computeValue()))
+        ? bundle
+        : null;
+  }
+
+  void setUnsentBundle(Device device, @Nullable Bundle bundle) {
+    Objects.requireNonNull(findQueue(device)).unsentBundle = bundle;
   }
 
   /** Returns how many notices and list copies are sealed. */
@@ -149,31 +166,77 @@ public final class Transmissions {
   }
 
   void markLeft(Transmission transmission) {
+    setUnsentBundle(transmission.device, null);
     transmission.hasLeft = true;
     store.records.setState(transmission.recordId, transmission.encodeState());
   }
 
-  /** Remembers a new envelope. The caller saves the transmission. */
-  void addEnvelope(Transmission transmission, Sealer.Address address) {
-    if (transmission.addresses.size() == Transmission.MAX_ENVELOPE_COUNT) {
-      long oldest = transmission.addresses.remove(0).computeValue();
-      carrier.removeOwnEnvelope(oldest);
-      byAddress.remove(oldest);
+  /** Remembers a new envelope. The caller saves the members. */
+  void addEnvelope(List<Transmission> members, Sealer.Address address) {
+    for (Transmission member : members) {
+      if (member.addresses.size() == Transmission.MAX_ENVELOPE_COUNT) {
+        Sealer.Address oldest = member.addresses.get(0);
+        withdrawEnvelope(member, oldest);
+        forgetEnvelope(member, oldest);
+      }
+      member.addresses.add(address);
     }
-    transmission.addresses.add(address);
-    byAddress.put(address.computeValue(), transmission);
+    byAddress.put(address.computeValue(), List.copyOf(members));
+  }
+
+  /** Removes an envelope whose items get another at once. The caller saves them. */
+  void discardUnsentEnvelope(Sealer.Address address) {
+    long value = address.computeValue();
+    carrier.removeOwnEnvelope(value);
+    listByAddress(value).forEach(member -> forgetEnvelope(member, address));
   }
 
   /** Stages that this node gives away no further copy, and seals the item again when it can. */
   void withdrawEnvelopes(Transmission transmission) {
-    transmission.addresses.forEach(address -> carrier.removeOwnEnvelope(address.computeValue()));
+    transmission.addresses.forEach(address -> withdrawEnvelope(transmission, address));
     transmission.sessionId = 0;
+  }
+
+  /** The other items that depend on the envelope are sealed again, at a fresh address. */
+  private void withdrawEnvelope(Transmission transmission, Sealer.Address address) {
+    long value = address.computeValue();
+    carrier.removeOwnEnvelope(value);
+    for (Transmission other : listByAddress(value)) {
+      if (!other.equals(transmission) && other.sessionId != 0 && other.isLatest(address)) {
+        other.sessionId = 0;
+        Objects.requireNonNull(findQueue(other.device)).added.add(other);
+      }
+    }
   }
 
   /** Leaves the envelopes to the carrier, which drops them at their vaccine or their expiry. */
   void forgetEnvelopes(Transmission transmission) {
-    transmission.addresses.forEach(address -> byAddress.remove(address.computeValue()));
-    transmission.addresses.clear();
+    new ArrayList<>(transmission.addresses).forEach(each -> forgetEnvelope(transmission, each));
+  }
+
+  /** Leaves to the other items those envelopes that also hold one. */
+  void forgetSharedEnvelopes(Transmission transmission) {
+    for (Sealer.Address address : new ArrayList<>(transmission.addresses)) {
+      if (isShared(address)) {
+        forgetEnvelope(transmission, address);
+      }
+    }
+  }
+
+  boolean isShared(Sealer.Address address) {
+    return listByAddress(address.computeValue()).size() > 1;
+  }
+
+  private void forgetEnvelope(Transmission transmission, Sealer.Address address) {
+    long value = address.computeValue();
+    List<Transmission> members = listByAddress(value);
+    members.remove(transmission);
+    if (members.isEmpty()) {
+      byAddress.remove(value);
+    } else {
+      byAddress.put(value, members);
+    }
+    transmission.addresses.remove(address);
   }
 
   /** Stages the removal of the record, and of the envelopes that it still names. */
@@ -186,6 +249,7 @@ public final class Transmissions {
       setRecordId(transmission, -1);
     }
     Queue queue = Objects.requireNonNull(findQueue(transmission.device));
+    queue.unsentBundle = null;
     queue.byId.remove(transmission.item.id());
     queue.byShortId.remove((int) transmission.item.id());
     if (queue.byId.isEmpty()) {

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.protocol;
 
+import java.util.List;
 import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.PendingHandshake;
@@ -65,12 +66,13 @@ public record Transmitter(
     }
     Packet packet = packets.createReceipt(channel);
     boolean withReceipts = policy.sendsReceipts();
-    int sizeClass = packets.selectSizeClass(channel, packet, withReceipts);
-    Receipts.Filled filled = packets.fillEnvelope(channel, packet, sizeClass, withReceipts);
+    int sizeClass = packets.selectSizeClass(channel, 0, packet, withReceipts);
+    Receipts.Filled filled =
+        packets.fillPacket(channel, packet, Sealer.getCapacityBytes(sizeClass), withReceipts);
     if (channel instanceof Device device) {
       receipts.markSent(device, filled.acknowledgedIds());
     }
-    Sealer.Payload payload = new Sealer.Payload(filled.packet(), sizeClass, 0);
+    Sealer.Payload payload = new Sealer.Payload(List.of(filled.packet()), sizeClass, 0);
     sendReceipts(channel, chain, payload, destinations, priority);
     return true;
   }
