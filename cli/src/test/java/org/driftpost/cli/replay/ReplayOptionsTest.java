@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.driftpost.cli.Main;
+import org.driftpost.core.testing.IncompressibleText;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +49,7 @@ class ReplayOptionsTest {
   private static final List<Integer> DIRECT_MOVER_VILLAGES = List.of(0, 0, 3);
 
   private static final String DELIVERED = "/delivery/all/within_ttl";
+  private static final String PAYLOAD_BYTES = "/counters/payload_bytes_received";
   private static final String RADIO_SECONDS = "/phone_airtime_s_per_day/radio/mean";
   private static final String WIFI_SECONDS = "/phone_airtime_s_per_day/wifi/mean";
 
@@ -83,6 +85,9 @@ class ReplayOptionsTest {
   @BeforeAll
   static void replayWithDefaults() throws IOException {
     writeScenario(scenario, MOVER_VILLAGES);
+    Files.writeString(scenario.resolve("english.txt"), "Please send water and food to the school.");
+    String unknown = IncompressibleText.createString(230);
+    Files.write(scenario.resolve("unknown.txt"), List.of(unknown, unknown + "."));
     defaultReport = runReplay("--hardware=scenario");
   }
 
@@ -112,6 +117,15 @@ class ReplayOptionsTest {
               assertThat(report.at("/links").asText()).isEqualTo("ble");
               assertThat(report.at("/devices/clock_skew_seconds").asInt(-1)).isZero();
             }),
+        new OptionCase(
+            "--texts=" + scenario.resolve("english.txt"),
+            report -> {
+              assertUnchangedDelivery(report);
+              assertLower(report, PAYLOAD_BYTES, 0.8);
+            }),
+        new OptionCase(
+            "--texts=%1$s --text-sample=%1$s".formatted(scenario.resolve("unknown.txt")),
+            report -> assertLower(report, PAYLOAD_BYTES, 0.8)),
         new OptionCase(
             "--links=ble",
             report -> {

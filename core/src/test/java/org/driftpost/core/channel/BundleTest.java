@@ -117,7 +117,7 @@ class BundleTest extends EndpointPairFixture {
     do {
       bob.vaccines.clear();
       for (int count = 0; count < 7; count++) {
-        alice.send("bob", sentCount++ + IncompressibleText.createString(30));
+        alice.send("bob", sentCount++ + IncompressibleText.createString(20));
       }
       envelopes = alice.takeEnvelopes();
     } while (bob.fetch(envelopes) == 1);
