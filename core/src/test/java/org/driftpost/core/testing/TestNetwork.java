@@ -15,6 +15,7 @@ import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelaySite;
+import org.driftpost.core.network.Setting;
 import org.driftpost.core.platform.NodeListener;
 
 /** Devices of one network, whose zones lie on a line, with one clock. */
@@ -46,7 +47,8 @@ public final class TestNetwork {
         builder.addRoute(site - 1, site, 50);
       }
     }
-    return builder;
+    // Tests of routing and storage create one envelope with each send.
+    return builder.set(Setting.MAX_BUNDLE_ITEMS, 1);
   }
 
   public static Position getPosition(int site) {

@@ -105,6 +105,8 @@ final class CacheChecker implements Device.Observer {
   @Override
   public void onEnvelopeStored(long address, int destinationZone) {
     erasedAddresses.remove(address);
+    // The messages of an own envelope are reported after it.
+    stagedMessageIds.remove(address);
   }
 
   @Override

@@ -21,7 +21,8 @@ final class Bundle {
   }
 
   /** {@code packetBytes} is the encoded length of {@code packet}. */
-  record Entry(Transmission transmission, Reason reason, Packet packet, int packetBytes) {}
+  record Entry(
+      Transmission transmission, DueItem due, Reason reason, Packet packet, int packetBytes) {}
 
   record Slot(Sealer.Address address, int index) {}
 

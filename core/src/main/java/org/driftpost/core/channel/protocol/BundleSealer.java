@@ -66,13 +66,13 @@ public final class BundleSealer {
     int tableId =
         transmission.recordId < 0 ? transmission.device.getTextTableId() : NetworkTable.NO_ID;
     return createEntry(
-        channel, transmission, reason, packets.createItemPacket(channel, due, tableId));
+        channel, transmission, due, reason, packets.createItemPacket(channel, due, tableId));
   }
 
   private static Entry createEntry(
-      Channel channel, Transmission transmission, Reason reason, Packet packet) {
+      Channel channel, Transmission transmission, DueItem due, Reason reason, Packet packet) {
     int packetBytes = packet.getEncodedBytes(PacketBuilder.getDefaultStream(channel));
-    return new Entry(transmission, reason, packet, packetBytes);
+    return new Entry(transmission, due, reason, packet, packetBytes);
   }
 
   boolean fits(Channel channel, Bundle bundle, Entry entry, int[] destinations) {
@@ -206,7 +206,8 @@ public final class BundleSealer {
         packet =
             packet.withKeyShare(filled.keyShare()).withStatus(keepsStatus ? filled.status() : null);
       }
-      unsent.entries.add(createEntry(channel, entry.transmission(), Reason.REPLACEMENT, packet));
+      unsent.entries.add(
+          createEntry(channel, entry.transmission(), entry.due(), Reason.REPLACEMENT, packet));
     }
     return unsent;
   }

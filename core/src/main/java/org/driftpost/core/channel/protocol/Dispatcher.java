@@ -190,11 +190,12 @@ public record Dispatcher(
     if (traffics.findDue(transmission.device, transmission.item.id()) != null) {
       return;
     }
-    if (transmission.hasLeft || vaccinates) {
+    if (vaccinates) {
       transmissions.forgetSharedEnvelopes(transmission);
     }
     long endSeconds = transmission.getEnvelopeEndSeconds();
-    if (vaccinates && endSeconds > clock.getNowSeconds()) {
+    // Close to its end, an envelope may hold another item that has ended without a receipt.
+    if (vaccinates && endSeconds - Sealer.MAX_END_SPREAD_SECONDS > clock.getNowSeconds()) {
       for (Sealer.Address address : transmission.addresses) {
         if (address.computeValue() != vaccinatedAddress) {
           carrier.addOwnVaccine(

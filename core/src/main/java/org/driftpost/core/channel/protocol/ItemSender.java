@@ -168,14 +168,13 @@ public final class ItemSender {
         changes.markItem(device.getId(), itemId);
         return false;
       }
-      hasFailed = !traffics.callIsolated(due, () -> tryAdd(transmission, due, reason));
+      hasFailed =
+          channel.getSession().getSendChain() == null
+              || !traffics.callIsolated(due, () -> tryAdd(transmission, due, reason));
       return !hasFailed;
     }
 
     private boolean tryAdd(Transmission transmission, DueItem due, Reason reason) {
-      if (channel.getSession().getSendChain() == null) {
-        return false;
-      }
       int coveredZones = reason == Reason.MOVE ? transmission.zones : Zones.UNKNOWN;
       int[] uncovered =
           Arrays.stream(zones.getDestinations(channel))
@@ -194,11 +193,13 @@ public final class ItemSender {
     }
 
     void flush() {
-      if (bundle != null) {
-        boolean isSealed = sealer.seal(channel, bundle);
+      Bundle sealed = bundle;
+      if (sealed != null) {
+        bundle = null;
+        boolean isSealed =
+            traffics.callIsolated(sealed.getLast().due(), () -> sealer.seal(channel, sealed));
         hasSealed |= isSealed;
         hasFailed |= !isSealed;
-        bundle = null;
       }
     }
 

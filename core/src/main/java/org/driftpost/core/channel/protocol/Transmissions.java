@@ -202,10 +202,15 @@ public final class Transmissions {
     long value = address.computeValue();
     carrier.removeOwnEnvelope(value);
     for (Transmission other : listByAddress(value)) {
-      if (!other.equals(transmission) && other.sessionId != 0 && other.isLatest(address)) {
+      if (other.equals(transmission)) {
+        continue;
+      }
+      if (other.sessionId != 0 && other.isLatest(address)) {
         other.sessionId = 0;
         Objects.requireNonNull(findQueue(other.device)).added.add(other);
       }
+      // Its receipt does not prove that the whole envelope has had its effect.
+      forgetEnvelope(other, address);
     }
   }
 
