@@ -107,12 +107,17 @@ public final class BundleSealer {
     if (!sealer.canSend(chain, bundle.destinations, (bundle.entries.size() - 1) * recordBytes)) {
       return false;
     }
+    boolean keepsAddresses = keepsAddresses(chain, bundle);
     bundle.envelopes.forEach(slot -> transmissions.discardUnsentEnvelope(slot.address()));
     bundle.entries.forEach(entry -> startTransmission(channel, chain, entry));
     if (bundle.destinations.length > 0) {
-      sendEnvelopes(channel, chain, bundle);
+      sendEnvelopes(channel, chain, bundle, keepsAddresses);
     }
-    bundle.entries.forEach(entry -> transmissions.save(entry.transmission()));
+    for (Entry entry : bundle.entries) {
+      if (entry.reason() != Reason.REPLACEMENT || !keepsAddresses) {
+        transmissions.save(entry.transmission());
+      }
+    }
     return true;
   }
 
@@ -146,7 +151,8 @@ public final class BundleSealer {
   }
 
   /** Options are sent once, and the device may be in either zone, so each gets the same packets. */
-  private void sendEnvelopes(Channel channel, SendChain chain, Bundle bundle) {
+  private void sendEnvelopes(
+      Channel channel, SendChain chain, Bundle bundle, boolean keepsAddresses) {
     List<Transmission> members = new ArrayList<>(bundle.entries.size());
     for (Entry entry : bundle.entries) {
       Transmission member = entry.transmission();
@@ -162,7 +168,10 @@ public final class BundleSealer {
     Sealer.Payload payload = createPayload(channel, bundle);
     Bundle unsent = createUnsentBundle(channel, bundle, payload.getLast(), needsStatus);
     for (int zone : bundle.destinations) {
-      int index = takeIndex(chain, bundle, zone, unsent.envelopes.size());
+      int index =
+          keepsAddresses
+              ? bundle.envelopes.get(unsent.envelopes.size()).index()
+              : chain.takeIndex(sealer.getSpace(chain, zone));
       Sealer.Address address =
           sealer.sendCounted(channel, chain, payload, zone, index, last.getPriority());
       long value = address.computeValue();
@@ -188,12 +197,10 @@ public final class BundleSealer {
    * A replacement keeps its address, since a run of unused indexes would hide it from the recipient
    * until a marker arrives. No peer has the earlier envelope, so no vaccine can be for that.
    */
-  private int takeIndex(SendChain chain, Bundle bundle, int zone, int position) {
-    int space = sealer.getSpace(chain, zone);
-    Bundle.Slot replaced = bundle.envelopes.isEmpty() ? null : bundle.envelopes.get(position);
-    return replaced != null && replaced.address().space() == space
-        ? replaced.index()
-        : chain.takeIndex(space);
+  private boolean keepsAddresses(SendChain chain, Bundle bundle) {
+    return !bundle.envelopes.isEmpty()
+        && bundle.envelopes.get(0).address().space()
+            == sealer.getSpace(chain, bundle.destinations[0]);
   }
 
   /** A replacement keeps the options that count as sent. Answers stay pending until they leave. */
