@@ -3,18 +3,21 @@ package org.driftpost.core.channel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Two contacts block, unblock and restore while their handshakes are lost, late and reordered. Once
+ * Two contacts block, unblock, invite and restore while their handshakes are lost, late and reordered. Once
  * that ends, they must connect.
  */
 class PairConvergenceTest extends GroupFixture {
@@ -25,6 +28,7 @@ class PairConvergenceTest extends GroupFixture {
 
   private final Map<TestEndpoint, MemoryStorage> backups = new HashMap<>();
   private Random random;
+  private int invitationCount;
 
   static IntStream listSeeds() {
     return IntStream.range(Integer.getInteger("firstSeed", 0), Integer.getInteger("endSeed", 40));
@@ -50,25 +54,40 @@ class PairConvergenceTest extends GroupFixture {
     }
 
     assertThat(isConnected()).isTrue();
-    assertChannelWorksAfterItsReset();
+    // A restore that one end has yet to learn of may still mark the first messages.
+    exchangeAll(RECEIPT_HOURS);
+    for (TestEndpoint sender : endpoints) {
+      endpoints.forEach(PairConvergenceTest::confirmProblem);
+      long id = sender.send(getPeerContact(sender).name(), "text");
+      exchangeAll(RECEIPT_HOURS);
+      assertThat(getState(sender, id)).isEqualTo(SentMessage.State.DELIVERED);
+    }
   }
 
   private void runRandomStep(TestEndpoint endpoint) {
-    switch (random.nextInt(12)) {
+    switch (random.nextInt(14)) {
       case 0, 1 -> {
-        Contact contact = getOnlyContact(endpoint);
-        endpoint.getMessenger().removeContact(contact.name());
-        endpoint.getMessenger().unblockContact(contact.id());
+        Messenger messenger = endpoint.getMessenger();
+        messenger.removeContact(getPeerContact(endpoint).name());
+        messenger.listBlockedContacts().forEach(contact -> messenger.unblockContact(contact.id()));
       }
       case 2 -> backups.put(endpoint, endpoint.storage.copy());
       case 3 -> endpoint.restore(backups.get(endpoint));
       case 4 -> endpoint.restart();
+      case 6 -> inviteAgain(endpoint);
+      case 7 -> clock.advanceSeconds(random.nextInt(4 * DAY_SECONDS));
       case 5 -> TestEndpoint.exchangeDirectly(alice, bob, random.nextInt(12));
       default -> {
         endpoint.fetch(selectRandomly(inFlight));
         inFlight.addAll(selectRandomly(endpoint.takeEnvelopes()));
       }
     }
+  }
+
+  private void inviteAgain(TestEndpoint inviter) {
+    TestEndpoint holder = inviter.equals(alice) ? bob : alice;
+    String invitation = inviter.getMessenger().createInvitation("invited" + invitationCount++);
+    holder.getMessenger().acceptInvitation("inviter" + invitationCount, invitation);
   }
 
   private List<byte[]> selectRandomly(List<byte[]> envelopes) {
@@ -79,18 +98,21 @@ class PairConvergenceTest extends GroupFixture {
 
   private boolean isConnected() {
     return endpoints.stream()
-        .map(PairConvergenceTest::getOnlyContact)
+        .map(PairConvergenceTest::getPeerContact)
         .allMatch(each -> each.state() == Contact.State.ESTABLISHED && each.problem() == null);
   }
 
   private static void confirmProblem(TestEndpoint endpoint) {
-    Contact contact = getOnlyContact(endpoint);
+    Contact contact = getPeerContact(endpoint);
     if (contact.problem() != null && contact.problem() != Contact.Problem.UNANSWERED) {
       endpoint.getMessenger().confirmContact(contact.id());
     }
   }
 
-  private static Contact getOnlyContact(TestEndpoint endpoint) {
-    return endpoint.getMessenger().listContacts().get(0);
+  private static Contact getPeerContact(TestEndpoint endpoint) {
+    return endpoint.getMessenger().listContacts().stream()
+        .filter(contact -> contact.safetyNumber() != null)
+        .max(Comparator.comparing(contact -> contact.problem() != null))
+        .orElseThrow();
   }
 }
