@@ -23,6 +23,7 @@ import org.driftpost.cli.node.ConversationCommand;
 import org.driftpost.cli.node.Converters;
 import org.driftpost.cli.node.CursorCommand;
 import org.driftpost.cli.node.GroupCommand;
+import org.driftpost.cli.node.HubCommand;
 import org.driftpost.cli.node.InitCommand;
 import org.driftpost.cli.node.InviteCommand;
 import org.driftpost.cli.node.MailboxCommands;
@@ -61,6 +62,7 @@ public final class Main {
     DemoCommand.class,
     InitCommand.class,
     RunCommand.class,
+    HubCommand.class,
     InviteCommand.class,
     ContactCommand.class,
     GroupCommand.class,

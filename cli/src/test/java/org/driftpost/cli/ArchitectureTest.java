@@ -30,8 +30,8 @@ class ArchitectureTest {
       Pattern.compile(
           "org\\.driftpost\\.core\\.(Node|NodeStatus|(model|platform)\\.\\w+"
               + "|channel\\.api\\.\\w+"
-              + "|encounter\\.Encounter|link\\.(LinkKind|LinkProperties|Beacon|Link)"
-              + "|keys\\.Enrollment(Code|Status)|network\\.(NetworkFile|ZoneMap|Village|Projection|Design)"
+              + "|gateway\\.Gateway(Connection)?|encounter\\.Encounter|link\\.(LinkKind|LinkProperties|Beacon|Link)"
+              + "|keys\\.Enrollment(Code|Status)|network\\.(NetworkFile|GatewayKeys|ZoneMap|Village|Projection|Design)"
               + "|crypto\\.(Kdf|Sha256))(\\$.*)?");
 
   @Test

@@ -10,10 +10,13 @@ import org.driftpost.core.channel.upgrade.Upgrade;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.encounter.EncounterTable;
 import org.driftpost.core.encounter.LinkEncounter;
+import org.driftpost.core.encounter.NodeParts;
 import org.driftpost.core.extension.EnrollmentTransfer;
 import org.driftpost.core.extension.NetworkTransfer;
+import org.driftpost.core.gateway.Gateway;
 import org.driftpost.core.keys.Enroller;
 import org.driftpost.core.keys.EnrollmentCode;
+import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.link.Beacon;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.ChannelFailureException;
@@ -413,6 +416,34 @@ public final class Node implements AutoCloseable {
     if (reloadNeeded) {
       refreshNode();
     }
+  }
+
+  /** Returns whether the network file has this node's key as a gateway's or a hub's. */
+  public boolean isListedGatewayOrHub() {
+    Keyring keyring = refreshNode().keyring;
+    return keyring.findGatewayZone() >= 0 || keyring.isHub();
+  }
+
+  /** Returns this node's part among the gateways. The host opens at most one, and closes it. */
+  public Gateway openGateway(Gateway.Settings settings) {
+    Gateway.Host host =
+        new Gateway.Host() {
+          @Override
+          public NodeParts getParts() {
+            return refreshNode().parts;
+          }
+
+          @Override
+          public void runDueTasks() {
+            loaded.prepareRound();
+          }
+
+          @Override
+          public void installNetwork(NetworkFile file) {
+            updateNetwork(file);
+          }
+        };
+    return new Gateway(host, settings);
   }
 
   /** Returns a fresh discovery beacon, which looks random without the network key. */

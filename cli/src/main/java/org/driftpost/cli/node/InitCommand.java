@@ -93,10 +93,12 @@ public final class InitCommand extends CommandSupport implements Callable<Intege
       checkUsage(
           !code.isOneTime() || position == null,
           "with a one-time code, use 'position set' once enrolled");
-      if (role == Role.RELAY || code.getRole() == Role.RELAY) {
+      if (code.isForHub()) {
+        role = Role.RELAY;
+      } else if (role == Role.RELAY || code.getRole() == Role.RELAY) {
         throw new RefusedException("a relay is created by 'relay install', from its bundle");
       }
-      createNode(code.getNetwork(), code, Default.ALWAYS);
+      createNode(code.getNetwork(), code, code.isForHub() ? Default.NEVER : Default.ALWAYS);
     } else if (networkFile != null) {
       NetworkFile network = JoinFiles.readNetwork(networkFile);
       boolean needsCode = role == Role.PHONE && !network.areKeysDerived();
@@ -133,10 +135,10 @@ public final class InitCommand extends CommandSupport implements Callable<Intege
   private void createNode(NetworkFile network, @Nullable EnrollmentCode code, Default fallback)
       throws IOException {
     long phoneBytes =
-        code != null && code.isForCourier()
+        code != null && (code.isForCourier() || code.isForHub())
             ? CARRIED_BYTES
             : computePhoneStorageBytes(Runtime.getRuntime().maxMemory());
-    long defaultBytes = role == Role.RELAY ? RELAY_STORAGE_BYTES : phoneBytes;
+    long defaultBytes = role == Role.RELAY && code == null ? RELAY_STORAGE_BYTES : phoneBytes;
     long capacityBytes = storageBytes == null ? defaultBytes : storageBytes;
     boolean limitsCarrying = storageBytes == null && capacityBytes > CARRIED_BYTES;
     Path path = options.getPath();

@@ -18,8 +18,7 @@ import org.driftpost.daemon.health.HealthReporter;
 import org.driftpost.daemon.host.WipeWatcher;
 import org.driftpost.daemon.serial.RadioSettings;
 import org.driftpost.daemon.serial.SerialTransport;
-import org.driftpost.daemon.tcp.GatewaySettings;
-import org.driftpost.daemon.tcp.GatewayTransport;
+import org.driftpost.host.gateway.GatewaySettings;
 import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.udp.UdpTransport;
@@ -33,7 +32,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "run",
     description = "Run the node's daemon, which meets peers and serves the API and the chat page.")
-public final class RunCommand extends CommandSupport implements Callable<Integer> {
+public class RunCommand extends CommandSupport implements Callable<Integer> {
   private static final int MAX_PORT = 65535;
 
   @Mixin private final NodeOptions options = new NodeOptions();
@@ -128,9 +127,11 @@ public final class RunCommand extends CommandSupport implements Callable<Integer
     DaemonLog log = new DaemonLog(getCommandLine().getErr());
     DaemonSettings settings =
         new DaemonSettings(listenAddress, peers, discoveryPort, apiAddress, auditLog);
+    Daemon.Extension extension = createExtension();
+    prepareDirectory(options.getPath());
     DataDirectory directory = DataDirectory.find(options.getPath());
 
-    try (Daemon daemon = new Daemon(directory, options, settings, List.of(createExtension()), log);
+    try (Daemon daemon = new Daemon(directory, options, settings, List.of(extension), log);
         WipeWatcher unused = new WipeWatcher(directory.getPath(), daemon::close)) {
       Runtime.getRuntime().addShutdownHook(new Thread(daemon::close));
       if (exitWithStdin) {
@@ -140,6 +141,14 @@ public final class RunCommand extends CommandSupport implements Callable<Integer
       }
       return daemon.awaitTermination() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
+  }
+
+  /** Runs before the data directory at {@code path} is opened. */
+  void prepareDirectory(Path path) throws IOException {}
+
+  /** Returns whether the daemon must not start unless it listens for gateways. */
+  boolean needsListener() {
+    return false;
   }
 
   /** Validates the options now, before the node is opened. */
@@ -161,9 +170,7 @@ public final class RunCommand extends CommandSupport implements Callable<Integer
       if (radio != null) {
         loop.addTransport(new SerialTransport(loop, radio, options.getPath()));
       }
-      if (gateway != null) {
-        loop.addTransport(new GatewayTransport(loop, gateway, options.getPath()));
-      }
+      gatewayOptions.attachTransport(loop, gateway, options.getPath(), needsListener());
     };
   }
 

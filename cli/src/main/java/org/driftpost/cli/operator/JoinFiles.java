@@ -47,6 +47,9 @@ public final class JoinFiles {
 
   /** Returns the line that follows the acceptance of {@code code}. */
   public static String describeEnrollment(EnrollmentCode code, String village) {
+    if (code.isForHub()) {
+      return "Enrolled as a hub.";
+    }
     return code.isOneTime()
         ? "Enrollment completes in an encounter with the phone that made the code, within an hour."
         : "Enrolled in " + village + ".";

@@ -140,10 +140,11 @@ public final class NetworkCommand extends OperatorSupport {
 
   @Command(
       name = "revoke",
-      description = "Revoke a village's or a courier's enrollment code, and replace the keys.")
+      description =
+          "Revoke the code of a village, a courier or a hub, and replace the keys that it had.")
   void revokeCodes(
       @Mixin UpdateSigner signer,
-      @Parameters(arity = "1..*", paramLabel = "NAME", description = "Villages or couriers.")
+      @Parameters(arity = "1..*", paramLabel = "NAME", description = "Villages, couriers or hubs.")
           List<String> names)
       throws IOException {
     Set<String> revokedNames = new LinkedHashSet<>();

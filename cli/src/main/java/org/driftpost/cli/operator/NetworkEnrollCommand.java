@@ -1,12 +1,17 @@
 package org.driftpost.cli.operator;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.driftpost.cli.node.Converters;
+import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.operator.directory.NetworkDirectory;
 import org.driftpost.operator.directory.NetworkUpdate;
 import org.driftpost.operator.directory.OperatorState;
@@ -19,7 +24,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "enroll", description = "Write the enrollment code of a village or a courier.")
+@Command(
+    name = "enroll",
+    description = "Write the enrollment code of a village, a courier or a hub.")
 final class NetworkEnrollCommand extends OperatorSupport implements Callable<Integer> {
   @Mixin private DirectoryOptions options;
 
@@ -59,13 +66,28 @@ final class NetworkEnrollCommand extends OperatorSupport implements Callable<Int
 
   @Option(
       names = "--gateway",
-      description = "The courier stays at its home, and has a link to the other gateways.")
+      description = "The courier is its home's gateway, with a link to the hubs.")
   private boolean gateway;
+
+  @Option(
+      names = "--hub",
+      paramLabel = "NAME",
+      description = "Add a hub for the gateways, or change its address.")
+  private @Nullable String hubName;
+
+  @Option(
+      names = "--address",
+      paramLabel = "HOST:PORT",
+      converter = Converters.RemoteAddress.class,
+      description = "Where gateways reach the hub.")
+  private @Nullable InetSocketAddress hubAddress;
 
   @Override
   public Integer call() throws IOException {
-    long givenCount = Stream.of(villageName, courierName).filter(Objects::nonNull).count();
-    checkUsage(givenCount == (all ? 0 : 1), "give one of ZONE_OR_RELAY, --all and --courier");
+    long givenCount = Stream.of(villageName, courierName, hubName).filter(Objects::nonNull).count();
+    checkUsage(
+        givenCount == (all ? 0 : 1), "give one of ZONE_OR_RELAY, --all, --courier and --hub");
+    checkUsage((hubName == null) == (hubAddress == null), "--hub and --address need each other");
     checkUsage(
         courierName == null ? route.isEmpty() && !gateway : !route.isEmpty(),
         "--courier needs --route, and --route and --gateway need --courier");
@@ -82,6 +104,8 @@ final class NetworkEnrollCommand extends OperatorSupport implements Callable<Int
     Path file = output == null ? directory.getPath().resolve("codes") : output;
     if (courierName != null) {
       writeCourierCode(directory, courierName, file);
+    } else if (hubName != null && hubAddress != null) {
+      writeHubCode(directory, hubName, hubAddress, file);
     } else if (villageName != null) {
       writeVillageCode(directory, directory.getCurrentState().getVillage(villageName), file);
     } else {
@@ -104,21 +128,49 @@ final class NetworkEnrollCommand extends OperatorSupport implements Callable<Int
 
   private void writeCourierCode(NetworkDirectory directory, String name, Path file)
       throws IOException {
+    writeNewCode(
+        directory,
+        name,
+        file,
+        update -> update.putCourier(name, route, gateway),
+        state -> state.issueCourierCode(state.findCourier(name).orElseThrow()));
+    if (gateway) {
+      printLine(
+          "A gateway must start unattended: use 'init --enrollment' with --no-encrypt or --key-file.");
+    }
+  }
+
+  private void writeHubCode(
+      NetworkDirectory directory, String name, InetSocketAddress address, Path file)
+      throws IOException {
+    writeNewCode(
+        directory,
+        name,
+        file,
+        update -> update.putHub(name, address.getHostString(), address.getPort()),
+        state -> state.issueHubCode(state.findHub(name).orElseThrow()));
+    printLine("Start it with 'driftpost hub FILE'.");
+  }
+
+  /** Publishes the update that {@code change} makes, and writes the code of its holder. */
+  private void writeNewCode(
+      NetworkDirectory directory,
+      String name,
+      Path file,
+      Consumer<NetworkUpdate> change,
+      Function<OperatorState, EnrollmentCode> issuer)
+      throws IOException {
     Provisioner.checkCodeFile(file);
     NetworkUpdate update = directory.startUpdate(false);
-    update.putCourier(name, route, gateway);
+    change.accept(update);
     directory.publishChange(update.buildChange());
     OperatorState state = directory.getState();
     try {
-      Provisioner.writeCode(file, state.issueCourierCode(state.findCourier(name).orElseThrow()));
+      Provisioner.writeCode(file, issuer.apply(state));
     } catch (IOException e) {
       printWarning(name + " is enrolled, but its code was not written; repeat the command");
       throw e;
     }
     printLine(name + " (network file " + state.network().getSerialNumber() + "): " + file);
-    if (gateway) {
-      printLine(
-          "A gateway must start unattended: use 'init --enrollment' with --no-encrypt or --key-file.");
-    }
   }
 }

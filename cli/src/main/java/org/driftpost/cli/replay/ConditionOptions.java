@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.Design;
 import org.driftpost.replay.engine.DeviceOptions;
+import org.driftpost.replay.scenario.Equipment;
 import org.driftpost.replay.scenario.Hardware;
 import org.driftpost.replay.scenario.RadioPreset;
 import org.driftpost.replay.scenario.Scenario;
@@ -123,7 +124,7 @@ final class ConditionOptions {
       converter = ResourceOptions.SizeConverter.class,
       description =
           "The most that a gateway exchanges with the others in a day (default: ${DEFAULT-VALUE}).")
-  private long gatewayDailyBytes = Scenario.GATEWAY_DAILY_BYTES;
+  private long gatewayDailyBytes = Equipment.DEFAULT_DAILY_BYTES;
 
   /** Accepts a fraction from 0 to 1, or a percentage. */
   static final class ShareConverter implements ITypeConverter<Double> {
@@ -156,7 +157,8 @@ final class ConditionOptions {
           "--gateways needs relays with positions in at least two areas, but the scenario has "
               + towns.size());
     }
-    return changed.withGateways(towns, Scenario.GATEWAY_STORAGE_BYTES, gatewayDailyBytes);
+    return changed.withEquipment(
+        new Equipment(towns, List.of(), Equipment.DEFAULT_STORAGE_BYTES, gatewayDailyBytes, 1));
   }
 
   DeviceOptions createDeviceOptions(Design design) {

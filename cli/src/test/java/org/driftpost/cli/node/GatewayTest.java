@@ -16,8 +16,8 @@ import java.util.List;
 import org.driftpost.cli.demo.DaemonProcess;
 import org.driftpost.daemon.Daemon;
 import org.driftpost.daemon.DaemonSettings;
-import org.driftpost.daemon.tcp.GatewaySettings;
-import org.driftpost.daemon.tcp.GatewayTransport;
+import org.driftpost.host.gateway.GatewaySettings;
+import org.driftpost.host.gateway.GatewayTransport;
 import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.SecretSource;
@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Two gateways on loopback. Only the hub listens, as if the other were behind a NAT. */
 class GatewayTest {
   private static final byte[] KEY = new byte[32];
+  private static final long QUEUE_BYTES = GatewaySettings.DEFAULT_QUEUE_BYTES;
   private static final InetSocketAddress FREE_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
@@ -79,9 +80,8 @@ class GatewayTest {
   void silentConnectionsDoNotBlockAGateway() throws Exception {
     List<Socket> sockets = new ArrayList<>();
     try (Daemon unusedHub = startHub(null)) {
-      for (int i = 0; i < 100; i++) {
+      for (int i = 0; i < 600; i++) {
         sockets.add(new Socket(hubAddress.getAddress(), hubAddress.getPort()));
-        assertThat(sockets.get(i).getInputStream().readNBytes(32)).hasSize(32);
       }
       assertThat(sockets.get(0).getInputStream().read()).isEqualTo(-1);
       try (Daemon unusedTown = startTown(KEY)) {
@@ -127,11 +127,13 @@ class GatewayTest {
   }
 
   private Daemon startHub(Long dailyCapBytes) throws IOException {
-    return startGateway(hub, new GatewaySettings(hubAddress, List.of(), KEY, dailyCapBytes));
+    return startGateway(
+        hub, new GatewaySettings(hubAddress, List.of(), KEY, dailyCapBytes, QUEUE_BYTES));
   }
 
   private Daemon startTown(byte[] key) throws IOException {
-    return startGateway(town, new GatewaySettings(null, List.of(hubAddress), key, null));
+    return startGateway(
+        town, new GatewaySettings(null, List.of(hubAddress), key, null, QUEUE_BYTES));
   }
 
   private Daemon startGateway(TestNode node, GatewaySettings settings) throws IOException {

@@ -154,7 +154,7 @@ final class CacheState {
     index.setBackoff(slot, (int) (attributes >>> Integer.SIZE));
     index.setWeight(slot, Weight.decode(((int) attributes & ~ACKNOWLEDGED_BIT) >>> Short.SIZE));
     if (((int) attributes & ACKNOWLEDGED_BIT) != 0) {
-      index.markAcknowledged(slot);
+      index.setAcknowledged(slot, true);
     }
     index.setHint(slot, (int) attributes >>> Byte.SIZE & 0xff);
   }

@@ -207,9 +207,9 @@ public final class CopyIndex {
     return acknowledgedSlots.get(slot);
   }
 
-  public void markAcknowledged(int slot) {
-    markUnsavedIf(slot, !isAcknowledged(slot));
-    acknowledgedSlots.set(slot);
+  public void setAcknowledged(int slot, boolean value) {
+    markUnsavedIf(slot, isAcknowledged(slot) != value);
+    acknowledgedSlots.set(slot, value);
   }
 
   /** Returns the bytes that the copy adds to {@link #getCacheBytes} or to the durable store. */

@@ -19,6 +19,7 @@ public final class NoiseHandshake {
   public enum Pattern {
     NN("NN", "e", "e ee"),
     NN_PSK0("NNpsk0", "psk e", "e ee"),
+    IX_PSK0("IXpsk0", "psk e s", "e ee se s es"),
     IK("IK", "e es s ss", "e ee se"),
     IK_PSK1("IKpsk1", "e es s ss psk", "e ee se"),
     IK_PSK2("IKpsk2", "e es s ss", "e ee se psk");
@@ -51,7 +52,7 @@ public final class NoiseHandshake {
   /**
    * Starts a handshake.
    *
-   * @param staticPrivateKey for the IK patterns; otherwise null
+   * @param staticPrivateKey for the IK and IX patterns; otherwise null
    * @param remoteStaticKey the responder's public key, for an IK initiator; otherwise null
    * @param presharedKey 32 bytes, for the psk patterns; otherwise null
    */

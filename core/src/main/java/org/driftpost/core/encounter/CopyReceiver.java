@@ -13,6 +13,7 @@ import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
+import org.driftpost.core.policy.GatewayCustody;
 import org.driftpost.core.policy.RoutingPolicy;
 import org.driftpost.core.time.NodeClock;
 
@@ -25,6 +26,11 @@ public final class CopyReceiver {
    * A private copy that is at most this much heavier than a new local one is not worth its space.
    */
   private static final float REDUNDANT_WEIGHT_RATIO = 4;
+
+  /** Frees space for a cache copy, and returns whether the node takes it. */
+  public interface Reservation {
+    boolean tryReserve(int zone, int length);
+  }
 
   private final CopyStore copies;
   private final RoutingPolicy policy;
@@ -125,6 +131,11 @@ public final class CopyReceiver {
    * of an existing local copy, or {@link CopyIndex#ABSENT} if the node does not keep it.
    */
   public int storeCached(byte[] buffer, int offset, float weight) {
+    return storeCached(buffer, offset, weight, policy::reserveCached);
+  }
+
+  /** As {@link #storeCached(byte[], int, float)}, in the space that {@code reservation} frees. */
+  public int storeCached(byte[] buffer, int offset, float weight, Reservation reservation) {
     long address = Envelope.getAddress(buffer, offset);
     int slot = copies.getCopies(Label.LOCAL).find(address);
     if (slot != CopyIndex.ABSENT) {
@@ -133,7 +144,7 @@ public final class CopyReceiver {
     if (slot != CopyIndex.ABSENT
         || !isAdmissible(buffer, offset)
         || copies.getVaccines(Label.LOCAL).contains(address)
-        || !policy.reserveCached(
+        || !reservation.tryReserve(
             Envelope.getZone(buffer, offset), Envelope.getLength(buffer[offset]))) {
       return slot;
     }
@@ -145,6 +156,12 @@ public final class CopyReceiver {
       copies.discard(privateCopies, privateSlot);
     }
     changeCount++;
+    GatewayCustody custody = policy.getGatewayCustody();
+    if (custody != null && custody.needsCustody(Envelope.getZone(buffer, offset))) {
+      // The giver lowers its weight once the link acknowledges this record.
+      committer.runAfterCommit(copies::trySyncCache);
+      committer.requestCommit();
+    }
     return copies.addCached(Label.LOCAL, buffer, offset);
   }
 

@@ -282,9 +282,7 @@ final class Exchange implements Link.Handler {
   private Round createRound(LinkProof proof, Hello hello) {
     if (!host.getRelayLinks().isRelayLink(hello.role())) {
       LinkClass peerClass =
-          node.network().areKeysDerived()
-              ? LinkClass.RESIDENT
-              : proof.verifyCodes(hello.proof(), link.isGateway());
+          node.network().areKeysDerived() ? LinkClass.RESIDENT : proof.verifyCodes(hello.proof());
       return peerClass == LinkClass.RELAY
           ? Round.EMPTY
           : new PhoneRound(getSession(), roundNumber, proof, peerClass, hello.role());
@@ -387,8 +385,7 @@ final class Exchange implements Link.Handler {
       case RecordKind.REQUEST, RecordKind.BLOCK_REQUEST -> Counter.REQUEST_BYTES;
       case RecordKind.REPLY -> Counter.REPLY_BYTES;
       case RecordKind.DIRECT -> Counter.DIRECT_BYTES;
-      case RecordKind.OFFER, RecordKind.CUSTODY_OFFER, RecordKind.OFFER_ANSWER ->
-          Counter.OFFER_BYTES;
+      case RecordKind.OFFER, RecordKind.OFFER_ANSWER -> Counter.OFFER_BYTES;
       case RecordKind.BATCH -> Counter.SPRAY_BYTES;
       case RecordKind.COPIES, RecordKind.REPORT -> Counter.TRANSIT_BYTES;
       case RecordKind.VACCINES -> Counter.VACCINE_BYTES;

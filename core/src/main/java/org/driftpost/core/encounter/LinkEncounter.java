@@ -180,11 +180,9 @@ public final class LinkEncounter implements Encounter {
     return link.isEstablished();
   }
 
-  /** Returns whether the link needs no slot: suspended, with a gateway, or after its upload. */
+  /** Returns whether the link needs no slot: suspended, or after its upload. */
   boolean isPersistent() {
-    return exchange.isSuspended()
-        || (properties.isGateway() && link.isEstablished())
-        || exchange.hasUpload();
+    return exchange.isSuspended() || exchange.hasUpload();
   }
 
   /** Returns whether the peer has proved that it is a phone. */

@@ -1,8 +1,6 @@
 package org.driftpost.core.encounter;
 
 import com.carrotsearch.hppc.LongHashSet;
-import org.driftpost.core.policy.GatewayPeerState;
-import org.jspecify.annotations.Nullable;
 
 /** What the earlier rounds of one link have sent, so that later ones do not repeat it. */
 final class LinkHistory {
@@ -23,7 +21,6 @@ final class LinkHistory {
   private final LongHashSet declinedAddresses = new LongHashSet();
   private long firstDeclineMillis;
   private long wholeAnnouncementMillis = Long.MIN_VALUE;
-  private @Nullable GatewayPeerState gatewayPeer;
 
   void startRound(int roundNumber, long nowMillis) {
     if (roundNumber % RETRY_ROUND_COUNT == 0 || nowMillis - firstDeclineMillis >= RETRY_MILLIS) {
@@ -58,13 +55,5 @@ final class LinkHistory {
       wholeAnnouncementMillis = nowMillis + WHOLE_ANNOUNCEMENT_INTERVAL_MILLIS;
     }
     return due;
-  }
-
-  @Nullable GatewayPeerState getGatewayPeer() {
-    return gatewayPeer;
-  }
-
-  void setGatewayPeer(GatewayPeerState peer) {
-    gatewayPeer = peer;
   }
 }

@@ -65,9 +65,9 @@ public final class LinkProof {
 
   /**
    * Returns what the peer's codes prove. A relay can tunnel frames, so this node itself proves
-   * nothing, and neither does a peer in another zone, unless the link is {@code remote} by design.
+   * nothing, and neither does a peer in another zone.
    */
-  public LinkClass verifyCodes(byte[] codes, boolean remote) {
+  public LinkClass verifyCodes(byte[] codes) {
     if (instanceKey != null
         && Pack.bigEndianToLong(codes, 3 * Long.BYTES)
             == computeCode(instanceKey, INSTANCE_LABEL, !initiator)) {
@@ -84,9 +84,7 @@ public final class LinkProof {
                 && Pack.bigEndianToLong(codes, 2 * Long.BYTES) == computeZoneCode(!initiator);
         return resident ? LinkClass.RESIDENT : LinkClass.WORKER;
       }
-      if (remote
-          || zone == NO_ZONE
-          || positionCode == computePositionCode(key, !initiator, NO_ZONE)) {
+      if (zone == NO_ZONE || positionCode == computePositionCode(key, !initiator, NO_ZONE)) {
         return LinkClass.WORKER;
       }
     }

@@ -12,7 +12,6 @@ import org.driftpost.core.model.Role;
 import org.driftpost.core.policy.Claim;
 import org.driftpost.core.policy.Disclosure;
 import org.driftpost.core.policy.Forwarding;
-import org.driftpost.core.policy.GatewayCustody;
 import org.driftpost.core.policy.LinkClass;
 import org.jspecify.annotations.Nullable;
 
@@ -29,12 +28,8 @@ final class PhoneRound implements Round {
   private final DirectExchange direct;
   private final boolean enrolled;
 
-  /** Set on a link between gateways. */
-  private final @Nullable GatewayCustody custody;
-
   private final ArrayDeque<byte[]> records = new ArrayDeque<>();
   private LinkClass peerClass;
-  private byte[] peerRoutes = {};
   private @Nullable Claim ownClaim;
   private @Nullable Round exchange;
   private boolean released;
@@ -46,7 +41,6 @@ final class PhoneRound implements Round {
     this.proof = proof;
     this.peerRole = peerRole;
     peerClass = provedClass;
-    custody = session.link().isGateway() ? session.node().policy().getGatewayCustody() : null;
     direct = session.startDirectExchange(number);
     byte[] padding = session.node().random().nextBytes(ZoneKey.SIGNATURE_BYTES);
     // Only a peer without the zone key could not verify this side's code.
@@ -62,8 +56,6 @@ final class PhoneRound implements Round {
       handleSignature(RecordKind.readBytes(body, ZoneKey.SIGNATURE_BYTES));
     } else if (kind == RecordKind.CLAIM) {
       handleClaim(Claim.decode(body, session.node().network().getZoneMap().getZoneCount()));
-    } else if (kind == RecordKind.ROUTES) {
-      peerRoutes = RecordKind.readBytes(body, body.remaining());
     } else if (kind == RecordKind.DIRECT) {
       direct.handleRecord(body.array(), body.position(), body.remaining());
     } else if (exchange != null) {
@@ -88,9 +80,6 @@ final class PhoneRound implements Round {
     if (peerClass == LinkClass.WORKER && proof.verifySignature(signature)) {
       peerClass = LinkClass.RESIDENT;
     }
-    if (custody != null) {
-      records.add(RecordKind.createRecord(RecordKind.ROUTES, custody.encodeRoutes()));
-    }
     if (number == 0 && isPeerTrusted() && session.node().hidesClock()) {
       short coarseTime = (short) Hello.toCoarseTime(session.node().clock().getNowSeconds());
       records.add(RecordKind.createRecord(RecordKind.TIME, Pack.shortToBigEndian(coarseTime)));
@@ -104,10 +93,6 @@ final class PhoneRound implements Round {
   private void handleClaim(Claim peerClaim) {
     if (ownClaim == null || exchange != null || released) {
       throw new MalformedDataException("a claim must follow the signature, once in a round");
-    }
-    if (custody != null) {
-      exchange = new GatewayExchange(session, number, custody, ByteBuffer.wrap(peerRoutes));
-      return;
     }
     Forwarding forwarding =
         session.node().policy().createForwarding(session.link(), peerClass, ownClaim, peerClaim);
@@ -138,7 +123,7 @@ final class PhoneRound implements Round {
   }
 
   boolean isPeerTrusted() {
-    return Disclosure.isTrusted(peerClass, session.link().isGateway());
+    return Disclosure.isTrusted(peerClass);
   }
 
   boolean isAirtimeExhausted() {

@@ -21,17 +21,6 @@ final class RoundTimer {
   /** The same on a fast link, whose direct slots have a summary and a request. */
   private static final int FAST_ROUND_OVERHEAD_BYTES = 1000;
 
-  /** The same between gateways, with the direct slots and the TCP headers. */
-  private static final int GATEWAY_ROUND_OVERHEAD_BYTES = 6300;
-
-  /**
-   * Rounds after changes may take this fraction of a gateway's cap, and leave the rest to copies.
-   */
-  private static final int GATEWAY_CAP_DIVISOR = 2;
-
-  /** A gateway may save up that share for this long, so that single messages do not wait. */
-  private static final long GATEWAY_BURST_MILLIS = 30 * 60_000;
-
   /** The interval while the owner's daily limit is used up. */
   private static final long EXHAUSTED_INTERVAL_MILLIS = 30 * 60_000;
 
@@ -40,10 +29,6 @@ final class RoundTimer {
   private long rateLimitMillis = Long.MIN_VALUE;
   private long idleIntervalMillis = MIN_INTERVAL_MILLIS;
   private long roundBytes;
-  private long payloadBytes;
-
-  /** The time until which the earlier rounds have used a gateway's share of its cap. */
-  private long chargedUntilMillis = Long.MIN_VALUE;
 
   RoundTimer(LinkProperties link) {
     this.link = link;
@@ -54,23 +39,16 @@ final class RoundTimer {
     if (rateLimitMillis - nowMillis > BURST_ROUND_COUNT * MIN_INTERVAL_MILLIS) {
       throw new MalformedDataException("the peer starts more than 2 rounds a second");
     }
-    chargedUntilMillis = Math.max(getChargedUntilMillis(), nowMillis - GATEWAY_BURST_MILLIS);
     roundStartMillis = nowMillis;
     roundBytes = 0;
-    payloadBytes = 0;
     idleIntervalMillis =
         Math.min(MAX_INTERVAL_MILLIS, 2 * (afterChange ? MIN_INTERVAL_MILLIS : idleIntervalMillis));
   }
 
-  /** Counts a record of either side: one that another round would repeat, or copies. */
+  /** Counts a record of either side that another round would repeat. */
   void handleRecord(byte kind, int length) {
-    if (kind == RecordKind.PAGE
-        || kind == RecordKind.QUERY
-        || kind == RecordKind.OFFER
-        || kind == RecordKind.ROUTES) {
+    if (kind == RecordKind.PAGE || kind == RecordKind.QUERY || kind == RecordKind.OFFER) {
       roundBytes += length;
-    } else if (kind == RecordKind.COPIES || kind == RecordKind.BATCH) {
-      payloadBytes += length;
     }
   }
 
@@ -81,15 +59,9 @@ final class RoundTimer {
    */
   long getDeadlineMillis(boolean changed) {
     long airtimeMillis = roundBytes * 1000 / link.bytesPerSecond() * AIRTIME_DIVISOR;
-    if (hasGatewayBacklog()) {
-      return roundStartMillis + MIN_INTERVAL_MILLIS;
-    }
     if (link.dutyCycle() < 1) {
       // Rounds that may find nothing must not use up the allowance that later encounters need.
       long allowanceMillis = getAllowanceMillis() * (changed ? 1 : AIRTIME_DIVISOR);
-      if (changed && link.isGateway()) {
-        allowanceMillis = getChargedUntilMillis() - roundStartMillis;
-      }
       airtimeMillis = Math.max(airtimeMillis, allowanceMillis);
     }
     return roundStartMillis
@@ -101,17 +73,6 @@ final class RoundTimer {
     return Math.max(roundStartMillis + EXHAUSTED_INTERVAL_MILLIS, getDeadlineMillis(true));
   }
 
-  private long getChargedUntilMillis() {
-    return chargedUntilMillis
-        + (hasGatewayBacklog() ? 0 : GATEWAY_CAP_DIVISOR * getAllowanceMillis());
-  }
-
-  /** Returns whether this round was mostly copies. Only the host's cap paces such rounds. */
-  private boolean hasGatewayBacklog() {
-    return link.isGateway()
-        && payloadBytes > AIRTIME_DIVISOR * (roundBytes + GATEWAY_ROUND_OVERHEAD_BYTES);
-  }
-
   /** Returns the time in which the duty cycle allows what a repetition of this round takes. */
   private long getAllowanceMillis() {
     long bytes = roundBytes + getOverheadBytes();
@@ -119,9 +80,6 @@ final class RoundTimer {
   }
 
   private int getOverheadBytes() {
-    if (link.isGateway()) {
-      return GATEWAY_ROUND_OVERHEAD_BYTES;
-    }
     return link.isFast() ? FAST_ROUND_OVERHEAD_BYTES : ROUND_OVERHEAD_BYTES;
   }
 }

@@ -157,7 +157,8 @@ public final class NetworkTransfer implements Extension.Factory {
 
   /**
    * Returns whether this node is in or beside the zone of {@code senderSite}, whose ID may differ
-   * in the sender's file. A node without a fix cannot tell, and a gateway's peers are far away.
+   * in the sender's file. A node without a fix cannot tell, and a courier has agreed to be
+   * followed.
    */
   private boolean isNearby(Position senderSite) {
     Position site = findSite();

@@ -110,8 +110,9 @@ public final class Enroller {
 
   /** The file has no replaced generation, so the node keeps those that it may still need. */
   private void stageNetwork(NetworkFile update, int enrollmentBytes) {
-    if (update.isRelayEdition() && keyring.getRole() != Role.RELAY) {
-      throw new RefusedException("the network file is a relay's edition, and has no phone's keys");
+    if (update.isRelayEdition() && (keyring.getRole() != Role.RELAY || keyring.isHub())) {
+      throw new RefusedException(
+          "the network file is a relay's edition, and has no phone's or gateway's keys");
     }
     List<byte[]> replacedKeys = keyring.encodeReplacedKeys(update, nowSeconds.getAsLong());
     int keyBytes =

@@ -48,6 +48,12 @@ record Enrollment(
     return !generations.isEmpty() && findKeySet(generations.get(generations.size() - 1)) == null;
   }
 
+  boolean isHubIn(NetworkFile network) {
+    return kind == KeyHolder.Kind.RELAY
+        && network.getGatewayKeys().hubs().stream()
+            .anyMatch(hub -> hub.holderNumber() == holderNumber);
+  }
+
   byte[] encode() {
     FieldWriter writer = new FieldWriter().writeUnsigned(VERSION).writeUnsigned(kind.ordinal());
     writer.writeUnsigned(holderNumber).writeBytes(holderKey).writePosition(home);

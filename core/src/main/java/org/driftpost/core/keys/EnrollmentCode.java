@@ -121,6 +121,10 @@ public final class EnrollmentCode {
     return enrollment != null && enrollment.kind() == KeyHolder.Kind.COURIER;
   }
 
+  public boolean isForHub() {
+    return enrollment != null && enrollment.isHubIn(getNetwork());
+  }
+
   public Role getRole() {
     return enrollment != null && enrollment.kind() == KeyHolder.Kind.RELAY
         ? Role.RELAY

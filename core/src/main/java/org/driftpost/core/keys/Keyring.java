@@ -16,11 +16,13 @@ import java.util.function.Function;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.crypto.X25519;
 import org.driftpost.core.keys.EnrollmentStatus.CodeState;
 import org.driftpost.core.keys.EnrollmentStatus.State;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.network.GatewayKeys;
 import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.KeySchedule;
@@ -183,9 +185,28 @@ public final class Keyring {
     return enrollment != null && Arrays.equals(enrollment.holderKey(), other.holderKey());
   }
 
-  /** Returns the operator's number for the holder of this node's code, or 0 without a code. */
-  public int getHolderNumber() {
-    return enrollment == null ? 0 : enrollment.holderNumber();
+  /** Returns the X25519 private key of a courier's or a hub's code; null for any other node. */
+  public byte @Nullable [] deriveGatewayKey() {
+    return enrollment == null || enrollment.kind() == KeyHolder.Kind.VILLAGE
+        ? null
+        : GatewayKeys.derivePrivateKey(enrollment.holderKey());
+  }
+
+  /** Returns the zone for which the network file lists this node as a gateway, or -1. */
+  public int findGatewayZone() {
+    byte[] privateKey =
+        isCourier() && !network.getGatewayKeys().isEmpty() ? deriveGatewayKey() : null;
+    byte[] publicKey = privateKey == null ? null : X25519.generatePublicKey(privateKey);
+    return network.getGatewayKeys().gateways().stream()
+        .filter(gateway -> Arrays.equals(gateway.publicKey(), publicKey))
+        .mapToInt(GatewayKeys.GatewayEntry::zone)
+        .findFirst()
+        .orElse(-1);
+  }
+
+  /** Returns whether the network file lists this node as a hub. */
+  public boolean isHub() {
+    return enrollment != null && enrollment.isHubIn(network);
   }
 
   public boolean isCourier() {

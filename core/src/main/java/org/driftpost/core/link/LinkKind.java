@@ -5,7 +5,5 @@ public enum LinkKind {
   /** A packet radio, such as LoRa. */
   RADIO,
   BLE,
-  WIFI,
-  /** The peer is a gateway that the host has authenticated, and so is in another zone by design. */
-  GATEWAY
+  WIFI
 }

@@ -14,28 +14,16 @@ public record LinkProperties(LinkKind kind, int mtuBytes, int bytesPerSecond, do
   /** About the share of the time for which a phone would transmit without a duty cycle. */
   private static final double NEEDED_DUTY_CYCLE = 0.02;
 
-  /** Keeps a gateway's keepalives within a NAT's timeout, and its prices below a usual value. */
-  private static final double MIN_GATEWAY_DUTY_CYCLE = 0.0005;
-
   public LinkProperties(LinkKind kind, int mtuBytes, int bytesPerSecond) {
     this(kind, mtuBytes, bytesPerSecond, 1);
   }
 
   /** Returns the rate for airtime budgets, which a small duty cycle lowers. */
   public double getBudgetedBytesPerSecond() {
-    return bytesPerSecond * Math.min(1, getBoundedDutyCycle() / NEEDED_DUTY_CYCLE);
-  }
-
-  /** Returns the duty cycle for budgets and timeouts. */
-  double getBoundedDutyCycle() {
-    return isGateway() ? Math.max(MIN_GATEWAY_DUTY_CYCLE, dutyCycle) : dutyCycle;
+    return bytesPerSecond * Math.min(1, dutyCycle / NEEDED_DUTY_CYCLE);
   }
 
   public boolean isFast() {
     return bytesPerSecond >= FAST_BYTES_PER_SECOND;
-  }
-
-  public boolean isGateway() {
-    return kind == LinkKind.GATEWAY;
   }
 }

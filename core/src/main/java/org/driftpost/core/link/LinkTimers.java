@@ -4,9 +4,6 @@ package org.driftpost.core.link;
 final class LinkTimers {
   private static final long BASE_TIMEOUT_MILLIS = 10_000;
 
-  /** A satellite link may be far slower than its nominal rate: two frames at 2,400 bit/s. */
-  private static final long MIN_GATEWAY_TIMEOUT_MILLIS = 30_000;
-
   /** Exceeds the pause of a radio that has used up its hour's airtime. */
   private static final long HOURLY_PAUSE_TIMEOUT_MILLIS = 75 * 60_000;
 
@@ -41,25 +38,19 @@ final class LinkTimers {
 
   LinkTimers(LinkProperties properties, long nowMillis) {
     long frameMillis = 1000L * properties.mtuBytes() / properties.bytesPerSecond();
-    double timeoutFrames =
-        Math.max(TIMEOUT_FRAMES, ALLOWANCE_FRAMES / properties.getBoundedDutyCycle());
+    double timeoutFrames = Math.max(TIMEOUT_FRAMES, ALLOWANCE_FRAMES / properties.dutyCycle());
     timeoutMillis =
         Math.max(
             getMinTimeoutMillis(properties),
             BASE_TIMEOUT_MILLIS + (long) (timeoutFrames * frameMillis));
     maxProbeMillis = timeoutMillis / PROBES_PER_TIMEOUT;
-    // TCP loses no frame, and each early probe costs metered headers.
-    firstProbeMillis =
-        properties.isGateway() ? maxProbeMillis : BASE_PROBE_MILLIS + PROBE_FRAMES * frameMillis;
+    firstProbeMillis = BASE_PROBE_MILLIS + PROBE_FRAMES * frameMillis;
     probeIntervalMillis = firstProbeMillis;
     lastReceiveMillis = nowMillis;
     lastTransmitMillis = nowMillis;
   }
 
   private static long getMinTimeoutMillis(LinkProperties properties) {
-    if (properties.isGateway()) {
-      return MIN_GATEWAY_TIMEOUT_MILLIS;
-    }
     double hourlyBytes = 3600 * properties.dutyCycle() * properties.bytesPerSecond();
     return hourlyBytes < MIN_HOURLY_BYTES ? HOURLY_PAUSE_TIMEOUT_MILLIS : 0;
   }

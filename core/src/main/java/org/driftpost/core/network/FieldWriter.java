@@ -42,6 +42,10 @@ public final class FieldWriter {
     return writeSigned(position.xMetres()).writeSigned(position.yMetres());
   }
 
+  public int getSize() {
+    return output.size();
+  }
+
   public byte[] toByteArray() {
     return output.toByteArray();
   }

@@ -19,6 +19,11 @@ public record KeyHolder(int number, Kind kind, List<Position> positions) {
     RELAY
   }
 
+  /** A hub holds what a relay does: the network file and no other secret. It is in no zone. */
+  public static KeyHolder createForHub(int number) {
+    return new KeyHolder(number, Kind.RELAY, List.of(new Position(0, 0)));
+  }
+
   /** Returns the zones whose keys the holder receives. */
   SortedSet<Integer> findZones(ZoneMap map) {
     SortedSet<Integer> zones = new TreeSet<>();

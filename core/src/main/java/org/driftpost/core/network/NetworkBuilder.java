@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.crypto.X25519;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,11 @@ public final class NetworkBuilder {
   private final List<Zone> zones = new ArrayList<>();
   private final List<RelaySite> relays = new ArrayList<>();
   private final List<Integer> relayZones = new ArrayList<>();
+  private final List<KeyHolder> gatewayHolders = new ArrayList<>();
+
+  /** By holder number. */
+  private final Map<Integer, GatewayKeys.HubEntry> hubs = new LinkedHashMap<>();
+
   private long population;
   private int officeZone = -1;
 
@@ -76,6 +82,7 @@ public final class NetworkBuilder {
     builder.design = previous.getDesign();
     builder.projection = previous.getProjection();
     builder.officeZone = previous.namedOfficeZone;
+    previous.getGatewayKeys().hubs().forEach(hub -> builder.hubs.put(hub.holderNumber(), hub));
     builder.settings.putAll(previous.settings);
     builder.revokedCertificates.addAll(previous.revokedCertificates);
     return builder;
@@ -89,6 +96,7 @@ public final class NetworkBuilder {
   public NetworkBuilder setMergedFile(NetworkFile file, List<KeyHolder> holders) {
     mergedFile = new MergedFile(file, holders);
     revokedCertificates.addAll(file.revokedCertificates);
+    file.getGatewayKeys().hubs().forEach(hub -> hubs.putIfAbsent(hub.holderNumber(), hub));
     return this;
   }
 
@@ -158,6 +166,36 @@ public final class NetworkBuilder {
     return this;
   }
 
+  /** Lists the public key of {@code courier} as a gateway's, for the zone of its home. */
+  public NetworkBuilder addGatewayKey(KeyHolder courier) {
+    gatewayHolders.add(courier);
+    return this;
+  }
+
+  /** Lists a hub, or changes its address. Later files keep it until its number is revoked. */
+  public NetworkBuilder putHub(String name, String host, int port, int holderNumber) {
+    byte[] key = generateGatewayKey(KeyHolder.createForHub(holderNumber));
+    hubs.put(holderNumber, new GatewayKeys.HubEntry(name, host, port, holderNumber, key));
+    return this;
+  }
+
+  private byte[] generateGatewayKey(KeyHolder holder) {
+    byte[] holderKey = new OperatorSecrets(signingKey).deriveHolderKey(holder);
+    return X25519.generatePublicKey(GatewayKeys.derivePrivateKey(holderKey));
+  }
+
+  private GatewayKeys buildGatewayKeys(ZoneMap zoneMap) {
+    GatewayKeys keys = new GatewayKeys(new ArrayList<>(hubs.values()), new ArrayList<>());
+    keys.hubs().removeIf(hub -> revokedCertificates.contains(hub.holderNumber()));
+    for (KeyHolder holder : gatewayHolders) {
+      if (!revokedCertificates.contains(holder.number())) {
+        int zone = zoneMap.findZone(holder.positions().get(0));
+        keys.gateways().add(new GatewayKeys.GatewayEntry(zone, generateGatewayKey(holder)));
+      }
+    }
+    return keys;
+  }
+
   public NetworkBuilder setDesign(Design newDesign) {
     design = newDesign;
     return this;
@@ -225,6 +263,7 @@ public final class NetworkBuilder {
     ZoneMap zoneMap = buildZoneMap();
     Sections sections = encodeSections();
     zoneMap.encode(sections);
+    buildGatewayKeys(zoneMap).encode(sections);
     checkLength(
         sections.encode(new FieldWriter()).toByteArray().length,
         MAX_BYTES_BESIDE_KEYS,

@@ -59,6 +59,7 @@ public final class NetworkFile {
   private final Projection projection;
   private final ZoneMap zoneMap;
   private final KeySchedule keySchedule;
+  private final GatewayKeys gatewayKeys;
   private final double[] settingValues;
   private final Map<Integer, NetworkFile> relayEditions = new ConcurrentHashMap<>();
 
@@ -109,6 +110,7 @@ public final class NetworkFile {
     int latitude = origin.readSigned("latitude", 0, 90_000_000);
     projection = new Projection(latitude, origin.readSigned("longitude", 0, 180_000_000));
     zoneMap = ZoneMap.decode(sections);
+    gatewayKeys = GatewayKeys.decode(sections, zoneMap.getZoneCount());
     keySchedule =
         new KeySchedule(sections.open(Sections.KEY_SCHEDULE).readAll(KeyGeneration::decode));
     for (FieldReader numbers = sections.open(Sections.REVOCATIONS); numbers.hasRemaining(); ) {
@@ -290,6 +292,10 @@ public final class NetworkFile {
 
   public ZoneMap getZoneMap() {
     return zoneMap;
+  }
+
+  public GatewayKeys getGatewayKeys() {
+    return gatewayKeys;
   }
 
   /** Returns the named sites. A file of release 0.1.0 has none. */

@@ -22,6 +22,8 @@ final class Sections {
   static final int SITE_IDS = 12;
   static final int MOVED_HOMES = 13;
   static final int OPERATOR_RECORD = 14;
+  static final int HUBS = 17;
+  static final int GATEWAY_KEYS = 18;
   static final int OFFICE_ZONE = 32;
 
   /** A phone rebuilds a relay's edition, so the tag alone says whether that has a section. */
@@ -64,6 +66,8 @@ final class Sections {
   Sections copyUnknown() {
     Sections unknown = new Sections();
     unknown.contents.putAll(contents.tailMap(OPERATOR_RECORD + 1));
+    unknown.contents.remove(HUBS);
+    unknown.contents.remove(GATEWAY_KEYS);
     unknown.contents.remove(OFFICE_ZONE);
     return unknown;
   }

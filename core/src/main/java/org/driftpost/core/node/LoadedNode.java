@@ -60,6 +60,7 @@ public final class LoadedNode implements EncounterHost {
   public final Endpoint endpoint;
   public final EncounterTable encounters;
   public final RelayLinks relayLinks;
+  public final NodeParts parts;
   public final PeerClocks peerClocks = new PeerClocks();
 
   final Platform platform;
@@ -69,7 +70,6 @@ public final class LoadedNode implements EncounterHost {
 
   private final UsageMeter usage;
   private final CopyReceiver receivedCopies;
-  private final NodeParts parts;
   private List<Extension.Factory> extensions = List.of();
   private Preferences preferences;
 

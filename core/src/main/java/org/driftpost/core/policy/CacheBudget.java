@@ -71,14 +71,16 @@ final class CacheBudget {
         && copies.hasDiskSpace();
   }
 
-  /** Returns false if a copy for {@code destination} would join a gateway's queue that is full. */
-  boolean hasQueueSpace(int destination) {
-    return !custody.isGateway() || custodyQuota.hasSpace(destination, getLocalBudgetBytes());
+  /** As {@link #reserve}, for a copy from the gateway {@code senderId}. */
+  boolean reserveArrival(long senderId, int length) {
+    return custodyQuota.tryAddArrival(senderId, length, getLocalBudgetBytes()) && reserve(length);
   }
 
   /** As {@link #reserve}, for an envelope. */
   boolean reserveCopy(int destination, int length) {
-    boolean reserved = hasQueueSpace(destination) && reserve(length);
+    boolean reserved =
+        (!custody.isGateway() || custodyQuota.hasSpace(destination, getLocalBudgetBytes()))
+            && reserve(length);
     if (reserved) {
       custodyQuota.addCopy(destination, length);
     }
@@ -158,13 +160,12 @@ final class CacheBudget {
     Valuation valuation = valuations.get();
     Claim own = new Claim(movement.isInReceivingZone(), movement.predictHeading(), 0, 0, 0);
     float[] utilities = valuation.computeUtilities(own);
-    boolean gateway = custody.isGateway();
     return ValueEviction.evict(
         copies,
         index,
         bytes,
         slot ->
-            gateway && custody.isInCustody(index, slot)
+            custody.isProtected(index, slot)
                 ? ValueEviction.PROTECTED
                 : computeValue(index, slot, valuation, utilities));
   }

@@ -32,12 +32,9 @@ public record Disclosure(
   /**
    * Returns whether a peer may see this node's store, claim and clock. One enrollment code proves
    * the worker key in every zone, so that key is not sufficient.
-   *
-   * @param gateway whether the host has authenticated the peer as a gateway, the only route to
-   *     other areas
    */
-  public static boolean isTrusted(LinkClass peerClass, boolean gateway) {
-    return peerClass == LinkClass.RESIDENT || gateway;
+  public static boolean isTrusted(LinkClass peerClass) {
+    return peerClass == LinkClass.RESIDENT;
   }
 
   /** Returns the labels whose copies and vaccines the link sees. */

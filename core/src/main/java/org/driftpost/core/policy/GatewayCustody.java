@@ -1,213 +1,153 @@
 package org.driftpost.core.policy;
 
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
+
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
-import org.driftpost.core.link.LinkProperties;
-import org.driftpost.core.network.ZoneMap;
-import org.driftpost.core.platform.Platform;
+import org.driftpost.core.keys.Keyring;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.platform.Clock;
 import org.driftpost.core.routing.MovementTracker;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gateway's queues. A copy is in custody from its arrival until the gateway at the end of its
- * route acknowledges it. A queue is a view of the copy store, so it is on disk, and no weight
- * decides what it has. journal/gateway-custody.md has the alternatives.
+ * Which copies a gateway must keep, and their weights on both sides of its uplink. A copy is in
+ * custody from its arrival until a gateway at its exit acknowledges it. The queues are a view of
+ * the copy store, so they are on disk, and no weight decides what they have.
+ * journal/gateway-custody.md has the alternatives.
  */
 public final class GatewayCustody {
-  /** Bounds the peers whose state outlasts their link. */
-  private static final int MAX_PEER_COUNT = 1024;
-
   /** The weight of a copy that leaves the gateways here, and has not been nearer. */
   private static final float RENEWED_WEIGHT = 1;
 
-  /** The weight of any other copy from a gateway: phones here add little to its chances. */
+  /** The weight of any other copy that has crossed: phones here add little to its chances. */
   private static final float TRANSIT_WEIGHT = 0.1f;
 
-  /**
-   * One round with a peer.
-   *
-   * @param queue the copies to offer: urgent ones, and then the others by deadline
-   * @param hasNewRoute whether other peers may hold copies for a zone that this one has added
-   */
-  public record Plan(GatewayPeerState peer, Selection queue, boolean hasNewRoute) {}
+  /** An arrival stays protected until about two visitors have taken it. */
+  private static final float MIN_PROTECTED_WEIGHT = 0.3f * RENEWED_WEIGHT;
+
+  /** A gateway that has reached no hub for this long stops attracting copies for other zones. */
+  private static final long MAX_OFFLINE_MILLIS = 24 * 3_600_000;
 
   private final CopyStore copies;
   private final MovementTracker movement;
-  private final ZoneMap zones;
-  private final Platform platform;
-  private final GatewayRoutes routes;
-  private final int holderNumber;
-  private final boolean courier;
+  private final NetworkFile network;
+  private final Clock clock;
 
-  /** Least recently linked first. */
-  private final Map<Integer, GatewayPeerState> peersById = new LinkedHashMap<>();
+  /** The zone for which the network file lists this node's key, or none. */
+  private final int listedZone;
 
-  /** Null until the first link with a gateway. */
-  private @Nullable Long instanceId;
-
+  private boolean hasUplink;
+  private long onlineMillis;
   private @Nullable GatewayExits exits;
 
-  GatewayCustody(
-      CopyStore copies,
-      MovementTracker movement,
-      ZoneMap zones,
-      int holderNumber,
-      boolean courier,
-      Platform platform) {
+  GatewayCustody(CopyStore copies, MovementTracker movement, Keyring keyring, Clock clock) {
     this.copies = copies;
     this.movement = movement;
-    this.zones = zones;
-    this.holderNumber = holderNumber;
-    this.courier = courier;
-    this.platform = platform;
-    routes = new GatewayRoutes(platform.clock(), zones);
+    this.clock = clock;
+    network = keyring.getNetwork();
+    listedZone = keyring.findGatewayZone();
+    onlineMillis = clock.getMonotonicMillis();
   }
 
-  /** Returns whether this node is a gateway. One that starts during an outage has had no link. */
+  /** Returns whether the network file lists this node, or its host runs an uplink all the same. */
   boolean isGateway() {
-    return instanceId != null
-        || (courier
-            && movement.isStationary()
-            && Arrays.binarySearch(zones.getGatewayZones(), movement.getCurrentZone()) >= 0);
+    return listedZone != NO_ZONE || hasUplink;
   }
 
-  /** Returns the body of this gateway's record of routes. */
-  public byte[] encodeRoutes() {
-    return routes.encodeRoutes(getIdentity());
+  /** Returns whether phones should give this node their copies for far zones. */
+  boolean isAttractingCopies() {
+    return isGateway()
+        && getOwnZone() == movement.getCurrentZone()
+        && clock.getMonotonicMillis() - onlineMillis < MAX_OFFLINE_MILLIS;
   }
 
-  /**
-   * Applies the peer's record of routes, and selects its queue.
-   *
-   * @param linkState the peer's state in this link's previous round. Gateways that share a code and
-   *     a zone share an ID, so only the link can tell them apart
-   */
-  public Plan planRound(
-      LinkProperties link, ByteBuffer peerRoutes, @Nullable GatewayPeerState linkState) {
-    GatewayIdentity peer = GatewayIdentity.decode(peerRoutes);
-    boolean hasNewRoute = routes.applyRoutes(link, getIdentity(), peer, peerRoutes);
-    GatewayPeerState state = registerPeer(peer, linkState);
-    return new Plan(state, selectQueue(peer, state), hasNewRoute);
+  /** Records that the host runs an uplink, and whether that reaches a hub now. */
+  public void recordUplink(boolean online) {
+    hasUplink = true;
+    onlineMillis = online ? clock.getMonotonicMillis() : onlineMillis;
   }
 
-  private GatewayPeerState registerPeer(
-      GatewayIdentity peer, @Nullable GatewayPeerState linkState) {
-    GatewayPeerState registered = peersById.remove(peer.id());
-    GatewayPeerState state = linkState != null ? linkState : registered;
-    if (state == null || state.instanceId != peer.instanceId()) {
-      state = new GatewayPeerState(peer.instanceId(), platform.clock());
-    }
-    peersById.put(peer.id(), state);
-    if (peersById.size() > MAX_PEER_COUNT) {
-      peersById.remove(peersById.keySet().iterator().next());
-    }
-    return state;
+  /** Returns the zone that this gateway serves, also while its owner travels; or none. */
+  public int getOwnZone() {
+    return listedZone != NO_ZONE ? listedZone : movement.getCurrentZone();
   }
 
-  private Selection selectQueue(GatewayIdentity peer, GatewayPeerState state) {
-    GatewayExits ownExits = getExits();
-    boolean[] routed = ownExits.findRoutedDestinations(peer.getZone(), routes.listZonesVia(peer));
-    // Any gateway of a zone may be the one that meets the phones, so each gets its own copy.
-    boolean sharesZone = hasOtherGatewayInZone(peer);
-    CopyFilter isQueued =
-        (index, slot) ->
-            routed[index.getZone(slot)]
-                && (!index.isAcknowledged(slot)
-                    || (sharesZone && ownExits.isExitZone(peer.getZone(), index.getZone(slot))));
-    state.pruneDeferrals(address -> hasCopy(address, isQueued));
-    Selection.Builder builder = new Selection.Builder(copies);
-    int nowHour = copies.getNowHour();
-    for (Label label : Label.VALUES) {
-      CopyIndex index = copies.getCopies(label);
-      for (int slot = 0; slot < index.getSize(); slot++) {
-        if (isQueued.test(index, slot)
-            && index.getExpiryHour(slot) > nowHour
-            && !state.isOfferDeferred(index.getAddress(slot))) {
-          int remainingHours = Math.min(index.getExpiryHour(slot) - nowHour, Selection.LAST_RANK);
-          builder.addAtRank(
-              index, slot, index.hasFlag(slot, CopyIndex.URGENT) ? 0 : remainingHours);
-        }
-      }
-    }
-    return builder.build(Integer.MAX_VALUE);
+  /** Returns the exits if only {@code gatewayZones} had gateways. */
+  public GatewayExits computeExits(int[] gatewayZones) {
+    return new GatewayExits(movement.getRoutes().getOverland(), gatewayZones, getOwnZone());
   }
 
-  private boolean hasOtherGatewayInZone(GatewayIdentity peer) {
-    return peer.getZone() == movement.getCurrentZone()
-        || peersById.keySet().stream()
-            .anyMatch(id -> id != peer.id() && GatewayIdentity.getZone(id) == peer.getZone());
-  }
-
-  /** Returns whether the copy still has to reach another gateway. */
-  public boolean isInCustody(CopyIndex index, int slot) {
-    return !index.isAcknowledged(slot) && !getExits().isExitHere(index.getZone(slot));
-  }
-
-  /** Applies that {@code peer}, or a gateway behind it, has the copy at the end of its route. */
-  public void handleAcknowledgment(GatewayPeerState peer, long address) {
-    peer.markAcknowledged(address);
-    for (Label label : Label.VALUES) {
-      CopyIndex index = copies.getCopies(label);
-      int slot = index.find(address);
-      if (slot != CopyIndex.ABSENT) {
-        if (isInCustody(index, slot)) {
-          int hint = Valuation.computeHint(getExits().getExitCost(index.getZone(slot)));
-          index.setHint(slot, Math.min(hint, index.getHint(slot)));
-          index.setWeight(slot, Math.min(TRANSIT_WEIGHT, index.getWeight(slot)));
-        }
-        index.markAcknowledged(slot);
-      }
-    }
-  }
-
-  /** Sets the weight of a copy from a gateway, whatever the visitors there have left of it. */
-  public void handleReceived(CopyIndex index, int slot, int hint, boolean urgent) {
-    int destination = index.getZone(slot);
-    index.setHint(slot, Math.min(hint, index.getHint(slot)));
-    boolean renewed =
-        getExits().isExitHere(destination)
-            && index.getHint(slot) >= Valuation.computeHint(getExits().getOwnCost(destination));
-    index.setWeight(
-        slot, Math.max(index.getWeight(slot), renewed ? RENEWED_WEIGHT : TRANSIT_WEIGHT));
-    if (urgent) {
-      copies.markUrgent(index, slot);
-    }
-  }
-
-  /** Returns the exits as seen from the current zone. */
+  /** Returns the exits by the network file. */
   GatewayExits getExits() {
-    if (exits == null || exits.ownZone != movement.getCurrentZone()) {
-      exits =
-          new GatewayExits(
-              movement.getRoutes(), zones.getGatewayZones(), movement.getCurrentZone());
+    if (exits == null || exits.ownZone != getOwnZone()) {
+      exits = computeExits(network.getZoneMap().getGatewayZones());
     }
     return exits;
   }
 
-  private GatewayIdentity getIdentity() {
-    if (instanceId == null) {
-      instanceId = platform.random().nextLong();
-    }
-    return GatewayIdentity.create(holderNumber, movement.getCurrentZone(), instanceId);
+  /** Returns whether a new copy for {@code destination} has to reach another zone's gateway. */
+  public boolean needsCustody(int destination) {
+    return isGateway() && !getExits().isExitHere(destination);
   }
 
-  private boolean hasCopy(long address, CopyFilter filter) {
+  boolean isInCustody(CopyIndex index, int slot) {
+    return !index.isAcknowledged(slot) && needsCustody(index.getZone(slot));
+  }
+
+  /** Returns whether this gateway has acknowledged the copy, and few phones have had it since. */
+  boolean isAwaitingPickup(CopyIndex index, int slot) {
+    return index.isAcknowledged(slot) && index.getWeight(slot) >= MIN_PROTECTED_WEIGHT;
+  }
+
+  /** Returns whether the store has a copy for this exit that another gateway knows to be here. */
+  public boolean hasArrivals() {
     for (Label label : Label.VALUES) {
       CopyIndex index = copies.getCopies(label);
-      int slot = index.find(address);
-      if (slot != CopyIndex.ABSENT && filter.test(index, slot)) {
-        return true;
+      for (int slot = 0; slot < index.getSize(); slot++) {
+        if (index.isAcknowledged(slot) && getExits().isExitHere(index.getZone(slot))) {
+          return true;
+        }
       }
     }
     return false;
   }
 
-  private interface CopyFilter {
-    boolean test(CopyIndex index, int slot);
+  /** Returns whether eviction must spare the copy. */
+  boolean isProtected(CopyIndex index, int slot) {
+    return isGateway() && (isInCustody(index, slot) || isAwaitingPickup(index, slot));
+  }
+
+  /** Ends the custody of a copy that the gateways of {@code exitZone} have on disk. */
+  public void handleAcknowledgment(CopyIndex index, int slot, int exitZone) {
+    if (!index.isAcknowledged(slot) && exitZone != getOwnZone()) {
+      index.setHint(
+          slot, Math.min(computeHint(exitZone, index.getZone(slot)), index.getHint(slot)));
+      index.setWeight(slot, Math.min(TRANSIT_WEIGHT, index.getWeight(slot)));
+    }
+    index.setAcknowledged(slot, true);
+  }
+
+  /** Sets the weight of a copy from a gateway, whatever the visitors there have left of it. */
+  public void handleReceived(CopyIndex index, int slot, int hint, boolean urgent) {
+    if (index.isAcknowledged(slot)) {
+      // Several gateways can have had the envelope, and each sends it.
+      return;
+    }
+    index.setHint(slot, Math.min(hint, index.getHint(slot)));
+    boolean renewed =
+        getOwnZone() == NO_ZONE
+            || index.getHint(slot) >= computeHint(getOwnZone(), index.getZone(slot));
+    index.setWeight(
+        slot, Math.max(index.getWeight(slot), renewed ? RENEWED_WEIGHT : TRANSIT_WEIGHT));
+    index.setAcknowledged(slot, true);
+    if (urgent) {
+      copies.markUrgent(index, slot);
+    }
+  }
+
+  private int computeHint(int zone, int destination) {
+    return Valuation.computeHint(movement.getRoutes().getCosts(zone)[destination]);
   }
 }

@@ -14,7 +14,7 @@ public interface RoutingPolicy {
   /** Starts a round with a peer that has proved at least the worker key. */
   Forwarding createForwarding(LinkProperties link, LinkClass peerClass, Claim own, Claim peer);
 
-  /** Returns the queues of gateway links, or null if those run the round of two phones. */
+  /** Returns the rules for a gateway, or null if the design has none. */
   default @Nullable GatewayCustody getGatewayCustody() {
     return null;
   }
@@ -42,8 +42,8 @@ public interface RoutingPolicy {
     return false;
   }
 
-  /** Returns false if the node would not take any cache copy for {@code zone} now. */
-  default boolean hasCacheSpace(int zone) {
+  /** As {@link #reserveCached}, for a copy from the gateway {@code senderId}. */
+  default boolean reserveArrival(long senderId, int length) {
     return false;
   }
 

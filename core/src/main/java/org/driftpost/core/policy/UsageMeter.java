@@ -40,7 +40,7 @@ public final class UsageMeter {
       double seconds = (double) length / link.bytesPerSecond();
       if (link.kind() == LinkKind.WIFI) {
         add(0, seconds / limits.wifiSeconds(), 0);
-      } else if (!link.isGateway()) {
+      } else {
         add(seconds / limits.radioSeconds(), 0, 0);
       }
     }
@@ -105,9 +105,7 @@ public final class UsageMeter {
     drainLevels();
     Levels levels = peerClass == LinkClass.RESIDENT ? zoneLevels : stayLevels;
     double excess = (link.kind() == LinkKind.WIFI ? levels.wifi : levels.radio) - THROTTLE_START;
-    return !limited || link.isGateway() || excess < 0
-        ? 0
-        : (int) Math.min(Claim.MAX_THROTTLE, 1 + 4 * excess);
+    return !limited || excess < 0 ? 0 : (int) Math.min(Claim.MAX_THROTTLE, 1 + 4 * excess);
   }
 
   public void encodeLevels(ByteBuffer output) {

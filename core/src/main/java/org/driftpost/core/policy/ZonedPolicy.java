@@ -25,9 +25,6 @@ final class ZonedPolicy implements RoutingPolicy {
   /** Half an hour by default: the recipient has then left the peer that brought the envelope. */
   private static final int VACCINE_DELAY_DIVISOR = 8;
 
-  /** A node claims to be a gateway for this long after a remote link. */
-  private static final long GATEWAY_MILLIS = 6 * 3_600_000;
-
   private final NetworkFile network;
   private final CopyStore copies;
   private final MovementTracker movement;
@@ -48,7 +45,6 @@ final class ZonedPolicy implements RoutingPolicy {
   private boolean privateTravel;
   private int stayZone;
   private int sweepNumber;
-  private long gatewayEndMillis = Long.MIN_VALUE;
 
   ZonedPolicy(
       NetworkFile network,
@@ -72,14 +68,7 @@ final class ZonedPolicy implements RoutingPolicy {
     CopyRules.NewCopy message = new CopyRules.NewCopy(count, /* adjusted= */ true, MESSAGE_WEIGHT);
     CopyRules.NewCopy control = new CopyRules.NewCopy(1, /* adjusted= */ true, CONTROL_WEIGHT);
     rules = new CopyRules(/* caching= */ true, message, control, 2 * count, delaySeconds);
-    custody =
-        new GatewayCustody(
-            copies,
-            movement,
-            network.getZoneMap(),
-            keyring.getHolderNumber(),
-            keyring.isCourier(),
-            platform);
+    custody = new GatewayCustody(copies, movement, keyring, platform.clock());
     cacheBudget =
         new CacheBudget(
             copies,
@@ -107,16 +96,12 @@ final class ZonedPolicy implements RoutingPolicy {
   /** Without the zone key, a peer learns nothing but what the proofs have shown. */
   @Override
   public Claim createClaim(LinkProperties link, LinkClass peerClass, boolean enrolled) {
-    return Disclosure.isTrusted(peerClass, link.isGateway())
+    return Disclosure.isTrusted(peerClass)
         ? createClaim(link)
         : new Claim(enrolled, Heading.NONE, 0, 0, enrolled ? 1 : 0);
   }
 
   private Claim createClaim(LinkProperties link) {
-    long nowMillis = platform.clock().getMonotonicMillis();
-    if (link.isGateway()) {
-      gatewayEndMillis = nowMillis + GATEWAY_MILLIS;
-    }
     int throttle = usage.getThrottle(link, LinkClass.RESIDENT);
     boolean storing = !usage.isFlashExhausted() && cacheBudget.hasCacheSpace();
     float admissionValue = storing ? cacheBudget.getAdmissionValue() : 1;
@@ -125,7 +110,7 @@ final class ZonedPolicy implements RoutingPolicy {
     }
     // A phone with private travel would erase what its heading attracts.
     Heading predicted = privateTravel ? Heading.NONE : movement.predictHeading();
-    Heading heading = nowMillis < gatewayEndMillis ? new Heading(getZone(), 1) : predicted;
+    Heading heading = custody.isAttractingCopies() ? new Heading(getZone(), 1) : predicted;
     return new Claim(
         movement.isInReceivingZone(),
         heading,
@@ -207,10 +192,8 @@ final class ZonedPolicy implements RoutingPolicy {
   }
 
   @Override
-  public boolean hasCacheSpace(int zone) {
-    return zone < network.getZoneMap().getZoneCount()
-        && cacheBudget.hasCacheSpace()
-        && cacheBudget.hasQueueSpace(movement.getRoutes().resolveZone(zone));
+  public boolean reserveArrival(long senderId, int length) {
+    return usage.tryRecordWrite(length) && cacheBudget.reserveArrival(senderId, length);
   }
 
   @Override

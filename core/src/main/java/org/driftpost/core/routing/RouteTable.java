@@ -30,7 +30,10 @@ public final class RouteTable {
   private final int[] resolvedZones;
   private final AtomicReferenceArray<float[]> costsByOrigin;
 
-  private RouteTable(ZoneMap zones) {
+  private final RouteTable overland;
+
+  private RouteTable(ZoneMap zones, int[] gatewayZones) {
+    overland = gatewayZones.length == 0 ? this : new RouteTable(zones, new int[0]);
     edges = new Edge[zones.getZoneCount()][];
     resolvedZones = IntStream.range(0, edges.length).map(zones::resolveZone).toArray();
     costsByOrigin = new AtomicReferenceArray<>(edges.length);
@@ -42,18 +45,19 @@ public final class RouteTable {
     }
     // Without estimates every link has one trip a day, and the cost is then twice the hop count.
     float breakEvenTrips = Math.min(BREAK_EVEN_TRIPS, maxTrips);
-    Arrays.setAll(edges, zone -> findEdges(zones, zone, breakEvenTrips));
+    Arrays.setAll(edges, zone -> findEdges(zones, gatewayZones, zone, breakEvenTrips));
   }
 
   /** Returns the edges to adjoining zones, and from a gateway's zone to the other gateways. */
-  private static Edge[] findEdges(ZoneMap zones, int zone, float breakEvenTrips) {
+  private static Edge[] findEdges(
+      ZoneMap zones, int[] gatewayZones, int zone, float breakEvenTrips) {
     Map<Integer, Edge> edgesByNeighbor = new LinkedHashMap<>();
     for (int neighbor : zones.getNeighbors(zone)) {
       float cost = 1 + breakEvenTrips / Math.max(1, zones.getDailyTrips(zone, neighbor));
       edgesByNeighbor.put(neighbor, new Edge(neighbor, cost));
     }
-    if (Arrays.stream(zones.getGatewayZones()).anyMatch(gatewayZone -> gatewayZone == zone)) {
-      for (int gatewayZone : zones.getGatewayZones()) {
+    if (Arrays.stream(gatewayZones).anyMatch(gatewayZone -> gatewayZone == zone)) {
+      for (int gatewayZone : gatewayZones) {
         edgesByNeighbor.put(gatewayZone, new Edge(gatewayZone, 1));
       }
     }
@@ -63,8 +67,13 @@ public final class RouteTable {
 
   static RouteTable getShared(ZoneMap zones) {
     synchronized (TABLES) {
-      return TABLES.computeIfAbsent(zones, RouteTable::new);
+      return TABLES.computeIfAbsent(zones, map -> new RouteTable(map, map.getGatewayZones()));
     }
+  }
+
+  /** Returns the table without the routes between gateways. */
+  public RouteTable getOverland() {
+    return overland;
   }
 
   public int getZoneCount() {

@@ -29,7 +29,7 @@ class BusyDirectDeliveryTest extends GroupFixture {
   private final Random random = new Random(1);
 
   @ParameterizedTest
-  @ValueSource(longs = {2700, 25_000, 1_000_000})
+  @ValueSource(longs = {25_000, 1_000_000})
   void oneRoundDeliversTheLongestMessageInBothDirections(long bytesPerSecond) {
     bob = addContact("bob");
     String text = "x".repeat(230);
@@ -52,7 +52,7 @@ class BusyDirectDeliveryTest extends GroupFixture {
       withExceptions = AssertionError.class)
   void oneRadioRoundDeliversEachMessageOfABusySender() {
     bob = addContact("bob");
-    setLink(2700, false);
+    setRate(2700);
     addPendingChannels(alice, OTHER_COUNT - 9);
     for (int round = 0; round < 3; round++) {
       alice.send("bob", "hello");
@@ -67,7 +67,7 @@ class BusyDirectDeliveryTest extends GroupFixture {
   @Test
   void secondRadioRoundDeliversToAContactThatTheSenderRecognized() {
     bob = addContact("bob");
-    setLink(2700, false);
+    setRate(2700);
     alice.send("bob", "to bob");
     addPendingChannels(alice, OTHER_COUNT);
     bob.send("alice", "to alice");
@@ -80,7 +80,7 @@ class BusyDirectDeliveryTest extends GroupFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {2700, 25_000, 1_000_000})
+  @ValueSource(longs = {25_000, 1_000_000})
   void handshakeCompletesAmongConnectingChannels(long bytesPerSecond) {
     acceptInvitation();
     alice.send("bob", "hello");
@@ -93,7 +93,7 @@ class BusyDirectDeliveryTest extends GroupFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {2700, 25_000, 1_000_000})
+  @ValueSource(longs = {25_000, 1_000_000})
   void restoredNodeRecoversWithTheContactThatItMeets(long bytesPerSecond) {
     bob = addContact("bob");
     addPendingChannels(alice, OTHER_COUNT);
@@ -119,7 +119,7 @@ class BusyDirectDeliveryTest extends GroupFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 2700", "true, 1000000", "false, 2700", "false, 1000000"})
+  @CsvSource({"true, 25000", "true, 1000000", "false, 25000", "false, 1000000"})
   void groupMessageArrives(boolean announceOnly, long bytesPerSecond) {
     bob = addContact("bob");
     addContact("carol");
@@ -213,10 +213,7 @@ class BusyDirectDeliveryTest extends GroupFixture {
       addPendingChannels(sides.get(side), 20);
       addConnectingChannels(sides.get(side), 10);
       clock.advanceSeconds(random.nextInt(ZoneState.MAX_LEAD_SECONDS));
-      setLink(List.of(2700, 25_000, 1_000_000).get(random.nextInt(3)), false);
-      if (random.nextInt(4) == 0) {
-        setLink(2700, true);
-      }
+      setRate(List.of(2700, 25_000, 1_000_000).get(random.nextInt(3)));
       TestEndpoint.exchangeDirectly(alice, bob, random.nextInt(9));
       if (random.nextBoolean()) {
         sides.get(random.nextInt(2)).restart();
@@ -249,15 +246,9 @@ class BusyDirectDeliveryTest extends GroupFixture {
     }
   }
 
-  /** A rate under 20,000 bytes/s is that of a metered gateway, which has summaries. */
   private void setRate(long bytesPerSecond) {
-    setLink(bytesPerSecond, bytesPerSecond < 20_000);
-  }
-
-  private void setLink(long bytesPerSecond, boolean isMetered) {
     for (TestEndpoint endpoint : List.of(alice, bob)) {
       endpoint.bytesPerSecond = bytesPerSecond;
-      endpoint.isMetered = isMetered;
     }
   }
 

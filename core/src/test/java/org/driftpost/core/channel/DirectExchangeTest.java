@@ -91,19 +91,12 @@ class DirectExchangeTest extends EndpointPairFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "2700, false, 496",
-    "2700, true, 1135",
-    "25000, false, 1878",
-    "1000000, false, 14936"
-  })
-  void recordLengthsDoNotShowWhetherTheTwoAreContacts(
-      long bytesPerSecond, boolean isMetered, int bytesPerSide) {
+  @CsvSource({"2700, 496", "25000, 1878", "1000000, 14936"})
+  void recordLengthsDoNotShowWhetherTheTwoAreContacts(long bytesPerSecond, int bytesPerSide) {
     importChannel();
     TestEndpoint other = new TestEndpoint(clock, NETWORK, 3);
     for (TestEndpoint endpoint : List.of(alice, bob, other)) {
       endpoint.bytesPerSecond = bytesPerSecond;
-      endpoint.isMetered = isMetered;
     }
     alice.send("bob", "x".repeat(230));
     bob.send("alice", "short");

@@ -56,9 +56,6 @@ final class TestEndpoint implements Carrier, NodeListener {
   boolean isRelay;
   long bytesPerSecond = 1_000_000;
 
-  /** Whether {@link #bytesPerSecond} is the budgeted rate of a faster gateway link. */
-  boolean isMetered;
-
   int homeZone;
   int tripZone = -1;
   RecordStore store;
@@ -111,9 +108,7 @@ final class TestEndpoint implements Carrier, NodeListener {
   }
 
   LinkProperties getLink() {
-    return isMetered
-        ? new LinkProperties(LinkKind.GATEWAY, 4096, 125_000, 0.02 * bytesPerSecond / 125_000)
-        : createLink(bytesPerSecond);
+    return createLink(bytesPerSecond);
   }
 
   /** Runs a direct exchange to its end, and returns its records. */

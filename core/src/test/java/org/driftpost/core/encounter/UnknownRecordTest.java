@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.driftpost.core.encounter.wire.RecordKind;
-import org.driftpost.core.link.LinkKind;
-import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.testing.ScriptedPeer;
@@ -27,18 +25,6 @@ class UnknownRecordTest {
     addUnknownRecords(network.createPeer(0, 0)).sendCopies(envelopes, 1).visit(phone);
 
     assertThat(phone.getCounts()).containsOnlyKeys(TestNetwork.getAddresses(envelopes));
-  }
-
-  @Test
-  void gatewayStoresTheCopiesThatFollowUnknownRecords() {
-    TestDevice gateway = network.addPhone(0);
-    LinkProperties link = new LinkProperties(LinkKind.GATEWAY, 4096, 125_000);
-
-    addUnknownRecords(new ScriptedPeer(network, Role.PHONE, link))
-        .sendCopies(envelopes, 1)
-        .visit(gateway);
-
-    assertThat(gateway.getCounts()).containsOnlyKeys(TestNetwork.getAddresses(envelopes));
   }
 
   @Test

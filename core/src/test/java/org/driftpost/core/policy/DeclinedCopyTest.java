@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.driftpost.core.envelope.Envelope;
-import org.driftpost.core.keys.TestEnrollment;
-import org.driftpost.core.link.LinkKind;
-import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
@@ -67,30 +64,6 @@ class DeclinedCopyTest {
     link.runFor(3 * 3600, false);
 
     assertThat(bystander.getCounts()).containsKey(Envelope.getAddress(envelope, 0));
-  }
-
-  @Test
-  void cappedGatewayLinkRepeatsADeclinedCopyWithinHours() {
-    TestNetwork gatewayNetwork =
-        new TestNetwork(TestNetwork.createBuilder(2).addGateway(0).addGateway(1).build(), 1);
-    TestDevice[] gateways = new TestDevice[2];
-    for (int site = 0; site < gateways.length; site++) {
-      gateways[site] =
-          TestEnrollment.enrollCourier(gatewayNetwork.addPhone(site), gatewayNetwork.getZone(site));
-      gateways[site].moveTo(site);
-    }
-    gatewayNetwork.createPeer(0, 0).sendCopies(List.of(envelope), 1).visit(gateways[0]);
-    gatewayNetwork
-        .createPeer(1, 1)
-        .sendCopies(createCollidingEnvelopes(1), 0.00001f)
-        .visit(gateways[1]);
-    LinkProperties capped = new LinkProperties(LinkKind.GATEWAY, 4096, 125_000, 0.0001);
-    TestLink link = new TestLink(gateways[0], gateways[1], capped).runFor(60, false);
-    assertThat(gateways[1].getCounts()).doesNotContainKey(Envelope.getAddress(envelope, 0));
-
-    link.runFor(5 * 3600, false);
-
-    assertThat(gateways[1].getCounts()).containsKey(Envelope.getAddress(envelope, 0));
   }
 
   @Test

@@ -286,11 +286,6 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
             .encode());
     records.addFirst(announcement.encode());
     records.addFirst(claim.array());
-    if (properties.isGateway()) {
-      // A gateway's ID and instance ID, without routes.
-      records.addFirst(
-          RecordKind.createRecord(RecordKind.ROUTES, new byte[Integer.BYTES + Long.BYTES]));
-    }
     byte[] signature = proof.createSignature();
     records.addFirst(
         RecordKind.createRecord(

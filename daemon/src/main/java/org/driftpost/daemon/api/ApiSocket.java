@@ -8,8 +8,8 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Path;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.daemon.host.HostedNode;
-import org.driftpost.daemon.host.StateFiles;
 import org.driftpost.host.loop.DaemonLog;
+import org.driftpost.host.loop.StateFiles;
 import org.driftpost.host.udp.SocketAddresses;
 
 /** Binds the API's listening socket, always on a loopback address. */

@@ -59,6 +59,10 @@ public final class EventLoop implements Closeable {
     this.log = log;
   }
 
+  public Node getNode() {
+    return node;
+  }
+
   public Selector getSelector() {
     return selector;
   }
@@ -181,12 +185,13 @@ public final class EventLoop implements Closeable {
           handleIdle();
         }
         long nowMillis = clock.getMonotonicMillis();
+        // Not earlier: a transport with many channels reads only the selected ones.
+        selector.selectedKeys().clear();
         if (deadlineMillis <= nowMillis || !calls.isEmpty()) {
           selector.selectNow();
         } else {
           selector.select(deadlineMillis == Long.MAX_VALUE ? 0 : deadlineMillis - nowMillis);
         }
-        selector.selectedKeys().clear();
       }
       clean = true;
     } catch (IOException e) {

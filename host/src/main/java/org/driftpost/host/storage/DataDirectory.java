@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The files of one node, as docs/data-directory.md lists them. Thread-safe. */
 public final class DataDirectory {
+  public static final String HUB_QUEUE_NAME = "hub-queue";
+
   static final String STORE_NAME = "store";
   static final String STAGING_NAME = "store.new";
   private static final String TOKEN_NAME = "api-token";

@@ -19,7 +19,7 @@ public final class DirectoryWiper {
   /** The files that a node creates beside its store. Any other file belongs to the user. */
   private static final String OWN_FILES =
       "{api-token,api-address,api-port-index,metrics-token,"
-          + "clock-override,radio-airtime,gateway-usage,invite-export-"
+          + "clock-override,radio-airtime,gateway-usage,gateway-identity,invite-export-"
           + String.join("", Collections.nCopies(16, "[0-9a-f]"))
           + "}{,.new}";
 
@@ -71,6 +71,7 @@ public final class DirectoryWiper {
     for (Path store : listStorePaths(path)) {
       eraseStore(store);
     }
+    eraseStore(path.resolve(DataDirectory.HUB_QUEUE_NAME));
     for (Path file : PrivateFiles.listFiles(path, OWN_FILES)) {
       eraseFile(file);
     }

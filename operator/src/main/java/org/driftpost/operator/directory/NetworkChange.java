@@ -62,6 +62,9 @@ public record NetworkChange(
     next.couriers().stream()
         .filter(courier -> previous.findCourier(courier.name()).isEmpty())
         .forEach(courier -> lines.add("Added the courier " + courier.name() + "."));
+    previous.network().getGatewayKeys().hubs().stream()
+        .filter(hub -> next.findHub(hub.name()).isEmpty())
+        .forEach(hub -> lines.add("Removed the hub " + hub.name() + "."));
     if (movesOffice()) {
       lines.add("Your node moves to " + next.office() + "; --office names another village.");
     }

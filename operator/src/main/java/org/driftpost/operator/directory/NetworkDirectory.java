@@ -301,11 +301,13 @@ public final class NetworkDirectory implements Closeable {
   }
 
   /**
-   * Returns whether an update without changes has a purpose: a merge, or the snapshot that an
-   * earlier release's file lacks.
+   * Returns whether an update without changes has a purpose: a merge, or the snapshot or the
+   * gateways' keys that an earlier release's file lacks.
    */
   public boolean needsUpdate() throws IOException {
     return unmergedFile != null
+        || (state.network().getGatewayKeys().isEmpty()
+            && state.couriers().stream().anyMatch(Courier::gateway))
         || (state.readEditionNeededSeconds().isEmpty()
             && (state.network().getSerialNumber() > 1 || stateFile.wasMigrated()));
   }

@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.network.GatewayKeys;
 import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.Setting;
@@ -55,6 +56,8 @@ public final class NetworkUpdate {
   private boolean mapChanged;
 
   private boolean officeChosen;
+  private boolean hubRevoked;
+  private boolean codeRevoked;
 
   /** The state of another copy with the same rows, whose zones apply without planning. */
   private @Nullable OperatorState zoneSource;
@@ -138,6 +141,7 @@ public final class NetworkUpdate {
   }
 
   private void checkNotCourier(RelayRow row) {
+    checkNotHub(row.name());
     if (state.isOnlyCourierName(row.name())) {
       throw new RefusedException(
           "a relay needs a name that no courier has, but has '" + row.name() + "'");
@@ -190,9 +194,19 @@ public final class NetworkUpdate {
   }
 
   /**
-   * Removes the courier called {@code name}, or gives that village a new code. Returns its name.
+   * Removes the hub or the courier called {@code name}, or gives that village a new code. Returns
+   * its name.
    */
   public String revokeCode(String name) {
+    if (previous.findHub(name).isPresent()) {
+      hubRevoked = true;
+      // After a merge of two copies, one name can have several holders.
+      previous.network().getGatewayKeys().hubs().stream()
+          .filter(hub -> RelayRow.isSameName(hub.name(), name))
+          .forEach(hub -> builder.revokeCertificate(hub.holderNumber()));
+      return name;
+    }
+    codeRevoked = true;
     Courier courier = previous.findCourier(name).orElse(null);
     if (courier == null) {
       RelayEntry village = state.findRelay(name).orElseGet(() -> getOnlyVillage(name));
@@ -212,6 +226,30 @@ public final class NetworkUpdate {
             .toList());
     addRevocation(Revocation.create(KeyHolder.Kind.COURIER, courier.name()));
     return courier.name();
+  }
+
+  /** Returns whether the update revokes only hubs, which hold no key that a rotation replaces. */
+  public boolean revokesOnlyHubs() {
+    return hubRevoked && !codeRevoked;
+  }
+
+  /** Adds a hub, or changes its address. */
+  public void putHub(String name, String host, int port) {
+    if (RelayRow.toNameKey(name).isEmpty()
+        || state.findRelay(name).isPresent()
+        || state.findCourier(name).isPresent()) {
+      throw new RefusedException(
+          "a hub needs a name that no relay or courier has, but has '" + name + "'");
+    }
+    int number =
+        state.findHub(name).map(GatewayKeys.HubEntry::holderNumber).orElseGet(holderNumbers::next);
+    builder.putHub(name, host, port, number);
+  }
+
+  private void checkNotHub(String name) {
+    if (state.findHub(name).isPresent()) {
+      throw new RefusedException("'" + name + "' is the name of a hub; choose another");
+    }
   }
 
   private RelayEntry getOnlyVillage(String zoneText) {
@@ -243,6 +281,7 @@ public final class NetworkUpdate {
       throw new RefusedException(
           "a courier needs a name that no relay has, but has '" + name + "'");
     }
+    checkNotHub(name);
     List<Courier> couriers = new ArrayList<>(state.couriers());
     Courier old = state.findCourier(name).orElse(null);
     couriers.remove(old);
@@ -332,6 +371,8 @@ public final class NetworkUpdate {
         builder.addKeyHolder(holder, previousHolder == null ? holder : previousHolder);
       }
     }
+    listGateways(state.couriers())
+        .forEach(each -> builder.addGatewayKey(state.toCourierHolder(each)));
     // The file lists revoked numbers, so that an old backup of this state gives them no keys.
     previousHolders.keySet().stream()
         .filter(number -> number >= 0)

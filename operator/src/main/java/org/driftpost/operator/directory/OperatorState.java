@@ -24,6 +24,7 @@ import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.network.GatewayKeys;
 import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
@@ -200,6 +201,17 @@ public record OperatorState(
     return issueCode(toCourierHolder(courier));
   }
 
+  /** Only the network file records the hubs. */
+  public Optional<GatewayKeys.HubEntry> findHub(String name) {
+    return network.getGatewayKeys().hubs().stream()
+        .filter(hub -> RelayRow.isSameName(hub.name(), name))
+        .findFirst();
+  }
+
+  public EnrollmentCode issueHubCode(GatewayKeys.HubEntry hub) {
+    return issueCode(KeyHolder.createForHub(hub.holderNumber()));
+  }
+
   EnrollmentCode issueRelayCode(RelayEntry relay) {
     return issueCode(toRelayHolder(relay));
   }
@@ -228,6 +240,7 @@ public record OperatorState(
   /** Returns unused random numbers. A counter would repeat after a restore from an old backup. */
   Iterator<Integer> drawHolderNumbers() {
     Set<Integer> used = collectHolderNumbers();
+    network.getGatewayKeys().hubs().forEach(hub -> used.add(hub.holderNumber()));
     IntStream numbers = new SecureRandom().ints(0, Integer.MAX_VALUE);
     return numbers.filter(number -> !network.isRevoked(number) && used.add(number)).iterator();
   }
@@ -282,7 +295,7 @@ public record OperatorState(
         relay.provision().certificateNumber(), KeyHolder.Kind.RELAY, List.of(getPosition(relay)));
   }
 
-  private KeyHolder toCourierHolder(Courier courier) {
+  KeyHolder toCourierHolder(Courier courier) {
     List<Position> stops = courier.stops().stream().map(s -> getPosition(getRelay(s))).toList();
     return new KeyHolder(courier.holderNumber(), KeyHolder.Kind.COURIER, stops);
   }

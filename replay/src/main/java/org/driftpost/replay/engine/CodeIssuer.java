@@ -5,7 +5,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.model.Position;
-import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.ZoneMap;
 import org.driftpost.replay.scenario.ScenarioNetwork;
@@ -28,8 +28,11 @@ final class CodeIssuer {
         map.findSite(position), site -> authority.issueVillageCode(map.findSitePosition(position)));
   }
 
-  /** A village's holder number is its site, so a courier's starts above every site. */
   EnrollmentCode createCourierCode(int node, int[] zones) {
-    return authority.issueCourierCode(NetworkBuilder.MAX_RELAY_COUNT + node, zones);
+    return authority.issueCourierCode(ScenarioNetwork.getHolderNumber(node), zones);
+  }
+
+  EnrollmentCode createHubCode(int node) {
+    return authority.issueCode(KeyHolder.createForHub(ScenarioNetwork.getHolderNumber(node)));
   }
 }

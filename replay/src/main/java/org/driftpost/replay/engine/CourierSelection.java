@@ -31,7 +31,7 @@ final class CourierSelection {
 
   /**
    * Returns, by node, the zones on the route of each courier: {@code share} of the phones, the
-   * scenario's own couriers, and its gateways, whose routes are empty.
+   * scenario's own couriers, and its stationary couriers, whose routes are empty.
    */
   static Map<Integer, BitSet> selectRoutes(Scenario scenario, ZoneMap map, double share) {
     Map<Integer, BitSet> routes = new HashMap<>();
@@ -51,7 +51,8 @@ final class CourierSelection {
       Travel[] travel = readTravel(scenario, map, Integer.MAX_VALUE);
       Arrays.stream(listed).forEach(node -> routes.put(node, travel[node].zones));
     }
-    Arrays.stream(scenario.listGateways()).forEach(node -> routes.put(node, new BitSet()));
+    Arrays.stream(scenario.listNodes(node -> scenario.getNode(node).isStationaryCourier()))
+        .forEach(node -> routes.put(node, new BitSet()));
     return routes;
   }
 

@@ -8,6 +8,7 @@ import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.replay.scenario.LinkSettings;
+import org.driftpost.replay.scenario.LinkType;
 import org.jspecify.annotations.Nullable;
 
 /** One device's part in one encounter, from its position fix to reading what arrived. */
@@ -36,6 +37,21 @@ public final class EncounterSide {
     }
   }
 
+  /** The gateway is the initiator. */
+  private record GatewayParticipant(@Nullable Encounter connection) implements Participant {
+    @Override
+    public @Nullable Encounter startEncounter(LinkProperties properties) {
+      return connection;
+    }
+
+    @Override
+    public @Nullable Encounter acceptEncounter(
+        LinkProperties properties, byte[] frame, int length) {
+      requireNonNull(connection).handleFrame(frame, length);
+      return connection;
+    }
+  }
+
   public EncounterSide(Event.EncounterSlice slice, ReplayDevice device, EncounterHook hook) {
     this.slice = slice;
     this.device = device;
@@ -58,9 +74,11 @@ public final class EncounterSide {
   private void begin(Node node, VirtualClock clock, EncounterHook hook) {
     int peer = initiator ? slice.peer() : slice.node();
     participant =
-        hook.intercept(
-            new EncounterHook.Side(slice, device.index, peer, node, clock),
-            new NodeParticipant(node, clock));
+        slice.link() == LinkType.INTERNET
+            ? new GatewayParticipant(device.openConnection(node))
+            : hook.intercept(
+                new EncounterHook.Side(slice, device.index, peer, node, clock),
+                new NodeParticipant(node, clock));
     device.observer.participant = participant;
     LinkSettings model = device.settings.scenario().getLink(slice.link());
     bootCount = device.state.bootCount;
@@ -72,7 +90,9 @@ public final class EncounterSide {
             model,
             slice.airtimeMillis(),
             clock,
-            visitRandom == null ? requireNonNull(budget) : new TransmitBudget(model),
+            visitRandom == null && !device.isHub()
+                ? requireNonNull(budget)
+                : new TransmitBudget(model),
             RandomStream.LOSS.create(device.settings.seed(), slice.id(), peer));
   }
 

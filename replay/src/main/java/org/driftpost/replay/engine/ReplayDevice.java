@@ -13,6 +13,8 @@ import java.util.stream.Collectors;
 import org.driftpost.core.Node;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
+import org.driftpost.core.encounter.Encounter;
+import org.driftpost.core.gateway.Gateway;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
@@ -53,6 +55,9 @@ public final class ReplayDevice {
   private final PositionSensors sensors;
   private @Nullable Node node;
 
+  /** Null until the running node first has a link with a gateway or the hub. */
+  private @Nullable Gateway gateway;
+
   ReplayDevice(NodeSpec spec, RunSettings settings, CodeIssuer issuer, ChunkPool pool) {
     this.issuer = issuer;
     this.spec = spec;
@@ -75,11 +80,17 @@ public final class ReplayDevice {
 
   Node createNode() {
     Node created = Node.create(createPlatform(), role, getStorageBytes(), issuer.network);
-    if (role == Role.PHONE && !issuer.network.areKeysDerived()) {
+    if (isHub()) {
+      created.enroll(issuer.createHubCode(index));
+    } else if (role == Role.PHONE
+        && (!issuer.network.areKeysDerived() || spec.row().isStationaryCourier())) {
       enrollAtHome(created);
     }
     created.setMoving(false);
     setHomePosition(created);
+    if (spec.row().isStationaryCourier()) {
+      created.setStationary(true);
+    }
     return created;
   }
 
@@ -101,9 +112,8 @@ public final class ReplayDevice {
 
   /** Reports the way to {@code slice}, and enrolls a phone whose owner has moved. */
   void travelTo(Event.EncounterSlice slice) {
-    Position position =
-        spec.row().kind() == DeviceKind.GATEWAY ? spec.row().position() : slice.position();
-    if (position != null && role == Role.PHONE) {
+    Position position = slice.position();
+    if (position != null && spec.row().isCarried()) {
       if (state.residence.handleVisit(
           issuer.network.getZoneMap().findZone(position), slice.timeSeconds())) {
         callNode(running -> running.enroll(issuer.getVillageCode(position)));
@@ -111,6 +121,22 @@ public final class ReplayDevice {
       }
       callNode(running -> sensors.reportPosition(running, position, slice));
     }
+  }
+
+  boolean isHub() {
+    return spec.row().kind() == DeviceKind.HUB;
+  }
+
+  /** Opens this gateway's or hub's end of a connection, or returns null if it has no uplink. */
+  @Nullable Encounter openConnection(Node running) {
+    if (gateway == null) {
+      gateway = running.openGateway(Gateway.Settings.DEFAULT);
+      if (isHub()) {
+        // The queues are cache files, which the node leaves alone while its store has space.
+        GatewayEncounter.startHub(gateway, new MeteredStorage(disk, log), getStorageBytes() / 2);
+      }
+    }
+    return isHub() || gateway.hasUplink() ? new GatewayEncounter(gateway, !isHub()) : null;
   }
 
   private boolean runsApp() {
@@ -324,6 +350,7 @@ public final class ReplayDevice {
         totals.buffer[counter.ordinal()] += node.getCounters().get(counter);
       }
       node = null;
+      gateway = null;
     }
   }
 

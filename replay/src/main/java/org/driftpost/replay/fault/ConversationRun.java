@@ -439,7 +439,11 @@ final class ConversationRun {
         || (mayMeet && first.site == second.site)) {
       first.moveTo(first.site);
       second.moveTo(second.site);
-      LinkGroup.runEncounter(first, second, conditions, gateways ? LinkGroup.GATEWAY_LINK : link);
+      if (gateways) {
+        LinkGroup.runGatewayLink(first, second, conditions);
+      } else {
+        LinkGroup.runEncounter(first, second, conditions, link);
+      }
       checker.checkChangedPhones();
     }
   }

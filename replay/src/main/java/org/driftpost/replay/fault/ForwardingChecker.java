@@ -36,8 +36,11 @@ record ForwardingChecker(SimulationContext context, Topology topology, boolean i
     int site = isGateway ? 1 - carrier.homeSite : carrier.homeSite;
     Device peer = new Device(context, topology, "empty", Role.PHONE, 400_000, site);
     peer.createCarrier(isGateway);
-    LinkGroup.runEncounter(
-        carrier, peer, LinkGroup.PERFECT, isGateway ? LinkGroup.GATEWAY_LINK : LinkGroup.FAST_LINK);
+    if (isGateway) {
+      LinkGroup.runGatewayLink(carrier, peer, LinkGroup.PERFECT);
+    } else {
+      LinkGroup.runEncounter(carrier, peer, LinkGroup.PERFECT, LinkGroup.FAST_LINK);
+    }
     return peer.getNode().getStatus().envelopeCount();
   }
 }

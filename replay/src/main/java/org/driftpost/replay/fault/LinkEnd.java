@@ -5,12 +5,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.driftpost.core.encounter.Encounter;
+import org.driftpost.core.gateway.Gateway;
 import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.platform.Storage;
+import org.driftpost.replay.engine.GatewayEncounter;
 import org.jspecify.annotations.Nullable;
 
 /** A device's side of a link: one encounter, which a restart of the device ends. */
 final class LinkEnd {
   private static final int MAX_FRAMES_IN_FLIGHT = 8;
+  private static final int HUB_QUEUE_BYTES = 8_000_000;
 
   private final Device device;
   private final LinkProperties properties;
@@ -19,6 +23,7 @@ final class LinkEnd {
   private int generation;
   private @Nullable Encounter encounter;
   private int frameLength;
+  private boolean isStream;
 
   LinkEnd(Device device, LinkProperties properties, boolean initiator) {
     this.device = device;
@@ -28,6 +33,23 @@ final class LinkEnd {
       generation = device.generation;
       device.callNode(node -> encounter = node.startEncounter(properties));
     }
+  }
+
+  /** Creates a gateway's end of a connection. The end that does not dial is also a hub. */
+  static LinkEnd openGatewayEnd(Device device, boolean dialer) {
+    LinkEnd end = new LinkEnd(device, LinkGroup.FAST_LINK, false);
+    end.isStream = true;
+    end.generation = device.generation;
+    device.callNode(
+        node -> {
+          Gateway gateway = node.openGateway(Gateway.Settings.DEFAULT);
+          if (!dialer) {
+            Storage queues = new FaultyStorage(device.context, HUB_QUEUE_BYTES, false);
+            GatewayEncounter.startHub(gateway, queues, HUB_QUEUE_BYTES);
+          }
+          end.encounter = new GatewayEncounter(gateway, dialer);
+        });
+    return end;
   }
 
   /** Takes some frames from the encounter, and returns all that are in flight to the other end. */
@@ -45,7 +67,7 @@ final class LinkEnd {
   }
 
   void handleFrame(byte[] frame) {
-    if (findOpenEncounter() == null) {
+    if (findOpenEncounter() == null && !isStream) {
       // As in a daemon, a late or repeated frame from an unknown peer may start an encounter.
       generation = device.generation;
       encounter = null;

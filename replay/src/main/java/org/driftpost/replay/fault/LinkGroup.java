@@ -21,7 +21,6 @@ record LinkGroup(SimulationContext context, Conditions conditions, List<LinkEnd>
 
   static final Conditions PERFECT = new Conditions(0, 0, 0, 20_000);
   static final LinkProperties FAST_LINK = new LinkProperties(LinkKind.WIFI, 1400, 100_000);
-  static final LinkProperties GATEWAY_LINK = new LinkProperties(LinkKind.GATEWAY, 4096, 100_000);
   static final List<LinkProperties> LINKS =
       List.of(new LinkProperties(LinkKind.RADIO, 254, 2500), FAST_LINK);
 
@@ -33,6 +32,15 @@ record LinkGroup(SimulationContext context, Conditions conditions, List<LinkEnd>
 
   static void runEncounter(Device first, Device second, Conditions faults, LinkProperties link) {
     new LinkGroup(first.context, faults).addLink(first, second, link).run(() -> {});
+  }
+
+  /** Connects two gateways by TCP, which can be cut but loses no frame. */
+  static void runGatewayLink(Device dialer, Device hub, Conditions faults) {
+    LinkGroup group = new LinkGroup(dialer.context, new Conditions(0, 0, 0, faults.maxFrameCount));
+    dialer.context.recordEvent(Statistic.ENCOUNTERS, "%s dials %s", dialer, hub);
+    group.ends.add(LinkEnd.openGatewayEnd(dialer, true));
+    group.ends.add(LinkEnd.openGatewayEnd(hub, false));
+    group.run(() -> {});
   }
 
   /** Runs one encounter at one site, without faults. */

@@ -9,6 +9,7 @@ import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.network.Design;
+import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelaySite;
@@ -55,6 +56,8 @@ final class Topology {
       builder.addRelay(new RelaySite("site" + site, getPosition(site), SITE_WORKER_COUNT));
       if (variant.hasGateways) {
         builder.addGateway(site);
+        builder.addGatewayKey(
+            new KeyHolder(site, KeyHolder.Kind.COURIER, List.of(getPosition(site))));
       }
       if (site > 0) {
         builder.addRoute(site - 1, site, DAILY_TRIP_COUNT);

@@ -12,6 +12,7 @@ import org.driftpost.operator.plan.RelayLayout;
 import org.driftpost.operator.plan.RelayRow;
 import org.driftpost.operator.plan.SiteRoute;
 import org.driftpost.replay.engine.DeviceOptions;
+import org.driftpost.replay.scenario.Equipment;
 import org.driftpost.replay.scenario.Hardware;
 import org.driftpost.replay.scenario.RadioPreset;
 import org.driftpost.replay.scenario.Scenario;
@@ -85,8 +86,8 @@ public record Assumptions(
   Scenario applyLinks(Scenario scenario, Deployment deployment, List<Integer> gatewayRelays) {
     Scenario linked =
         scenario.withLinks(hardware.selectRadio(radio), hasWifi() ? WifiUse.ALL : WifiUse.NONE);
-    long storageBytes = scaleStorage(Scenario.GATEWAY_STORAGE_BYTES, deployment);
-    return linked.withGateways(gatewayRelays, storageBytes, Scenario.GATEWAY_DAILY_BYTES);
+    long storageBytes = scaleStorage(Equipment.DEFAULT_STORAGE_BYTES, deployment);
+    return linked.withEquipment(Equipment.createGateways(gatewayRelays, storageBytes));
   }
 
   /** Phones with BLE use it at relays too, as the app does. */

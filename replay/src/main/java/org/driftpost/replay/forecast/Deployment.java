@@ -11,6 +11,7 @@ import org.driftpost.operator.directory.Courier;
 import org.driftpost.operator.plan.RelayLayout;
 import org.driftpost.operator.plan.RelayRow;
 import org.driftpost.operator.table.TableReader;
+import org.driftpost.replay.scenario.Scenario;
 import org.driftpost.replay.scenario.ScenarioNetwork;
 import org.driftpost.replay.scenario.highlands.MapGenerator;
 
@@ -56,7 +57,7 @@ public record Deployment(
   }
 
   /** Returns the network file that {@code network create} would plan, with the replay's keys. */
-  NetworkFile createReplayNetwork() {
+  NetworkFile createReplayNetwork(Scenario scenario) {
     NetworkBuilder builder =
         ScenarioNetwork.createBuilder()
             .setDesign(network.getDesign())
@@ -67,6 +68,7 @@ public record Deployment(
         .forEach(setting -> builder.set(setting, network.get(setting)));
     layout.planZones(builder);
     listGatewayVillages().forEach(builder::addGateway);
+    ScenarioNetwork.addGatewayKeys(builder, scenario);
     return builder.build();
   }
 

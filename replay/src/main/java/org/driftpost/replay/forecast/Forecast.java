@@ -94,7 +94,7 @@ public final class Forecast {
       Scenario scenario = assumed.applyLinks(generated, deployment, gatewayRelays);
       // One period spans the scenario, so no node restarts.
       RunSettings settings =
-          RunSettings.create(scenario, deployment.createReplayNetwork(), seed)
+          RunSettings.create(scenario, deployment.createReplayNetwork(scenario), seed)
               .withPeriodHours(MapGenerator.DURATION_SECONDS / 3600)
               .withDevices(assumed.createDeviceOptions(deployment));
       int offsetSeconds = finishedRunCount++ * MapGenerator.DURATION_SECONDS;

@@ -6,6 +6,9 @@ public enum DeviceKind {
   RELAY,
   /** A phone with the keys of every zone in which the scenario has it. */
   COURIER,
-  /** A stationary courier with a link to the other gateways, from {@link Scenario#withGateways}. */
-  GATEWAY
+  /** A courier that stays beside a relay. Only {@link Scenario#withEquipment} adds the rest. */
+  STATIONARY_COURIER,
+  /** A stationary courier with a link to the hub. */
+  GATEWAY,
+  HUB
 }

@@ -9,49 +9,57 @@ import org.driftpost.core.link.LinkKind;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds the gateways' encounters to those of encounters.csv. A gateway meets every phone that meets
- * its relay, and each other gateway once an hour.
+ * Adds the encounters of stationary couriers to those of encounters.csv. Each meets every phone
+ * that meets its relay, and a gateway also dials the hub every ten minutes while it has a signal.
  */
 final class GatewayEncounters extends RowReader<EncounterRow> {
   private static final int BYTES_PER_SECOND = 250_000;
-  private static final int CYCLE_SECONDS = 3_600;
-  private static final int MAX_ENCOUNTER_SECONDS = 60;
+  private static final int DAY_SECONDS = 86_400;
+
+  /** A real gateway stays connected, so its copies cross about this much sooner. */
+  private static final int CYCLE_SECONDS = 600;
+
+  private static final int MAX_ENCOUNTER_SECONDS = 30;
+
+  /** The golden ratio's fraction, whose multiples spread the gateways' online hours evenly. */
+  private static final double PHASE_STEP = 0.6180339887498949;
 
   private final RowReader<EncounterRow> listedRows;
   private final int[] gateways;
-  private final Map<Integer, Integer> gatewayByRelay = new HashMap<>();
+  private final int hub;
+  private final double uptimeShare;
+  private final Map<Integer, Integer> courierByRelay = new HashMap<>();
   private final ArrayDeque<EncounterRow> pendingRows = new ArrayDeque<>();
 
-  /** A cycle is a round-robin tournament, in each round of which a gateway has at most one peer. */
-  private final int roundSeconds;
+  /** The gateways take turns. */
+  private long turnCount;
 
-  private int roundCount;
-
-  GatewayEncounters(Scenario scenario, RowReader<EncounterRow> listedRows) {
+  GatewayEncounters(Scenario scenario, double uptimeShare, RowReader<EncounterRow> listedRows) {
     super(listedRows::close);
     this.listedRows = listedRows;
+    this.uptimeShare = uptimeShare;
     gateways = scenario.listGateways();
-    for (int gateway : gateways) {
-      gatewayByRelay.put(scenario.getNearestRelay(gateway), gateway);
+    hub = scenario.findHub();
+    for (int courier : scenario.listNodes(node -> scenario.getNode(node).isStationaryCourier())) {
+      courierByRelay.put(scenario.getNearestRelay(courier), courier);
     }
-    roundSeconds = Math.max(1, CYCLE_SECONDS / gateways.length);
   }
 
   /**
    * Returns a link on which a gateway sends at most half of {@code dailyBytes}, at an even rate.
    */
   static LinkSettings createLink(long dailyBytes) {
-    double dutyCycle = Math.min(1, dailyBytes / 2.0 / 86_400 / BYTES_PER_SECOND);
+    double dutyCycle = Math.min(1, dailyBytes / 2.0 / DAY_SECONDS / BYTES_PER_SECOND);
     return new LinkSettings(
-        LinkKind.GATEWAY, BYTES_PER_SECOND, 1_200, 60, 0, 0, 0, 1, dutyCycle, 0, 0);
+        LinkKind.WIFI, BYTES_PER_SECOND, 1_200, 60, 0, 0, 0, 1, dutyCycle, 0, 0);
   }
 
   @Override
   protected @Nullable EncounterRow computeNext() {
     EncounterRow row = pendingRows.isEmpty() ? listedRows.read() : null;
     if (row != null) {
-      while (roundCount * roundSeconds <= row.startSeconds()) {
-        addRound(roundCount++);
+      while (gateways.length > 0 && getTurnSeconds(turnCount) <= row.startSeconds()) {
+        addConnection(turnCount++);
       }
       pendingRows.add(row);
       addVisit(row, row.nodeA(), row.nodeB());
@@ -60,26 +68,28 @@ final class GatewayEncounters extends RowReader<EncounterRow> {
     return pendingRows.poll();
   }
 
-  /** Pairs the gateways whose indexes add up to {@code round}, modulo their number. */
-  private void addRound(int round) {
-    int startSeconds = round * roundSeconds;
-    int endSeconds = startSeconds + Math.min(roundSeconds, MAX_ENCOUNTER_SECONDS);
-    for (int index = 0; index < gateways.length; index++) {
-      int peerIndex = Math.floorMod(round - index, gateways.length);
-      if (index < peerIndex) {
-        pendingRows.add(
-            new EncounterRow(
-                startSeconds, endSeconds, gateways[index], gateways[peerIndex], INTERNET, null));
-      }
+  private int getTurnSeconds(long turn) {
+    return (int) (turn * CYCLE_SECONDS / gateways.length);
+  }
+
+  /** A gateway has its signal in one period of each day. */
+  private void addConnection(long turn) {
+    int index = (int) (turn % gateways.length);
+    int startSeconds = getTurnSeconds(turn);
+    if (((double) startSeconds / DAY_SECONDS + index * PHASE_STEP) % 1 < uptimeShare) {
+      int seconds = Math.max(1, Math.min(MAX_ENCOUNTER_SECONDS, CYCLE_SECONDS / gateways.length));
+      pendingRows.add(
+          new EncounterRow(
+              startSeconds, startSeconds + seconds, gateways[index], hub, INTERNET, null));
     }
   }
 
   private void addVisit(EncounterRow row, int visitor, int host) {
-    Integer gateway = gatewayByRelay.get(host);
-    if (gateway != null) {
+    Integer courier = courierByRelay.get(host);
+    if (courier != null) {
       pendingRows.add(
           new EncounterRow(
-              row.startSeconds(), row.endSeconds(), visitor, gateway, row.link(), row.position()));
+              row.startSeconds(), row.endSeconds(), visitor, courier, row.link(), row.position()));
     }
   }
 }

@@ -6,7 +6,7 @@ import java.util.List;
 public enum LinkType {
   RADIO,
   WIFI,
-  /** Between two gateways. */
+  /** Between a gateway and the hub. */
   INTERNET;
 
   /** The links that a scenario's files may name. */

@@ -9,7 +9,13 @@ import org.jspecify.annotations.Nullable;
 public record NodeRow(
     DeviceKind kind, long storageBytes, int area, @Nullable Position position, String name) {
   public Role role() {
-    return kind == DeviceKind.RELAY ? Role.RELAY : Role.PHONE;
+    return kind == DeviceKind.RELAY || kind == DeviceKind.HUB ? Role.RELAY : Role.PHONE;
+  }
+
+  /** A gateway is one too. */
+  @JsonIgnore
+  public boolean isStationaryCourier() {
+    return kind == DeviceKind.STATIONARY_COURIER || kind == DeviceKind.GATEWAY;
   }
 
   /** Returns whether a worker carries the device. */

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * line and the value.
  */
 public final class Scenario {
-  public static final long GATEWAY_DAILY_BYTES = 400_000_000;
-  public static final long GATEWAY_STORAGE_BYTES = 128_000_000;
+  /** Half of it is for the queues. */
+  private static final long HUB_STORAGE_BYTES = 512_000_000;
 
   private static final LinkType[] LINK_TYPES = LinkType.LOCAL_TYPES.toArray(LinkType[]::new);
   private static final DeviceKind[] LISTED_KINDS = {
@@ -46,13 +46,16 @@ public final class Scenario {
   private final SiteTree relayTree;
   private final int[] nearestRelays;
   private final int[][] contacts;
+  private final double gatewayUptimeShare;
 
   private Scenario(
       Path directory,
       ScenarioSettings settings,
       List<NodeRow> nodes,
       int[][] contacts,
-      WifiUse wifiUse) {
+      WifiUse wifiUse,
+      double gatewayUptimeShare) {
+    this.gatewayUptimeShare = gatewayUptimeShare;
     this.directory = directory;
     this.settings = settings;
     this.nodes = nodes;
@@ -74,7 +77,7 @@ public final class Scenario {
         ScenarioSettings.load(directory.resolve(ScenarioSettings.FILE_NAME));
     List<NodeRow> nodes = readNodes(directory.resolve("nodes.csv"));
     int[][] contacts = readContacts(directory.resolve("channels.csv"), nodes.size());
-    return new Scenario(directory, settings, nodes, contacts, WifiUse.ALL);
+    return new Scenario(directory, settings, nodes, contacts, WifiUse.ALL, 1);
   }
 
   /** Returns the same scenario with other hardware. A null {@code preset} keeps its radio. */
@@ -83,21 +86,36 @@ public final class Scenario {
     double loss = radio == null ? 0 : radio.loss();
     ScenarioSettings changed =
         preset == null ? settings : settings.withLink(LinkType.RADIO, preset.createSettings(loss));
-    return new Scenario(directory, changed, nodes, contacts, use);
+    return new Scenario(directory, changed, nodes, contacts, use, gatewayUptimeShare);
   }
 
-  /** Returns a copy with a gateway beside each of {@code relays}, which have positions. */
-  public Scenario withGateways(List<Integer> relays, long storageBytes, long dailyBytes) {
+  /** Returns a copy with the devices of {@code equipment}, and a hub if there is a gateway. */
+  public Scenario withEquipment(Equipment equipment) {
     List<NodeRow> allNodes = new ArrayList<>(nodes);
-    for (int relay : relays) {
-      int area = getNode(relay).area();
-      allNodes.add(new NodeRow(DeviceKind.GATEWAY, storageBytes, area, getHome(relay), ""));
+    long bytes = equipment.storageBytes();
+    equipment
+        .gatewayRelays()
+        .forEach(relay -> allNodes.add(createRow(DeviceKind.GATEWAY, bytes, relay)));
+    equipment
+        .courierRelays()
+        .forEach(relay -> allNodes.add(createRow(DeviceKind.STATIONARY_COURIER, bytes, relay)));
+    if (!equipment.gatewayRelays().isEmpty()) {
+      allNodes.add(createRow(DeviceKind.HUB, HUB_STORAGE_BYTES, equipment.gatewayRelays().get(0)));
     }
     int[][] allContacts = Arrays.copyOf(contacts, allNodes.size());
     Arrays.fill(allContacts, contacts.length, allContacts.length, new int[0]);
-    LinkSettings link = GatewayEncounters.createLink(dailyBytes);
+    LinkSettings link = GatewayEncounters.createLink(equipment.dailyBytes());
     return new Scenario(
-        directory, settings.withLink(LinkType.INTERNET, link), allNodes, allContacts, wifiUse);
+        directory,
+        settings.withLink(LinkType.INTERNET, link),
+        allNodes,
+        allContacts,
+        wifiUse,
+        equipment.uptimeShare());
+  }
+
+  private NodeRow createRow(DeviceKind kind, long storageBytes, int relay) {
+    return new NodeRow(kind, storageBytes, getNode(relay).area(), getHome(relay), "");
   }
 
   /** Returns the relay of each area that is the nearest one for the most phones. */
@@ -126,6 +144,11 @@ public final class Scenario {
 
   public int[] listGateways() {
     return listNodes(node -> getNode(node).kind() == DeviceKind.GATEWAY);
+  }
+
+  /** Returns the hub, or -1 without gateways. */
+  public int findHub() {
+    return getNode(nodes.size() - 1).kind() == DeviceKind.HUB ? nodes.size() - 1 : -1;
   }
 
   /** Couriers are phones too. */
@@ -190,7 +213,9 @@ public final class Scenario {
         new TableReader(file, 5, "start_s", "end_s", "node_a", "node_b", "link", "x_m", "y_m");
     RowReader<EncounterRow> rows =
         RowReader.open(table, (index, seconds) -> parseEncounter(table, seconds));
-    return listGateways().length == 0 ? rows : new GatewayEncounters(this, rows);
+    return nodes.stream().anyMatch(NodeRow::isStationaryCourier)
+        ? new GatewayEncounters(this, gatewayUptimeShare, rows)
+        : rows;
   }
 
   /** A node at the position of one of its encounters, to which {@code relay} is nearest. */

@@ -16,6 +16,7 @@ import org.driftpost.core.network.Design;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.driftpost.replay.report.ReportWriter;
+import org.driftpost.replay.scenario.Equipment;
 import org.driftpost.replay.scenario.Scenario;
 import org.driftpost.replay.scenario.ScenarioNetwork;
 import org.driftpost.replay.scenario.highlands.MapGenerator;
@@ -102,7 +103,7 @@ class DeliveryRegressionTest {
     MapGenerator.generate(
         new MapSpec(villages, routes, List.of(), 900, 150_000, 150_000), 1, directory);
     Scenario scenario = Scenario.load(directory);
-    return scenario.withGateways(
-        scenario.listTownRelays().subList(1, 3), 500_000, Scenario.GATEWAY_DAILY_BYTES);
+    return scenario.withEquipment(
+        Equipment.createGateways(scenario.listTownRelays().subList(1, 3), 500_000));
   }
 }

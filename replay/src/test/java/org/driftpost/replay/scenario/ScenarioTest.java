@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
@@ -24,25 +25,30 @@ class ScenarioTest {
   @TempDir Path directory;
 
   @Test
-  void gatewaysMeetTheirRelaysVisitorsAndEachOtherOnceAnHour() throws IOException {
+  void gatewaysMeetTheirRelaysVisitorsAndDialTheHubWhileTheyHaveASignal() throws IOException {
     Scenario listed =
         ScenarioFiles.create(
             directory,
             "encounters.csv",
-            "start_s,end_s,node_a,node_b,link\n5,9,0,4,radio\n7100,7110,0,1,radio\n");
+            "start_s,end_s,node_a,node_b,link\n5,9,0,4,radio\n86399,86400,0,1,radio\n");
     assertThat(listed.listTownRelays()).containsExactly(4, 6);
 
     List<EncounterRow> rows =
         ScenarioFiles.readAll(
-            listed.withGateways(List.of(4, 5, 6), 1_000_000, 1_000_000).openEncounters());
+            listed
+                .withEquipment(new Equipment(List.of(4, 5), List.of(6), 1_000_000, 1_000_000, 0.25))
+                .openEncounters());
 
     assertThat(rows)
         .isSortedAccordingTo(Comparator.comparingInt(EncounterRow::startSeconds))
         .contains(new EncounterRow(5, 9, 0, 7, LinkType.RADIO, null));
-    assertThat(rows)
-        .filteredOn(row -> row.link() == LinkType.INTERNET)
-        .extracting(row -> row.nodeA() + "-" + row.nodeB())
-        .containsExactlyInAnyOrder("7-8", "7-9", "8-9", "7-8", "7-9", "8-9");
+    assertThat(
+            rows.stream()
+                .filter(row -> row.link() == LinkType.INTERNET)
+                .collect(
+                    Collectors.groupingBy(
+                        row -> row.nodeA() + "-" + row.nodeB(), Collectors.counting())))
+        .isEqualTo(Map.of("7-10", 36L, "8-10", 36L));
   }
 
   @Test

@@ -33,15 +33,6 @@ public final class DirectSlots {
       new DirectSlots(
           false, OFFER_SLOT_BYTES, RECEIPT_SLOT_BYTES, MIN_DATA_SLOT_BYTES, RECEIPT_SLOT_BYTES);
 
-  /** The same turns for a gateway with a low cap. A requested chain's packets follow its offer. */
-  private static final DirectSlots METERED =
-      new DirectSlots(
-          true,
-          FIRST_SLOT_BYTES,
-          REQUEST_SLOT_BYTES + RECEIPT_SLOT_BYTES,
-          OFFER_SLOT_BYTES + MIN_DATA_SLOT_BYTES,
-          RECEIPT_SLOT_BYTES);
-
   /** Receipts and the offer of a handshake's new chains. */
   private static final int REKEY_SLOT_BYTES = RECEIPT_SLOT_BYTES + OFFER_SLOT_BYTES;
 
@@ -62,7 +53,6 @@ public final class DirectSlots {
           MIN_DATA_SLOT_BYTES,
           RECEIPT_SLOT_BYTES);
 
-  private static final int MIN_MEDIUM_BYTES_PER_SECOND = 20_000;
   private static final int MIN_FAST_BYTES_PER_SECOND = 100_000;
 
   /** Enough turns for a recovery handshake, the messages that waited for it, and their receipts. */
@@ -88,11 +78,9 @@ public final class DirectSlots {
     if (!link.isFast()) {
       return SLOW;
     }
-    // A gateway's padded slots are metered.
-    long bytesPerSecond =
-        link.isGateway() ? (long) link.getBudgetedBytesPerSecond() : link.bytesPerSecond();
+    long bytesPerSecond = link.bytesPerSecond();
     if (bytesPerSecond < MIN_FAST_BYTES_PER_SECOND) {
-      return bytesPerSecond < MIN_MEDIUM_BYTES_PER_SECOND ? METERED : MEDIUM;
+      return MEDIUM;
     }
     int[] sizes = new int[FAST_SLOT_COUNT];
     long slotBytes = Math.min(MAX_DATA_SLOT_BYTES, bytesPerSecond / FAST_SLOTS_PER_SECOND);

@@ -14,17 +14,14 @@ public final class RecordBuilder {
   private static final double RECORD_SECONDS = 0.3;
 
   private final byte[] buffer;
-  private final int maxTargetBytes;
-  private int targetBytes;
+  private final int targetBytes;
   private int size = 1;
 
   public RecordBuilder(byte kind, LinkProperties link) {
     int maxBytes = Link.MAX_RECORD_BYTES - MAX_ITEM_BYTES;
     int airtimeBytes = (int) (link.bytesPerSecond() * RECORD_SECONDS);
-    maxTargetBytes = Math.max(MAX_ITEM_BYTES, Math.min(maxBytes, airtimeBytes));
-    // A gateway's rate is only nominal, so its records start small and double.
-    targetBytes = link.isGateway() ? MAX_ITEM_BYTES : maxTargetBytes;
-    buffer = new byte[maxTargetBytes + MAX_ITEM_BYTES];
+    targetBytes = Math.max(MAX_ITEM_BYTES, Math.min(maxBytes, airtimeBytes));
+    buffer = new byte[targetBytes + MAX_ITEM_BYTES];
     buffer[0] = kind;
   }
 
@@ -49,7 +46,6 @@ public final class RecordBuilder {
   /** Returns the record, or null if it has no item, and empties the builder. */
   public byte @Nullable [] poll() {
     byte[] record = size == 1 ? null : Arrays.copyOf(buffer, size);
-    targetBytes = isFull() ? Math.min(maxTargetBytes, 2 * targetBytes) : targetBytes;
     size = 1;
     return record;
   }

@@ -31,17 +31,8 @@ public final class RecordKind {
   public static final byte BLOCK_REQUEST = 20;
   public static final byte REPORT = 21;
 
-  /** Between gateways: the zones that the sender reaches. It precedes the claim. */
-  public static final byte ROUTES = 22;
-
   /** The addresses of copies that the sender received and did not store. */
   public static final byte DECLINED = 23;
-
-  /** Between gateways: a {@link CustodyOffer}. */
-  public static final byte CUSTODY_OFFER = 24;
-
-  /** Between gateways: the addresses of copies that are on disk at the end of their route. */
-  public static final byte CUSTODY_ACKNOWLEDGMENT = 25;
 
   /** The coarse time of a phone whose hello has none. */
   public static final byte TIME = 27;

@@ -1,4 +1,4 @@
-package org.driftpost.daemon.tcp;
+package org.driftpost.host.gateway;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,8 +9,8 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.driftpost.core.platform.Clock;
-import org.driftpost.daemon.host.StateFiles;
 import org.driftpost.host.loop.DaemonLog;
+import org.driftpost.host.loop.StateFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +26,8 @@ final class DataBudget {
   private static final long DAY_MILLIS = TimeUnit.DAYS.toMillis(1);
   private static final int WRITES_PER_CAP = 100;
 
-  /** What a connection may take after a pause begins: its first bytes, and the peer's window. */
-  static final long IN_FLIGHT_BYTES =
-      GatewayConnection.GRANTED_BYTES + 36L * GatewaySettings.MTU_BYTES;
+  /** After a pause begins, a connection may take this many windows: two, answers and headers. */
+  private static final int IN_FLIGHT_WINDOW_COUNT = 6;
 
   private static final int SEGMENT_BYTES = 1400;
 
@@ -42,6 +41,7 @@ final class DataBudget {
 
   private final Path file;
   private final @Nullable Long capBytes;
+  private final long inFlightBytes;
   private final Clock clock;
   private final DaemonLog log;
 
@@ -67,16 +67,19 @@ final class DataBudget {
   /** The wall time minus the monotonic time, which only a step of the clock changes. */
   private @Nullable Long clockOffsetMillis;
 
-  DataBudget(Path file, @Nullable Long capBytes, Clock clock, DaemonLog log) throws IOException {
+  /** {@code windowBytes} is what each direction of a connection may have in flight. */
+  DataBudget(Path file, @Nullable Long capBytes, int windowBytes, Clock clock, DaemonLog log)
+      throws IOException {
     this.file = file;
     this.capBytes = capBytes;
+    inFlightBytes = (long) IN_FLIGHT_WINDOW_COUNT * windowBytes;
     this.clock = clock;
     this.log = log;
     day = getToday();
     if (capBytes != null && Files.exists(file)) {
       String text = StateFiles.readText(file);
       if (FORMAT.matcher(text).matches()) {
-        for (String line : text.lines().toList()) {
+        for (String line : text.split("\n", 0)) {
           String[] fields = line.split(" ", -1);
           day = Long.parseLong(fields[1]);
           earlierBytesByDay.put(day, Long.parseLong(fields[2]));
@@ -118,6 +121,9 @@ final class DataBudget {
     updateDay();
     long bytes = payloadBytes + (payloadBytes / SEGMENT_BYTES + 1L) * SEGMENT_OVERHEAD_BYTES;
     usedBytes += bytes;
+    if (capBytes == null) {
+      return;
+    }
     bytesByMinute.merge(getMinute(0), bytes, Long::sum);
     bytesByMinute.headMap(getMinute(DAY_MILLIS)).clear();
     storeAhead();
@@ -135,9 +141,8 @@ final class DataBudget {
       return Long.MAX_VALUE;
     }
     long hour = Math.floorMod(Math.floorDiv(clock.getWallMillis(), HOUR_MILLIS), HOURS_PER_DAY);
-    long reservedBytes = Math.min(capBytes / 2, peakConnectionCount * IN_FLIGHT_BYTES);
-    return Math.min(
-        capBytes - reservedBytes, (capBytes - IN_FLIGHT_BYTES) / HOURS_PER_DAY * (hour + 1));
+    long reservedBytes = Math.min(capBytes / 2, peakConnectionCount * inFlightBytes);
+    return (capBytes - reservedBytes) / HOURS_PER_DAY * (hour + 1);
   }
 
   private long getToday() {

@@ -1,10 +1,9 @@
-package org.driftpost.daemon.host;
+package org.driftpost.host.loop;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.storage.PrivateFiles;
 
 /** Small ASCII files beside the store, which a full disk must not turn into a failure. */

@@ -1,4 +1,4 @@
-package org.driftpost.daemon.tcp;
+package org.driftpost.host.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,9 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DataBudgetTest implements Clock {
+  private static final int WINDOW_BYTES = 24 * 1024;
   private static final long CAP_BYTES = 10_000_000;
   private static final long HOUR_MILLIS = 3_600_000;
 
@@ -51,7 +51,6 @@ class DataBudgetTest implements Clock {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void lastHourHasAShareDespiteTheReserveForSeveralPeers() throws IOException {
     DataBudget budget = openBudget();
     budget.recordConnectionCount(8);
@@ -60,7 +59,7 @@ class DataBudgetTest implements Clock {
       while (!budget.isExhausted()) {
         budget.addTransfer(4000);
       }
-      assertThat(budget.getUsedBytes()).isLessThan(CAP_BYTES - 7 * DataBudget.IN_FLIGHT_BYTES);
+      assertThat(budget.getUsedBytes()).isLessThan(CAP_BYTES - 7 * 6 * WINDOW_BYTES);
       wallMillis += HOUR_MILLIS;
     }
   }
@@ -169,7 +168,8 @@ class DataBudgetTest implements Clock {
   void gatewayPausesWhileItCannotStoreItsUsage() throws IOException {
     Path subdirectory = directory.resolve("missing");
     DaemonLog log = new DaemonLog(new PrintWriter(Writer.nullWriter()));
-    DataBudget budget = new DataBudget(subdirectory.resolve("usage"), CAP_BYTES, this, log);
+    DataBudget budget =
+        new DataBudget(subdirectory.resolve("usage"), CAP_BYTES, WINDOW_BYTES, this, log);
     assertThat(budget.isExhausted()).isTrue();
 
     Files.createDirectory(subdirectory);
@@ -189,6 +189,6 @@ class DataBudgetTest implements Clock {
 
   private DataBudget openBudget() throws IOException {
     DaemonLog log = new DaemonLog(new PrintWriter(Writer.nullWriter()));
-    return new DataBudget(directory.resolve("usage"), CAP_BYTES, this, log);
+    return new DataBudget(directory.resolve("usage"), CAP_BYTES, WINDOW_BYTES, this, log);
   }
 }

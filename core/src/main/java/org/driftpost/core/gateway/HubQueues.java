@@ -1,0 +1,317 @@
+package org.driftpost.core.gateway;
+
+import com.carrotsearch.hppc.LongArrayDeque;
+import com.carrotsearch.hppc.LongLongHashMap;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.platform.Clock;
+import org.driftpost.core.platform.Storage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A hub's packets, in a series of append-only files for each recipient. Memory has only their
+ * locations, by sender, so that senders take turns. Nothing is synced and no error is reported: a
+ * sender keeps its copies, and repeats what a hub has lost.
+ */
+final class HubQueues {
+  /** Hosts treat files with this prefix as disposable. */
+  private static final String PREFIX = "cache-queue-";
+
+  private static final Pattern FILE_NAME = Pattern.compile(PREFIX + "(-?\\d{1,19})-(\\d{1,9})");
+
+  /** A restart repeats the delivered packets of files that still had others. */
+  private static final int SEGMENT_BYTES = 64 * 1024;
+
+  /** The sender's ID, the hour of arrival and the packet's length. */
+  private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES + Short.BYTES;
+
+  /** Bounds the memory for locations by a sixteenth of the capacity. */
+  private static final int MIN_CHARGED_BYTES = 128;
+
+  /** One sender's packets for one recipient may take this fraction of the free space. */
+  private static final int FLOW_DIVISOR = 8;
+
+  private static final int MAX_AGE_HOURS = Envelope.MAX_REMAINING_SECONDS / 3600 + 1;
+
+  /** A packet that has left its queue, and stays on disk until {@link #handleOutcome}. */
+  record Packet(long senderId, long recipientId, Segment segment, long location, byte[] bytes) {}
+
+  static final class Segment {
+    final String name;
+    int size;
+    int chargedBytes;
+    int liveCount;
+    int lastHour;
+
+    /** Set for a file of an earlier run and after an error, since its end may be torn. */
+    boolean sealed;
+
+    Segment(String name) {
+      this.name = name;
+    }
+  }
+
+  /** One sender's packets for one recipient. A location is a segment, an offset and a length. */
+  private static final class Flow {
+    final LongArrayDeque locations = new LongArrayDeque();
+    long chargedBytes;
+  }
+
+  private static final class Queue {
+    final TreeMap<Integer, Segment> segments = new TreeMap<>();
+    int nextSegmentNumber;
+
+    /** The flows that have packets, by sender. The first has the next turn. */
+    final LinkedHashMap<Long, Flow> flows = new LinkedHashMap<>();
+  }
+
+  private final Storage storage;
+  private final long capacityBytes;
+  private final Clock clock;
+  private final Map<Long, Queue> queuesByRecipient = new HashMap<>();
+  private final LongLongHashMap chargedBytesBySender = new LongLongHashMap();
+  private long diskBytes;
+  private long packetCount;
+
+  HubQueues(Storage storage, long capacityBytes, Clock clock) throws IOException {
+    this.storage = storage;
+    this.capacityBytes = capacityBytes;
+    this.clock = clock;
+    storage.listFiles().stream()
+        .map(FILE_NAME::matcher)
+        .filter(Matcher::matches)
+        .sorted(Comparator.comparingInt(name -> Integer.parseInt(name.group(2))))
+        .forEachOrdered(
+            name ->
+                loadSegment(
+                    Integer.parseInt(name.group(2)), new BigInteger(name.group(1)).longValue()));
+    deleteUnusedSegments();
+  }
+
+  long getDiskBytes() {
+    return diskBytes;
+  }
+
+  /** Returns how many packets wait, without those that are being delivered. */
+  long getPacketCount() {
+    return packetCount;
+  }
+
+  /** Returns the hours for which the oldest file has had no new packet, or 0. */
+  int getOldestAgeHours() {
+    int nowHour = getNowHour();
+    return queuesByRecipient.values().stream()
+        .flatMap(queue -> queue.segments.values().stream())
+        .mapToInt(segment -> nowHour - segment.lastHour)
+        .reduce(0, Math::max);
+  }
+
+  long countWaitingRecipients() {
+    return queuesByRecipient.values().stream().filter(queue -> !queue.flows.isEmpty()).count();
+  }
+
+  /** Stores a packet, or returns false if the sender is over its share or the disk fails. */
+  boolean tryAppend(long senderId, long recipientId, byte[] packet) {
+    Queue queue = getQueue(recipientId);
+    if (!hasSpace(senderId, queue.flows.get(senderId), getChargedBytes(packet.length))) {
+      return false;
+    }
+    Map.Entry<Integer, Segment> last = queue.segments.lastEntry();
+    boolean reusable =
+        last != null && !last.getValue().sealed && last.getValue().size < SEGMENT_BYTES;
+    int number = reusable ? last.getKey() : queue.nextSegmentNumber;
+    Segment segment = reusable ? last.getValue() : addSegment(number, recipientId);
+    ByteBuffer entry = ByteBuffer.allocate(HEADER_BYTES + packet.length);
+    entry.putLong(senderId).putInt(getNowHour()).putChar((char) packet.length).put(packet);
+    try {
+      storage.append(segment.name, entry.array(), 0, entry.capacity());
+    } catch (IOException e) {
+      segment.sealed = true;
+      return false;
+    }
+    indexPacket(queue, number, senderId, getNowHour(), packet.length);
+    return true;
+  }
+
+  /** A sender that floods gets at most half of the space, and still reaches other recipients. */
+  private boolean hasSpace(long senderId, @Nullable Flow flow, int chargedBytes) {
+    long freeBytes = capacityBytes - diskBytes - chargedBytes;
+    return flow == null
+        ? freeBytes >= 0
+        : flow.chargedBytes * FLOW_DIVISOR <= freeBytes
+            && chargedBytesBySender.get(senderId) <= freeBytes;
+  }
+
+  /** Returns the oldest packet of the sender whose turn it is, or null. */
+  @Nullable Packet pollPacket(long recipientId) {
+    Queue queue = queuesByRecipient.get(recipientId);
+    while (queue != null && !queue.flows.isEmpty()) {
+      long senderId = queue.flows.keySet().iterator().next();
+      long location = removeFirstLocation(queue, senderId);
+      Segment segment = Objects.requireNonNull(queue.segments.get(getSegmentNumber(location)));
+      byte[] bytes = new byte[getLength(location)];
+      try {
+        storage.read(segment.name, getOffset(location), bytes, 0, bytes.length);
+        return new Packet(senderId, recipientId, segment, location, bytes);
+      } catch (IOException e) {
+        segment.liveCount--;
+        segment.sealed = true;
+      }
+    }
+    return null;
+  }
+
+  /** Frees a packet that was {@code delivered}, and returns any other to the head of its flow. */
+  void handleOutcome(Packet packet, boolean delivered) {
+    Queue queue = getQueue(packet.recipientId());
+    if (delivered) {
+      packet.segment().liveCount--;
+    } else if (queue.segments.get(getSegmentNumber(packet.location())) == packet.segment()) {
+      chargeFlow(queue, packet.senderId(), packet.location()).locations.addFirst(packet.location());
+    }
+  }
+
+  /** Deletes the files whose packets are all delivered, or older than any envelope. */
+  void deleteUnusedSegments() {
+    int nowHour = getNowHour();
+    for (Queue queue : queuesByRecipient.values()) {
+      boolean hasExpired = false;
+      for (Iterator<Segment> segments = queue.segments.values().iterator(); segments.hasNext(); ) {
+        Segment segment = segments.next();
+        if (segment.liveCount == 0 || Math.abs(nowHour - segment.lastHour) > MAX_AGE_HOURS) {
+          hasExpired |= segment.liveCount > 0;
+          segments.remove();
+          deleteFile(segment);
+        }
+      }
+      if (hasExpired) {
+        removeDeletedLocations(queue);
+      }
+    }
+    queuesByRecipient.values().removeIf(queue -> queue.segments.isEmpty());
+  }
+
+  private void deleteFile(Segment segment) {
+    diskBytes -= segment.chargedBytes;
+    try {
+      storage.delete(segment.name);
+    } catch (IOException ignored) {
+      // The file may never have been created. Otherwise the next start finds it.
+    }
+  }
+
+  private void removeDeletedLocations(Queue queue) {
+    for (long senderId : new ArrayList<>(queue.flows.keySet())) {
+      int count = Objects.requireNonNull(queue.flows.get(senderId)).locations.size();
+      for (int i = 0; i < count; i++) {
+        long location = removeFirstLocation(queue, senderId);
+        if (queue.segments.containsKey(getSegmentNumber(location))) {
+          chargeFlow(queue, senderId, location).locations.addLast(location);
+        }
+      }
+    }
+  }
+
+  /** Also moves the sender's turn to the end. */
+  private long removeFirstLocation(Queue queue, long senderId) {
+    Flow flow = Objects.requireNonNull(queue.flows.remove(senderId));
+    long location = flow.locations.removeFirst();
+    flow.chargedBytes -= getChargedBytes(getLength(location));
+    chargedBytesBySender.addTo(senderId, -getChargedBytes(getLength(location)));
+    packetCount--;
+    if (!flow.locations.isEmpty()) {
+      queue.flows.put(senderId, flow);
+    }
+    return location;
+  }
+
+  /** Returns the flow, to which the caller adds {@code location}. */
+  private Flow chargeFlow(Queue queue, long senderId, long location) {
+    Flow flow = queue.flows.computeIfAbsent(senderId, id -> new Flow());
+    flow.chargedBytes += getChargedBytes(getLength(location));
+    chargedBytesBySender.addTo(senderId, getChargedBytes(getLength(location)));
+    packetCount++;
+    return flow;
+  }
+
+  /** Indexes the entry at the end of a segment. */
+  private void indexPacket(Queue queue, int segmentNumber, long senderId, int hour, int length) {
+    Segment segment = Objects.requireNonNull(queue.segments.get(segmentNumber));
+    long location =
+        (long) segmentNumber << 32 | (long) (segment.size + HEADER_BYTES) << 12 | length;
+    chargeFlow(queue, senderId, location).locations.addLast(location);
+    segment.size += HEADER_BYTES + length;
+    segment.chargedBytes += getChargedBytes(length);
+    segment.liveCount++;
+    segment.lastHour = hour;
+    diskBytes += getChargedBytes(length);
+  }
+
+  private Segment addSegment(int number, long recipientId) {
+    Segment segment = new Segment(PREFIX + recipientId + "-" + number);
+    Queue queue = getQueue(recipientId);
+    queue.segments.put(number, segment);
+    queue.nextSegmentNumber = number + 1;
+    return segment;
+  }
+
+  /** Takes the entries up to a torn one. A damaged packet fails its recipient's check. */
+  private void loadSegment(int number, long recipientId) {
+    Segment segment = addSegment(number, recipientId);
+    segment.sealed = true;
+    ByteBuffer content;
+    try {
+      content =
+          ByteBuffer.allocate((int) Math.min(2 * SEGMENT_BYTES, storage.getSize(segment.name)));
+      storage.read(segment.name, 0, content.array(), 0, content.capacity());
+    } catch (IOException unreadable) {
+      return;
+    }
+    while (content.remaining() >= HEADER_BYTES) {
+      long senderId = content.getLong();
+      int hour = content.getInt();
+      int length = content.getChar();
+      if (length == 0 || length > Math.min(content.remaining(), Hub.MAX_PACKET_BYTES)) {
+        return;
+      }
+      indexPacket(getQueue(recipientId), number, senderId, hour, length);
+      content.position(content.position() + length);
+    }
+  }
+
+  private Queue getQueue(long recipientId) {
+    return queuesByRecipient.computeIfAbsent(recipientId, id -> new Queue());
+  }
+
+  private int getNowHour() {
+    return (int) (clock.getWallMillis() / 3_600_000);
+  }
+
+  private static int getChargedBytes(int length) {
+    return Math.max(MIN_CHARGED_BYTES, HEADER_BYTES + length);
+  }
+
+  private static int getSegmentNumber(long location) {
+    return (int) (location >>> 32);
+  }
+
+  private static int getOffset(long location) {
+    return (int) location >>> 12;
+  }
+
+  private static int getLength(long location) {
+    return (int) location & 0xfff;
+  }
+}

@@ -1,0 +1,320 @@
+package org.driftpost.core.gateway;
+
+import com.carrotsearch.hppc.IntArrayDeque;
+import com.carrotsearch.hppc.LongArrayDeque;
+import com.carrotsearch.hppc.LongHashSet;
+import com.carrotsearch.hppc.LongLongHashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.gateway.Credentials.Member;
+import org.driftpost.core.platform.Clock;
+import org.driftpost.core.platform.RandomSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The copies for one other gateway: those to send, and those in flight. Nothing is sent twice on a
+ * timeout alone, since the peer may be off for hours. A silence starts a probe through every hub,
+ * and the reply shows which packets are lost. Not stored: losing it only repeats copies.
+ */
+final class PeerQueue {
+  /** Below a hub's share for one sender and recipient, and above a day's copies between them. */
+  private static final int MAX_WINDOW_BYTES = 4_000_000;
+
+  /** The silence after which the next nearest gateway also gets this one's copies. */
+  private static final long OFF_MILLIS = 6 * 3_600_000;
+
+  /** An unanswered probe waits at the hubs, so the next one only covers its loss. */
+  private static final int PROBE_BACKOFF_FACTOR = 4;
+
+  private static final long MAX_PROBE_DELAY_MILLIS = 6 * 3_600_000;
+  private static final int MAX_DOUBLING_COUNT = 8;
+  private static final long MIN_PAUSE_MILLIS = 5000;
+  private static final long REJECTED_RETRY_MILLIS = 3_600_000;
+
+  // The values of retryMillisByAddress that are no times.
+  private static final long IN_FLIGHT = Long.MAX_VALUE - 1;
+  private static final long ACKNOWLEDGED = Long.MAX_VALUE;
+
+  private record SentPacket(long hubId, long[] addresses, int length, long sentMillis) {}
+
+  final Member member;
+  final long id;
+
+  /** The hub that last worked for this peer, or null. */
+  @Nullable Long hubId;
+
+  private final Clock clock;
+  private final Credentials credentials;
+  private @Nullable PacketCipher cipher;
+
+  /** The copies to send, and the rank of each; lower ranks come first. */
+  private final LongArrayDeque queuedAddresses = new LongArrayDeque();
+
+  private final IntArrayDeque queuedRanks = new IntArrayDeque();
+
+  /** The copies that must not be queued, until the given monotonic time. */
+  private final LongLongHashMap retryMillisByAddress = new LongLongHashMap();
+
+  /** By packet number. */
+  private final TreeMap<Long, SentPacket> packetsInFlight = new TreeMap<>();
+
+  /** Random, so that no reply to an earlier run matches. Probes count as packets. */
+  private long lastNumber;
+
+  private int inFlightBytes;
+  private int windowBytes = MAX_WINDOW_BYTES;
+  private int pauseCount;
+  private long pauseEndMillis = Long.MIN_VALUE;
+
+  /** When a hub first took a packet after the peer's last one, or the maximum. */
+  private long silenceStartMillis = Long.MAX_VALUE;
+
+  private long probeTimerStartMillis = Long.MIN_VALUE;
+  private long probeDelayFactor = 1;
+  private long probeNumber;
+  private long probeSentMillis;
+  private boolean probeAnswered;
+
+  /** The probes that were answered since the oldest packet last was. */
+  private int answeredProbeCount;
+
+  /** The hubs that have dropped a packet for this peer since the last answered probe. */
+  private final Set<Long> droppingHubIds = new HashSet<>();
+
+  private final LongHashSet resetInstanceIds = new LongHashSet(0);
+
+  PeerQueue(Member member, Credentials credentials, Clock clock, RandomSource random) {
+    this.member = member;
+    this.credentials = credentials;
+    this.clock = clock;
+    id = member.getId();
+    lastNumber = random.nextLong() >>> 2;
+  }
+
+  PacketCipher getCipher() {
+    if (cipher == null) {
+      cipher = new PacketCipher(credentials, member.publicKey());
+    }
+    return cipher;
+  }
+
+  /** Empties the queue, and forgets the copies that are no longer {@code isPending}. */
+  void startScan(LongPredicate isPending) {
+    long nowMillis = clock.getMonotonicMillis();
+    queuedAddresses.release();
+    queuedRanks.release();
+    while (!packetsInFlight.isEmpty()
+        && nowMillis - getOldestSentMillis() > Envelope.MAX_REMAINING_SECONDS * 1000L) {
+      removePacket(packetsInFlight.firstKey());
+    }
+    if (!retryMillisByAddress.isEmpty()) {
+      retryMillisByAddress.removeAll(
+          (long address, long retryMillis) -> retryMillis <= nowMillis || !isPending.test(address));
+    }
+  }
+
+  boolean needsCopy(long address) {
+    return !retryMillisByAddress.containsKey(address);
+  }
+
+  boolean hasAcknowledged(long address) {
+    return retryMillisByAddress.get(address) == ACKNOWLEDGED;
+  }
+
+  void markAcknowledged(long address) {
+    retryMillisByAddress.put(address, ACKNOWLEDGED);
+  }
+
+  /** Forgets the peer's acknowledgments, unless that has been done for its {@code instanceId}. */
+  boolean tryReset(long instanceId) {
+    if (!resetInstanceIds.add(instanceId)) {
+      return false;
+    }
+    retryMillisByAddress.removeAll((long address, long state) -> state == ACKNOWLEDGED);
+    return true;
+  }
+
+  /** Call it in the order of rank. */
+  void addCopy(long address, int rank) {
+    queuedAddresses.addLast(address);
+    queuedRanks.addLast(rank);
+  }
+
+  boolean hasQueuedCopies() {
+    return !queuedAddresses.isEmpty();
+  }
+
+  boolean canSend() {
+    return hasQueuedCopies()
+        && inFlightBytes < windowBytes
+        && clock.getMonotonicMillis() >= pauseEndMillis;
+  }
+
+  long getPauseEndMillis() {
+    return pauseEndMillis;
+  }
+
+  int getFirstRank() {
+    return queuedRanks.getFirst();
+  }
+
+  long removeFirstAddress() {
+    queuedRanks.removeFirst();
+    return queuedAddresses.removeFirst();
+  }
+
+  void markInFlight(long address) {
+    retryMillisByAddress.put(address, IN_FLIGHT);
+  }
+
+  /** Returns the number of the packet. */
+  long addPacket(long viaHubId, long[] addresses, int length) {
+    packetsInFlight.put(
+        ++lastNumber, new SentPacket(viaHubId, addresses, length, clock.getMonotonicMillis()));
+    inFlightBytes += length;
+    return lastNumber;
+  }
+
+  /** Ends the flight of a packet. The next scan queues those of its copies that have no outcome. */
+  void removePacket(long number) {
+    SentPacket packet = packetsInFlight.remove(number);
+    if (packet != null) {
+      inFlightBytes -= packet.length();
+      for (long address : packet.addresses()) {
+        if (retryMillisByAddress.get(address) == IN_FLIGHT) {
+          retryMillisByAddress.remove(address);
+        }
+      }
+    }
+  }
+
+  void handleStoredAtHub() {
+    silenceStartMillis = Math.min(silenceStartMillis, clock.getMonotonicMillis());
+  }
+
+  void handleDroppedAtHub(long droppingHubId) {
+    droppingHubIds.add(droppingHubId);
+    pauseSending();
+  }
+
+  /** Call it for each authentic packet from the peer. */
+  void handlePacket(long viaHubId) {
+    silenceStartMillis = Long.MAX_VALUE;
+    hubId = hubId == null ? Long.valueOf(viaHubId) : hubId;
+  }
+
+  /**
+   * Returns whether the peer has long been silent, which only a gateway that is online can tell.
+   */
+  boolean isOff() {
+    return silenceStartMillis <= clock.getMonotonicMillis() - OFF_MILLIS;
+  }
+
+  void handleOutcomes(long number, Map<Long, Outcome> outcomes) {
+    long nowMillis = clock.getMonotonicMillis();
+    outcomes.forEach(
+        (address, outcome) -> {
+          if (outcome == Outcome.REJECTED) {
+            retryMillisByAddress.put(address, nowMillis + REJECTED_RETRY_MILLIS);
+          } else if (outcome != Outcome.FULL) {
+            markAcknowledged(address);
+          }
+        });
+    SentPacket packet = packetsInFlight.get(number);
+    if (packet == null) {
+      return;
+    }
+    if (number == packetsInFlight.firstKey()) {
+      // A later packet's outcome may have come through another hub, and proves nothing of this one.
+      answeredProbeCount = 0;
+      restartProbeTimer(1);
+    }
+    removePacket(number);
+    if (outcomes.containsValue(Outcome.FULL)) {
+      pauseSending();
+    } else if (nowMillis >= pauseEndMillis) {
+      pauseCount = 0;
+      windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + packet.length());
+    }
+  }
+
+  /** After the pause, one packet tests whether there is space again. */
+  private void pauseSending() {
+    long nowMillis = clock.getMonotonicMillis();
+    windowBytes = 1;
+    if (nowMillis >= pauseEndMillis) {
+      pauseEndMillis = nowMillis + (MIN_PAUSE_MILLIS << Math.min(MAX_DOUBLING_COUNT, pauseCount++));
+    }
+  }
+
+  /** Returns when a probe is due on a link with {@code timeoutMillis}, or the maximum. */
+  long getProbeMillis(long timeoutMillis) {
+    return packetsInFlight.isEmpty()
+        ? Long.MAX_VALUE
+        : Math.max(probeTimerStartMillis, getOldestSentMillis())
+            + Math.min(MAX_PROBE_DELAY_MILLIS, probeDelayFactor * timeoutMillis);
+  }
+
+  /** Makes the next probe due as soon as a packet has timed out. */
+  void resetProbeTimer() {
+    probeTimerStartMillis = Long.MIN_VALUE;
+    probeDelayFactor = 1;
+  }
+
+  /** Returns the number of a new probe. */
+  long startProbe() {
+    restartProbeTimer(Math.min(MAX_PROBE_DELAY_MILLIS, PROBE_BACKOFF_FACTOR * probeDelayFactor));
+    probeSentMillis = clock.getMonotonicMillis();
+    probeAnswered = false;
+    probeNumber = ++lastNumber;
+    return probeNumber;
+  }
+
+  /**
+   * Removes the packets that the reply shows to be lost, and returns whether there were any. A hub
+   * keeps one sender's packets in order, so that holds for those that preceded the probe through
+   * the same hub. It holds for those at a hub that is not {@code isDelivering}, unless the reply is
+   * so late that one end may only just have come online.
+   */
+  boolean handleProbeReply(
+      long number, long viaHubId, LongPredicate isDelivering, long timeoutMillis) {
+    if (number > lastNumber || packetsInFlight.headMap(number).isEmpty()) {
+      return false;
+    }
+    boolean prompt = clock.getMonotonicMillis() - probeSentMillis <= 2 * timeoutMillis;
+    boolean isLatest = number == probeNumber;
+    if (isLatest && !probeAnswered) {
+      probeAnswered = true;
+      answeredProbeCount++;
+    }
+    boolean coversOtherHubs = isLatest && (prompt || answeredProbeCount > 1);
+    restartProbeTimer(1L << Math.min(MAX_DOUBLING_COUNT, Math.max(0, answeredProbeCount - 1)));
+    int previousCount = packetsInFlight.size();
+    for (long packetNumber : new ArrayList<>(packetsInFlight.headMap(number).keySet())) {
+      long usedHubId = Objects.requireNonNull(packetsInFlight.get(packetNumber)).hubId();
+      if (usedHubId == viaHubId
+          || droppingHubIds.contains(usedHubId)
+          || (coversOtherHubs && !isDelivering.test(usedHubId))) {
+        removePacket(packetNumber);
+        hubId = viaHubId;
+      }
+    }
+    droppingHubIds.clear();
+    return packetsInFlight.size() < previousCount;
+  }
+
+  private void restartProbeTimer(long delayFactor) {
+    probeTimerStartMillis = clock.getMonotonicMillis();
+    probeDelayFactor = delayFactor;
+  }
+
+  private long getOldestSentMillis() {
+    return packetsInFlight.firstEntry().getValue().sentMillis();
+  }
+}

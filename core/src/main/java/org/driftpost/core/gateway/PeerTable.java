@@ -1,0 +1,275 @@
+package org.driftpost.core.gateway;
+
+import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.carry.CopyStore;
+import org.driftpost.core.carry.Label;
+import org.driftpost.core.gateway.Credentials.Member;
+import org.driftpost.core.network.ZoneMap;
+import org.driftpost.core.policy.GatewayExits;
+import org.jspecify.annotations.Nullable;
+
+/** The other gateways, and which of them gets each copy of the store. */
+final class PeerTable {
+  /**
+   * The gateways that get one destination's copies.
+   *
+   * @param exitPeers those of the nearest zone with a gateway that is on. Their acknowledgments end
+   *     the custody
+   * @param offPeers those of the nearest zone that are off. A hub keeps their copies, in case they
+   *     return
+   */
+  private record Targets(List<PeerQueue> exitPeers, List<PeerQueue> offPeers) {}
+
+  private final Gateway gateway;
+  private final Map<Long, PeerQueue> peersById = new LinkedHashMap<>();
+  private Set<Long> offIds = new HashSet<>();
+
+  /** By destination; null after a change. */
+  private Targets @Nullable [] targets;
+
+  private int pendingCount;
+
+  PeerTable(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  Collection<PeerQueue> getPeers() {
+    return peersById.values();
+  }
+
+  @Nullable PeerQueue findPeer(long id) {
+    return peersById.get(id);
+  }
+
+  /** Returns the copies that lacked an acknowledgment at the last scan. */
+  int getPendingCount() {
+    return pendingCount;
+  }
+
+  int getOffCount() {
+    return offIds.size();
+  }
+
+  /** Adds and removes peers after a change of the network file or of this gateway's zone. */
+  void applyCredentials() {
+    Credentials credentials = gateway.credentials;
+    if (!credentials.usesSharedKey()) {
+      peersById.keySet().retainAll(credentials.getListedGateways().keySet());
+      credentials.getListedGateways().values().forEach(this::addMember);
+    }
+    targets = null;
+  }
+
+  void addMember(Member member) {
+    PeerQueue known = peersById.get(member.getId());
+    if (member.getId() != gateway.credentials.id
+        && (known == null || known.member.zone() != member.zone())) {
+      peersById.put(
+          member.getId(),
+          new PeerQueue(member, gateway.credentials, gateway.clock, gateway.random));
+      targets = null;
+    }
+  }
+
+  /** Notes which peers are off. Call it only while this gateway has had what waited for it. */
+  void updateOffPeers() {
+    Set<Long> ids = new HashSet<>();
+    peersById.values().stream().filter(PeerQueue::isOff).forEach(peer -> ids.add(peer.id));
+    if (!ids.equals(offIds)) {
+      offIds = ids;
+      targets = null;
+    }
+  }
+
+  /** Notes that the peer is on, and returns whether it was off. */
+  boolean markOn(PeerQueue peer) {
+    boolean wasOff = offIds.remove(peer.id);
+    targets = wasOff ? null : targets;
+    return wasOff;
+  }
+
+  /** Rebuilds every peer's queue: the urgent copies, and then the others by their deadline. */
+  void scanStore() {
+    CopyStore copies = gateway.node.copies();
+    // With a shared key, a gateway of this zone may be new since a copy was acknowledged.
+    int siblingZone = gateway.credentials.usesSharedKey() ? gateway.credentials.zone : NO_ZONE;
+    boolean hasSibling = false;
+    for (PeerQueue peer : peersById.values()) {
+      boolean isSibling = siblingZone != NO_ZONE && peer.member.zone() == siblingZone;
+      hasSibling |= isSibling;
+      peer.startScan(
+          address -> isSibling ? CopyPackets.hasCopy(copies, address) : isPending(address));
+    }
+    ScanResult result = new ScanResult();
+    pendingCount = 0;
+    int nowHour = copies.getNowHour();
+    for (Label label : Label.VALUES) {
+      CopyIndex index = copies.getCopies(label);
+      for (int slot = 0; slot < index.getSize(); slot++) {
+        if ((hasSibling || !index.isAcknowledged(slot)) && index.getExpiryHour(slot) > nowHour) {
+          scanCopy(index, slot, siblingZone, result, index.getExpiryHour(slot) - nowHour);
+        }
+      }
+    }
+    result.fillQueues();
+  }
+
+  private void scanCopy(
+      CopyIndex index, int slot, int siblingZone, ScanResult result, int remainingHours) {
+    Targets copyTargets = getTargets(index.getZone(slot));
+    if (copyTargets.exitPeers().isEmpty() && copyTargets.offPeers().isEmpty()) {
+      return;
+    }
+    releaseIfAcknowledged(index, slot);
+    boolean pending = !index.isAcknowledged(slot);
+    pendingCount += pending ? 1 : 0;
+    int rank = index.hasFlag(slot, CopyIndex.URGENT) ? 0 : remainingHours;
+    for (List<PeerQueue> peers : List.of(copyTargets.exitPeers(), copyTargets.offPeers())) {
+      for (PeerQueue peer : peers) {
+        if ((pending || peer.member.zone() == siblingZone)
+            && peer.needsCopy(index.getAddress(slot))) {
+          result.addCopy(peer, index.getAddress(slot), rank);
+        }
+      }
+    }
+  }
+
+  /** Takes the copies that {@code peer} has acknowledged into custody again. */
+  void resumeCustody(PeerQueue peer) {
+    if (peer.member.zone() == gateway.credentials.zone) {
+      // The copies for this zone include the arrivals, and this gateway passes them all on itself.
+      return;
+    }
+    for (Label label : Label.VALUES) {
+      CopyIndex index = gateway.node.copies().getCopies(label);
+      for (int slot = 0; slot < index.getSize(); slot++) {
+        if (index.isAcknowledged(slot)
+            && getTargets(index.getZone(slot)).exitPeers().contains(peer)) {
+          index.setAcknowledged(slot, false);
+        }
+      }
+    }
+  }
+
+  /** Ends the custody of the copy if each gateway of its exit has acknowledged it. */
+  void releaseIfAcknowledged(long address) {
+    for (Label label : Label.VALUES) {
+      CopyIndex index = gateway.node.copies().getCopies(label);
+      int slot = index.find(address);
+      if (slot != CopyIndex.ABSENT) {
+        releaseIfAcknowledged(index, slot);
+      }
+    }
+  }
+
+  private void releaseIfAcknowledged(CopyIndex index, int slot) {
+    List<PeerQueue> exitPeers = getTargets(index.getZone(slot)).exitPeers();
+    for (PeerQueue peer : exitPeers) {
+      if (!peer.hasAcknowledged(index.getAddress(slot))) {
+        return;
+      }
+    }
+    if (!exitPeers.isEmpty()) {
+      gateway.getCustody().handleAcknowledgment(index, slot, exitPeers.get(0).member.zone());
+    }
+  }
+
+  private boolean isPending(long address) {
+    for (Label label : Label.VALUES) {
+      CopyIndex index = gateway.node.copies().getCopies(label);
+      int slot = index.find(address);
+      if (slot != CopyIndex.ABSENT && !index.isAcknowledged(slot)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Targets getTargets(int destination) {
+    if (targets == null) {
+      targets = computeTargets();
+    }
+    return targets[destination];
+  }
+
+  private Targets[] computeTargets() {
+    ZoneMap map = gateway.credentials.network.getZoneMap();
+    Map<Integer, Targets> peersByZone = new TreeMap<>();
+    // With a shared key, a zone's copies wait for a gateway that has not yet connected.
+    for (int zone : gateway.credentials.usesSharedKey() ? map.getGatewayZones() : new int[0]) {
+      peersByZone.put(zone, createEmptyTargets());
+    }
+    for (PeerQueue peer : peersById.values()) {
+      if (peer.member.zone() != NO_ZONE) {
+        Targets zone = peersByZone.computeIfAbsent(peer.member.zone(), id -> createEmptyTargets());
+        (offIds.contains(peer.id) ? zone.offPeers() : zone.exitPeers()).add(peer);
+      }
+    }
+    GatewayExits nearestExits = computeExits(peersByZone, zone -> true);
+    GatewayExits workingExits =
+        computeExits(peersByZone, zone -> !zone.exitPeers().isEmpty() || zone.offPeers().isEmpty());
+    Targets none = createEmptyTargets();
+    Targets[] result = new Targets[map.getZoneCount()];
+    for (int destination = 0; destination < result.length; destination++) {
+      Targets nearest = peersByZone.getOrDefault(nearestExits.getExitZone(destination), none);
+      int workingZone = workingExits.getExitZone(destination);
+      // A gateway of this zone is no nearer, so it cannot take the place of one that is off.
+      List<PeerQueue> exitPeers =
+          workingZone == gateway.credentials.zone
+                  && workingZone != nearestExits.getExitZone(destination)
+              ? none.exitPeers()
+              : peersByZone.getOrDefault(workingZone, none).exitPeers();
+      result[destination] = new Targets(exitPeers, nearest.offPeers());
+    }
+    return result;
+  }
+
+  private GatewayExits computeExits(Map<Integer, Targets> peersByZone, Predicate<Targets> filter) {
+    int[] zones =
+        peersByZone.entrySet().stream()
+            .filter(entry -> filter.test(entry.getValue()))
+            .mapToInt(Map.Entry::getKey)
+            .toArray();
+    return gateway.getCustody().computeExits(zones);
+  }
+
+  private static Targets createEmptyTargets() {
+    return new Targets(new ArrayList<>(), new ArrayList<>());
+  }
+
+  /** The copies that a scan has found for all peers. */
+  private static final class ScanResult {
+    private final List<PeerQueue> peers = new ArrayList<>();
+    private final LongArrayList addresses = new LongArrayList();
+
+    /** The rank above the position in the other two lists. */
+    private final LongArrayList keys = new LongArrayList();
+
+    void addCopy(PeerQueue peer, long address, int rank) {
+      keys.add((long) rank << Integer.SIZE | peers.size());
+      peers.add(peer);
+      addresses.add(address);
+    }
+
+    void fillQueues() {
+      Arrays.sort(keys.buffer, 0, keys.size());
+      for (int i = 0; i < keys.size(); i++) {
+        int position = (int) keys.get(i);
+        peers.get(position).addCopy(addresses.get(position), (int) (keys.get(i) >>> Integer.SIZE));
+      }
+    }
+  }
+}

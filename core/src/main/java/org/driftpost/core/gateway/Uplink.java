@@ -1,0 +1,423 @@
+package org.driftpost.core.gateway;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.bouncycastle.util.Pack;
+import org.driftpost.core.carry.CopyStore;
+import org.driftpost.core.carry.Label;
+import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.network.FieldReader;
+import org.driftpost.core.network.FieldWriter;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's side of its hubs: sends each peer's queue, and stores what peers send. */
+final class Uplink {
+  /** A packet ends with the copy that reaches this size, and so takes 4 s at 2,400 bit/s. */
+  private static final int PACKET_BYTES = 1000;
+
+  /** The shortest time between two scans of the store, which also batches the copies. */
+  private static final long MIN_SCAN_MILLIS = 100;
+
+  /** Keeps the scans of a large store to about a tenth of the time. */
+  private static final int SCANNED_COPIES_PER_MILLISECOND = 20_000;
+
+  private static final int PENDING_COPIES_PER_MILLISECOND = 500;
+
+  /** Finds the copies whose deferral has ended, and the peers that are off. */
+  private static final long MAX_SCAN_MILLIS = 300_000;
+
+  /**
+   * A gateway with a cap may save up its sends for this long, so that single copies do not wait.
+   */
+  private static final long BURST_MILLIS = 30 * 60_000;
+
+  private final Gateway gateway;
+  private final PeerTable peers;
+  private final long sendIntervalMillis;
+  private final Map<Long, HubSession> sessionsByHub = new TreeMap<>();
+  private final Map<Long, Long> instanceIdsByHub = new HashMap<>();
+
+  /** The peers with queued copies. Among equal ranks, the first has the next turn. */
+  private final Set<PeerQueue> waitingPeers = new LinkedHashSet<>();
+
+  /**
+   * A gateway that starts without any peer's copy may have lost those that it acknowledged. Until
+   * they have expired, it tells each peer through each hub.
+   */
+  private final long resetEndMillis;
+
+  private final Map<Long, Set<PeerQueue>> resetPeersByHub = new HashMap<>();
+  private int scannedChangeCount;
+
+  /** Set if copies may have to leave again, which does not wait for the send interval. */
+  private boolean scanDue = true;
+
+  private boolean pendingCountChanged;
+  private long lastScanMillis = Long.MIN_VALUE / 2;
+  private long chargedUntilMillis = Long.MIN_VALUE / 2;
+
+  /** New copies leave at most once in {@code sendIntervalMillis}, on average. */
+  Uplink(Gateway gateway, long sendIntervalMillis) {
+    this.gateway = gateway;
+    this.sendIntervalMillis = sendIntervalMillis;
+    peers = new PeerTable(gateway);
+    resetEndMillis =
+        gateway.hasUplink() && !gateway.getCustody().hasArrivals()
+            ? gateway.getNowMillis() + Envelope.MAX_REMAINING_SECONDS * 1000L
+            : Long.MIN_VALUE;
+  }
+
+  /** Call it after each reload of the node, and each change of the credentials. */
+  void handleReload() {
+    peers.applyCredentials();
+    waitingPeers.clear();
+    scanDue = true;
+  }
+
+  /** Returns null if a working connection leads to the same hub. */
+  @Nullable Session startSession(GatewayConnection connection) {
+    long hubId = connection.getMember().getId();
+    HubSession previous = sessionsByHub.get(hubId);
+    if (previous != null && !previous.connection.isStalled()) {
+      return null;
+    }
+    if (previous != null) {
+      previous.connection.fail(GatewayConnection.Failure.DUPLICATE);
+    }
+    HubSession session = new HubSession(connection, hubId);
+    Long instanceId = connection.getPeerInstanceId();
+    if (!instanceId.equals(instanceIdsByHub.put(hubId, instanceId))) {
+      // The hub may have lost packets, and the probes behind them.
+      peers.getPeers().forEach(PeerQueue::resetProbeTimer);
+      if (gateway.getNowMillis() < resetEndMillis) {
+        resetPeersByHub.put(hubId, new LinkedHashSet<>(peers.getPeers()));
+      }
+    }
+    sessionsByHub.put(hubId, session);
+    scanDue = true;
+    return session;
+  }
+
+  void addGauges(Map<String, Long> gauges) {
+    gauges.put("gateway_pending_copies", (long) peers.getPendingCount());
+    gauges.put("gateway_peers_off", (long) peers.getOffCount());
+  }
+
+  /** Scans the store and starts probes if that is due, and returns the next deadline. */
+  long runTimers(long nowMillis) {
+    gateway.getCustody().recordUplink(!sessionsByHub.isEmpty());
+    long timeoutMillis = 0;
+    long caughtUpMillis = Long.MIN_VALUE;
+    for (HubSession session : sessionsByHub.values()) {
+      timeoutMillis = Math.max(timeoutMillis, session.connection.getTimeoutMillis());
+      caughtUpMillis = Math.max(caughtUpMillis, session.caughtUpMillis);
+    }
+    // Until then, the outcomes that a silence seems to lack may be waiting at a hub.
+    boolean caughtUp = !sessionsByHub.isEmpty() && nowMillis >= caughtUpMillis;
+    if (nowMillis >= getScanMillis()) {
+      scanStore(nowMillis, caughtUp);
+    }
+    long deadlineMillis = getScanMillis();
+    if (!caughtUp) {
+      return sessionsByHub.isEmpty() ? deadlineMillis : Math.min(deadlineMillis, caughtUpMillis);
+    }
+    for (PeerQueue peer : peers.getPeers()) {
+      if (nowMillis >= peer.getProbeMillis(timeoutMillis)) {
+        long number = peer.startProbe();
+        sessionsByHub.values().forEach(session -> session.dueProbeNumbers.put(peer, number));
+      }
+      deadlineMillis = Math.min(deadlineMillis, peer.getProbeMillis(timeoutMillis));
+      if (peer.getPauseEndMillis() > nowMillis) {
+        deadlineMillis = Math.min(deadlineMillis, peer.getPauseEndMillis());
+      }
+    }
+    return deadlineMillis;
+  }
+
+  /** Returns whether a scan is waiting for its turn. */
+  boolean isScanPending() {
+    return scanDue
+        || pendingCountChanged
+        || scannedChangeCount != gateway.node.receiver().getChangeCount();
+  }
+
+  private long getScanMillis() {
+    if (!isScanPending()) {
+      return lastScanMillis + MAX_SCAN_MILLIS;
+    }
+    CopyStore copies = gateway.node.copies();
+    int copyCount =
+        copies.getCopies(Label.LOCAL).getSize() + copies.getCopies(Label.PRIVATE).getSize();
+    long millis =
+        lastScanMillis
+            + MIN_SCAN_MILLIS
+            + copyCount / SCANNED_COPIES_PER_MILLISECOND
+            + peers.getPendingCount() / PENDING_COPIES_PER_MILLISECOND;
+    return scanDue ? millis : Math.max(millis, chargedUntilMillis);
+  }
+
+  private void scanStore(long nowMillis, boolean caughtUp) {
+    gateway.runNodeTasks();
+    scanDue = false;
+    pendingCountChanged = false;
+    scannedChangeCount = gateway.node.receiver().getChangeCount();
+    lastScanMillis = nowMillis;
+    if (caughtUp) {
+      peers.updateOffPeers();
+    }
+    peers.scanStore();
+    boolean wasIdle = waitingPeers.isEmpty();
+    peers.getPeers().stream().filter(PeerQueue::hasQueuedCopies).forEach(waitingPeers::add);
+    waitingPeers.removeIf(peer -> !peer.hasQueuedCopies());
+    if (wasIdle && !waitingPeers.isEmpty()) {
+      chargedUntilMillis =
+          Math.min(nowMillis, Math.max(chargedUntilMillis, nowMillis - BURST_MILLIS))
+              + sendIntervalMillis;
+    }
+  }
+
+  /**
+   * Returns the hub for the peer's next packet: the one that last worked, or the peer itself, or
+   * one that spreads the load. This node's own hub comes last, since the peer may not dial it.
+   */
+  private @Nullable HubSession selectSession(PeerQueue peer) {
+    HubSession preferred = sessionsByHub.get(peer.hubId != null ? peer.hubId : peer.id);
+    if (preferred != null && !preferred.connection.isStalled()) {
+      return preferred;
+    }
+    HubSession best = null;
+    long bestScore = Long.MIN_VALUE;
+    for (HubSession session : sessionsByHub.values()) {
+      long score =
+          session.hubId == gateway.credentials.id
+              ? -1
+              : ((session.hubId ^ gateway.credentials.id) * 0x9e3779b97f4a7c15L) >>> 1;
+      if (score > bestScore && !session.connection.isStalled()) {
+        best = session;
+        bestScore = score;
+      }
+    }
+    return best;
+  }
+
+  private final class HubSession implements Session {
+    final GatewayConnection connection;
+    final long hubId;
+    final Map<PeerQueue, Long> dueProbeNumbers = new LinkedHashMap<>();
+
+    /** When the hub has delivered what waited for this gateway, or has had a timeout for that. */
+    long caughtUpMillis;
+
+    /** Built when they leave, so that one sync covers all the copies that have arrived. */
+    private final ArrayDeque<Supplier<byte[]>> replies = new ArrayDeque<>();
+
+    private long lastPacketMillis = Long.MIN_VALUE;
+
+    HubSession(GatewayConnection connection, long hubId) {
+      this.connection = connection;
+      this.hubId = hubId;
+      caughtUpMillis = gateway.getNowMillis() + connection.getTimeoutMillis();
+    }
+
+    @Override
+    public void handleFrame(byte kind, FieldReader body) {
+      if (kind == Frame.DRAINED) {
+        caughtUpMillis = Long.MIN_VALUE;
+        scanDue = true;
+      } else if (kind == Frame.MEMBER && gateway.credentials.usesSharedKey()) {
+        int zone = gateway.credentials.readZone(body);
+        if (peers.getPeers().size() < Hub.MAX_UNLISTED_COUNT) {
+          peers.addMember(new Credentials.Member(body.readBytes(X25519.KEY_BYTES), zone));
+          handleReload();
+        }
+      } else if (kind == Frame.DROPPED || kind == Frame.PACKET) {
+        PeerQueue peer = peers.findPeer(Frame.readFixedLong(body));
+        if (peer != null && kind == Frame.DROPPED) {
+          peer.handleDroppedAtHub(hubId);
+        } else if (peer != null) {
+          lastPacketMillis = gateway.getNowMillis();
+          handleSealedPacket(peer, body.readRemaining());
+        }
+      }
+    }
+
+    /** A bad packet must not end the connection, or the hub would deliver it again for ever. */
+    private void handleSealedPacket(PeerQueue peer, byte[] sealed) {
+      try {
+        FieldReader packet = peer.getCipher().openPacket(sealed);
+        if (packet == null) {
+          throw new MalformedDataException("a gateway's packet is not authentic");
+        }
+        peer.handlePacket(hubId);
+        scanDue |= peers.markOn(peer);
+        handlePacket(peer, packet.readBytes(1)[0], Frame.readFixedLong(packet), packet);
+      } catch (MalformedDataException e) {
+        gateway.node.counters().add(Counter.PROTOCOL_ERRORS, 1);
+      }
+    }
+
+    private void handlePacket(PeerQueue peer, byte kind, long number, FieldReader body) {
+      switch (kind) {
+        case PacketCipher.COPIES -> handleCopies(peer, number, body.readRemaining());
+        case PacketCipher.OUTCOMES -> {
+          Map<Long, Outcome> outcomes = CopyPackets.readOutcomes(gateway.node, body);
+          peer.handleOutcomes(number, outcomes);
+          outcomes.keySet().forEach(peers::releaseIfAcknowledged);
+          scanDue |= outcomes.containsValue(Outcome.FULL);
+          pendingCountChanged = true;
+        }
+        case PacketCipher.RESET -> {
+          if (peer.tryReset(number)) {
+            peers.resumeCustody(peer);
+            scanDue = true;
+          }
+        }
+        case PacketCipher.PROBE ->
+            replies.add(
+                () ->
+                    peer.getCipher()
+                        .sealPacket(PacketCipher.PROBE_REPLY, number, encodeDeliveringHubs()));
+        case PacketCipher.PROBE_REPLY -> {
+          List<Long> deliveringIds = body.readAll(Frame::readFixedLong);
+          scanDue |=
+              peer.handleProbeReply(
+                  number,
+                  hubId,
+                  id -> deliveringIds.contains(id) && isHubUsable(id),
+                  connection.getTimeoutMillis());
+        }
+        default -> {}
+      }
+    }
+
+    private void handleCopies(PeerQueue peer, long number, byte[] body) {
+      Map<Long, Outcome> outcomes =
+          CopyPackets.storeCopies(gateway.node, gateway.getCustody(), peer.id, body);
+      outcomes.keySet().forEach(peer::markAcknowledged);
+      replies.add(
+          () ->
+              peer.getCipher()
+                  .sealPacket(
+                      PacketCipher.OUTCOMES,
+                      number,
+                      CopyPackets.encodeOutcomes(gateway.node, outcomes)));
+    }
+
+    @Override
+    public @Nullable Frame pollReply() {
+      return replies.isEmpty() ? null : new Frame(replies.remove().get());
+    }
+
+    @Override
+    public @Nullable Frame pollFrame() {
+      if (!dueProbeNumbers.isEmpty()) {
+        PeerQueue peer = dueProbeNumbers.keySet().iterator().next();
+        long number = Objects.requireNonNull(dueProbeNumbers.remove(peer));
+        return new Frame(peer.getCipher().sealPacket(PacketCipher.PROBE, number, new byte[0]));
+      }
+      Frame frame = null;
+      for (PeerQueue peer = selectPeer();
+          peer != null;
+          peer = frame == null ? selectPeer() : null) {
+        frame = createCopyFrame(peer);
+        waitingPeers.remove(peer);
+        if (peer.hasQueuedCopies()) {
+          waitingPeers.add(peer);
+        }
+      }
+      return frame != null ? frame : pollReset();
+    }
+
+    private @Nullable Frame pollReset() {
+      Set<PeerQueue> resetPeers = resetPeersByHub.get(hubId);
+      if (resetPeers == null || resetPeers.isEmpty()) {
+        return null;
+      }
+      PeerQueue peer = resetPeers.iterator().next();
+      resetPeers.remove(peer);
+      return new Frame(
+          peer.getCipher().sealPacket(PacketCipher.RESET, gateway.instanceId, new byte[0]),
+          confirmed -> {
+            if (!confirmed) {
+              resetPeers.add(peer);
+            }
+          });
+    }
+
+    /** Returns the peer on this hub whose first copy has the lowest rank, or null. */
+    private @Nullable PeerQueue selectPeer() {
+      PeerQueue best = null;
+      for (PeerQueue peer : waitingPeers) {
+        if ((best == null || peer.getFirstRank() < best.getFirstRank())
+            && peer.canSend()
+            && selectSession(peer) == this) {
+          best = peer;
+        }
+      }
+      return best;
+    }
+
+    /** Returns null if every queued copy has left the store since the scan. */
+    private @Nullable Frame createCopyFrame(PeerQueue peer) {
+      FieldWriter body = new FieldWriter();
+      LongArrayList addresses = new LongArrayList();
+      while (peer.hasQueuedCopies() && body.getSize() < PACKET_BYTES) {
+        long address = peer.removeFirstAddress();
+        if (peer.needsCopy(address) && CopyPackets.tryWriteCopy(gateway.node, address, body)) {
+          peer.markInFlight(address);
+          addresses.add(address);
+        }
+      }
+      if (addresses.isEmpty()) {
+        return null;
+      }
+      long number = peer.addPacket(hubId, addresses.toArray(), body.getSize());
+      // An own envelope must be durable, and marked as sent, before it leaves.
+      gateway.node.committer().commitIfDue();
+      return new Frame(
+          peer.getCipher().sealPacket(PacketCipher.COPIES, number, body.toByteArray()),
+          confirmed -> {
+            if (confirmed) {
+              peer.handleStoredAtHub();
+            } else {
+              peer.removePacket(number);
+              scanDue = true;
+            }
+          });
+    }
+
+    @Override
+    public void handleClose() {
+      sessionsByHub.remove(hubId, this);
+    }
+  }
+
+  private boolean isHubUsable(long hubId) {
+    HubSession session = sessionsByHub.get(hubId);
+    return session != null && !session.connection.isStalled();
+  }
+
+  /** Lists the hubs at which a packet for this gateway may only be waiting for its turn. */
+  private byte[] encodeDeliveringHubs() {
+    FieldWriter ids = new FieldWriter();
+    for (HubSession session : sessionsByHub.values()) {
+      if (session.lastPacketMillis
+          > gateway.getNowMillis() - session.connection.getTimeoutMillis()) {
+        ids.writeBytes(Pack.longToBigEndian(session.hubId));
+      }
+    }
+    return ids.toByteArray();
+  }
+}
