@@ -12,4 +12,6 @@ total. A gateway link probes at its slowest rate, since TCP loses no frame.
 
 **Cost:** A pause may last for more than one hour.
 
-**Test:** `GatewayTransportTest.connectionFinishesItsFirstRoundBeyondTheAllowance`.
+**Fixed in 0.5.0** by [the hubs](../gateway-hubs.md), which replace the above: A connection has no rounds and no padding, so it needs no grant.
+
+**Test:** `GatewayTransportTest.backlogCrossesWithinTheHourlySharesOfACap`.

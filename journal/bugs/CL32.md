@@ -6,4 +6,5 @@
 - **Fix:** A hop over an uncapped link ages it by 5 minutes. A gateway's cap applies to all its links, so a route through a hub never has a lower sum than the direct one.
 - **Cost:** While a capped gateway pauses, an uncapped peer may also give its copies to an uncapped hub. A gateway whose link to the hub is capped still waits 2 h, since it cannot tell a failure from a pause:
   a gateway at its cap closes or drops each connection, and a shorter wait would divert its traffic over metered links in every hour.
-- **Test:** `GatewayHubTest.hubIsUsedOnlyOnceTheDirectLinkHasTimedOut`; `cappedGatewayUsesTheHubWithinAnHourOfAFailure` is expected to fail.
+- **Fixed in 0.5.0** by [the hubs](../gateway-hubs.md), which replace the above: Gateways no longer learn routes. After a silence of 10 s a gateway probes its peer through every hub, with or without a cap.
+- **Test:** `HubFailureTest.otherHubTakesOverFromOneThatFallsSilent`.

@@ -6,4 +6,5 @@
 - **Fix:** On a gateway link, a round's records of copies start with about one envelope, and double. The first copies arrive after 10 kB.
   The redial's backoff stays: it protects a metered link from a peer that drops every connection.
 - **Cost:** Five more records in a round with a backlog. A link that never lasts for a round's first records and one frame still carries nothing.
-- **Test:** `GatewayRoutingTest.backlogCrossesLinksThatEachBreakAfter12Kilobytes`. `backlogCrossesLinksThatEachBreakAfter6Kilobytes` is expected to fail.
+- **Fixed in 0.5.0** by [the hubs](../gateway-hubs.md), which replace the above: A connection needs 400 bytes before its first packet of 1 kB, and each confirmed packet is progress.
+- **Test:** `HubFailureTest.backlogCrossesLinksThatEachBreakAfter3Kilobytes`.

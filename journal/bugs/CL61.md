@@ -6,4 +6,5 @@
 - **Fix:** The longest backoff grows with the peer count over the cap. It still restarts each hour, for a capped hub's release.
 - **Cost:** Below 3.5 MB for each peer, a returning peer is found later: within 7 minutes at 1 MB and two peers.
   The restarts still take about 5 kB an hour for each such peer. The case's first hour, which also connects the contacts, still pauses, so 5 of its 6 messages arrive.
-- **Test:** `GatewayPeerTest.attemptsStayWithinAPeersPartOfASmallCap`
+- **Fixed in 0.5.0** by [the hubs](../gateway-hubs.md), which replace the above: The delay is a quarter of the outage, up to a limit that follows the cap, and no longer restarts each hour.
+- **Test:** `HubDialerTest.attemptsStayWithinAPeersPartOfASmallCap`.

@@ -11,4 +11,6 @@ each concurrent connection, up to half of the cap.
 
 **Cost:** Under a cap of a few megabytes, one window can use the shares of several hours.
 
-**Test:** `GatewayTransportTest.bytesInFlightAtAPauseAreCounted`.
+**Fixed in 0.5.0** by [the hubs](../gateway-hubs.md), which replace the above: At a pause both ends finish the connection, so nothing in flight is discarded or uncounted.
+
+**Test:** `GatewayTransportTest.backlogCrossesWithinTheHourlySharesOfACap`.

@@ -110,7 +110,7 @@ public final class Converters {
   }
 
   /** Accepts HOST:PORT without the lookup of a name, so that the daemon starts out of range. */
-  static final class RemoteAddress implements ITypeConverter<InetSocketAddress> {
+  public static final class RemoteAddress implements ITypeConverter<InetSocketAddress> {
     @Override
     public InetSocketAddress convert(String value) {
       InetSocketAddress address = parseAddress(value, false);

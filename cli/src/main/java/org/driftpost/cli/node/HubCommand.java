@@ -8,7 +8,7 @@ import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.daemon.host.HostedNode;
-import org.driftpost.host.api.Parameters;
+import picocli.CommandLine.Parameters;
 import org.driftpost.host.storage.DirectoryWiper;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

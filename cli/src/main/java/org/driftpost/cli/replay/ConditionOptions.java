@@ -1,5 +1,10 @@
 package org.driftpost.cli.replay;
 
+import org.driftpost.replay.scenario.ScenarioNetwork;
+import java.util.Set;
+import java.util.LinkedHashSet;
+import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.Setting;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -119,6 +124,25 @@ final class ConditionOptions {
   private boolean gateways;
 
   @Option(
+      names = "--gateway-count",
+      paramLabel = "N",
+      description = "Add N gateways, beside the relays that 'network plan' ranks first.")
+  private int gatewayCount;
+
+  @Option(
+      names = "--stationary-couriers",
+      paramLabel = "N",
+      description = "Add N couriers without an uplink, beside the relays that it ranks next.")
+  private int stationaryCourierCount;
+
+  @Option(
+      names = "--gateway-uptime",
+      paramLabel = "SHARE",
+      converter = ShareConverter.class,
+      description = "The share of each day for which a gateway has a signal. Default: 1.")
+  private double gatewayUptimeShare = 1;
+
+  @Option(
       names = "--gateway-bytes",
       paramLabel = "SIZE",
       converter = ResourceOptions.SizeConverter.class,
@@ -140,25 +164,52 @@ final class ConditionOptions {
     }
   }
 
-  Scenario applyLinks(Scenario scenario) {
+  Scenario applyLinks(Scenario scenario, Map<Setting, Double> overrides) {
     if (relayWifi && hardware != Hardware.ANDROID) {
       throw new ParameterException(spec.commandLine(), "--relay-wifi needs --hardware android");
     }
     WifiUse wifiUse = hardware == Hardware.ANDROID ? WifiUse.NONE : WifiUse.ALL;
     Scenario changed =
         scenario.withLinks(hardware.selectRadio(radio), relayWifi ? WifiUse.WITH_RELAYS : wifiUse);
-    if (!gateways) {
-      return changed;
+    checkRange("--gateway-count", gatewayCount, 0, NetworkBuilder.MAX_RELAY_COUNT);
+    checkRange("--stationary-couriers", stationaryCourierCount, 0, NetworkBuilder.MAX_RELAY_COUNT);
+    if (gateways && gatewayCount > 0) {
+      throw new ParameterException(spec.commandLine(), "give --gateways or --gateway-count, not both");
     }
+    if (gatewayUptimeShare < 1 && !gateways && gatewayCount == 0) {
+      throw new ParameterException(
+          spec.commandLine(), "--gateway-uptime needs --gateway-count or --gateways");
+    }
+    return gateways || gatewayCount + stationaryCourierCount > 0
+        ? changed.withEquipment(placeEquipment(changed, overrides))
+        : changed;
+  }
+
+  private Equipment placeEquipment(Scenario scenario, Map<Setting, Double> overrides) {
     checkRange("--gateway-bytes", gatewayDailyBytes, MIN_GATEWAY_BYTES, Long.MAX_VALUE);
-    List<Integer> towns = changed.listTownRelays();
-    if (towns.size() < 2) {
+    Set<Integer> relays = new LinkedHashSet<>(gateways ? scenario.listTownRelays() : List.of());
+    if (gateways && relays.size() < 2) {
       throw new RefusedException(
           "--gateways needs relays with positions in at least two areas, but the scenario has "
-              + towns.size());
+              + relays.size());
     }
-    return changed.withEquipment(
-        new Equipment(towns, List.of(), Equipment.DEFAULT_STORAGE_BYTES, gatewayDailyBytes, 1));
+    int uplinkCount = relays.size() + gatewayCount;
+    int totalCount = uplinkCount + stationaryCourierCount;
+    if (relays.size() < totalCount) {
+      relays.addAll(ScenarioNetwork.selectGatewayRelays(scenario, overrides, totalCount));
+    }
+    if (relays.size() < totalCount) {
+      throw new RefusedException(
+          "%s gateways and stationary couriers need a zone with a relay each, but the scenario has %s"
+              .formatted(totalCount, relays.size()));
+    }
+    List<Integer> ranked = List.copyOf(relays);
+    return new Equipment(
+        ranked.subList(0, uplinkCount),
+        ranked.subList(uplinkCount, totalCount),
+        Equipment.DEFAULT_STORAGE_BYTES,
+        gatewayDailyBytes,
+        gatewayUptimeShare);
   }
 
   DeviceOptions createDeviceOptions(Design design) {
@@ -185,7 +236,10 @@ final class ConditionOptions {
     fields.put("hardware", hardware.toString());
     fields.put("links", Objects.toString(hardware.selectRadio(radio), "scenario"));
     fields.put("relay_wifi", relayWifi);
-    fields.put("gateways", gateways);
+    fields.put("gateways", gateways || gatewayCount > 0);
+    fields.put("gateway_count", gatewayCount);
+    fields.put("gateway_uptime", gatewayUptimeShare);
+    fields.put("stationary_couriers", stationaryCourierCount);
   }
 
   private void checkRange(String option, long value, long minimum, long maximum) {

@@ -67,6 +67,45 @@ class GatewayTest {
   }
 
   @Test
+  void enrolledGatewaysNeedOnlyTheirCodesAndARevocationEndsOne() throws Exception {
+    startHub(null).close();
+    String address = "127.0.0.1:" + hubAddress.getPort();
+    Path spreadsheet =
+        Files.writeString(
+            root.resolve("relays.csv"),
+            "name,latitude,longitude,workers\nEast,0,0.1,200\nWest,0,0,200\n");
+    String network = root.resolve("net").toString();
+    runCommand("network", "create", spreadsheet.toString(), "--out", network, "--no-encrypt");
+    assertThat(runCommand("network", "plan", "--network-dir", network, "--gateways=2", "--json"))
+        .contains("\"village\":\"East\"", "\"village\":\"West\"");
+    Path hubCode = root.resolve("hub.code");
+    runCommand("network", "enroll", "--network-dir", network, "--hub=north", "--address=" + address, "--out=" + hubCode);
+    TestNode server = TestNode.create(root, "server", "--enrollment=" + hubCode);
+    TestNode east = enrollGateway(network, "East", "0,0.1");
+    TestNode west = enrollGateway(network, "West", "0,0");
+    east.connectTo(west);
+
+    try (DaemonProcess unusedServer = server.startProcess("--gateway-listen=" + address);
+        DaemonProcess unusedEast = east.startProcess();
+        DaemonProcess unusedWest = west.startProcess()) {
+      east.run("send", "West", "across");
+      assertThat(west.run("receive", "--wait", "2m")).isEqualTo("East: across");
+      assertThat(getGauge(server, "hub_delivered_packets")).isPositive();
+
+      runCommand("network", "revoke", "--network-dir", network, "--yes", "uplink-East");
+      west.run("network", "install", network + "/network.dpn");
+      waitUntil("the refusal", () -> getGauge(east, "gateway_connections") == 0);
+      assertThat(getGauge(server, "hub_gateways")).isOne();
+    }
+  }
+
+  private TestNode enrollGateway(String network, String village, String position) {
+    Path code = root.resolve(village + ".code");
+    runCommand("network", "enroll", "--network-dir", network, "--courier=uplink-" + village, "--gateway", "--out=" + code, "--route", village);
+    return TestNode.create(root, village, "--enrollment=" + code, "--no-encrypt", "--position=" + position);
+  }
+
+  @Test
   void peerWithAnotherKeyGetsNoEncounterAndCostsNoAllowance() throws Exception {
     try (Daemon unusedHub = startHub(null);
         Daemon unusedTown = startTown(new byte[16])) {
@@ -120,6 +159,12 @@ class GatewayTest {
     town.checkFailure(2, "--gateway-key-file", "run", "--gateway-peer=localhost:1");
     String shortKey = "--gateway-key-file=" + Files.write(root.resolve("key"), new byte[3]);
     town.checkFailure(1, "at least 16", "run", "--gateway-listen=127.0.0.1:0", shortKey);
+  }
+
+  private static String runCommand(String... arguments) {
+    TestNode.Result result = TestNode.execute(arguments);
+    assertThat(result.exitStatus()).as(result.err()).isZero();
+    return result.out();
   }
 
   private static long getGauge(TestNode node, String name) throws IOException {

@@ -79,7 +79,7 @@ final class Credentials {
 
   /** Returns the proof that the owner of {@code key} has the shared key; empty without that. */
   byte[] createProof(byte[] key) {
-    return sharedKey == null ? new byte[0] : Kdf.derive(sharedKey, "gateway proof", key);
+    return sharedKey == null ? new byte[0] : Kdf.derive(key, "gateway proof", sharedKey);
   }
 
   /** Returns whether {@code key} is a gateway's. Each gateway may also be a hub. */

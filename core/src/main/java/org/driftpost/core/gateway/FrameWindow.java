@@ -16,6 +16,9 @@ final class FrameWindow {
   /** The silence after which a fast link counts as failed. */
   static final long MIN_TIMEOUT_MILLIS = 10_000;
 
+  /** With more, the first confirmations would wait behind data on a link that soon breaks. */
+  private static final int INITIAL_BYTES = 1000;
+
   /** The window grows while frames wait for less than this beyond the shortest round trip. */
   private static final long MAX_QUEUEING_MILLIS = 2000;
 
@@ -25,7 +28,7 @@ final class FrameWindow {
 
   private final ArrayDeque<SentFrame> frames = new ArrayDeque<>();
   private final int maxBytes;
-  private int limitBytes = MIN_BYTES;
+  private int limitBytes = INITIAL_BYTES;
   private int unconfirmedBytes;
   private long minRoundTripMillis;
   private long smoothedRoundTripMillis;
@@ -68,8 +71,10 @@ final class FrameWindow {
       smoothedRoundTripMillis =
           Math.max(roundTripMillis, (3 * smoothedRoundTripMillis + roundTripMillis) / 4);
       boolean queueing = roundTripMillis > minRoundTripMillis + MAX_QUEUEING_MILLIS;
-      limitBytes += queueing ? -frame.length() / 2 : frame.length();
-      limitBytes = Math.max(MIN_BYTES, Math.min(maxBytes, limitBytes));
+      limitBytes =
+          queueing && limitBytes >= MIN_BYTES
+              ? Math.max(MIN_BYTES, limitBytes - frame.length() / 2)
+              : Math.min(maxBytes, limitBytes + frame.length());
       unconfirmedBytes -= frame.length();
       frame.outcomeListener().accept(true);
     }

@@ -194,7 +194,7 @@ public final class Gateway {
   /** Follows a reload of the node, which may have brought another network file or code. */
   void refreshNode() {
     NodeParts current = host.getParts();
-    boolean reloaded = current != node;
+    boolean reloaded = current.copies() != node.copies();
     node = current;
     if (!reloaded && findOwnZone() == credentials.zone) {
       return;

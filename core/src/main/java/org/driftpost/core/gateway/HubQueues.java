@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.LongArrayDeque;
 import com.carrotsearch.hppc.LongLongHashMap;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -287,7 +288,7 @@ final class HubQueues {
         return;
       }
       indexPacket(getQueue(recipientId), number, senderId, hour, length);
-      content.position(content.position() + length);
+      ((Buffer) content).position(content.position() + length);
     }
   }
 

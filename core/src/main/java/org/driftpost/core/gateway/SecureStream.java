@@ -2,6 +2,7 @@ package org.driftpost.core.gateway;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.driftpost.core.crypto.ChaChaPoly;
@@ -85,7 +86,7 @@ final class SecureStream {
     if (!fillInput(source, Short.BYTES + length)) {
       return null;
     }
-    input.clear();
+    ((Buffer) input).clear();
     byte[] frame =
         keys == null
             ? handshake.readMessage(
@@ -103,7 +104,7 @@ final class SecureStream {
   private boolean fillInput(ByteBuffer source, int requiredBytes) {
     int count = Math.max(0, Math.min(source.remaining(), requiredBytes - input.position()));
     source.get(input.array(), input.position(), count);
-    input.position(input.position() + count);
+    ((Buffer) input).position(input.position() + count);
     return input.position() >= requiredBytes;
   }
 

@@ -16,7 +16,7 @@ import org.driftpost.core.network.ZoneMap;
  */
 public final class RouteTable {
   /** The cost between two zones that no route joins. */
-  static final float UNREACHABLE = 1e6f;
+  public static final float UNREACHABLE = 1e6f;
 
   /** The daily trips at which waiting for a carrier costs as much as the crossing. */
   private static final float BREAK_EVEN_TRIPS = 15;
@@ -65,7 +65,7 @@ public final class RouteTable {
     return edgesByNeighbor.values().toArray(new Edge[0]);
   }
 
-  static RouteTable getShared(ZoneMap zones) {
+  public static RouteTable getShared(ZoneMap zones) {
     synchronized (TABLES) {
       return TABLES.computeIfAbsent(zones, map -> new RouteTable(map, map.getGatewayZones()));
     }

@@ -112,7 +112,7 @@ class BusyDirectDeliveryTest extends GroupFixture {
     addPendingChannels(alice, OTHER_COUNT);
     addPendingChannels(bob, OTHER_COUNT);
 
-    runRounds(2700, 1);
+    runRounds(25_000, 1);
 
     assertThat(alice.getOutboxStates()).startsWith(State.DELIVERED);
     assertThat(bob.deliveredIds).hasSize(1);
@@ -151,7 +151,7 @@ class BusyDirectDeliveryTest extends GroupFixture {
     bob = addContact("bob");
     alice.send("bob", "hello");
     addPendingChannels(alice, OTHER_COUNT);
-    setRate(2700);
+    setRate(25_000);
     DirectExchange sender =
         alice.endpoint.startDirectExchange(new byte[1], new byte[2], alice.getLink());
     DirectExchange receiver =

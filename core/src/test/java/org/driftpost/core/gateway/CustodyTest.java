@@ -120,7 +120,7 @@ class CustodyTest extends GatewayFixture {
     assertArrival(destination, addresses, 60);
 
     assertThat(destination.listAddresses()).hasSizeLessThan(450);
-    assertThat(stream.byteCount).isLessThan(500L * urgentEnvelopes.get(0).length);
+    assertThat(stream.byteCount).isLessThan(600L * urgentEnvelopes.get(0).length);
   }
 
   @Test

@@ -89,7 +89,7 @@ abstract class GatewayFixture {
   }
 
   /** A TCP connection. Index 0 is the dialer's end. */
-  final class Stream {
+  static final class Stream {
     private record Segment(long arrivalMillis, byte[] bytes) {}
 
     final List<Host> hosts;

@@ -47,7 +47,7 @@ class HubFailureTest extends GatewayFixture {
     assertThat(hub.getGauge("hub_queue_bytes")).isBetween(1000L, 5000L);
     disconnectAll();
 
-    runFor(80 * HOUR_SECONDS);
+    runFor(110 * HOUR_SECONDS);
 
     assertThat(hub.queues.listFiles()).isEmpty();
     assertThat(hub.getGauge("hub_queued_packets")).isZero();

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.Clock;
+import org.driftpost.host.loop.StateFiles;
 import org.driftpost.host.storage.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 

@@ -21,7 +21,7 @@ final class DataBudget {
   private static final Pattern FORMAT =
       Pattern.compile("(1 -?\\d{1,12} \\d{1,18}( \\d{1,18})?\n){1,9}");
   static final long HOUR_MILLIS = TimeUnit.HOURS.toMillis(1);
-  private static final int HOURS_PER_DAY = 24;
+  private static final long HOURS_PER_DAY = 24;
   private static final long MINUTE_MILLIS = TimeUnit.MINUTES.toMillis(1);
   private static final long DAY_MILLIS = TimeUnit.DAYS.toMillis(1);
   private static final int WRITES_PER_CAP = 100;

@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.StandardSocketOptions;
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
@@ -61,7 +62,7 @@ final class GatewaySocket implements Closeable {
     if (!channel.finishConnect()) {
       return;
     }
-    buffer.clear();
+    ((Buffer) buffer).clear();
     int count = channel.read(buffer);
     if (count < 0) {
       throw new EOFException("the peer closed the connection");
