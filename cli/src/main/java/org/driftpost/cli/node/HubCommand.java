@@ -8,10 +8,10 @@ import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.daemon.host.HostedNode;
-import picocli.CommandLine.Parameters;
 import org.driftpost.host.storage.DirectoryWiper;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
 
 /** {@code driftpost hub}: {@code init} at the first start, and then {@code run}. */
 @Command(name = "hub", description = "Run a hub, through which gateways reach each other.")

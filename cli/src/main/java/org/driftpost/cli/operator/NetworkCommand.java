@@ -37,7 +37,11 @@ import picocli.CommandLine.Parameters;
     name = "network",
     description = "Create, join, update and watch a network.",
     modelTransformer = NetworkCommand.ForecastLoader.class,
-    subcommands = {NetworkCreateCommand.class, NetworkEnrollCommand.class, NetworkPlanCommand.class})
+    subcommands = {
+      NetworkCreateCommand.class,
+      NetworkEnrollCommand.class,
+      NetworkPlanCommand.class
+    })
 public final class NetworkCommand extends OperatorSupport {
   /** Adds {@code forecast} by class name, since the relay's package lacks the replay. */
   static final class ForecastLoader implements IModelTransformer {

@@ -1,16 +1,16 @@
 package org.driftpost.cli.operator;
 
-import picocli.CommandLine.Command;
-import org.driftpost.operator.directory.RelayEntry;
-import java.util.ArrayList;
-import org.driftpost.operator.directory.OperatorState;
 import java.io.IOException;
-import org.driftpost.operator.plan.GatewayPlanner;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import org.driftpost.operator.directory.OperatorState;
+import org.driftpost.operator.directory.RelayEntry;
+import org.driftpost.operator.plan.GatewayPlanner;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ExitCode;
-import java.util.concurrent.Callable;
 
 @Command(
     name = "plan",
@@ -34,7 +34,8 @@ final class NetworkPlanCommand extends OperatorSupport implements Callable<Integ
     OperatorState state = options.readState();
     List<GatewayPlanner.Site> sites = new ArrayList<>();
     for (RelayEntry relay : state.relays()) {
-      sites.add(new GatewayPlanner.Site(sites.size(), state.findZone(relay), relay.row().workers()));
+      sites.add(
+          new GatewayPlanner.Site(sites.size(), state.findZone(relay), relay.row().workers()));
     }
     List<GatewayPlanner.Choice> choices =
         new GatewayPlanner(state.network().getZoneMap(), sites).selectSites(gatewayCount);

@@ -1,20 +1,20 @@
 package org.driftpost.cli.replay;
 
-import org.driftpost.replay.scenario.ScenarioNetwork;
-import java.util.Set;
 import java.util.LinkedHashSet;
-import org.driftpost.core.network.NetworkBuilder;
-import org.driftpost.core.network.Setting;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.Design;
+import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.Setting;
 import org.driftpost.replay.engine.DeviceOptions;
 import org.driftpost.replay.scenario.Equipment;
 import org.driftpost.replay.scenario.Hardware;
 import org.driftpost.replay.scenario.RadioPreset;
 import org.driftpost.replay.scenario.Scenario;
+import org.driftpost.replay.scenario.ScenarioNetwork;
 import org.driftpost.replay.scenario.WifiUse;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
@@ -174,7 +174,8 @@ final class ConditionOptions {
     checkRange("--gateway-count", gatewayCount, 0, NetworkBuilder.MAX_RELAY_COUNT);
     checkRange("--stationary-couriers", stationaryCourierCount, 0, NetworkBuilder.MAX_RELAY_COUNT);
     if (gateways && gatewayCount > 0) {
-      throw new ParameterException(spec.commandLine(), "give --gateways or --gateway-count, not both");
+      throw new ParameterException(
+          spec.commandLine(), "give --gateways or --gateway-count, not both");
     }
     if (gatewayUptimeShare < 1 && !gateways && gatewayCount == 0) {
       throw new ParameterException(

@@ -109,7 +109,8 @@ public final class ReplayCommand implements Callable<Integer> {
     Scenario scenario = Scenario.load(directory);
     Path scaledDirectory = Files.createDirectories(outputDirectory).resolve(scaledName);
     return conditions.applyLinks(
-        load == 1 ? scenario : LoadScaler.scale(scenario, load, seed, scaledDirectory), parseOverrides());
+        load == 1 ? scenario : LoadScaler.scale(scenario, load, seed, scaledDirectory),
+        parseOverrides());
   }
 
   private RunSettings createSettings(Scenario scenario, long runSeed) {

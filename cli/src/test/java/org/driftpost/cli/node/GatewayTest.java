@@ -79,7 +79,14 @@ class GatewayTest {
     assertThat(runCommand("network", "plan", "--network-dir", network, "--gateways=2", "--json"))
         .contains("\"village\":\"East\"", "\"village\":\"West\"");
     Path hubCode = root.resolve("hub.code");
-    runCommand("network", "enroll", "--network-dir", network, "--hub=north", "--address=" + address, "--out=" + hubCode);
+    runCommand(
+        "network",
+        "enroll",
+        "--network-dir",
+        network,
+        "--hub=north",
+        "--address=" + address,
+        "--out=" + hubCode);
     TestNode server = TestNode.create(root, "server", "--enrollment=" + hubCode);
     TestNode east = enrollGateway(network, "East", "0,0.1");
     TestNode west = enrollGateway(network, "West", "0,0");
@@ -101,8 +108,18 @@ class GatewayTest {
 
   private TestNode enrollGateway(String network, String village, String position) {
     Path code = root.resolve(village + ".code");
-    runCommand("network", "enroll", "--network-dir", network, "--courier=uplink-" + village, "--gateway", "--out=" + code, "--route", village);
-    return TestNode.create(root, village, "--enrollment=" + code, "--no-encrypt", "--position=" + position);
+    runCommand(
+        "network",
+        "enroll",
+        "--network-dir",
+        network,
+        "--courier=uplink-" + village,
+        "--gateway",
+        "--out=" + code,
+        "--route",
+        village);
+    return TestNode.create(
+        root, village, "--enrollment=" + code, "--no-encrypt", "--position=" + position);
   }
 
   @Test

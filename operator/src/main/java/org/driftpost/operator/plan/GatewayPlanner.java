@@ -1,16 +1,16 @@
 package org.driftpost.operator.plan;
 
-import java.util.Arrays;
 import java.util.ArrayList;
-import java.util.Map;
-import org.driftpost.core.network.ZoneMap;
-import java.util.List;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
-import org.driftpost.core.routing.RouteTable;
-import java.util.function.BinaryOperator;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.driftpost.core.network.ZoneMap;
+import org.driftpost.core.routing.RouteTable;
 
 /**
  * Ranks villages for gateways by a greedy k-median: each lowers most the workers' summed route cost
@@ -48,7 +48,8 @@ public final class GatewayPlanner {
     this.map = map;
     routes = RouteTable.getShared(map).getOverland();
     Map<Integer, Site> largestByZone = new TreeMap<>();
-    BinaryOperator<Site> selectLarger = BinaryOperator.maxBy(Comparator.comparingInt(Site::workerCount));
+    BinaryOperator<Site> selectLarger =
+        BinaryOperator.maxBy(Comparator.comparingInt(Site::workerCount));
     villages.forEach(site -> largestByZone.merge(site.zone(), site, selectLarger));
     candidates =
         largestByZone.values().stream()

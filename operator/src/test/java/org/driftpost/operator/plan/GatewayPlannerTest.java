@@ -1,15 +1,16 @@
 package org.driftpost.operator.plan;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.driftpost.core.model.Position;
+import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.RelaySite;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import org.driftpost.core.network.RelaySite;
-import java.util.List;
-import org.driftpost.core.network.NetworkBuilder;
-import org.driftpost.core.channel.fact.Position;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Villages in rows of five, between which there is at most a poor route. */
 class GatewayPlannerTest {
@@ -47,7 +48,10 @@ class GatewayPlannerTest {
   void everyOneOf300VillagesIsRanked() {
     addRows(60, true);
 
-    assertThat(selectSites(300)).extracting(choice -> choice.site().index()).doesNotHaveDuplicates().hasSize(300);
+    assertThat(selectSites(300))
+        .extracting(choice -> choice.site().index())
+        .doesNotHaveDuplicates()
+        .hasSize(300);
   }
 
   private void addRows(int rowCount, boolean joined) {
