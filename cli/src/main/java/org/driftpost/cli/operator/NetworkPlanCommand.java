@@ -1,5 +1,6 @@
 package org.driftpost.cli.operator;
 
+import org.driftpost.host.api.Json;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +54,7 @@ final class NetworkPlanCommand extends OperatorSupport implements Callable<Integ
     double gainPercent = Math.round(1000 * choice.gain()) / 10.0;
     if (json) {
       printLine(
-          createObject()
+          Json.createObject()
               .put("rank", rank)
               .put("village", village)
               .put("zone", choice.site().zone())

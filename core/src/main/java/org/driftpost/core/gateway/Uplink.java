@@ -82,6 +82,10 @@ final class Uplink {
   /** Call it after each reload of the node, and each change of the credentials. */
   void handleReload() {
     peers.applyCredentials();
+    if (gateway.credentials.isGateway()) {
+      // From its first sync, the cache gives up no copy to compact a full disk.
+      gateway.node.copies().trySyncCache();
+    }
     waitingPeers.clear();
     scanDue = true;
   }

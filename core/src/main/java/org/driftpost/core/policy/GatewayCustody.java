@@ -58,7 +58,7 @@ public final class GatewayCustody {
 
   /** Returns whether phones should give this node their copies for far zones. */
   boolean isAttractingCopies() {
-    return isGateway()
+    return hasUplink
         && getOwnZone() == movement.getCurrentZone()
         && clock.getMonotonicMillis() - onlineMillis < MAX_OFFLINE_MILLIS;
   }

@@ -75,7 +75,7 @@ public final class EncounterSide {
     int peer = initiator ? slice.peer() : slice.node();
     participant =
         slice.link() == LinkType.INTERNET
-            ? new GatewayParticipant(device.openConnection(node))
+            ? new GatewayParticipant(device.openConnection())
             : hook.intercept(
                 new EncounterHook.Side(slice, device.index, peer, node, clock),
                 new NodeParticipant(node, clock));

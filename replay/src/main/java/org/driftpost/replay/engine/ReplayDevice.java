@@ -56,7 +56,7 @@ public final class ReplayDevice {
   private final PositionSensors sensors;
   private @Nullable Node node;
 
-  /** Null until the running node first has a link with a gateway or the hub. */
+  /** Null unless the node is running, and is a gateway or the hub. */
   private @Nullable Gateway gateway;
 
   ReplayDevice(NodeSpec spec, RunSettings settings, CodeIssuer issuer, ChunkPool pool) {
@@ -76,6 +76,7 @@ public final class ReplayDevice {
   /** Creates the node at its home, with its channels. */
   void create() {
     node = createNode();
+    openGatewayIfListed(node);
     new ChannelSetup(spec, settings).addChannels(node.getMessenger());
   }
 
@@ -129,15 +130,21 @@ public final class ReplayDevice {
   }
 
   /** Opens this gateway's or hub's end of a connection, or returns null if it has no uplink. */
-  @Nullable Encounter openConnection(Node running) {
-    if (gateway == null) {
+  @Nullable Encounter openConnection() {
+    return gateway != null
+        ? new GatewayEncounter(gateway, !isHub())
+        : null;
+  }
+
+  private void openGatewayIfListed(Node running) {
+    if ((isHub() || spec.row().kind() == DeviceKind.GATEWAY) && running.isListedGatewayOrHub()) {
       gateway = running.openGateway(Gateway.Settings.DEFAULT);
       if (isHub()) {
         // The queues are cache files, which the node leaves alone while its store has space.
         GatewayEncounter.startHub(gateway, new MeteredStorage(disk, log), getStorageBytes() / 2);
       }
+      gateway.poll();
     }
-    return isHub() || gateway.hasUplink() ? new GatewayEncounter(gateway, !isHub()) : null;
   }
 
   private boolean runsApp() {
@@ -187,7 +194,10 @@ public final class ReplayDevice {
 
   private void offerMessage(Node running, Event.Send send, boolean urgent) {
     byte[] text =
-        RandomStream.TEXT.create(settings.seed(), send.message(), 0).nextBytes(send.sizeBytes());
+        MessageTexts.createText(
+            settings.texts(),
+            send.sizeBytes(),
+            RandomStream.TEXT.create(settings.seed(), send.message(), 0));
     // A send during an encounter runs after it, but expires when the scenario says.
     int ttlSeconds =
         settings.scenario().messageTtlSeconds() - (clock.getElapsedSeconds() - send.timeSeconds());
@@ -292,6 +302,7 @@ public final class ReplayDevice {
       if (role == Role.RELAY) {
         setHomePosition(opened);
       }
+      openGatewayIfListed(opened);
       node = opened;
     } catch (RuntimeException e) {
       logException(e);

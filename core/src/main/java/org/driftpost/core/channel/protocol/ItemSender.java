@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.protocol;
 
+import java.util.Queue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -25,6 +26,7 @@ import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Durations;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.policy.AddressingPolicy;
+import org.driftpost.core.text.NetworkTable;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
@@ -269,7 +271,10 @@ public final class ItemSender {
       transmission.needsReceipt |= session.isLoaded() && chain.getEpoch(nowSeconds) <= startEpoch;
     }
     if (uncovered.length > 0) {
-      Packet packet = packets.createItemPacket(channel, due);
+      // A device that has not answered may have lost the table that it has stated.
+      int tableId =
+          transmission.recordId < 0 ? transmission.device.getTextTableId() : NetworkTable.NO_ID;
+      Packet packet = packets.createItemPacket(channel, due, tableId);
       sendEnvelopes(
           channel,
           chain,

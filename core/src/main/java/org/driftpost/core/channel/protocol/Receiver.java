@@ -24,6 +24,7 @@ import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.text.NetworkTable;
 import org.driftpost.core.time.NodeClock;
 
 /** Opens envelopes, and passes each authentic packet to its handler. Every method only stages. */
@@ -66,7 +67,10 @@ public record Receiver(
         plaintext == null
             ? Collections.emptyList()
             : Packet.decodeAll(
-                ByteBuffer.wrap(plaintext), expirySeconds, window.chain.getDefaultStream());
+                ByteBuffer.wrap(plaintext),
+                expirySeconds,
+                window.chain.getDefaultStream(),
+                transmitter.packets().codec());
     if (packets.isEmpty() || (packets.size() > 1 && !window.chain.kind.carriesMessages())) {
       return false;
     }
@@ -165,6 +169,9 @@ public record Receiver(
       return Outcome.DEFERRED;
     }
     long incarnation = device.getLabel(chain.getSenderIncarnation());
+    if (packet.textTableId() != NetworkTable.NO_ID && incarnation == device.getPeerIncarnation()) {
+      device.setTextTableId(packet.textTableId());
+    }
     // The sender counts them as sent, also if the packet stays deferred until it expires.
     dispatcher.applyAnswers(device, packet, incarnation);
     Outcome outcome =
