@@ -1,10 +1,10 @@
 package org.driftpost.cli.operator;
 
-import org.driftpost.host.api.Json;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.driftpost.host.api.Json;
 import org.driftpost.operator.directory.OperatorState;
 import org.driftpost.operator.directory.RelayEntry;
 import org.driftpost.operator.plan.GatewayPlanner;

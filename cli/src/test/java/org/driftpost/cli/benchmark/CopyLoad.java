@@ -25,7 +25,8 @@ final class CopyLoad {
     return new NodeListener() {
       @Override
       public void onEnvelopeStored(long address, int destinationZone) {
-        Long expirySeconds = destinationZone == zone ? expiryByPendingAddress.remove(address) : null;
+        Long expirySeconds =
+            destinationZone == zone ? expiryByPendingAddress.remove(address) : null;
         if (expirySeconds != null && lastExpirySeconds.getAndSet(expirySeconds) > expirySeconds) {
           inversionCount.incrementAndGet();
         }
@@ -40,7 +41,8 @@ final class CopyLoad {
           CopyInjector injector = new CopyInjector(node);
           for (int i = 0; i < count; i++) {
             byte[] envelope =
-                CopyInjector.createEnvelope(random, System.currentTimeMillis() / 1000, zones.getAsInt());
+                CopyInjector.createEnvelope(
+                    random, System.currentTimeMillis() / 1000, zones.getAsInt());
             expiryByPendingAddress.put(
                 Envelope.getAddress(envelope, 0), Envelope.getExpirySeconds(envelope, 0));
             payloadBytes.addAndGet(envelope.length);

@@ -116,7 +116,8 @@ final class GatewayCluster implements Closeable {
       HostedNode host = HostedNode.tryOpen(directory, SecretSource.NONE, listener);
       host.getNode().setPosition(TestNetwork.getPosition(index));
       host.getNode().setStationary(true);
-      DaemonLog log = new DaemonLog(new PrintWriter(Files.newBufferedWriter(Path.of(path + ".log"))));
+      DaemonLog log =
+          new DaemonLog(new PrintWriter(Files.newBufferedWriter(Path.of(path + ".log"))));
       EventLoop loop = new EventLoop(host.getNode(), host.getClock(), log);
       loop.addPeriodicTask(PhoneProfile.MAINTENANCE_PERIOD_MILLIS, Node::runDueTasks);
       loop.start();

@@ -58,7 +58,8 @@ public final class HubBenchmark {
 
   private GatewayCluster startRegion(Shape shape) throws Exception {
     GatewayCluster cluster =
-        new GatewayCluster(directory, firstPort, 2, shape, GATEWAY_COUNT, zone -> messages.listener);
+        new GatewayCluster(
+            directory, firstPort, 2, shape, GATEWAY_COUNT, zone -> messages.listener);
     messages.addChannels(cluster.gateways);
     cluster.connectGateways();
     awaitConnections(cluster, GATEWAY_COUNT);
@@ -71,7 +72,8 @@ public final class HubBenchmark {
       double startSeconds = sumCpuSeconds(cluster);
       messages.run("no fault", MESSAGES_PER_SECOND, PHASE_SECONDS);
       System.out.printf(
-          "both hubs together: %.2f cores%n", (sumCpuSeconds(cluster) - startSeconds) / PHASE_SECONDS);
+          "both hubs together: %.2f cores%n",
+          (sumCpuSeconds(cluster) - startSeconds) / PHASE_SECONDS);
       HubProcess hub = cluster.hubs.get(0);
       runPhase("strangers", () -> sendRandomBytes(hub.port), () -> {});
       // The last gateway has the fewest channels. Its copies are for the ten busiest.
@@ -88,7 +90,8 @@ public final class HubBenchmark {
   private void measureFaults() throws Exception {
     try (GatewayCluster cluster = startRegion(Shape.NONE)) {
       messages.run("no fault", MESSAGES_PER_SECOND, PHASE_SECONDS);
-      // A gateway stays with the hub that last worked, so each fault hits the hub that has the load.
+      // A gateway stays with the hub that last worked, so each fault hits the hub that has the
+      // load.
       HubProcess first = cluster.hubs.get(0);
       HubProcess second = cluster.hubs.get(1);
       runPhase("hub killed", first::close, first::start);
@@ -150,11 +153,14 @@ public final class HubBenchmark {
   private static void measureRevocation(GatewayCluster cluster) throws Exception {
     NetworkFile update = cluster.createRevocation(0);
     long startNanos = System.nanoTime();
-    cluster.gateways.get(1).call(
-        node -> {
-          node.updateNetwork(update);
-          return true;
-        });
+    cluster
+        .gateways
+        .get(1)
+        .call(
+            node -> {
+              node.updateNetwork(update);
+              return true;
+            });
     TestNode.waitUntil(
         "the refusal", () -> cluster.gateways.get(0).getGauge("gateway_connections") == 0);
     double refusalSeconds = (System.nanoTime() - startNanos) / 1e9;
@@ -179,7 +185,9 @@ public final class HubBenchmark {
                   copies.addCopies(
                       cluster.gateways.get(index),
                       copyCount,
-                      () -> (index + ThreadLocalRandom.current().nextInt(1, gatewayCount)) % gatewayCount));
+                      () ->
+                          (index + ThreadLocalRandom.current().nextInt(1, gatewayCount))
+                              % gatewayCount));
       double startSeconds = sumCpuSeconds(cluster);
       cluster.connectGateways();
       double seconds = copies.awaitArrivals();

@@ -45,19 +45,25 @@ final class MessageLoad {
   /** The first gateways get the most channels: the busiest tenth has nearly half of their ends. */
   void addChannels(List<RunningGateway> allGateways) {
     gateways = allGateways;
-    while (channels.size() < Math.min(CHANNELS_PER_GATEWAY, gateways.size() / 2) * gateways.size()) {
+    while (channels.size()
+        < Math.min(CHANNELS_PER_GATEWAY, gateways.size() / 2) * gateways.size()) {
       Channel channel = new Channel(drawGateway(), drawGateway());
       if (channel.sender() != channel.recipient() && !channels.contains(channel)) {
         byte[] secret = new byte[32];
         random.nextBytes(secret);
-        for (Channel end : List.of(channel, new Channel(channel.recipient(), channel.sender()))) {
+        for (Channel end :
+            List.of(
+                channel,
+                new Channel(
+                    /* sender= */ channel.recipient(), /* recipient= */ channel.sender()))) {
           channels.add(end);
           gateways
               .get(end.sender())
               .call(
                   node -> {
                     node.getMessenger()
-                        .importChannel("" + end.recipient(), secret, end.equals(channel), end.recipient());
+                        .importChannel(
+                            "" + end.recipient(), secret, end.equals(channel), end.recipient());
                     return true;
                   });
         }
@@ -108,7 +114,11 @@ final class MessageLoad {
         .call(
             node ->
                 node.getMessenger()
-                    .send("" + channel.recipient(), text.getBytes(UTF_8), Envelope.MAX_TTL_SECONDS, null));
+                    .send(
+                        "" + channel.recipient(),
+                        text.getBytes(UTF_8),
+                        Envelope.MAX_TTL_SECONDS,
+                        null));
   }
 
   /** Returns the delays in seconds, ascending. */

@@ -28,7 +28,12 @@ public record GatewaySettings(
   private static final long MIN_QUEUE_BYTES = 1_000_000;
   private static final int MIN_KEY_BYTES = 16;
 
-  public GatewaySettings {
+  public GatewaySettings(
+      @Nullable InetSocketAddress listenAddress,
+      List<InetSocketAddress> peers,
+      byte @Nullable [] sharedKey,
+      @Nullable Long dailyCapBytes,
+      long queueBytes) {
     if (sharedKey != null) {
       checkMinimum("the gateway key", sharedKey.length, MIN_KEY_BYTES);
     }
@@ -36,6 +41,11 @@ public record GatewaySettings(
       checkMinimum("the daily cap", dailyCapBytes, MIN_DAILY_CAP_BYTES);
     }
     checkMinimum("the hub's queue", queueBytes, MIN_QUEUE_BYTES);
+    this.listenAddress = listenAddress;
+    this.peers = peers;
+    this.sharedKey = sharedKey;
+    this.dailyCapBytes = dailyCapBytes;
+    this.queueBytes = queueBytes;
   }
 
   /** Returns the settings of a gateway that only dials the network file's hubs. */

@@ -131,9 +131,7 @@ public final class ReplayDevice {
 
   /** Opens this gateway's or hub's end of a connection, or returns null if it has no uplink. */
   @Nullable Encounter openConnection() {
-    return gateway != null
-        ? new GatewayEncounter(gateway, !isHub())
-        : null;
+    return gateway != null ? new GatewayEncounter(gateway, !isHub()) : null;
   }
 
   private void openGatewayIfListed(Node running) {

@@ -1,6 +1,5 @@
 package org.driftpost.core.channel.direct;
 
-import org.driftpost.core.channel.fact.Position;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Collections;

@@ -1,6 +1,5 @@
 package org.driftpost.core.channel.protocol;
 
-import java.util.Queue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
