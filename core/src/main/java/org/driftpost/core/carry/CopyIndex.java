@@ -47,13 +47,18 @@ public final class CopyIndex {
   /** Leaves bits of an int for a rank beside the slot. */
   public static final int SLOT_BITS = 22;
 
-  private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
-  private static final int LENGTH_BITS = 9;
-  private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
-  private static final int HINT_BITS = 8;
-  private static final int EXPIRY_BITS = 21;
-  private static final int EXPIRY_MASK = (1 << EXPIRY_BITS) - 1;
-  private static final int BACKOFF_SHIFT = HINT_BITS + EXPIRY_BITS;
+  // The fields of an element of attributes, from the low bits.
+  private static final int WEIGHT_MASK = Weight.CODE_LIMIT - 1;
+  private static final int ZONE_SHIFT = 16;
+  private static final int HINT_SHIFT = 32;
+  private static final int EXPIRY_SHIFT = 40;
+  private static final int EXPIRY_MASK = (1 << 21) - 1;
+  private static final int BACKOFF_SHIFT = 61;
+
+  // The fields of an element of payloads, below which is the location.
+  private static final int CHECKSUM_SHIFT = 32;
+  private static final int LENGTH_SHIFT = 48;
+
   private static final int MAX_BACKOFF = 7;
   private static final int MIN_SPARE_COUNT = 16;
   private static final int SMALL_SPARE_COUNT = 512;
@@ -63,8 +68,7 @@ public final class CopyIndex {
   /** Above what a relay's stream gives a copy, so few copies of a large store are this heavy. */
   private static final int HEAVY_WEIGHT_CODE = Weight.encode(0.6f);
 
-  /** Secret and odd, so that a peer cannot choose addresses that collide in the table. */
-  private final long tableMultiplier;
+  private final SlotTable table;
 
   /** The slots that have changed since the state was saved, in more than weight or back-off. */
   final SlotBits unsavedSlots = new SlotBits();
@@ -77,22 +81,16 @@ public final class CopyIndex {
 
   private long[] addresses = new long[0];
 
-  /** A record ID if the copy is counted, and otherwise a location in the {@link CacheLog}. */
-  private int[] locations = new int[0];
+  /** The weight, zone, hint, expiry hour and back-off, which an offer reads together. */
+  private long[] attributes = new long[0];
 
-  private char[] weights = new char[0];
-  private char[] zones = new char[0];
+  private byte[] flags = new byte[0];
 
-  /** From the high bits: the back-off, the expiry hour, the hint. */
-  private int[] expiriesAndHints = new int[0];
-
-  private char[] flagsAndLengths = new char[0];
-
-  /** Of a cache copy's bytes. */
-  private char[] checksums = new char[0];
-
-  /** Linear probing. An entry is a tag of hash bits above slot + 1, so a miss reads no address. */
-  private int[] table = new int[1];
+  /**
+   * A record ID if the copy is counted, and otherwise a location in the {@link CacheLog}; the
+   * checksum of a cache copy; the length.
+   */
+  private long[] payloads = new long[0];
 
   /** The slots that have lately been added, or are authored. */
   private final SlotBits recentSlots = new SlotBits();
@@ -114,7 +112,7 @@ public final class CopyIndex {
   private long countedBytes;
 
   CopyIndex(long tableSeed) {
-    tableMultiplier = tableSeed | 1;
+    table = new SlotTable(tableSeed);
   }
 
   public int getSize() {
@@ -141,57 +139,55 @@ public final class CopyIndex {
   }
 
   public int getWeightCode(int slot) {
-    return weights[slot];
+    return (int) attributes[slot] & WEIGHT_MASK;
   }
 
   public float getWeight(int slot) {
-    return Weight.decode(weights[slot]);
+    return Weight.decode(getWeightCode(slot));
   }
 
   public void setWeight(int slot, float weight) {
     int code = Weight.encode(weight);
-    reweightedSlots.setIf(slot, (code ^ weights[slot]) >>> Weight.HALF_OCTAVE_SHIFT != 0);
-    weights[slot] = (char) code;
+    reweightedSlots.setIf(slot, (code ^ getWeightCode(slot)) >>> Weight.HALF_OCTAVE_SHIFT != 0);
+    setField(attributes, slot, 0, WEIGHT_MASK, code);
   }
 
   /** Returns the destination zone. */
   public int getZone(int slot) {
-    return zones[slot];
+    return (int) attributes[slot] >>> ZONE_SHIFT;
   }
 
   /** Returns the expiry in hours since the Unix epoch. */
   public int getExpiryHour(int slot) {
-    return expiriesAndHints[slot] >>> HINT_BITS & EXPIRY_MASK;
+    return (int) (attributes[slot] >>> EXPIRY_SHIFT) & EXPIRY_MASK;
   }
 
   /** Returns how many offers of the copy in a row have found it held, up to 7. */
   public int getBackoff(int slot) {
-    return expiriesAndHints[slot] >>> BACKOFF_SHIFT;
+    return (int) (attributes[slot] >>> BACKOFF_SHIFT);
   }
 
   public void setBackoff(int slot, int backoff) {
-    expiriesAndHints[slot] =
-        (expiriesAndHints[slot] & ((1 << BACKOFF_SHIFT) - 1))
-            | Math.min(MAX_BACKOFF, backoff) << BACKOFF_SHIFT;
+    setField(attributes, slot, BACKOFF_SHIFT, MAX_BACKOFF, Math.min(MAX_BACKOFF, backoff));
   }
 
   /** Returns the lowest quantized route cost that the envelope is known to have had. */
   public int getHint(int slot) {
-    return expiriesAndHints[slot] & NO_HINT;
+    return (int) (attributes[slot] >>> HINT_SHIFT) & NO_HINT;
   }
 
   public void setHint(int slot, int hint) {
     unsavedSlots.setIf(slot, hint != getHint(slot));
-    expiriesAndHints[slot] = (expiriesAndHints[slot] & ~NO_HINT) | hint;
+    setField(attributes, slot, HINT_SHIFT, NO_HINT, hint);
   }
 
   public int getLength(int slot) {
-    return flagsAndLengths[slot] & LENGTH_MASK;
+    return (int) (payloads[slot] >>> LENGTH_SHIFT);
   }
 
-  /** Returns whether the copy has any of {@code flags}. */
-  public boolean hasFlag(int slot, int flags) {
-    return (getFlags(slot) & flags) != 0;
+  /** Returns whether the copy has any flag of {@code mask}. */
+  public boolean hasFlag(int slot, int mask) {
+    return (flags[slot] & mask) != 0;
   }
 
   /** Sets or clears flags other than {@link #COUNTED} and {@link #AUTHORED}. */
@@ -200,9 +196,8 @@ public final class CopyIndex {
       return;
     }
     unsavedSlots.set(slot);
-    int bits = flag << LENGTH_BITS;
     chargeUrgency(slot, -1);
-    flagsAndLengths[slot] = (char) ((flagsAndLengths[slot] & ~bits) | (value ? bits : 0));
+    flags[slot] = (byte) ((flags[slot] & ~flag) | (value ? flag : 0));
     chargeUrgency(slot, 1);
   }
 
@@ -225,14 +220,7 @@ public final class CopyIndex {
 
   /** Returns the slot of {@code address}, or {@link #ABSENT}. */
   public int find(long address) {
-    int tag = getTag(address);
-    for (int i = getHomeIndex(address); table[i] != 0; i = getNextIndex(i)) {
-      int slot = (table[i] & SLOT_MASK) - 1;
-      if ((table[i] & ~SLOT_MASK) == tag && addresses[slot] == address) {
-        return slot;
-      }
-    }
-    return ABSENT;
+    return table.find(address);
   }
 
   /** As {@link #find(long)}, but without a table lookup if the copy is still at {@code oldSlot}. */
@@ -240,21 +228,9 @@ public final class CopyIndex {
     return oldSlot < size && addresses[oldSlot] == address ? oldSlot : find(address);
   }
 
-  /** Returns the part of an address by which the table finds it. */
-  private static int getPrefix(long address) {
-    return (int) (address >>> Integer.SIZE);
-  }
-
   /** Returns whether so many addresses share the prefix of this one that they must be forged. */
   public boolean isCrowded(long address) {
-    int tag = getTag(address);
-    int count = 0;
-    for (int i = getHomeIndex(address); table[i] != 0; i = getNextIndex(i)) {
-      boolean tagged = (table[i] & ~SLOT_MASK) == tag;
-      count +=
-          tagged && getPrefix(addresses[(table[i] & SLOT_MASK) - 1]) == getPrefix(address) ? 1 : 0;
-    }
-    return count >= MAX_SHARED_PREFIX_COUNT;
+    return table.countSharedPrefixes(address) >= MAX_SHARED_PREFIX_COUNT;
   }
 
   /**
@@ -296,7 +272,7 @@ public final class CopyIndex {
   }
 
   private int getHeavierBit(int[] weightCodesByZone, int slot) {
-    return (weightCodesByZone[zones[slot]] - weights[slot]) >>> (Integer.SIZE - 1);
+    return (weightCodesByZone[getZone(slot)] - getWeightCode(slot)) >>> (Integer.SIZE - 1);
   }
 
   /**
@@ -304,7 +280,12 @@ public final class CopyIndex {
    * with unpredictable branches would wait for one by one.
    */
   public void prefetchAttributes(int slot) {
-    prefetchedSum += weights[slot] + zones[slot] + expiriesAndHints[slot] + flagsAndLengths[slot];
+    prefetchedSum += (int) attributes[slot] + flags[slot];
+  }
+
+  /** As {@link #prefetchAttributes}, for the table entry at which a search will start. */
+  void prefetchEntry(long address) {
+    prefetchedSum += table.readHomeEntry(address);
   }
 
   /** Returns the slots whose expiry hours are outside the inclusive range, ascending. */
@@ -351,7 +332,7 @@ public final class CopyIndex {
       long bits = recentBits[word] & hash & Long.rotateLeft(hash, 21) & Long.rotateLeft(hash, 42);
       for (; bits != 0; bits &= bits - 1) {
         int slot = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        if (!hasFlag(slot, AUTHORED) && weights[slot] < HEAVY_WEIGHT_CODE) {
+        if (!hasFlag(slot, AUTHORED) && getWeightCode(slot) < HEAVY_WEIGHT_CODE) {
           recentBits[word] ^= Long.lowestOneBit(bits);
         }
       }
@@ -396,28 +377,28 @@ public final class CopyIndex {
   }
 
   int getFlags(int slot) {
-    return flagsAndLengths[slot] >>> LENGTH_BITS;
+    return flags[slot];
   }
 
   int getLocation(int slot) {
-    return locations[slot];
+    return (int) payloads[slot];
   }
 
   void setLocation(int slot, int location) {
     unsavedSlots.set(slot);
-    locations[slot] = location;
+    setField(payloads, slot, 0, 0xffffffffL, location);
   }
 
   int getChecksum(int slot) {
-    return checksums[slot];
+    return (char) (payloads[slot] >>> CHECKSUM_SHIFT);
   }
 
   void setChecksum(int slot, int checksum) {
-    checksums[slot] = (char) checksum;
+    setField(payloads, slot, CHECKSUM_SHIFT, 0xffff, checksum);
   }
 
   /** Adds a copy of an absent address, with the least weight and no hint, and returns its slot. */
-  int add(long address, int location, int length, int zone, int expiryHour, int flags) {
+  int add(long address, int location, int length, int zone, int expiryHour, int flagBits) {
     assert !contains(address) : "the address is already in the index";
     if (size == addresses.length) {
       resize(size + getSpareCount());
@@ -425,13 +406,14 @@ public final class CopyIndex {
     int slot = size++;
     unsavedSlots.set(slot);
     addresses[slot] = address;
-    locations[slot] = location;
-    weights[slot] = (char) Weight.encode(0);
-    zones[slot] = (char) zone;
-    expiriesAndHints[slot] = Math.min(EXPIRY_MASK, expiryHour) << HINT_BITS | NO_HINT;
-    flagsAndLengths[slot] = (char) (flags << LENGTH_BITS | length);
-    checksums[slot] = 0;
-    insertIntoTable(slot);
+    attributes[slot] =
+        (long) Math.min(EXPIRY_MASK, expiryHour) << EXPIRY_SHIFT
+            | (long) NO_HINT << HINT_SHIFT
+            | (long) zone << ZONE_SHIFT
+            | Weight.encode(0);
+    flags[slot] = (byte) flagBits;
+    payloads[slot] = (long) length << LENGTH_SHIFT | Integer.toUnsignedLong(location);
+    table.insert(slot);
     recentSlots.set(slot);
     chargeBytes(slot, 1);
     return slot;
@@ -442,14 +424,13 @@ public final class CopyIndex {
     int added =
         add(
             source.addresses[slot],
-            source.locations[slot],
+            source.getLocation(slot),
             source.getLength(slot),
-            source.zones[slot],
+            source.getZone(slot),
             source.getExpiryHour(slot),
             source.getFlags(slot));
-    weights[added] = source.weights[slot];
-    checksums[added] = source.checksums[slot];
-    setHint(added, source.getHint(slot));
+    attributes[added] = source.attributes[slot];
+    payloads[added] = source.payloads[slot];
     acknowledgedSlots.put(added, source.acknowledgedSlots.get(slot));
     unsavedSlots.put(added, source.unsavedSlots.get(slot));
     reweightedSlots.put(added, source.reweightedSlots.get(slot));
@@ -461,7 +442,7 @@ public final class CopyIndex {
     for (int slot = 0; slot < size; slot++) {
       setBackoff(slot, 0);
       if (!hasFlag(slot, AUTHORED)) {
-        flagsAndLengths[slot] = (char) (flagsAndLengths[slot] & ~(AT_RELAY << LENGTH_BITS));
+        flags[slot] = (byte) (flags[slot] & ~AT_RELAY);
       }
     }
   }
@@ -476,17 +457,14 @@ public final class CopyIndex {
   void remove(int slot) {
     removedSlots[removalCount++ & (LOGGED_REMOVAL_COUNT - 1)] = slot;
     chargeBytes(slot, -1);
-    removeFromTable(findTableIndex(slot));
+    table.remove(slot);
     int last = --size;
     if (slot != last) {
-      table[findTableIndex(last)] += slot - last;
+      table.move(last, slot);
       addresses[slot] = addresses[last];
-      locations[slot] = locations[last];
-      weights[slot] = weights[last];
-      zones[slot] = zones[last];
-      expiriesAndHints[slot] = expiriesAndHints[last];
-      flagsAndLengths[slot] = flagsAndLengths[last];
-      checksums[slot] = checksums[last];
+      attributes[slot] = attributes[last];
+      flags[slot] = flags[last];
+      payloads[slot] = payloads[last];
     }
     unsavedSlots.move(last, slot);
     reweightedSlots.move(last, slot);
@@ -515,6 +493,10 @@ public final class CopyIndex {
     return MIN_SPARE_COUNT + Math.max(size / 8, Math.min(size / 2, SMALL_SPARE_COUNT));
   }
 
+  private static void setField(long[] column, int slot, int shift, long mask, int value) {
+    column[slot] = (column[slot] & ~(mask << shift)) | (value & mask) << shift;
+  }
+
   private void chargeUrgency(int slot, int sign) {
     if (hasFlag(slot, URGENT)) {
       urgentBytes += (long) sign * getLength(slot);
@@ -537,65 +519,13 @@ public final class CopyIndex {
 
   private void resize(int capacity) {
     addresses = Arrays.copyOf(addresses, capacity);
-    locations = Arrays.copyOf(locations, capacity);
-    weights = Arrays.copyOf(weights, capacity);
-    zones = Arrays.copyOf(zones, capacity);
-    expiriesAndHints = Arrays.copyOf(expiriesAndHints, capacity);
-    flagsAndLengths = Arrays.copyOf(flagsAndLengths, capacity);
-    checksums = Arrays.copyOf(checksums, capacity);
+    attributes = Arrays.copyOf(attributes, capacity);
+    flags = Arrays.copyOf(flags, capacity);
+    payloads = Arrays.copyOf(payloads, capacity);
     unsavedSlots.resize(capacity);
     reweightedSlots.resize(capacity);
     acknowledgedSlots.resize(capacity);
     recentSlots.resize(capacity);
-    table = new int[capacity + capacity / 3 + 1];
-    for (int slot = 0; slot < size; slot++) {
-      insertIntoTable(slot);
-    }
-  }
-
-  private void insertIntoTable(int slot) {
-    int i = getHomeIndex(addresses[slot]);
-    while (table[i] != 0) {
-      i = getNextIndex(i);
-    }
-    table[i] = getTag(addresses[slot]) | (slot + 1);
-  }
-
-  private int findTableIndex(int slot) {
-    int i = getHomeIndex(addresses[slot]);
-    while ((table[i] & SLOT_MASK) != slot + 1) {
-      i = getNextIndex(i);
-    }
-    return i;
-  }
-
-  /** Backward-shift deletion: later entries of the cluster move up, so no tombstone is needed. */
-  private void removeFromTable(int tableIndex) {
-    int gap = tableIndex;
-    for (int i = getNextIndex(gap); table[i] != 0; i = getNextIndex(i)) {
-      int home = getHomeIndex(addresses[(table[i] & SLOT_MASK) - 1]);
-      boolean staysReachable = gap < i ? home > gap && home <= i : home > gap || home <= i;
-      if (!staysReachable) {
-        table[gap] = table[i];
-        gap = i;
-      }
-    }
-    table[gap] = 0;
-  }
-
-  private int getHomeIndex(long address) {
-    return (int) (((hashPrefix(address) >>> Integer.SIZE) * table.length) >>> Integer.SIZE);
-  }
-
-  private int getNextIndex(int tableIndex) {
-    return tableIndex + 1 == table.length ? 0 : tableIndex + 1;
-  }
-
-  private int getTag(long address) {
-    return (int) hashPrefix(address) & ~SLOT_MASK;
-  }
-
-  private long hashPrefix(long address) {
-    return (address >>> Integer.SIZE) * tableMultiplier;
+    table.rebuild(addresses, size);
   }
 }

@@ -1,30 +1,52 @@
 package org.driftpost.replay.checkpoint;
 
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.driftpost.replay.disk.ContentSink;
+import org.driftpost.replay.disk.SharedItems;
 
-/** Distributes one process's snapshots of one period over archives. Thread-safe. */
+/** Writes one process's snapshots of one period, into as many archives as needed. Thread-safe. */
 public final class ArchiveWriter {
   /** Another archive starts at this size, so that positions fit an int. */
-  private static final int MAX_ARCHIVE_BYTES = 1 << 30;
+  private static final int MAX_ARCHIVE_BYTES = 3 << 29;
 
+  private record OpenArchive(long id, ArchiveEncoder encoder) {}
+
+  private final SnapshotStore store;
+  private final SharedItems items;
   private final long runId;
   private final int period;
-  private long archiveId = new SecureRandom().nextLong();
-  private ArchiveEncoder encoder = new ArchiveEncoder();
+  private final List<OpenArchive> archives = new ArrayList<>();
 
-  public ArchiveWriter(long runId, int period) {
+  public ArchiveWriter(SnapshotStore store, SharedItems items, long runId, int period) {
+    this.store = store;
+    this.items = items;
     this.runId = runId;
     this.period = period;
   }
 
-  /** Returns the argument of {@link SnapshotStore#writePart}. */
-  public synchronized byte[] encodePart(int node, Snapshot snapshot) {
-    if (encoder.getSize() > MAX_ARCHIVE_BYTES) {
-      archiveId++;
-      encoder = new ArchiveEncoder();
+  /** Returns where the record is, unless {@link SnapshotStore#getWriteErrors} has the period. */
+  public SnapshotStore.Part writeSnapshot(int node, Consumer<ContentSink> snapshot) {
+    OpenArchive archive = getArchive();
+    ArchiveEncoder.Encoded record = archive.encoder.encodeRecord(node, snapshot);
+    SnapshotStore.Part part =
+        new SnapshotStore.Part(runId, period, archive.id, record.position(), record.bytes().length);
+    store.writePart(part, record.bytes());
+    return part;
+  }
+
+  /** Lets the pool free the items that no disk holds any more. No snapshot may follow. */
+  public synchronized void finish() {
+    archives.forEach(archive -> archive.encoder.releaseItems());
+  }
+
+  private synchronized OpenArchive getArchive() {
+    if (archives.isEmpty()
+        || archives.get(archives.size() - 1).encoder.getSize() > MAX_ARCHIVE_BYTES) {
+      archives.add(new OpenArchive(new SecureRandom().nextLong(), new ArchiveEncoder(items)));
     }
-    int position = encoder.getSize();
-    byte[] record = encoder.encodeRecord(node, snapshot);
-    return SnapshotStore.createPart(runId, period, archiveId, position, record);
+    return archives.get(archives.size() - 1);
   }
 }

@@ -5,7 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -24,13 +24,15 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The archives of node snapshots in a directory. A replay is deterministic, so every attempt writes
  * the same snapshots, and a checkpoint may mix the archives of several attempts.
  *
  * <p>Files are not synced: an archive ends at its first damaged record, and the next attempt takes
- * the rest from the replica. Thread-safe.
+ * the rest from the replica. A failed write, as on a full disk, discards the files of its period.
+ * Thread-safe.
  */
 public final class SnapshotStore {
   private static final int PART_HEADER_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
@@ -41,10 +43,14 @@ public final class SnapshotStore {
   /** A snapshot of the run that was listed last. */
   public record Key(int period, int node) {}
 
+  /** The location of one record. */
+  public record Part(long runId, int period, long archiveId, int position, int length) {}
+
   /** The nodes of one archive. A {@code replica} was written by another worker. */
   public record NodeSet(int period, boolean replica, int[] nodes) {}
 
   private final Path directory;
+  private final Map<Integer, String> writeErrors = new ConcurrentHashMap<>();
   private final LongAdder writeNanos = new LongAdder();
   private final Map<Key, ArchiveEncoder.Entry> entries = new ConcurrentHashMap<>();
 
@@ -63,38 +69,73 @@ public final class SnapshotStore {
     return nodesByPeriod.keySet().stream().reduce(0, Math::max);
   }
 
-  /** Returns the total wall time of {@link #writePart}. */
+  /** Returns the total wall time of the writes. */
   public long getWriteNanos() {
     return writeNanos.sum();
   }
 
-  /** Returns the argument of {@link #writePart} for the record at {@code position}. */
-  static byte[] createPart(long runId, int period, long archiveId, int position, byte[] record) {
-    byte[] part = new byte[PART_HEADER_BYTES + record.length];
-    ByteBuffer.wrap(part)
-        .putLong(runId)
-        .putInt(period)
-        .putLong(archiveId)
-        .putInt(position)
-        .put(record);
-    return part;
+  /** The parts of an archive may be written in any order. */
+  void writePart(Part part, byte[] record) {
+    writeFile(part, false, ByteBuffer.wrap(record));
   }
 
-  /** The parts of an archive may be written in any order. */
-  public void writePart(byte[] part, boolean replica) {
+  /** Returns why each period was discarded, since the last {@link #listSnapshots}. */
+  public Map<Integer, String> getWriteErrors() {
+    return Map.copyOf(writeErrors);
+  }
+
+  /** Returns the argument of {@link #importReplica}, or null if the part's period is discarded. */
+  public byte @Nullable [] exportPart(Part part) {
+    ByteBuffer target = ByteBuffer.allocate(PART_HEADER_BYTES + part.length);
+    target.putLong(part.runId).putInt(part.period).putLong(part.archiveId).putInt(part.position);
+    try (RandomAccessFile file = new RandomAccessFile(getPath(part, false).toFile(), "r")) {
+      file.seek(part.position);
+      file.readFully(target.array(), PART_HEADER_BYTES, part.length);
+    } catch (IOException e) {
+      discardPeriod(part, e);
+      return null;
+    }
+    return target.array();
+  }
+
+  public void importReplica(byte[] exported) {
+    ByteBuffer source = ByteBuffer.wrap(exported);
+    int length = exported.length - PART_HEADER_BYTES;
+    Part part =
+        new Part(source.getLong(), source.getInt(), source.getLong(), source.getInt(), length);
+    writeFile(part, true, source);
+  }
+
+  private void writeFile(Part part, boolean replica, ByteBuffer source) {
+    if (writeErrors.containsKey(part.period)) {
+      return;
+    }
     long startNanos = System.nanoTime();
-    ByteBuffer source = ByteBuffer.wrap(part);
-    String name = HEX.toHexDigits(source.getLong()) + "-" + source.getInt() + "-";
-    name += HEX.toHexDigits(source.getLong()) + (replica ? ".replica" : ".archive");
-    try (FileChannel file = FileChannel.open(directory.resolve(name), CREATE, WRITE)) {
-      file.position(source.getInt());
+    try (FileChannel file = FileChannel.open(getPath(part, replica), CREATE, WRITE)) {
+      file.position(part.position);
       while (source.hasRemaining()) {
         file.write(source);
       }
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      discardPeriod(part, e);
     }
     writeNanos.add(System.nanoTime() - startNanos);
+  }
+
+  private void discardPeriod(Part part, IOException cause) {
+    if (writeErrors.putIfAbsent(part.period, cause.toString()) == null) {
+      try {
+        deleteSnapshots(part.runId, period -> period == part.period);
+      } catch (IOException e) {
+        writeErrors.put(part.period, cause + "; its files remain: " + e);
+      }
+    }
+  }
+
+  private Path getPath(Part part, boolean replica) {
+    String name =
+        HEX.toHexDigits(part.runId) + "-" + part.period + "-" + HEX.toHexDigits(part.archiveId);
+    return directory.resolve(name + (replica ? ".replica" : ".archive"));
   }
 
   /** Returns a snapshot that {@link #listSnapshots} has listed. */
@@ -108,6 +149,7 @@ public final class SnapshotStore {
 
   public synchronized List<NodeSet> listSnapshots(long runId) throws IOException {
     entries.clear();
+    writeErrors.clear();
     List<NodeSet> sets = new ArrayList<>();
     for (MatchResult name : listArchives(runId)) {
       int period = Integer.parseInt(name.group(2));

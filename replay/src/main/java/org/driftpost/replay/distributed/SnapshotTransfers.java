@@ -12,6 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.driftpost.replay.checkpoint.ArchiveWriter;
 import org.driftpost.replay.checkpoint.SnapshotStore;
+import org.driftpost.replay.disk.SharedItems;
 import org.driftpost.replay.distributed.Messages.Assignment;
 import org.driftpost.replay.engine.Activity;
 import org.driftpost.replay.engine.ReplayDevice;
@@ -32,6 +33,7 @@ final class SnapshotTransfers {
 
   private final Assignment assignment;
   private final SnapshotStore store;
+  private final Replicator replicator;
   private final PeerLinks peers;
   private final TaskScheduler scheduler;
 
@@ -45,14 +47,19 @@ final class SnapshotTransfers {
   private int checkpointPeriod;
 
   SnapshotTransfers(
-      Assignment assignment, SnapshotStore store, PeerLinks peers, TaskScheduler scheduler) {
+      Assignment assignment,
+      SnapshotStore store,
+      Replicator replicator,
+      PeerLinks peers,
+      TaskScheduler scheduler) {
     this.assignment = assignment;
     this.store = store;
+    this.replicator = replicator;
     this.peers = peers;
     this.scheduler = scheduler;
   }
 
-  /** Returns the newest period whose snapshots are all stored and replicated. */
+  /** Returns the newest period whose snapshots are all stored and replicated, or discarded. */
   synchronized int getCheckpointPeriod() {
     return checkpointPeriod;
   }
@@ -77,30 +84,24 @@ final class SnapshotTransfers {
   /** Saves a device that is shut down, if the attempt takes checkpoints. */
   void submitSave(ReplayDevice device, int period) throws InterruptedException {
     if (assignment.checkpoints()) {
-      submitTask(
-          device,
-          Activity.CHECKPOINT,
-          this::reserveTransfer,
-          (task, unused) -> saveSnapshot(device, period));
+      scheduler.submit(Activity.CHECKPOINT, () -> saveSnapshot(device, period), device.index);
     }
   }
 
   private void saveSnapshot(ReplayDevice device, int period) {
-    byte[] part = getWriter(period).encodePart(device.index, device.createSnapshot());
-    store.writePart(part, false);
-    int workerCount = assignment.workers().size();
-    // Neighbours in the list of workers are the likeliest to fail together.
-    int replicaWorker = (assignment.workerIndex() + workerCount / 2) % workerCount;
-    CompletableFuture<byte[]> replica =
-        workerCount == 1
-            ? CompletableFuture.completedFuture(Connection.EMPTY)
-            : peers.call(replicaWorker, MessageType.PUT_SNAPSHOT, part);
-    replica.thenRun(this::releaseTransfer).thenRun(() -> countUnsaved(period, -1));
+    SnapshotStore.Part part =
+        getWriter(period, device.disk.getItems())
+            .writeSnapshot(device.index, device::writeSnapshot);
+    if (assignment.workers().size() == 1) {
+      countUnsaved(period, -1);
+    } else {
+      replicator.submit(part, () -> countUnsaved(period, -1));
+    }
   }
 
-  private synchronized ArchiveWriter getWriter(int period) {
+  private synchronized ArchiveWriter getWriter(int period, SharedItems items) {
     return writersByPeriod.computeIfAbsent(
-        period, unused -> new ArchiveWriter(assignment.runId(), period));
+        period, unused -> new ArchiveWriter(store, items, assignment.runId(), period));
   }
 
   /** Boots a new device from the checkpoint. */
@@ -133,7 +134,7 @@ final class SnapshotTransfers {
   }
 
   private void sendNode(ReplayDevice device, int worker, long pathNanos) {
-    byte[] snapshot = device.createSnapshot().bytes();
+    byte[] snapshot = device.createSnapshot();
     byte[] payload = new byte[MOVE_HEADER_BYTES + snapshot.length];
     ByteBuffer.wrap(payload)
         .putLong(assignment.attemptId())
@@ -210,7 +211,11 @@ final class SnapshotTransfers {
     int next = Math.max(checkpointPeriod, assignment.period()) + 1;
     for (; unsavedCountByPeriod.remove(next, 0); next++) {
       checkpointPeriod = next;
-      writersByPeriod.remove(next);
+      ArchiveWriter writer = writersByPeriod.remove(next);
+      if (writer != null) {
+        // This may be a network thread, and there are millions of items.
+        CompletableFuture.runAsync(writer::finish);
+      }
     }
   }
 }

@@ -30,7 +30,7 @@ public class Shard {
 
   private final RunSettings settings;
   private final CodeIssuer issuer;
-  private final ChunkPool pool;
+  protected final ChunkPool pool;
   private final EncounterHook hook;
   private final long timeSliceNanos;
   private final long startCollectionNanos = JvmMeters.getCollectionNanos();
@@ -46,7 +46,7 @@ public class Shard {
     this.timeSliceNanos = timeSliceNanos;
     endSeconds = settings.durationSeconds();
     issuer = new CodeIssuer(settings);
-    scheduler = new TaskScheduler(settings.nodeCount() + VisitBatches.SLOT_COUNT);
+    scheduler = new TaskScheduler(settings.nodeCount());
     visitBatches = new VisitBatches(settings, scheduler);
   }
 

@@ -32,6 +32,9 @@ public abstract class Channel {
   /** The time of this node's latest packet to the peer, or 0. */
   private long lastSealedSeconds;
 
+  /** When a scan of its items last found none that is overdue, or 0. */
+  private long overdueScanSeconds;
+
   protected Channel(long id) {
     this.id = id;
   }
@@ -108,6 +111,14 @@ public abstract class Channel {
     lastSealedSeconds = nowSeconds;
   }
 
+  public long getOverdueScanSeconds() {
+    return overdueScanSeconds;
+  }
+
+  public void setOverdueScanSeconds(long seconds) {
+    overdueScanSeconds = seconds;
+  }
+
   public int getDelaySeconds() {
     return delaySeconds;
   }
@@ -131,7 +142,7 @@ public abstract class Channel {
     session.keyUpdateDueSeconds =
         resetBeyond(session.keyUpdateDueSeconds, limitSeconds + KeyUpdate.PERIOD_SECONDS);
     if (session.keyUpdate != null) {
-      session.keyUpdate.scheduleRepeat(0);
+      session.keyUpdate.repeatDueSeconds = 0;
     }
     // A repeat that is due within limitSeconds may still have been sealed under the wrong date.
     session.scheduleHandshakes(0);
