@@ -156,10 +156,13 @@ class ReplayOptionsTest {
         new OptionCase(
             "--gateways", report -> assertHigher(report, "/delivery/other_area/within_24h", 1.03)),
         new OptionCase(
-            "--gateway-count=2 --gateway-uptime=0.5 --stationary-couriers=1",
+            "--gateway-count=4",
+            report -> assertHigher(report, "/delivery/other_area/within_24h", 1.03)),
+        new OptionCase(
+            "--gateway-count=1 --gateway-uptime=0 --stationary-couriers=1",
             report -> {
-              assertThat(report.at("/gateway_bytes_per_day/mean").asDouble()).isPositive();
-              assertHigher(report, "/delivery/other_area/within_24h", 1);
+              assertThat(report.at("/gateway_bytes_per_day/mean").asDouble(-1)).isZero();
+              assertHigher(report, "/timing/encounters", 1.03);
             }),
         new OptionCase(
             "--gateways --gateway-bytes=1MB",
