@@ -1,5 +1,6 @@
 package org.driftpost.core.routing;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -19,7 +20,10 @@ public final class RouteTable {
   public static final float UNREACHABLE = 1e6f;
 
   /** The daily trips at which waiting for a carrier costs as much as the crossing. */
-  private static final float BREAK_EVEN_TRIPS = 15;
+  private static final float BREAK_EVEN_TRIPS = 8;
+
+  /** Exceeds a day's travel, and bounds the work that a peer's claim can cause. */
+  private static final int MAX_PATH_LENGTH = 20;
 
   private static final Map<ZoneMap, RouteTable> TABLES = new WeakHashMap<>();
 
@@ -85,8 +89,20 @@ public final class RouteTable {
     return resolvedZones[zone];
   }
 
+  /** Returns the first zones that a traveller enters on the cheapest way from {@code zone}. */
+  public int[] findPath(int zone, int destination) {
+    IntArrayList path = new IntArrayList();
+    int hop = zone;
+    for (int next;
+        path.size() < MAX_PATH_LENGTH && (next = overland.getNextHop(hop, destination)) != hop;
+        hop = next) {
+      path.add(next);
+    }
+    return path.toArray();
+  }
+
   /** Returns the next zone on the cheapest route, or {@code zone} if there is none. */
-  public int getNextHop(int zone, int destination) {
+  private int getNextHop(int zone, int destination) {
     int bestZone = zone;
     float bestCost = zone == destination ? 0 : UNREACHABLE;
     for (Edge edge : edges[zone]) {
@@ -97,18 +113,6 @@ public final class RouteTable {
       }
     }
     return bestZone;
-  }
-
-  /** Returns the least cost to each destination from {@code zone} or a zone one route away. */
-  public float[] computeCostsAfterOneMove(int zone) {
-    float[] costs = getCosts(zone).clone();
-    for (Edge edge : edges[zone]) {
-      float[] neighborCosts = getCosts(edge.neighbor);
-      for (int destination = 0; destination < costs.length; destination++) {
-        costs[destination] = Math.min(costs[destination], neighborCosts[destination]);
-      }
-    }
-    return costs;
   }
 
   /** Returns the cost to each destination. The caller must not change the array. */
