@@ -1,6 +1,5 @@
 package org.driftpost.core.policy;
 
-import org.driftpost.core.routing.Heading;
 import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
 
 import com.carrotsearch.hppc.LongHashSet;
@@ -98,9 +97,7 @@ final class ZonedPolicy implements RoutingPolicy {
   /** Without the zone key, a peer learns nothing but what the proofs have shown. */
   @Override
   public Claim createClaim(LinkProperties link, LinkClass peerClass, boolean enrolled) {
-    return Disclosure.isTrusted(peerClass)
-        ? createClaim(link)
-        : Claim.createWithheld(enrolled);
+    return Disclosure.isTrusted(peerClass) ? createClaim(link) : Claim.createWithheld(enrolled);
   }
 
   private Claim createClaim(LinkProperties link) {
