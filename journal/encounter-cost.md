@@ -102,6 +102,18 @@ The change still writes 3.4 MB, because it renews most weights.
 
 A kill now loses up to an hour of changes to copies' weights, and those to vaccines' weights since the last snapshot. New copies, removals, flags and hints are saved as before.
 
+### Memory
+
+`highlands` 0.02 at the end of day 4, for each phone. **The goal of 2.7 MB is missed.**
+
+| MB | 0.4.0 | Now |
+|---|---|---|
+| Live heap; of that, the copy and vaccine indexes | 1.67; 1.44 | 1.87; 1.44, with a capacity of 47,000 entries |
+| Simulated disk | 2.46 | 1.33 |
+
+The disk lost its header files, and the state log is at most two snapshots instead of four. The column also includes the replay's own changes, and new routing weights.
+The indexes keep half as much spare capacity, but have one more byte an entry. The heap's growth is outside them.
+
 ### Compaction
 
 A compaction deleted a segment and then rewrote its live items, so a power loss in between lost copies that a gateway had acknowledged. It now appends, syncs and then deletes, on every node.

@@ -40,6 +40,7 @@ final class LabelMerger {
     }
     localVaccines.clear();
     privateCopies.resetStayAttributes();
+    privateVaccines.resetStayAttributes();
   }
 
   private boolean isVaccinated(int localSlot) {

@@ -52,6 +52,28 @@ class CopyLoaderTest {
   }
 
   @Test
+  void endOfAStayIsSavedWithoutAnEntryForEachCopy() {
+    network.createEnvelopes(2000, 0, 0).forEach(this::addCopy);
+    store.getCopies(Label.LOCAL).setFlag(0, CopyIndex.AT_RELAY, true);
+    store.getCopies(Label.LOCAL).setBackoff(0, 5);
+    long address = store.getCopies(Label.LOCAL).getAddress(0);
+    store.saveState(0, new byte[0]);
+    long writtenBytes = disk.getWrittenBytes();
+
+    store.endStay();
+    addCopy(network.createEnvelope(0, 0));
+    store.saveState(1, new byte[0]);
+
+    assertThat(disk.getWrittenBytes() - writtenBytes).isLessThan(200);
+    CopyStore loaded = TestStores.load(network, disk, 1);
+    CopyIndex index = loaded.getCopies(Label.PRIVATE);
+    assertThat(loaded.getCopies(Label.LOCAL).getSize()).isEqualTo(1);
+    assertThat(index.getSize()).isEqualTo(2000);
+    assertThat(index.hasFlag(index.find(address), CopyIndex.AT_RELAY)).isFalse();
+    assertThat(index.getBackoff(index.find(address))).isZero();
+  }
+
+  @Test
   void smallCacheHasNoHeaderFiles() {
     network.createEnvelopes(10_000, Envelope.SIZE_CLASS_COUNT - 1, 0).forEach(this::addCopy);
 
