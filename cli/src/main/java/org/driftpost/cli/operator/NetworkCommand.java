@@ -37,7 +37,11 @@ import picocli.CommandLine.Parameters;
     name = "network",
     description = "Create, join, update and watch a network.",
     modelTransformer = NetworkCommand.ForecastLoader.class,
-    subcommands = {NetworkCreateCommand.class, NetworkEnrollCommand.class})
+    subcommands = {
+      NetworkCreateCommand.class,
+      NetworkEnrollCommand.class,
+      NetworkPlanCommand.class
+    })
 public final class NetworkCommand extends OperatorSupport {
   /** Adds {@code forecast} by class name, since the relay's package lacks the replay. */
   static final class ForecastLoader implements IModelTransformer {
@@ -140,10 +144,11 @@ public final class NetworkCommand extends OperatorSupport {
 
   @Command(
       name = "revoke",
-      description = "Revoke a village's or a courier's enrollment code, and replace the keys.")
+      description =
+          "Revoke the code of a village, a courier or a hub, and replace the keys that it had.")
   void revokeCodes(
       @Mixin UpdateSigner signer,
-      @Parameters(arity = "1..*", paramLabel = "NAME", description = "Villages or couriers.")
+      @Parameters(arity = "1..*", paramLabel = "NAME", description = "Villages, couriers or hubs.")
           List<String> names)
       throws IOException {
     Set<String> revokedNames = new LinkedHashSet<>();

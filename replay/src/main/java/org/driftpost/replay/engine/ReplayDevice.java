@@ -14,6 +14,8 @@ import java.util.stream.Collectors;
 import org.driftpost.core.Node;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
+import org.driftpost.core.encounter.Encounter;
+import org.driftpost.core.gateway.Gateway;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
@@ -56,6 +58,9 @@ public final class ReplayDevice {
   private final PositionSensors sensors;
   private @Nullable Node node;
 
+  /** Null unless the node is running, and is a gateway or the hub. */
+  private @Nullable Gateway gateway;
+
   ReplayDevice(NodeSpec spec, RunSettings settings, CodeIssuer issuer, ChunkPool pool) {
     this.issuer = issuer;
     this.spec = spec;
@@ -73,16 +78,23 @@ public final class ReplayDevice {
   /** Creates the node at its home, with its channels. */
   void create() {
     node = createNode();
+    openGatewayIfListed(node);
     new ChannelSetup(spec, settings).addChannels(node.getMessenger());
   }
 
   Node createNode() {
     Node created = Node.create(createPlatform(), role, getStorageBytes(), issuer.network);
-    if (role == Role.PHONE && !issuer.network.areKeysDerived()) {
+    if (isHub()) {
+      created.enroll(issuer.createHubCode(index));
+    } else if (role == Role.PHONE
+        && (!issuer.network.areKeysDerived() || spec.row().isStationaryCourier())) {
       enrollAtHome(created);
     }
     created.setMoving(false);
     setHomePosition(created);
+    if (spec.row().isStationaryCourier()) {
+      created.setStationary(true);
+    }
     return created;
   }
 
@@ -104,15 +116,34 @@ public final class ReplayDevice {
 
   /** Reports the way to {@code slice}, and enrolls a phone whose owner has moved. */
   void travelTo(Event.EncounterSlice slice) {
-    Position position =
-        spec.row().kind() == DeviceKind.GATEWAY ? spec.row().position() : slice.position();
-    if (position != null && role == Role.PHONE) {
+    Position position = slice.position();
+    if (position != null && spec.row().isCarried()) {
       if (state.residence.handleVisit(
           issuer.network.getZoneMap().findZone(position), slice.timeSeconds())) {
         callNode(running -> running.enroll(issuer.getVillageCode(position)));
         log.addUsage(Usage.REENROLLMENTS, 1);
       }
       callNode(running -> sensors.reportPosition(running, position, slice));
+    }
+  }
+
+  boolean isHub() {
+    return spec.row().kind() == DeviceKind.HUB;
+  }
+
+  /** Opens this gateway's or hub's end of a connection, or returns null if it has no uplink. */
+  @Nullable Encounter openConnection() {
+    return gateway != null ? new GatewayEncounter(gateway, !isHub()) : null;
+  }
+
+  private void openGatewayIfListed(Node running) {
+    if ((isHub() || spec.row().kind() == DeviceKind.GATEWAY) && running.isListedGatewayOrHub()) {
+      gateway = running.openGateway(Gateway.Settings.DEFAULT);
+      if (isHub()) {
+        // The queues are cache files, which the node leaves alone while its store has space.
+        GatewayEncounter.startHub(gateway, new MeteredStorage(disk, log), getStorageBytes() / 2);
+      }
+      gateway.poll();
     }
   }
 
@@ -271,6 +302,7 @@ public final class ReplayDevice {
       if (role == Role.RELAY) {
         setHomePosition(opened);
       }
+      openGatewayIfListed(opened);
       node = opened;
     } catch (RuntimeException e) {
       logException(e);
@@ -345,6 +377,7 @@ public final class ReplayDevice {
         totals.buffer[counter.ordinal()] += node.getCounters().get(counter);
       }
       node = null;
+      gateway = null;
     }
   }
 
