@@ -8,7 +8,7 @@ Each was traced with a build that prints every sealed and opened packet.
 | 8003167: a member that was added again is missing | The member left during a catch-up, which defers the Leave, and took a backup. That disk then sent the Leave, and the creator added it again. The restored backup applied its deferred leave to the new Bind | A restore issues a deferred leave at once, for the backup's Bind facts | `DeferredLeaveTest.leaveInABackupDoesNotEndALaterAddition` |
 | 6006107: a list loses a member after its catch-up | The owner's backup had a member only as invited. The catch-up did not await it, since it had no keys, but it was the only holder of a Remove. Meanwhile the owner wrote to the removed member | A creator's catch-up also awaits each member that its backup has only invited, for the same day at most | `CatchUpTimeoutTest.restoredOwnerAwaitsAMemberThatItsBackupHasOnlyInvited` |
 | 2000000000099: notices never arrive | The exit gateway acknowledged the copies, and its cache file was then deleted at a restart. The origin still held them, and never offered them again. The author's timeout was over 8 hours, because nightly power-offs had raised its measured delay | See [gateway custody](../gateway-custody.md) | |
-| 200041: undelivered and unreported | The checker's error. A send's compaction found damage. The checker's next call reloaded the node, and so recorded the restore as preceding the send. The node showed the message as `unconfirmed`, as documented | The checker reads the time of the restore without a reload | |
+| 200041: undelivered and unreported | The checker's error. A send's compaction found damage. The checker's next call reloaded the node, and so recorded the restore as preceding the send. The node showed the message as `unconfirmed`, as documented | The checker reads the incarnation from the disk | |
 
 I first wanted to decide 8003167 by the facts alone: a leave does not cover a Bind that follows an own Leave. But an owner who restores an older backup and then leaves has the same facts, and means that Bind.
 
@@ -19,5 +19,9 @@ The merge rules are unchanged, and the models have no catch-up and no pair hands
 | Cause | Rule | Test |
 |---|---|---|
 | As for 7375, but B had restored a backup in between, and its lost disk's answer was a reset. The counts of two incarnations cannot be compared | A later incarnation also makes a message 1 later. `PairConvergenceTest` now draws such histories for two nodes: 1 of 1,500 failed before, and none of 8,000 after | `PairHandshakeTest.handshakeOfARestoredDeviceThatPrecedesItsLostDisksResetIsAnswered` |
+| A restored creator removed and added a member, and wrote. A lost disk's Remove then arrived, with a position below the message's head, so the member was out at that head, and the message was `delivered` without it | The owner's addition since a restore also wins at a message's head, as it does in the roster | `RestoredCreatorRosterTest.messageReachesAMemberThatWasAddedOverALostRemoval` |
+| `contact replace` was refused in a store of 32,000 bytes with 1,751 to 2,603 free, four times in 100,000 seeds. It left space for receipts, like a send | A replacement may use that space, since the old device's keys and envelopes free more | `QuotaTest.deviceIsReplacedInAStoreTooFullForANewContact` |
+| A vaccine ended a week's silence only in memory, so a restart showed `unanswered` again until the next packet | It is saved if the wait had lasted half a week. The daily tasks save a shorter one in time | `VaccineTest.vaccineEndsALongSilenceAlsoAfterARestart` |
+| The checker missed a restore after damage in the same second as an earlier restore | It compares incarnations | |
 | A loss query ended with its oldest message, but stayed due, and its younger messages got no new query until the device was next marked | An ended query marks its device | `RestoreReportTest.queryIsRenewedWhenItsOldestMessageCanNoLongerBeResent` |
 | A full reconciliation did work that a full store had postponed by 10 minutes, once space was free | `checkReconciled` counts that work as pending, which it is | |

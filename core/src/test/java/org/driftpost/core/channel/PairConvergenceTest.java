@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
@@ -48,20 +49,22 @@ class PairConvergenceTest extends GroupFixture {
           List.of(0, 1, 60, HOUR_SECONDS, 3 * HOUR_SECONDS).get(random.nextInt(5)));
       runRandomStep(endpoints.get(random.nextInt(2)));
     }
-    for (int hour = 0; hour < RECOVERY_HOURS && (hour < 6 || !isConnected()); hour++) {
+    exchangeAll(6);
+
+    exchangeUntil(this::isConnected);
+    for (TestEndpoint sender : endpoints) {
+      long id = sender.send(getPeerContact(sender).name(), "text");
+      // The repeat of an invitation's lost handshake may yet replace the session.
+      exchangeUntil(() -> getState(sender, id) == SentMessage.State.DELIVERED);
+    }
+  }
+
+  private void exchangeUntil(BooleanSupplier condition) {
+    for (int hour = 0; hour < RECOVERY_HOURS && !condition.getAsBoolean(); hour++) {
       endpoints.forEach(PairConvergenceTest::confirmProblem);
       exchangeAll(1);
     }
-
-    assertThat(isConnected()).isTrue();
-    // A restore that one end has yet to learn of may still mark the first messages.
-    exchangeAll(RECEIPT_HOURS);
-    for (TestEndpoint sender : endpoints) {
-      endpoints.forEach(PairConvergenceTest::confirmProblem);
-      long id = sender.send(getPeerContact(sender).name(), "text");
-      exchangeAll(RECEIPT_HOURS);
-      assertThat(getState(sender, id)).isEqualTo(SentMessage.State.DELIVERED);
-    }
+    assertThat(condition.getAsBoolean()).isTrue();
   }
 
   private void runRandomStep(TestEndpoint endpoint) {

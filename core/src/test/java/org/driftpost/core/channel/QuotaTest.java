@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
 import org.driftpost.core.testing.IncompressibleText;
 import org.driftpost.core.testing.MemoryStorage;
@@ -45,6 +46,20 @@ class QuotaTest extends EndpointPairFixture {
     assertThat(alice.resendRefusedMessages("bob")).isEqualTo(storedCount);
     exchangeEnvelopes(RECEIPT_HOURS);
     assertThat(bob.receiveAllTexts()).hasSize(storedCount);
+  }
+
+  @Test
+  void deviceIsReplacedInAStoreTooFullForANewContact() {
+    alice = new TestEndpoint(clock, NETWORK, 1, SMALL_CAPACITY_BYTES);
+    importChannel();
+    long freeBytes = alice.store.getLiveLimitBytes() - alice.store.getLiveBytes();
+    for (; freeBytes > 1600; freeBytes -= RecordStore.getRecordBytes(64)) {
+      alice.store.insert(RecordType.ENVELOPE, new byte[64], 0, 64, 0);
+    }
+    alice.store.commit();
+    assertRefused("store_full", () -> alice.getMessenger().createInvitation("carol"));
+
+    assertThat(alice.getMessenger().replaceContact("bob")).startsWith("driftpost:");
   }
 
   @Test

@@ -6,6 +6,8 @@ import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Contact.Membership;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which members a creator keeps if its backup predates their addition. */
 class RestoredCreatorRosterTest extends GroupFixture {
@@ -49,6 +51,33 @@ class RestoredCreatorRosterTest extends GroupFixture {
         .containsExactly(caiId);
     assertThat(listMemberNames(alice)).containsExactly("ben");
     assertThat(listMemberNames(ben)).containsExactly("alice");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void messageReachesAMemberThatWasAddedOverALostRemoval(boolean isList) {
+    TestEndpoint cai = addContact("cai");
+    createGroup(isList, "ben", "cai");
+    MemoryStorage backup = alice.storage.copy();
+    setMembers("cai");
+    exchangeAll(RECEIPT_HOURS);
+    setMembers("ben", "cai");
+    exchangeAll(RECEIPT_HOURS);
+    setMembers("cai");
+    exchangeAll(RECEIPT_HOURS);
+    restore(alice, backup);
+    setMembers("cai");
+    setMembers("ben", "cai");
+
+    alice.send("group", "for both");
+    for (int round = 0; round < 4; round++) {
+      exchangeAll(RECEIPT_HOURS);
+      acceptGroup(ben);
+    }
+
+    assertThat(listMemberNames(alice)).contains("ben");
+    assertThat(cai.receiveAllTexts()).containsExactly("for both");
+    assertThat(ben.receiveAllTexts()).containsExactly("for both");
   }
 
   /** Ben is offline for {@code offlineHours} after his header has returned the team to alice. */

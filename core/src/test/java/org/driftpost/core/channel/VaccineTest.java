@@ -3,6 +3,8 @@ package org.driftpost.core.channel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
@@ -32,6 +34,21 @@ class VaccineTest extends EndpointPairFixture {
     alice.endpoint.handleVaccine(Envelope.getAddress(envelope, 0));
     assertThat(alice.getOutboxStates()).containsExactly(SentMessage.State.DELIVERED);
     assertThat(alice.vaccines).isEmpty();
+  }
+
+  @Test
+  void vaccineEndsALongSilenceAlsoAfterARestart() {
+    alice.getMessenger().send("bob", new byte[1], Messenger.MAX_TTL_SECONDS, null);
+    alice.takeEnvelopes();
+    clock.advanceSeconds(8 * DAY_SECONDS);
+    List<byte[]> envelopes = alice.takeEnvelopes();
+    assertThat(alice.getContact("bob").problem()).isEqualTo(Contact.Problem.UNANSWERED);
+
+    envelopes.forEach(each -> alice.endpoint.handleVaccine(Envelope.getAddress(each, 0)));
+    alice.store.commit();
+    alice.restart();
+
+    assertThat(alice.getContact("bob").problem()).isNull();
   }
 
   @Test

@@ -11,6 +11,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Identity;
 import java.util.stream.Collectors;
 import org.driftpost.core.Node;
 import org.driftpost.core.NodeStatus;
@@ -374,6 +377,11 @@ final class Device {
   /** Opens an image of the files, in which the running node's memory plays no part. */
   RecordStore openDiskImage() {
     return RecordStore.open(storage.copy(), NodeListener.NONE);
+  }
+
+  long readIncarnation() {
+    ChannelStore store = new ChannelStore(openDiskImage(), (IntPredicate) recordBytes -> true);
+    return new Identity(store, false, () -> new byte[32]).getIncarnation();
   }
 
   /** Opens a node on an image of the files. It has this device's clock, and no observer. */

@@ -21,8 +21,8 @@ final class Message {
   /** 0 until the send returns or the message arrives. */
   long id;
 
-  /** What the sender stated at the send. It changes when that node finds damage. */
-  long senderRestoreSeconds;
+  /** The incarnation of a damaged sender at the send. It changes when that node finds the damage. */
+  long senderIncarnation;
 
   boolean acknowledged;
   @Nullable String refusal;
@@ -79,7 +79,7 @@ final class Message {
   /** Returns whether it was queued in a restored backup, or precedes the finding of damage. */
   boolean mayAwaitResend() {
     return wasQueuedInRestoredBackup
-        || (sender.damaged && sender.getMessenger().getRestoreSeconds() != senderRestoreSeconds);
+        || (sender.damaged && sender.readIncarnation() != senderIncarnation);
   }
 
   /** Returns the time from which the recipient neither delivers the message nor hands it out. */

@@ -104,18 +104,15 @@ final class Population {
     messagesByText.put(message.text, message);
     byte[] text = message.text.getBytes(UTF_8);
     Runnable send =
-        () -> {
-          // A second getMessenger would reload a node whose send has just found damage.
-          Messenger messenger = sender.getMessenger();
-          message.id = messenger.send(recipient.name, text, ttlSeconds, null);
-          message.senderRestoreSeconds = messenger.getRestoreSeconds();
-        };
+        () -> message.id = sender.getMessenger().send(recipient.name, text, ttlSeconds, null);
     boolean batched = messagesByText.size() % 3 == 0;
     try {
       message.acknowledged =
           sender.callNode(
               batched ? node -> node.getMessenger().runBatch(send) : node -> send.run());
       context.countIf(message.acknowledged, Statistic.ACKNOWLEDGED_SENDS);
+      // From the disk, because a call would reload a node whose send has just found the damage.
+      message.senderIncarnation = sender.damaged ? sender.readIncarnation() : 0;
       context.log("%s has ID %s and TTL %s", message, message.id, ttlSeconds);
     } catch (RefusedException e) {
       message.refusal = String.valueOf(e.getMessage());

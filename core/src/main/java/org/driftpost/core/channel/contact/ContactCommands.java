@@ -216,7 +216,7 @@ public final class ContactCommands {
       throw new RefusedException(
           "contact_blocked", "'" + contact.name + "' is a group, and has no device");
     }
-    invitations.requireHandshake();
+    invitations.requireReplacement();
     // The owner knows better than whoever has named another device so far.
     contact.dismiss(rules.listSuccessors(contact));
     binder.retireDevice(contact);

@@ -17,6 +17,7 @@ import org.driftpost.core.channel.fact.LogHead;
 import org.driftpost.core.channel.fact.LogId;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.fact.Position;
+import org.driftpost.core.channel.fact.RosterChange;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
@@ -331,7 +332,11 @@ record StoredDirectory(
       return index != null && head.importedMembers().get(index);
     }
     Member past = member.restrictTo(head.log());
-    return past != null && past.isPresent();
+    // A lost disk's end has a position below the head, but the owner's addition overrides it.
+    return past != null
+        && (past.isPresent()
+            || RosterChange.isAddedSinceRestore(
+                past, Position.getIncarnation(head.log().position())));
   }
 
   /** Two clocks only suggest a resend here, and decide no delivery. */

@@ -210,6 +210,18 @@ public final class Channels {
     channel.markAnswered();
   }
 
+  /**
+   * As {@link #markAnswered}, for a caller that does not save the channel. The daily tasks do, which
+   * is early enough unless the record would soon show the peer as silent.
+   */
+  public void saveAnswered(Channel channel, long nowSeconds) {
+    boolean isLate = channel.isUnansweredSince(nowSeconds - Device.SILENCE_SECONDS / 2);
+    markAnswered(channel, nowSeconds);
+    if (isLate && store.canRewrite()) {
+      saveIfStored(channel);
+    }
+  }
+
   /** Returns a number that changes with each {@link #markRekeyed}. */
   public int getKeyVersion() {
     return keyVersion;

@@ -27,6 +27,9 @@ public record Invitations(
     Devices devices,
     Handshaker handshaker,
     int networkId) {
+  /** An open invitation's record, and the growth of its contact's. */
+  private static final int REPLACEMENT_BYTES = 768;
+
 
   public @Nullable PendingInvitation find(long invitationId) {
     return channels.find(invitationId) instanceof PendingInvitation invitation ? invitation : null;
@@ -38,17 +41,26 @@ public record Invitations(
 
   /** Refuses unless a handshake can start now: it needs a home zone and space. */
   public void requireHandshake() {
+    requireHomeZone();
+    store.requireSpace(0);
+  }
+
+  /** The same for an invitation that replaces a device, whose keys and envelopes free more. */
+  public void requireReplacement() {
+    requireHomeZone();
+    store.requireBytes(REPLACEMENT_BYTES);
+  }
+
+  private void requireHomeZone() {
     if (Zones.getHome(zones.getOwnZones()) == Zones.NONE) {
       throw new RefusedException(
           "zone_unknown",
           "the home zone is unknown, so a contact could not reply; set a position first");
     }
-    store.requireSpace(0);
   }
 
-  /** Returns an open invitation; {@link #findUri} has its text. */
+  /** Returns an open invitation; {@link #findUri} has its text. The caller has required it. */
   public PendingInvitation create(long contactId) {
-    requireHandshake();
     PendingInvitation invitation = createRecord(contactId, PendingInvitation.State.OPEN);
     byte[] secret = random.nextBytes(Fields.KEY_BYTES);
     handshaker.awaitInitiation(

@@ -154,7 +154,7 @@ public record Dispatcher(
 
   private void handleVaccine(Transmission transmission, long address) {
     Device device = transmission.device;
-    channels.markAnswered(device.getSendingChannel(), clock.getNowSeconds());
+    channels.saveAnswered(device.getSendingChannel(), clock.getNowSeconds());
     if (!transmission.needsReceipt) {
       int shortId = (int) transmission.item.id();
       traffics.handleAnswer(device, shortId, Answer.ACKNOWLEDGED, transmission.incarnation);

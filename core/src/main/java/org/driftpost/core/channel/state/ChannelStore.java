@@ -42,17 +42,26 @@ public final class ChannelStore {
 
   /** As {@link #reserveSpace} for a channel that a deletion changes, also on a full disk. */
   public boolean reserveSpaceForDeletion() {
-    return reserveSpace(0)
-        || (records.canStage(CHANNEL_GROWTH_BYTES)
-            && records.getLiveBytes() + CHANNEL_GROWTH_BYTES <= records.getLiveLimitBytes());
+    return reserveSpace(0) || canRewrite();
+  }
+
+  /** Returns whether a change of one channel fits without an eviction. */
+  public boolean canRewrite() {
+    return records.canStage(CHANNEL_GROWTH_BYTES)
+        && records.getLiveBytes() + CHANNEL_GROWTH_BYTES <= records.getLiveLimitBytes();
   }
 
   /** As {@link #reserveSpace}, but leaves enough for receipts to arrive in a full store. */
   public void requireSpace(int bodyLength) {
+    requireBytes(RecordStore.getRecordBytes(bodyLength) + 2 * CHANNEL_GROWTH_BYTES);
+  }
+
+  /** Refuses unless {@code recordBytes} fit, for which it may use the space left for receipts. */
+  public void requireBytes(int recordBytes) {
     if (!records.hasDiskSpace()) {
       throw new RefusedException("store_full", "The disk is full: free some space, then try again");
     }
-    if (!reserveSpace(bodyLength + CHANNEL_GROWTH_BYTES)) {
+    if (!spaceReserver.test(recordBytes)) {
       throw new RefusedException(
           "store_full",
           "the store is full: its capacity is " + records.getCapacityBytes() + " bytes");
