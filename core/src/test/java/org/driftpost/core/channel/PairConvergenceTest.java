@@ -18,8 +18,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Two contacts block, unblock, invite and restore while their handshakes are lost, late and reordered. Once
- * that ends, they must connect.
+ * Two contacts block, unblock, invite and restore while their handshakes are lost, late and
+ * reordered. Once that ends, they must connect.
  */
 class PairConvergenceTest extends GroupFixture {
   private static final int STEP_COUNT = 24;

@@ -21,7 +21,9 @@ final class Message {
   /** 0 until the send returns or the message arrives. */
   long id;
 
-  /** The incarnation of a damaged sender at the send. It changes when that node finds the damage. */
+  /**
+   * The incarnation of a damaged sender at the send. It changes when that node finds the damage.
+   */
   long senderIncarnation;
 
   boolean acknowledged;

@@ -211,8 +211,8 @@ public final class Channels {
   }
 
   /**
-   * As {@link #markAnswered}, for a caller that does not save the channel. The daily tasks do, which
-   * is early enough unless the record would soon show the peer as silent.
+   * As {@link #markAnswered}, for a caller that does not save the channel. The daily tasks do,
+   * which is early enough unless the record would soon show the peer as silent.
    */
   public void saveAnswered(Channel channel, long nowSeconds) {
     boolean isLate = channel.isUnansweredSince(nowSeconds - Device.SILENCE_SECONDS / 2);

@@ -30,7 +30,6 @@ public record Invitations(
   /** An open invitation's record, and the growth of its contact's. */
   private static final int REPLACEMENT_BYTES = 768;
 
-
   public @Nullable PendingInvitation find(long invitationId) {
     return channels.find(invitationId) instanceof PendingInvitation invitation ? invitation : null;
   }
