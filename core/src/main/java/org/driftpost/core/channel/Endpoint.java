@@ -1,5 +1,6 @@
 package org.driftpost.core.channel;
 
+import java.util.function.LongPredicate;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
@@ -385,13 +386,14 @@ public final class Endpoint {
     addresses.collectListed(expected);
   }
 
-  /**
-   * Appends the addresses that are tested only against this node's copies: those that are new since
-   * the last call, or all of them.
+/**
+   * Appends the expected addresses that pass {@code isCarried}: of all, or of those that are new
+   * since the last call.
    */
-  public void collectLocalAddresses(boolean includesCollected, LongArrayList expected) {
+  public void collectCarriedAddresses(boolean isFullScan, LongPredicate isCarried, LongArrayList carried) {
+    reconciler.runDeferredTasks();
     if (reconciler.isReady()) {
-      addresses.collectLocal(includesCollected, expected);
+      addresses.collectCarried(isFullScan, isCarried, carried);
     }
   }
 

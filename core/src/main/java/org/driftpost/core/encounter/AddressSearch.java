@@ -29,7 +29,7 @@ final class AddressSearch {
   private final LinkSession session;
   private final NodeParts node;
   private final Role peerRole;
-  private final LongArrayList addresses = new LongArrayList();
+  private LongArrayList addresses = new LongArrayList();
   private final BitSet matchedAddresses = new BitSet();
   private int maxTestCount;
   private @Nullable TestedAddresses tested;
@@ -52,7 +52,7 @@ final class AddressSearch {
     }
     Announcement announcement = selectAnnouncement(disclosure, expected);
     if (!disclosure.queries()) {
-      expected.clear();
+ expected = new LongArrayList();
     }
     long[] inputs = Arrays.copyOf(expected.buffer, Math.min(maxCount, Query.MAX_VALUE_COUNT));
     long seed = node.random().nextLong();
@@ -77,7 +77,7 @@ final class AddressSearch {
         && session
             .history()
             .tryRequestWholeAnnouncement(node.platform().clock().getMonotonicMillis())) {
-      addresses.add(expected.buffer, 0, expected.size());
+      addresses = expected;
       return Announcement.WHOLE;
     }
     return disclosure.resident() && !disclosure.queries()
@@ -149,4 +149,7 @@ final class AddressSearch {
       }
     }
   }
+
+
+
 }

@@ -91,9 +91,9 @@ public final class CopyReceiver {
 
   private boolean deliverCarried(boolean isFullScan, LongHashSet triedAddresses) {
     LongArrayList addresses = new LongArrayList();
-    endpoint.collectExpectedAddresses(Role.RELAY, addresses);
-    endpoint.collectListAddresses(addresses);
-    endpoint.collectLocalAddresses(isFullScan, addresses);
+    CopyIndex localCopies = copies.getCopies(Label.LOCAL);
+    CopyIndex privateCopies = copies.getCopies(Label.PRIVATE);
+    endpoint.collectCarriedAddresses(isFullScan, address -> localCopies.contains(address) || privateCopies.contains(address), addresses);
     byte[] envelope = new byte[CacheItem.MAX_BYTES];
     boolean delivered = false;
     for (int i = 0; i < addresses.size(); i++) {

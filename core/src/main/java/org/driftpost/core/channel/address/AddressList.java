@@ -1,27 +1,28 @@
 package org.driftpost.core.channel.address;
 
 import java.util.Arrays;
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.function.LongPredicate;
+import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.device.ReceiveWindow;
-
 /** Addresses with the window and index of each, in parallel arrays. */
 public final class AddressList {
-  private static final int ADDRESSES_PER_FILTER_WORD = 4;
-
-  /** Beyond this size a scan costs so much that the filter gets a word for each address. */
-  private static final int MAX_SMALL_SIZE = 4096;
-
   long[] addresses;
   ReceiveWindow[] windows;
   int[] indexes;
   int size;
+  int removedCount;
+
+  /** The addresses before this position were looked up among the node's copies. */
+  int scannedCount;
 
   /**
-   * A blocked Bloom filter of the first {@link #filteredCount} addresses. Every received envelope
-   * is looked up, and about 1 miss in 200 passes the filter and needs the linear scan.
+   * A hash table of the first {@link #hashedCount} positions, built at the first lookup. An entry
+   * is a position plus 1 below some bits of its address, so that a miss reads no address.
    */
-  private long[] filter = new long[1];
+  private int[] table = Packet.NO_IDS;
 
-  private int filteredCount;
+  private int hashedCount;
 
   AddressList(int capacity) {
     addresses = new long[capacity];
@@ -42,64 +43,77 @@ public final class AddressList {
   }
 
   void add(long address, ReceiveWindow window, int index) {
-    if (size == addresses.length) {
-      int capacity = size + size / 4 + 16;
-      addresses = Arrays.copyOf(addresses, capacity);
-      windows = Arrays.copyOf(windows, capacity);
-      indexes = Arrays.copyOf(indexes, capacity);
-    }
+    reserveCapacity(1);
     addresses[size] = address;
     windows[size] = window;
     indexes[size++] = index;
   }
 
+  /** Makes space for {@code addedCount} further addresses, and for some after those. */
+  void reserveCapacity(int addedCount) {
+    if (size + addedCount > addresses.length) {
+      int capacity = size + size / 4 + addedCount + addedCount / 16 + 16;
+      table = Packet.NO_IDS;
+      hashedCount = 0;
+      addresses = Arrays.copyOf(addresses, capacity);
+      windows = Arrays.copyOf(windows, capacity);
+      indexes = Arrays.copyOf(indexes, capacity);
+}
+  }
+
   /** Returns the position of {@code address}, or -1. No address may change after the first call. */
   int find(long address) {
-    updateFilter();
-    if ((~filter[getFilterIndex(address)] & getFilterBits(address)) != 0) {
+    if (size == 0) {
       return -1;
     }
-    for (int position = 0; position < size; position++) {
-      if (addresses[position] == address) {
+    int positionMask = 2 * Integer.highestOneBit(addresses.length) - 1;
+    updateTable(positionMask);
+    for (int slot = getSlot(address); table[slot] != 0; slot = getNextSlot(slot)) {
+      int position = (table[slot] & positionMask) - 1;
+      if (((table[slot] ^ (int) address) & ~positionMask) == 0 && addresses[position] == address) {
         return position;
       }
     }
     return -1;
   }
 
-  /** Removes {@code address} if it is present, and keeps the order of the others. */
+  /** Replaces {@code address}, if it is present, by one that no envelope has. No other moves. */
   void remove(long address) {
     int position = find(address);
     if (position >= 0) {
-      filteredCount--;
-      int movedCount = --size - position;
-      System.arraycopy(addresses, position + 1, addresses, position, movedCount);
-      System.arraycopy(windows, position + 1, windows, position, movedCount);
-      System.arraycopy(indexes, position + 1, indexes, position, movedCount);
+      addresses[position] = ~address;
+      removedCount++;
     }
   }
 
-  private void updateFilter() {
-    if (size > filter.length * getAddressesPerWord()) {
-      filter = new long[addresses.length / getAddressesPerWord() + 1];
-      filteredCount = 0;
-    }
-    for (; filteredCount < size; filteredCount++) {
-      long address = addresses[filteredCount];
-      filter[getFilterIndex(address)] |= getFilterBits(address);
+  /** Appends the addresses that pass {@code filter} and that no earlier call has tested. */
+  void scanAddresses(LongPredicate filter, LongArrayList result) {
+    for (; scannedCount < size; scannedCount++) {
+      if (filter.test(addresses[scannedCount])) {
+        result.add(addresses[scannedCount]);
+      }
     }
   }
 
-  private int getAddressesPerWord() {
-    return size <= MAX_SMALL_SIZE ? ADDRESSES_PER_FILTER_WORD : 1;
+  private void updateTable(int positionMask) {
+    if (table.length == 0) {
+      table = new int[addresses.length + addresses.length / 3 + 1];
+    }
+    for (; hashedCount < size; hashedCount++) {
+      int slot = getSlot(addresses[hashedCount]);
+      while (table[slot] != 0) {
+        slot = getNextSlot(slot);
+      }
+      table[slot] = ((int) addresses[hashedCount] & ~positionMask) | (hashedCount + 1);
+    }
   }
 
-  /** Addresses are pseudorandom, so their bits serve as the filter's hashes. */
-  private int getFilterIndex(long address) {
-    return (int) (((address >>> Integer.SIZE) * filter.length) >>> Integer.SIZE);
+  /** Addresses are pseudorandom, so their bits serve as hashes. */
+  private int getSlot(long address) {
+    return (int) (((address >>> Integer.SIZE) * table.length) >>> Integer.SIZE);
   }
 
-  private static long getFilterBits(long address) {
-    return 1L << address | 1L << (address >>> 6) | 1L << (address >>> 12) | 1L << (address >>> 18);
+  private int getNextSlot(int slot) {
+    return slot + 1 == table.length ? 0 : slot + 1;
   }
 }

@@ -281,7 +281,7 @@ final class AddressRanking {
 
   private AddressList merge(int testedCount, int rankedCount) {
     AddressList list =
-        new AddressList(cursors.isEmpty() ? 0 : rankedCount + cursors.size() * 3 / 4);
+        new AddressList(cursors.isEmpty() ? 0 : rankedCount + cursors.stream().mapToInt(AddressRanking::estimateCount).sum());
     // A bucket queue: values only fall, and their order within a bucket does not matter.
     @Nullable Cursor[] buckets = new Cursor[BUCKET_COUNT];
     cursors.forEach(cursor -> enqueue(cursor, buckets));
@@ -303,9 +303,14 @@ final class AddressRanking {
         enqueue(cursor, buckets);
       }
     }
-    long[] buffer = new long[Math.max(SendChain.RECOVERY_INDEX_COUNT, rankedCount)];
+    long[] buffer = new long[cursors.stream().mapToInt(cursor -> cursor.count).max().orElse(0)];
     cursors.forEach(cursor -> computeAddresses(cursor, list, buffer));
     return list;
+  }
+
+  /** Returns about how many addresses of {@code cursor} follow the ranked ones. */
+  private static int estimateCount(Cursor cursor) {
+    return cursor.window.isReusable() ? SendChain.RECOVERY_INDEX_COUNT : 1;
   }
 
   /** A second address lets a rarely tested window survive the loss of its first envelope. */

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.address;
 
+import java.util.function.LongPredicate;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
@@ -60,9 +61,8 @@ public final class AddressTable {
   /** Kept apart, because a request for one would show that its holder is on the list. */
   private AddressList listed = new AddressList(0);
 
-  private LocalAddresses local = new LocalAddresses();
-
-  private AddressList direct = new AddressList(0);
+  private LocalAddresses local = new LocalAddresses(0);
+ private AddressList direct = new AddressList(0);
   private final IntArrayList rankedZones = new IntArrayList(0);
   private long rankingPeriod = -1;
   private final Set<Channel> unranked = new LinkedHashSet<>();
@@ -73,6 +73,7 @@ public final class AddressTable {
   private int maxDirectCount = -1;
   private int frequentOffset;
   private int rareOffset;
+ private int scannedKeyVersion;
 
   public AddressTable(
       NodeClock clock,
@@ -91,7 +92,8 @@ public final class AddressTable {
     checkRanking();
     rankIfOutdated();
     int budget = getBudget(announcer);
-    addresses.add(following.addresses, 0, following.size);
+    addresses.ensureCapacity(addresses.size() + following.size + budget);
+ addresses.add(following.addresses, 0, following.size);
     // Three tiers: every time, about every fourth time, and as often as the rest of the budget
     // allows.
     int fixedEnd = Math.min(ranked.size, getFixedCount(budget));
@@ -124,13 +126,22 @@ public final class AddressTable {
     addresses.add(listed.addresses, 0, listed.size);
   }
 
-  /**
-   * Appends the addresses to look up only among this node's copies: those that are new since the
-   * last call, or all of them.
+/**
+   * Appends the addresses that pass {@code isCarried}: of all, or of those that are new or may have
+   * become usable since the last call.
    */
-  public void collectLocal(boolean includesCollected, LongArrayList addresses) {
+  public void collectCarried(boolean isFullScan, LongPredicate isCarried, LongArrayList addresses) {
+    checkRanking();
     rankIfOutdated();
-    local.collectAddresses(includesCollected, addresses);
+    // New keys can make an envelope valid that its channel has refused so far.
+    if (isFullScan || scannedKeyVersion != channels.getKeyVersion()) {
+      ranked.scannedCount = 0;
+    }
+    scannedKeyVersion = channels.getKeyVersion();
+    following.scannedCount = 0;
+    listed.scannedCount = 0;
+    local.list.scannedCount = isFullScan ? 0 : local.list.scannedCount;
+    List.of(following, ranked, listed, local.list).forEach(list -> list.scanAddresses(isCarried, addresses));
   }
 
   /** Returns how often the addresses have been ranked, which takes time. */
@@ -140,7 +151,7 @@ public final class AddressTable {
 
   /** Makes the checks that cost too much for each lookup. Call it before each encounter. */
   public void checkRanking() {
-    outdated |= rankingZones != zones.getOwnZones() || following.size > getBudget(Role.PHONE) / 3;
+    outdated |= rankingZones != zones.getOwnZones() || following.size - following.removedCount > getBudget(Role.PHONE) / 3;
   }
 
   private void rankIfOutdated() {
@@ -201,7 +212,7 @@ public final class AddressTable {
     long nowSeconds = clock.getNowSeconds();
     List<ReceiveWindow> windows =
         AddressRanking.listWindows(zones, chains, nowSeconds, untilSeconds);
-    windows.forEach(local::addWindow);
+    local.addWindows(windows);
     for (ReceiveChain chain : chains) {
       if (chain.kind == ReceiveChain.Kind.RECOVERY) {
         addBackupAddresses(chain, nowSeconds, untilSeconds);
@@ -256,7 +267,7 @@ public final class AddressTable {
     if (match == null) {
       match = find(ranked, address);
     }
-    if (match == null && listed.size > 0) {
+    if (match == null) {
       match = find(listed, address);
     }
     if (match == null) {
@@ -368,8 +379,10 @@ public final class AddressTable {
     unranked.clear();
     rankingZones = zones.getOwnZones();
     previousFollowing = following;
-    local = new LocalAddresses();
-    following = new AddressList(0);
+    local = new LocalAddresses(channels.getListening().size());
+ following = new AddressList(0);
+ // The old ranking need not be in the heap beside the new one.
+ ranked = following;
     ranked =
         rankChains(
             selectUnrankedChains(channels.getListening(), false),

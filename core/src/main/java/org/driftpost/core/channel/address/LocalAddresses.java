@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.address;
 
+import java.util.List;
 import com.carrotsearch.hppc.LongArrayList;
 import org.driftpost.core.channel.device.ReceiveWindow;
 import org.driftpost.core.channel.device.SendChain;
@@ -17,12 +18,29 @@ final class LocalAddresses {
   /** Bounds the memory that contacts can occupy by stating high counts. */
   private static final int MAX_EXTRA_COUNT = 1 << 19;
 
+  /**
+   * Beyond 8,192 channels, a window without a known envelope has only its first markers. A later
+   * one is needed only if those and the whole lookahead are lost.
+   */
+  private static final int MAX_IDLE_MARKERS_PER_EPOCH = 1 << 17;
+
+  private static final int MIN_IDLE_MARKER_COUNT = 2;
   private static final int BATCH_COUNT = 64;
 
   final AddressList list = new AddressList(0);
   private final long[] buffer = new long[BATCH_COUNT];
-  private int extraCount;
-  private int collectedCount;
+  private final int idleMarkerCount;
+ private int extraCount;
+  
+  LocalAddresses(int channelCount) {
+    idleMarkerCount = Math.max(MIN_IDLE_MARKER_COUNT, Math.min(CountMarker.MAX_COUNT, MAX_IDLE_MARKERS_PER_EPOCH / Math.max(1, channelCount)));
+  }
+
+  void addWindows(List<ReceiveWindow> windows) {
+    long idleCount = windows.stream().filter(window -> !window.isReusable() && !window.isComplete()).count();
+    list.reserveCapacity((int) idleCount * (CountMarker.MIN_LOOKAHEAD_COUNT + idleMarkerCount));
+    windows.forEach(this::addWindow);
+  }
 
   void addWindow(ReceiveWindow window) {
     if (window.isReusable()) {
@@ -37,9 +55,7 @@ final class LocalAddresses {
     }
     window.setLocalEnd(0);
     extendWindow(window);
-    if (!window.isComplete()) {
-      addRange(window, CountMarker.FIRST_INDEX, CountMarker.FIRST_INDEX + CountMarker.MAX_COUNT);
-    }
+    addMarkers(window, 0, idleMarkerCount);
   }
 
   /** Adds the indexes that the window's known count has brought within the lookahead. */
@@ -55,7 +71,16 @@ final class LocalAddresses {
     int previousSize = list.size;
     addRange(window, start, end);
     extraCount += Math.max(0, list.size - previousSize - CountMarker.MIN_LOOKAHEAD_COUNT);
+    if (window.getLocalEnd() <= CountMarker.MIN_LOOKAHEAD_COUNT && end > CountMarker.MIN_LOOKAHEAD_COUNT) {
+      addMarkers(window, idleMarkerCount, CountMarker.MAX_COUNT);
+    }
     window.setLocalEnd(Math.max(window.getLocalEnd(), end));
+  }
+
+  private void addMarkers(ReceiveWindow window, int start, int end) {
+    if (!window.isComplete()) {
+      addRange(window, CountMarker.FIRST_INDEX + start, CountMarker.FIRST_INDEX + end);
+    }
   }
 
   /** Adds the outstanding indexes in [{@code start}, {@code end}). */
@@ -74,10 +99,5 @@ final class LocalAddresses {
     }
   }
 
-  /** Appends the addresses that were added since the last call, or all of them. */
-  void collectAddresses(boolean includesCollected, LongArrayList addresses) {
-    int start = includesCollected ? 0 : collectedCount;
-    addresses.add(list.addresses, start, list.size - start);
-    collectedCount = list.size;
-  }
+
 }

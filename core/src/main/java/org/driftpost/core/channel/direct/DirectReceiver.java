@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.direct;
 
+import java.util.BitSet;
 import com.carrotsearch.hppc.IntIntHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -72,9 +73,11 @@ final class DirectReceiver {
       AddressList expected = delivery.addresses.getDirectAddresses();
       int[] values =
           DirectSummary.computeValues(peerSalt, expected.getAddresses(), expected.getSize());
-      for (int i = 0; i < values.length; i++) {
+      BitSet summarized = new BitSet();
+ Arrays.stream(peerSummary).forEach(summarized::set);
+ for (int i = 0; i < values.length; i++) {
         ReceiveWindow window = expected.getWindows()[i];
-        if (Arrays.binarySearch(peerSummary, values[i]) >= 0
+        if (summarized.get(values[i])
             && window.isLive()
             && canAnswer(window.chain)) {
           addresses.add(expected.getAddresses()[i]);
