@@ -274,8 +274,7 @@ public final class Endpoint {
             changes,
             devices,
             directory,
-            messages,
-            listener);
+            messages, transmissions, listener);
     Subscriptions subscriptions =
         new Subscriptions(channels, clock, store, receipts, directory, messages);
     lists =

@@ -92,7 +92,7 @@ public final class AddressTable {
     checkRanking();
     rankIfOutdated();
     int budget = getBudget(announcer);
-    addresses.ensureCapacity(addresses.size() + following.size + budget);
+    addresses.ensureCapacity(addresses.size() + following.size + budget + budget / 64);
  addresses.add(following.addresses, 0, following.size);
     // Three tiers: every time, about every fourth time, and as often as the rest of the budget
     // allows.

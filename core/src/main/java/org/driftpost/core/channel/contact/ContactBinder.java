@@ -187,7 +187,7 @@ record ContactBinder(
       retirements.removeIf(retire -> retire.getLog().issuerId() != rules.ownId());
       contact.dismiss(retirements);
     }
-    for (ContactRecord other : new ArrayList<>(contacts.listByDevice(deviceId))) {
+    for (ContactRecord other : contacts.listByDevice(deviceId)) {
       if (other.equals(contact)) {
         continue;
       }

@@ -30,7 +30,8 @@ public final class ContactBook {
   private final FactStore facts;
   private final PeerLogStore peers;
   private final Function<LongUnaryOperator, ContactViews> viewFactory;
-  private final StoredDirectory directory;
+  private final Recipients recipients = new Recipients();
+ private final Directory directory;
   private final KeyRules keyRules;
   private final Traffic traffic;
   private final Reconcilable reconciler;
@@ -94,8 +95,8 @@ public final class ContactBook {
             signer,
             memberContacts);
     directory =
-        new StoredDirectory(
-            identity, clock, devices, invitations, contacts, groups, rules, binder, inventories);
+        new Directory(
+            identity, clock, devices, invitations, contacts, groups, rules, binder, inventories, recipients);
     GroupCommands groupCommands =
         new GroupCommands(
             store,
@@ -127,7 +128,7 @@ public final class ContactBook {
             receiver,
             memberContacts,
             groupReconciler,
-            new LostContacts(store, random, carrier, devices, contacts, keyRules));
+            recipients, new LostContacts(store, random, carrier, devices, contacts, keyRules));
     commands =
         new ContactCommands(
             store,
@@ -189,18 +190,20 @@ public final class ContactBook {
   }
 
   private void markContact(ContactRecord contact, Set<Long> deviceIds) {
-    getDependents().markContact(contact, deviceIds);
+    startChange().markContact(contact, deviceIds);
   }
 
   private void markGroup(GroupRecord group) {
-    getDependents().markGroup(group);
+    startChange().markGroup(group);
   }
 
   private void markFacts(List<Fact> added) {
-    getDependents().markFacts(added);
+    startChange().markFacts(added);
   }
 
-  private Dependents getDependents() {
+  /** Discards what was computed before a change, whose dependents the caller then marks. */
+ private Dependents startChange() {
+ recipients.discardResults();
     return new Dependents(changes, facts.getIndex(), contacts, groups, peers, ownId);
   }
 }

@@ -25,22 +25,7 @@ import org.jspecify.annotations.Nullable;
  * The owner's changes to contacts and groups, as {@code Messenger} describes them. Every method
  * only stages, and a refusal precedes every change.
  */
-public final class ContactCommands {
-  private final ChannelStore store;
-  private final Changes changes;
-  private final Devices devices;
-  private final Invitations invitations;
-  private final Connections connections;
-  private final ContactStore contacts;
-  private final FactStore facts;
-  private final DeviceRules rules;
-  private final GroupSigner signer;
-  private final ContactBinder binder;
-  private final MemberContacts memberContacts;
-  private final StoredDirectory directory;
-  private final GroupCommands groupCommands;
-
-  ContactCommands(
+public record ContactCommands(
       ChannelStore store,
       Changes changes,
       Devices devices,
@@ -52,22 +37,8 @@ public final class ContactCommands {
       GroupSigner signer,
       ContactBinder binder,
       MemberContacts memberContacts,
-      StoredDirectory directory,
+      Directory directory,
       GroupCommands groupCommands) {
-    this.store = store;
-    this.changes = changes;
-    this.devices = devices;
-    this.invitations = invitations;
-    this.connections = connections;
-    this.contacts = contacts;
-    this.facts = facts;
-    this.rules = rules;
-    this.signer = signer;
-    this.binder = binder;
-    this.memberContacts = memberContacts;
-    this.directory = directory;
-    this.groupCommands = groupCommands;
-  }
 
   /** A repeated {@code idempotencyKey} returns the same URI while that invitation is open. */
   public String createInvitation(String name, @Nullable String idempotencyKey) {

@@ -1,5 +1,10 @@
 package org.driftpost.core.channel.contact;
 
+import java.util.Arrays;
+import java.util.function.Consumer;
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongObjectHashMap;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -20,7 +25,7 @@ import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
 /** The contact records, and their indexes. Every change only stages, and marks what it affects. */
-final class ContactStore implements ContactIndex {
+final class ContactStore  {
   /** Leaves space for a numeric suffix within both limits of a name. */
   private static final int MAX_SUFFIXED_NAME_BYTES = ContactNames.MAX_CHARACTERS - 8;
 
@@ -36,16 +41,17 @@ final class ContactStore implements ContactIndex {
     INVITED_NAME
   }
 
-  private record Key(Field field, Object value) {}
-
-  /** A contact's record, and the keys that it had when it was saved. */
-  private record Entry(int recordId, List<Key> keys) {}
+  /** A contact's record, and the ordinal and the value of each field that it had when saved. */
+  private record Entry(int recordId, long[] keys) {}
 
   private final ChannelStore store;
   private final Changes changes;
   private final BiConsumer<ContactRecord, Set<Long>> marker;
   private final Map<ContactRecord, Entry> entries = new LinkedHashMap<>();
-  private final Map<Key, List<ContactRecord>> byKey = new HashMap<>();
+  
+  /** For each {@link Field}, the contacts by its value. The lists are immutable. Never iterated. */
+  private final List<LongObjectHashMap<List<ContactRecord>>> indexes = new ArrayList<>();
+
   private final Set<ContactRecord> removed = new LinkedHashSet<>(0);
   private int blockSerial;
 
@@ -54,6 +60,7 @@ final class ContactStore implements ContactIndex {
     this.store = store;
     this.changes = changes;
     this.marker = marker;
+ Arrays.stream(Field.values()).forEach(field -> indexes.add(new LongObjectHashMap<>(0)));
     store.forEach(
         RecordType.CONTACT,
         (input, recordId) -> {
@@ -74,39 +81,44 @@ final class ContactStore implements ContactIndex {
     return new ArrayList<>(removed);
   }
 
-  @Override
-  public @Nullable ContactRecord find(long id) {
+  /** Also finds the contact that {@code id} was merged into. */
+ @Nullable ContactRecord find(long id) {
     return findFirst(Field.ID, id);
   }
 
-  @Override
-  public @Nullable ContactRecord findBySubject(long subject) {
+   @Nullable ContactRecord findBySubject(long subject) {
     return findFirst(Field.SUBJECT, subject);
   }
 
   /** Finds a listed contact by its present name. */
   @Nullable ContactRecord findByName(String name) {
-    return findFirst(Field.NAME, ContactNames.getKey(name));
-  }
+    return findFirst(Field.NAME, hashName(name));
+ }
 
   /** Finds a listed contact by its present or a former name. */
   @Nullable ContactRecord find(String name) {
     ContactRecord contact = findByName(name);
-    return contact != null ? contact : findFirst(Field.FORMER_NAME, ContactNames.getKey(name));
-  }
+    return contact != null ? contact : findFirst(Field.FORMER_NAME, hashName(name));
+ }
 
-  @Override
-  public List<ContactRecord> listByDevice(long deviceId) {
+  /** Returns the contacts that are bound to the device, by ID. */
+ List<ContactRecord> listByDevice(long deviceId) {
     return list(Field.DEVICE, deviceId);
   }
 
-  @Override
-  public List<ContactRecord> listByFormerDevice(long deviceId) {
+   List<ContactRecord> listByFormerDevice(long deviceId) {
     return list(Field.FORMER_DEVICE, deviceId);
   }
 
-  @Override
-  public List<ContactRecord> listByClaimant(long deviceId) {
+  /** Returns a new list of the contacts that have or had the device. */
+  List<ContactRecord> listUsers(long deviceId) {
+    List<ContactRecord> users = new ArrayList<>(listByDevice(deviceId));
+    users.addAll(listByFormerDevice(deviceId));
+    return users;
+  }
+
+  /** Returns the contacts whose outdated invitation the device has used. */
+  List<ContactRecord> listByClaimant(long deviceId) {
     return list(Field.CLAIMANT, deviceId);
   }
 
@@ -175,22 +187,22 @@ final class ContactStore implements ContactIndex {
   }
 
   private boolean isNameInUse(String name) {
-    return find(name) != null || findFirst(Field.INVITED_NAME, ContactNames.getKey(name)) != null;
+    return find(name) != null || findFirst(Field.INVITED_NAME, hashName(name)) != null;
   }
 
   /** A name that passes to {@code contact} must find no former or intended holder later. */
   void releaseFormerName(String name, ContactRecord contact) {
-    String key = ContactNames.getKey(name);
+    long key = hashName(name);
     Set<ContactRecord> holders = new LinkedHashSet<>(list(Field.FORMER_NAME, key));
     for (ContactRecord invited : list(Field.INVITED_NAME, key)) {
       if (!invited.equals(contact)) {
         invited.namesByInvitationId.replaceAll(
-            (id, next) -> key.equals(ContactNames.getKey(next)) ? "" : next);
+            (id, next) -> hashName(next) == key ? "" : next);
         holders.add(invited);
       }
     }
     for (ContactRecord holder : holders) {
-      holder.formerNames.removeIf(former -> key.equals(ContactNames.getKey(former)));
+      holder.formerNames.removeIf(former -> hashName(former) == key);
       if (!holder.equals(contact)) {
         save(holder);
       }
@@ -226,12 +238,10 @@ final class ContactStore implements ContactIndex {
   }
 
   private void index(ContactRecord contact, int recordId) {
-    List<Key> keys = listKeys(contact);
+    long[] keys = listKeys(contact);
     entries.put(contact, new Entry(recordId, keys));
-    for (Key key : keys) {
-      List<ContactRecord> matches = byKey.computeIfAbsent(key, absent -> new ArrayList<>(1));
-      matches.add(contact);
-      matches.sort(Comparator.comparingLong(match -> match.id));
+    for (int offset = 0; offset < keys.length; offset += 2) {
+      updateIndex((int) keys[offset], keys[offset + 1], matches -> matches.add(contact));
     }
     if (contact.status == ContactRecord.Status.REMOVED) {
       removed.add(contact);
@@ -244,49 +254,62 @@ final class ContactStore implements ContactIndex {
     Set<Long> deviceIds = new LinkedHashSet<>();
     Entry entry = entries.get(contact);
     removed.remove(contact);
-    for (Key key : entry == null ? List.<Key>of() : entry.keys()) {
-      byKey.computeIfPresent(
-          key, (present, matches) -> matches.remove(contact) && matches.isEmpty() ? null : matches);
-      if (key.field() == Field.DEVICE
-          || key.field() == Field.FORMER_DEVICE
-          || key.field() == Field.CLAIMANT) {
-        deviceIds.add((Long) key.value());
+    long[] keys = entry == null ? Fields.NO_LONGS : entry.keys();
+    for (int offset = 0; offset < keys.length; offset += 2) {
+      int ordinal = (int) keys[offset];
+      updateIndex(ordinal, keys[offset + 1], matches -> matches.remove(contact));
+      if (ordinal >= Field.DEVICE.ordinal() && ordinal <= Field.CLAIMANT.ordinal()) {
+        deviceIds.add(keys[offset + 1]);
       }
     }
     return deviceIds;
   }
 
-  private static List<Key> listKeys(ContactRecord contact) {
-    List<Key> keys = new ArrayList<>(4);
-    keys.add(new Key(Field.ID, contact.id));
-    contact.aliasIds.forEach(id -> keys.add(new Key(Field.ID, id)));
-    contact.subjects.forEach(subject -> keys.add(new Key(Field.SUBJECT, subject)));
-    contact.formerDeviceIds.forEach(id -> keys.add(new Key(Field.FORMER_DEVICE, id)));
+  private void updateIndex(int ordinal, long value, Consumer<List<ContactRecord>> change) {
+    LongObjectHashMap<List<ContactRecord>> index = indexes.get(ordinal);
+    List<ContactRecord> matches = new ArrayList<>(index.getOrDefault(value, List.of()));
+    change.accept(matches);
+    matches.sort(Comparator.comparingLong(match -> match.id));
+    if (matches.isEmpty()) {
+      index.remove(value);
+    } else {
+      index.put(value, matches.size() == 1 ? Collections.singletonList(matches.get(0)) : matches);
+    }
+  }
+
+  private static long[] listKeys(ContactRecord contact) {
+    LongArrayList keys = new LongArrayList(8);
+    keys.add(Field.ID.ordinal(), contact.id);
+    contact.aliasIds.forEach(id -> keys.add(Field.ID.ordinal(), id));
+    contact.subjects.forEach(subject -> keys.add(Field.SUBJECT.ordinal(), subject));
+    contact.formerDeviceIds.forEach(id -> keys.add(Field.FORMER_DEVICE.ordinal(), id));
     if (contact.deviceId != 0) {
-      keys.add(new Key(Field.DEVICE, contact.deviceId));
+      keys.add(Field.DEVICE.ordinal(), contact.deviceId);
     }
     if (contact.claimantId != 0) {
-      keys.add(new Key(Field.CLAIMANT, contact.claimantId));
+      keys.add(Field.CLAIMANT.ordinal(), contact.claimantId);
     }
     if (contact.isListed()) {
-      keys.add(new Key(Field.NAME, ContactNames.getKey(contact.name)));
-      for (String name : contact.formerNames) {
-        keys.add(new Key(Field.FORMER_NAME, ContactNames.getKey(name)));
-      }
+      keys.add(Field.NAME.ordinal(), hashName(contact.name));
+      contact.formerNames.forEach(name -> keys.add(Field.FORMER_NAME.ordinal(), hashName(name)));
       for (String name : contact.namesByInvitationId.values()) {
         if (!name.isEmpty()) {
-          keys.add(new Key(Field.INVITED_NAME, ContactNames.getKey(name)));
+          keys.add(Field.INVITED_NAME.ordinal(), hashName(name));
         }
       }
     }
-    return keys;
+    return keys.toArray();
   }
 
-  private List<ContactRecord> list(Field field, Object value) {
-    return byKey.getOrDefault(new Key(field, value), Collections.emptyList());
+  private static long hashName(String name) {
+    return Fields.hash64(ContactNames.getKey(name).getBytes(UTF_8));
   }
 
-  private @Nullable ContactRecord findFirst(Field field, Object value) {
+  private List<ContactRecord> list(Field field, long value) {
+    return indexes.get(field.ordinal()).getOrDefault(value, Collections.emptyList());
+  }
+
+  private @Nullable ContactRecord findFirst(Field field, long value) {
     List<ContactRecord> matches = list(field, value);
     return matches.isEmpty() ? null : matches.get(0);
   }

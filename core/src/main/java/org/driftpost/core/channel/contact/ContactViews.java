@@ -23,20 +23,7 @@ import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** Describes contacts and groups as the owner sees them. It changes nothing. */
-public final class ContactViews {
-  /** Stands for the name of an introducer whose conversation is deleted. */
-  private static final String ERASED_NAME = "?";
-
-  private final NodeClock clock;
-  private final Devices devices;
-  private final ContactStore contacts;
-  private final GroupStore groups;
-  private final DeviceRules rules;
-  private final ContactBinder binder;
-  private final MemberContacts memberContacts;
-  private final LongUnaryOperator missingCounter;
-
-  ContactViews(
+public record ContactViews(
       NodeClock clock,
       Devices devices,
       ContactStore contacts,
@@ -45,15 +32,9 @@ public final class ContactViews {
       ContactBinder binder,
       MemberContacts memberContacts,
       LongUnaryOperator missingCounter) {
-    this.clock = clock;
-    this.devices = devices;
-    this.contacts = contacts;
-    this.groups = groups;
-    this.rules = rules;
-    this.binder = binder;
-    this.memberContacts = memberContacts;
-    this.missingCounter = missingCounter;
-  }
+  /** Stands for the name of an introducer whose conversation is deleted. */
+  private static final String ERASED_NAME = "?";
+
 
   public List<Contact> listContacts() {
     return describeAll(contacts.getAll(), ContactRecord::isListed);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ownId this node's device ID
  */
-record DeviceRules(FactIndex facts, ContactIndex contacts, long ownId) {
+record DeviceRules(FactIndex facts, ContactStore contacts, long ownId) {
   /** Returns the retirements that hold the contact. */
   List<Fact> listHolds(ContactRecord contact) {
     return facts.listHolds(contact.getBinding());

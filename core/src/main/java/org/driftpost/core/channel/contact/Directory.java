@@ -1,22 +1,40 @@
 package org.driftpost.core.channel.contact;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.driftpost.core.channel.api.Contact.Membership;
+import org.driftpost.core.channel.contact.Directory.Admission.Verdict;
+import org.driftpost.core.channel.contact.Directory.Recipient.Standing;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Devices;
+import org.driftpost.core.channel.device.Invitations;
+import org.driftpost.core.channel.device.PendingInvitation;
 import org.driftpost.core.channel.device.SendStream;
+import org.driftpost.core.channel.device.ZoneState;
+import org.driftpost.core.channel.fact.Fact;
+import org.driftpost.core.channel.fact.LogHead;
+import org.driftpost.core.channel.fact.LogId;
+import org.driftpost.core.channel.fact.Member;
+import org.driftpost.core.channel.fact.Position;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the mailbox needs to know about contacts and groups, which share the ID space of
  * conversations. Whatever changes an answer marks the affected conversations and devices.
  */
-public interface Directory {
+public record Directory(Identity identity, NodeClock clock, Devices devices, Invitations invitations, ContactStore contacts, GroupStore groups, DeviceRules rules, ContactBinder binder, InventoryReceiver inventories, Recipients recipients) {
   /** The kinds of conversation. */
-  enum Kind {
+  public enum Kind {
     PRIVATE,
     TEAM,
     LIST
   }
 
   /** Whether this node's messages in a conversation can leave. */
-  enum Route {
+  public enum Route {
     OPEN,
     /** They wait for the answer to an invitation. */
     NOT_CONNECTED,
@@ -37,7 +55,7 @@ public interface Directory {
    *
    * @param conversationId 0 if it is not known
    */
-  record Admission(Verdict verdict, long conversationId) {
+  public record Admission(Verdict verdict, long conversationId) {
     /** The possible decisions. */
     public enum Verdict {
       ACCEPT,
@@ -56,7 +74,7 @@ public interface Directory {
    * @param contactId 0 if it has no contact
    * @param isReachable whether a copy may go to that device now
    */
-  record Recipient(
+  public record Recipient(
       long subject,
       long deviceId,
       long contactId,
@@ -78,72 +96,354 @@ public interface Directory {
   }
 
   /** Returns whether the conversation is known, also as a removed one or an alias. */
-  boolean contains(long conversationId);
+  public boolean contains(long conversationId) {
+    return contacts.find(conversationId) != null;
+  }
 
   /** Returns the contact that {@code conversationId} was merged into, or else the argument. */
-  long resolveAlias(long conversationId);
+  public long resolveAlias(long conversationId) {
+    ContactRecord contact = contacts.find(conversationId);
+    return contact == null ? conversationId : contact.id;
+  }
 
   /** Returns the resolved ID, followed by those that were merged into it. */
-  List<Long> listAliases(long conversationId);
+  public List<Long> listAliases(long conversationId) {
+    ContactRecord contact = contacts.find(conversationId);
+    List<Long> ids = new ArrayList<>(List.of(resolveAlias(conversationId)));
+    ids.addAll(contact == null ? List.of() : contact.aliasIds);
+    return ids;
+  }
 
   /** Returns the empty string for an unknown or erased name. */
-  String getName(long conversationId);
+  public String getName(long conversationId) {
+    ContactRecord contact = contacts.find(conversationId);
+    return contact == null ? "" : contact.name;
+  }
 
-  Kind getKind(long conversationId);
+  public Kind getKind(long conversationId) {
+    GroupRecord group = groups.find(conversationId);
+    return group == null ? Kind.PRIVATE : group.isList ? Kind.LIST : Kind.TEAM;
+  }
 
   /** Returns whether the conversation is unknown, or only its history remains. */
-  boolean isRemoved(long conversationId);
+  public boolean isRemoved(long conversationId) {
+    ContactRecord contact = contacts.find(conversationId);
+    return contact == null || !contact.isListed();
+  }
 
   /** Returns the state of the messages that are already written. */
-  Route getRoute(long conversationId);
+  public Route getRoute(long conversationId) {
+    ContactRecord contact = contacts.find(conversationId);
+    if (contact == null || !contact.isAccepted()) {
+      return Route.REMOVED;
+    }
+    Roster roster = findRoster(conversationId);
+    if (roster != null) {
+      return getRoute(roster);
+    }
+    if (binder.findRejectedInvitation(contact) != null) {
+      return Route.REFUSED;
+    }
+    if (rules.isHeld(contact) || contact.claimantId != 0) {
+      return Route.HELD;
+    }
+    Device device = devices.find(contact.deviceId);
+    if (device == null) {
+      return Route.NOT_CONNECTED;
+    }
+    return device.getProblem() == Device.Problem.SUPERSEDED ? Route.SUPERSEDED : Route.OPEN;
+  }
+
+  /** What this node wrote before it left still goes out, unless a lost disk has left. */
+  private Route getRoute(Roster roster) {
+    GroupRecord group = roster.group();
+    Fact own = roster.findLatestOwnBind();
+    if (group.isCatchingUp() && group.acceptedLeaveCount != GroupRecord.NOT_ACCEPTED) {
+      // An addition may follow each end that has returned so far.
+      return Route.AWAITING_FACTS;
+    }
+    if (roster.isExcluded()) {
+      return Route.REFUSED;
+    }
+    if (group.acceptedLeaveCount == GroupRecord.NOT_ACCEPTED
+        || roster.listOwnLeaves().stream()
+            .anyMatch(
+                leave ->
+                    !leave.isLocal()
+                        && rules.facts().getMember(leave).getHeads().stream()
+                            .anyMatch(leave::hasParent))) {
+      return Route.REMOVED;
+    }
+    // After a new addition, only its header tells which of the known members have gone.
+    boolean awaitsHeader =
+        own != null
+            && group.summary != null
+            && own.getPosition() > group.summary.position()
+            && !roster.isCompleteUpTo(own.getPosition());
+    return awaitsHeader || (own == null && !group.isList) ? Route.AWAITING_FACTS : Route.OPEN;
+  }
 
   /** Throws a {@code RefusedException} unless the owner can write a new message or a resend. */
-  void checkWritable(long conversationId);
+  public void checkWritable(long conversationId) {
+    ContactRecord contact = contacts.get(conversationId);
+    Roster roster = findRoster(conversationId);
+    if (roster == null) {
+      checkPrivate(contact);
+      return;
+    }
+    String reason = findObstacle(roster);
+    if (reason != null) {
+      throw Refusals.createNotWritable(contact, reason);
+    }
+  }
+
+  private @Nullable String findObstacle(Roster roster) {
+    Membership membership = roster.getMembership();
+    if (membership != Membership.ACTIVE) {
+      return membership == Membership.LEFT
+          ? "this node has left it"
+          : "its creator has removed this node";
+    }
+    if (!roster.isAccepted()) {
+      return "accept its invitation first";
+    }
+    if (roster.group().isList && !roster.isOwned()) {
+      return "only its creator writes to it";
+    }
+    GroupHead head = getHead(roster.group().id);
+    return roster.isComplete()
+            && !(roster.group().isCatchingUp() && roster.log().getMembers().isEmpty())
+            && recipients.listRecipients(roster, head).stream().noneMatch(member -> member.standing() == Standing.PRESENT)
+        ? "it has no other members"
+        : null;
+  }
+
+  /** Refuses unless it is a person to whom the owner can write. */
+  void checkPrivate(ContactRecord contact) {
+    if (groups.find(contact.id) != null) {
+      throw Refusals.createNotWritable(contact, "it is a group");
+    }
+    if (contact.isPending()) {
+      throw Refusals.createNotWritable(contact, "accept its introduction first");
+    }
+    Route route = getRoute(contact.id);
+    if (route == Route.SUPERSEDED) {
+      throw Refusals.createNotWritable(
+          contact,
+          "it now writes to a device that restored a backup of this one; confirm the contact to"
+              + " take it back");
+    }
+    if (route == Route.REFUSED) {
+      throw Refusals.createNotWritable(
+          contact, "someone else used its invitation; remove the contact, and ask for a new one");
+    }
+    if (devices.find(contact.deviceId) == null && binder.listInvitations(contact).isEmpty()) {
+      throw Refusals.createNotWritable(contact, "its keys were lost to damage; replace its phone");
+    }
+  }
 
   /** Returns the contact's device, the group's creator at a member, or 0. */
-  long getDeviceId(long conversationId);
+  public long getDeviceId(long conversationId) {
+    Roster roster = findRoster(conversationId);
+    ContactRecord contact = contacts.find(conversationId);
+    if (roster != null) {
+      return roster.isOwned() ? 0 : roster.getCreatorId();
+    }
+    return contact == null ? 0 : contact.deviceId;
+  }
 
   /** Returns the stream of the contact's device or open invitation. The contact is writable. */
-  SendStream getStream(long contactId);
+  public SendStream getStream(long contactId) {
+    Device device = devices.find(getDeviceId(contactId));
+    return device != null ? device.getSendStream() : getInvitation(contactId).getSendStream();
+  }
 
   /** Stages the change that the caller has made to {@link #getStream}. */
-  void saveStream(long contactId);
+  public void saveStream(long contactId) {
+    Device device = devices.find(getDeviceId(contactId));
+    if (device != null) {
+      devices.saveStream(device);
+    } else {
+      invitations.saveStream(getInvitation(contactId));
+    }
+  }
+
+  private PendingInvitation getInvitation(long contactId) {
+    return binder.listInvitations(contacts.get(contactId)).get(0);
+  }
 
   /** Returns the resolved contacts and the groups whose messages can be due to the device. */
-  List<Long> listConversations(long deviceId);
+  public List<Long> listConversations(long deviceId) {
+    List<Long> ids = new ArrayList<>(1);
+    contacts.listByDevice(deviceId).forEach(contact -> ids.add(contact.id));
+    for (LogId id : rules.facts().listLogs(deviceId)) {
+      GroupRecord group = groups.find(id);
+      if (group != null) {
+        ids.add(group.id);
+      }
+    }
+    return ids;
+  }
 
-  Admission admitPrivate(long authorDeviceId);
+  public Admission admitPrivate(long authorDeviceId) {
+    ContactRecord contact = rules.findUsableContact(authorDeviceId);
+    return contact == null
+        ? new Admission(Verdict.HOLD, 0)
+        : new Admission(Verdict.ACCEPT, contact.id);
+  }
 
   /** Returns what a group's message stores with each attempt. */
-  GroupHead getHead(long groupId);
+  public GroupHead getHead(long groupId) {
+    Roster roster = Objects.requireNonNull(findRoster(groupId), "not a group");
+    return new GroupHead(
+        new LogHead(
+            roster.getHeadPosition(identity.getIncarnation()),
+            roster.log().getInventory().leaves()),
+        contacts.getBlockSerial(),
+        clock.getWallSeconds(),
+        roster.group().isCatchingUp(),
+        roster.listUntrustedSubjects(),
+        null);
+  }
 
   /**
    * Returns the members that were active at {@code head}, and those that were missed: each device
-   * once. A resend is for those of its own head whose subjects the first head has too.
+   * once. A resend is for those of its own head whose subjects the first head has too. The caller does not change the list.
    */
-  List<Recipient> listRecipients(long groupId, GroupHead head);
+  public List<Recipient> listRecipients(long groupId, GroupHead head) {
+    Roster roster = findRoster(groupId);
+    return roster == null ? List.of() : recipients.listRecipients(roster, head);
+  }
 
   /** Returns whether the device is a present and reachable one of {@link #listRecipients}. */
-  boolean isRecipient(long groupId, GroupHead head, long deviceId);
+  public boolean isRecipient(long groupId, GroupHead head, long deviceId) {
+    Roster roster = findRoster(groupId);
+    return roster != null && Recipients.isRecipient(roster, head, deviceId);
+  }
+
+
+
+
+
+
+
+
+
+
 
   /** Returns the subject whose present or else latest former device that is, or 0. */
-  long getSubject(long groupId, long deviceId);
+  public long getSubject(long groupId, long deviceId) {
+    Roster roster = findRoster(groupId);
+    Member member = roster == null ? null : roster.findMember(deviceId);
+    return member == null ? 0 : member.getSubject();
+  }
 
   /** Returns false while facts are missing that can add a recipient. */
-  boolean isRosterComplete(long groupId, GroupHead head);
+  public boolean isRosterComplete(long groupId, GroupHead head) {
+    Roster roster = findRoster(groupId);
+    return roster == null
+        || (roster.isCompleteUpTo(head.log().position())
+            && !(head.wasCatchingUp() && roster.group().isCatchingUp()));
+  }
 
-  /** Returns the {@code bindHash} of a copy that is sent under {@code head} on an open route. */
-  long getBindHash(long groupId, GroupHead head);
+  /** Returns a copy's {@code bindHash}: the group's short ID, above the low bits of this node's Bind's hash, which are 0 in a list or if it is provisional. */
+  public long getBindHash(long groupId) {
+    Roster roster = Objects.requireNonNull(findRoster(groupId), "not a group");
+    Fact own = roster.findLatestOwnBind();
+    return (long) roster.group().getShortId() << Integer.SIZE
+        | Integer.toUnsignedLong(own == null ? 0 : getShortHash(own));
+  }
+
+  private static int getShortHash(Fact bind) {
+    return bind.isProvisional() ? 0 : (int) bind.getHash() | 1;
+  }
 
   /** Returns the {@code digest} of a copy that is sealed now. */
-  int getDigest(long groupId);
+  public int getDigest(long groupId) {
+    Roster roster = findRoster(groupId);
+    return roster == null || roster.group().isList ? 0 : roster.log().getInventory().digest();
+  }
 
   /** Changes nothing. */
-  Admission admitGroup(long authorDeviceId, long bindHash);
+  public Admission admitGroup(long authorDeviceId, long bindHash) {
+    Admission admission = new Admission(Verdict.HOLD, 0);
+    for (GroupRecord group : groups.listByShortId(getShortId(bindHash))) {
+      if (admission.verdict() == Verdict.HOLD) {
+        Roster roster = Roster.of(group, rules);
+        admission = new Admission(admit(roster, authorDeviceId, (int) bindHash), group.id);
+      }
+    }
+    return admission;
+  }
+
+  private Verdict admit(Roster roster, long authorDeviceId, int shortHash) {
+    if (!roster.receivesMessages()) {
+      return Verdict.HOLD;
+    }
+    if (roster.group().isList) {
+      return authorDeviceId == roster.getCreatorId()
+              && rules.findUsableContact(authorDeviceId) != null
+          ? Verdict.ACCEPT
+          : Verdict.HOLD;
+    }
+    Verdict verdict = Verdict.HOLD;
+    for (Member member : roster.log().listMembers(authorDeviceId)) {
+      Fact present = member.findBind();
+      for (Fact bind : member.getFacts()) {
+        // An author's provisional Bind stands for its first one.
+        if (bind.getKind() != Fact.Kind.BIND
+            || bind.getDeviceId() != authorDeviceId
+            || (shortHash != 0 && getShortHash(bind) != shortHash)) {
+          continue;
+        }
+        if (member.isRemovedAfter(shortHash == 0 ? 0 : bind.getPosition())) {
+          // While it is out, the author learns that by itself.
+          verdict = member.isActiveOn(authorDeviceId) ? Verdict.REFUSE : verdict;
+        } else if (present != null
+            && present.getDeviceId() == authorDeviceId
+            && (!member.isProvisional() || roster.isConfirmed(member))
+            && rules.allowsTraffic(present)) {
+          return Verdict.ACCEPT;
+        }
+      }
+    }
+    return verdict;
+  }
 
   /** Stages an exchange of facts if a received copy shows a difference. Call it once for each. */
-  void compareFacts(long authorDeviceId, long bindHash, int digest);
+  public void compareFacts(long authorDeviceId, long bindHash, int digest) {
+    Device author = devices.find(authorDeviceId);
+    if (author != null) {
+      inventories.compare(author, getShortId(bindHash), digest);
+    }
+  }
+
+  private static int getShortId(long bindHash) {
+    return (int) (bindHash >>> Integer.SIZE);
+  }
 
   /** Returns the author of a message in the conversation; never the name of a held contact. */
-  String getAuthorName(long conversationId, long authorDeviceId);
+  public String getAuthorName(long conversationId, long authorDeviceId) {
+    Roster roster = findRoster(conversationId);
+    if (roster == null) {
+      return getName(conversationId);
+    }
+    Member member = roster.group().isList ? null : roster.findMember(authorDeviceId);
+    ContactRecord contact =
+        member == null ? rules.findContact(authorDeviceId) : rules.findContact(member);
+    Fact bind = member == null ? null : member.findFirstBind(authorDeviceId);
+    String rosterName =
+        bind == null ? "" : HeaderReceiver.toValidName(bind.getProfile().name(), "");
+    if (contact == null) {
+      return rosterName;
+    }
+    return rosterName.isEmpty() || !rules.isHeld(contact) ? contact.name : rosterName;
+  }
+
+
+
+  private @Nullable Roster findRoster(long conversationId) {
+    GroupRecord group = groups.find(conversationId);
+    return group == null ? null : Roster.of(group, rules);
+  }
 }

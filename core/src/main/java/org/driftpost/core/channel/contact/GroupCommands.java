@@ -44,7 +44,7 @@ record GroupCommands(
     DeviceRules rules,
     GroupSigner signer,
     GroupReconciler groupReconciler,
-    StoredDirectory directory) {
+    Directory directory) {
   /** Each pair of a team has a channel, and each message goes to every member by itself. */
   private static final int MAX_TEAM_MEMBERS = 64;
 

@@ -25,7 +25,7 @@ public record GroupHead(
     List<Long> untrustedSubjects,
     @Nullable BitSet importedMembers) {
 
-  public GroupHead withoutTime() {
+  GroupHead withoutTime() {
     return new GroupHead(log, blockSerial, 0, wasCatchingUp, untrustedSubjects, importedMembers);
   }
 

@@ -83,7 +83,7 @@ record MemberContacts(
       return;
     }
     ContactRecord pending = null;
-    for (ContactRecord contact : new ArrayList<>(contacts.listByDevice(deviceId))) {
+    for (ContactRecord contact : contacts.listByDevice(deviceId)) {
       pending = contact.isPending() ? contact : pending;
       PendingInvitation rejected = binder.findRejectedInvitation(contact);
       if (rejected != null && listClaims(deviceId).stream().anyMatch(MemberContacts::connects)) {

@@ -1,5 +1,7 @@
 package org.driftpost.core.channel.list;
 
+import java.util.HashSet;
+import org.driftpost.core.channel.protocol.Transmissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -42,26 +44,7 @@ import org.driftpost.core.time.NodeClock;
  * Seals each message of an own list once for each zone with members. That only suppresses their
  * copies: a member that no shared envelope reaches gets the message on its own channel.
  */
-public final class ListPublisher {
-  /** More than the records of a key, a holder and a message's envelopes take, zones aside. */
-  private static final int RECORD_BYTES = 512;
-
-  private final ZoneResolver zones;
-  private final RandomSource random;
-  private final Carrier carrier;
-  private final Sealer sealer;
-  private final TextCodec codec;
-  private final MarkerSender markers;
-  private final Timeouts timeouts;
-  private final Changes changes;
-  private final Devices devices;
-  private final Directory directory;
-  private final ListMessages messages;
-  private final NodeListener listener;
-  private final ChannelStore store;
-  private final NodeClock clock;
-
-  public ListPublisher(
+public record ListPublisher(
       Sealer sealer,
       TextCodec codec,
       ChannelStore store,
@@ -74,36 +57,25 @@ public final class ListPublisher {
       Changes changes,
       Devices devices,
       Directory directory,
-      ListMessages messages,
-      NodeListener listener) {
-    this.sealer = sealer;
-    this.codec = codec;
-    this.store = store;
-    this.clock = clock;
-    this.zones = zones;
-    this.random = random;
-    this.carrier = carrier;
-    this.markers = markers;
-    this.timeouts = timeouts;
-    this.changes = changes;
-    this.devices = devices;
-    this.directory = directory;
-    this.messages = messages;
-    this.listener = listener;
-  }
+      ListMessages messages, Transmissions transmissions, NodeListener listener) {
+  /** More than the records of a key, a holder and a message's envelopes take, zones aside. */
+  private static final int RECORD_BYTES = 512;
 
-  /** Returns whether a shared envelope reaches {@code device}, and has not timed out. */
+
+/** Returns whether a shared envelope reaches {@code device}, and has not timed out. */
   boolean isCovered(OwnedList list, SharedEnvelopes shared, Device device) {
     long timedOutSeconds = list.getTimedOutSeconds(shared);
-    return canOpen(list, shared, device)
-        && Arrays.stream(zones.getDestinations(device))
-            .allMatch(
-                zone ->
-                    shared.envelopes().stream()
-                        .anyMatch(
-                            envelope ->
-                                isSameSpace(envelope.zone(), zone)
-                                    && envelope.timeoutSeconds() > timedOutSeconds));
+    int[] destinations = zones.getDestinations(device);
+    int coveredCount = 0;
+    for (int zone : destinations) {
+      for (SharedEnvelopes.ZoneEnvelope envelope : shared.envelopes()) {
+        if (isSameSpace(envelope.zone(), zone) && envelope.timeoutSeconds() > timedOutSeconds) {
+          coveredCount++;
+          break;
+        }
+      }
+    }
+    return coveredCount == destinations.length && canOpen(list, shared, device);
   }
 
   private static boolean canOpen(OwnedList list, SharedEnvelopes shared, Device device) {
@@ -163,25 +135,40 @@ public final class ListPublisher {
         withdraw(list, shared);
       }
     }
-    // The first key precedes the first message. A later one waits, in case more members leave.
-    boolean needsKey =
-        !pending.isEmpty()
-            || (list.isEmpty() && directory.getRoute(groupId) == Directory.Route.OPEN);
+    List<Item> unsealed = new ArrayList<>(pending.values());
+    unsealed.removeIf(message -> list.findEnvelopes(message.id()) != null || !messages.canShare(message.id()));
+    try {
+      updateKey(list, members, !pending.isEmpty());
+      unsealed.forEach(message -> seal(list, message, members));
+    } finally {
+      unsealed.forEach(message -> markCopies(list, message));
+    }
+    return list.listEnvelopes().stream()
+        .mapToLong(shared -> applyTimeouts(list, shared))
+        .min()
+        .orElse(Epochs.NEVER);
+  }
+
+  /** The first key precedes the first message. A later one waits, in case more members leave. */
+  private void updateKey(OwnedList list, Set<Device> members, boolean hasPendingMessage) {
+    boolean needsKey = hasPendingMessage || (list.isEmpty() && directory.getRoute(list.getGroupId()) == Directory.Route.OPEN);
     if (list.getKey() == null && needsKey && !members.isEmpty()) {
       store.requireSpace(RECORD_BYTES);
       list.saveKey(createKey(list));
       list.listHolders().forEach(holder -> changes.markDevice(holder.deviceId()));
     }
     distributeKey(list, members);
-    for (Item message : pending.values()) {
-      if (list.findEnvelopes(message.id()) == null && messages.canShare(message.id())) {
-        seal(list, message, members);
+  }
+
+  /** Marks each member that has both a copy and a shared envelope, or neither. */
+  private void markCopies(OwnedList list, Item message) {
+    SharedEnvelopes shared = list.findEnvelopes(message.id());
+    for (long deviceId : messages.listOutstanding(message.id())) {
+      Device device = devices.find(deviceId);
+      if (device != null && transmissions.contains(device, message.id()) == (shared != null && isCovered(list, shared, device))) {
+        changes.markItem(deviceId, message.id());
       }
     }
-    return list.listEnvelopes().stream()
-        .mapToLong(shared -> applyTimeouts(list, shared))
-        .min()
-        .orElse(Epochs.NEVER);
   }
 
   Set<Device> listMembers(long groupId) {
@@ -244,7 +231,7 @@ public final class ListPublisher {
     return ListKey.derive(
         random.nextBytes(Fields.KEY_BYTES),
         Generations.drawNext(latestVersion, clock.getNowSeconds(), random),
-        directory.getBindHash(groupId, directory.getHead(groupId)),
+        directory.getBindHash(groupId),
         messages.getStream(groupId),
         Epochs.getEpoch(clock.getConfirmedSeconds()) - 1);
   }
@@ -285,8 +272,9 @@ public final class ListPublisher {
         messages
             .createSharedPacket(message.id(), nowSeconds)
             .compressText(codec, NetworkTable.NO_ID);
-    if (readers.isEmpty()
-        || !readers.stream().allMatch(device -> messages.isRecipient(message.id(), device))
+    Set<Long> recipientIds = new HashSet<>(messages.listOutstanding(message.id()));
+ if (readers.isEmpty()
+        || !readers.stream().allMatch(device -> recipientIds.contains(device.getId()))
         || !Sealer.fitsEnvelope(
             packet.withSignature(new byte[Ed25519.SIGNATURE_BYTES]), key.stream())) {
       return;
@@ -316,7 +304,6 @@ public final class ListPublisher {
             epoch,
             message.endSeconds(),
             envelopes));
-    readers.forEach(device -> changes.markItem(device.getId(), message.id()));
   }
 
   /** Makes the copies due whose timeouts have passed, and returns the next deadline. */

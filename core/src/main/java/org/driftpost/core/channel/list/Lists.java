@@ -49,9 +49,6 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
   /** The owners of the lists whose messages this node accepts, by group. */
   private final Map<Long, Device> joined = new LinkedHashMap<>(0);
 
-  /** The own lists that the next sealing must look at. Any number of marks costs one pass. */
-  private final DueSet due = new DueSet();
-
   /** The messages of which the carrier has lost an envelope. */
   private final LongHashSet erasedItemIds = new LongHashSet(0);
 
@@ -94,7 +91,7 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
 
   /** Stages the key of a list that both sides have imported. Its members can forge its messages. */
   public void importKey(long groupId, byte[] secret, long agreedSeconds) {
-    long bindHash = getBindHash(groupId);
+    long bindHash =  directory.getBindHash(groupId);
     long stream = Fields.getStream(ByteBuffer.wrap(Kdf.derive(secret, "driftpost list stream")));
     ListKey key = ListKey.derive(secret, 1, bindHash, stream, Epochs.getEpoch(agreedSeconds) - 1);
     Device owner = devices.find(directory.getDeviceId(groupId));
@@ -149,7 +146,7 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
       if (key != null) {
         key.chain().forgetMarkers();
       }
-      due.mark(list.getGroupId());
+      changes.markList(list.getGroupId());
     }
   }
 
@@ -196,7 +193,7 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
     for (OwnedList sending : owned.values()) {
       if (sending.markAnswered(shortId)) {
         // The mailbox records the answer, which may be the last that the envelopes wait for.
-        due.mark(sending.getGroupId());
+        changes.markList(sending.getGroupId());
       }
     }
     OwnedList list = findByNotice(device, shortId);
@@ -226,7 +223,7 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
 
   @Override
   public void markAll() {
-    owned.keySet().forEach(due::mark);
+    owned.keySet().forEach(changes::markList);
   }
 
   @Override
@@ -236,11 +233,11 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
         directory.contains(groupId) && directory.getKind(groupId) == Directory.Kind.LIST;
     long ownerId = isList ? directory.getDeviceId(groupId) : 0;
     if (owned.containsKey(groupId) || (isList && ownerId == 0)) {
-      due.mark(groupId);
+      changes.markList(groupId);
     }
     Device owner = devices.find(ownerId);
     if (owner != null
-        && directory.admitGroup(ownerId, getBindHash(groupId)).verdict()
+        && directory.admitGroup(ownerId,  directory.getBindHash(groupId)).verdict()
             == Directory.Admission.Verdict.ACCEPT) {
       joined.put(groupId, owner);
     } else {
@@ -248,9 +245,7 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
     }
   }
 
-  private long getBindHash(long groupId) {
-    return directory.getBindHash(groupId, directory.getHead(groupId));
-  }
+
 
   @Override
   public void handleDeviceStatus(Device device) {
@@ -262,10 +257,10 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
       if (holder != null && !holder.isCurrent(device)) {
         // Before the next sealing, an envelope could leave that the device's original opens.
         suspensions.runIsolated(list.getGroupId(), () -> publisher.dropKey(list, List.of(holder)));
-        due.mark(list.getGroupId());
+        changes.markList(list.getGroupId());
       } else if (holder == null
           && directory.listConversations(device.getId()).contains(list.getGroupId())) {
-        due.mark(list.getGroupId());
+        changes.markList(list.getGroupId());
       }
     }
   }
@@ -273,13 +268,12 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
   @Override
   public void sealDue() {
     long nowSeconds = clock.getNowSeconds();
-    while (due.isDue(nowSeconds)) {
-      OwnedList list = getOwned(due.poll(nowSeconds));
-      long groupId = list.getGroupId();
+    for (long groupId; (groupId = changes.pollList(nowSeconds)) != DueSet.NONE; ) {
+      OwnedList list = getOwned(groupId);
       try {
-        due.markAt(groupId, suspensions.callIsolated(groupId, Epochs.NEVER, () -> reconcile(list)));
+        changes.markListAt(groupId, suspensions.callIsolated(groupId, Epochs.NEVER, () -> reconcile(list)));
       } catch (RefusedException noSpace) {
-        due.markAt(groupId, nowSeconds + Scheduler.RETRY_SECONDS);
+        changes.markListAt(groupId, nowSeconds + Scheduler.RETRY_SECONDS);
       }
       if (list.isEmpty() && directory.isRemoved(groupId)) {
         owned.remove(groupId);

@@ -111,7 +111,7 @@ record Composer(
           TeamOrder.selectKey(latestKey, nowSeconds, Device.computeId(identity.getPublicKey()));
       orders.save(id, orderKey);
       int offset = TeamOrder.computeOffset(orderKey, nowSeconds);
-      group = new GroupOption(directory.getBindHash(id, head), 0, offset);
+      group = new GroupOption(directory.getBindHash(id), 0, offset);
     }
 
     long streamId = stream == null ? 0 : stream.getId();
@@ -325,7 +325,11 @@ record Composer(
   /** Marks the message and its void for each device that they may be due to. */
   private void markDue(OutboxEntry entry) {
     if (entry.isToGroup() && entry.getHeader().sequence() > 0) {
-      changes.markGroup(entry.getConversationId());
+      changes.markList(entry.getConversationId());
+      if (entry.getAttempts().size() == 1 && entry.isRunning(clock.getWallSeconds())) {
+        // Its sealing marks the members that no shared envelope covers.
+        return;
+      }
     }
     for (long deviceId : outbox.listDeviceIds(entry)) {
       changes.markItem(deviceId, entry.getId());

@@ -64,10 +64,7 @@ public record ListMessages(
     return deviceIds;
   }
 
-  /** Returns whether the message is for the member, who otherwise must not be able to open it. */
-  public boolean isRecipient(long messageId, Device member) {
-    return routes.findTarget(getEntry(messageId), member) != null;
-  }
+
 
   public Packet createSharedPacket(long messageId, long sealedSeconds) {
     OutboxEntry entry = getEntry(messageId);

@@ -93,7 +93,7 @@ record MessageTraffic(
     if (entry.isToGroup()) {
       group =
           new GroupOption(
-              directory.getBindHash(header.conversationId(), entry.getLatestHead()),
+              directory.getBindHash(header.conversationId()),
               directory.getDigest(header.conversationId()),
               header.sequence() == 0
                   ? TeamOrder.computeOffset(header.orderKey(), header.writtenSeconds())

@@ -86,7 +86,7 @@ final class Outbox {
   private final Changes changes;
   private final Directory directory;
   private final MailboxState state;
-  private final RecipientCache recipients;
+  
 
   private final NumberedList<Row> rows = new NumberedList<>();
   private final Map<Long, History> histories = new HashMap<>(2);
@@ -120,7 +120,7 @@ final class Outbox {
     this.changes = changes;
     this.directory = directory;
     this.state = state;
-    recipients = new RecipientCache(directory, changes);
+    
     tables = RecipientTable.loadAll(store);
     List<OutboxEntry> loaded = new ArrayList<>();
     store.forEach(
@@ -139,7 +139,7 @@ final class Outbox {
   }
 
   Progress computeProgress(OutboxEntry entry, long seconds) {
-    return Progress.compute(entry, directory, recipients, seconds);
+    return Progress.compute(entry, directory, seconds);
   }
 
   RecipientTable getTable(long conversationId) {

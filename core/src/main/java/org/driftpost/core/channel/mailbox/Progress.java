@@ -20,7 +20,7 @@ import org.driftpost.core.channel.contact.Directory.Recipient.Standing;
 record Progress(
     OutboxEntry entry, List<Recipient> recipients, boolean isRosterComplete, long nowSeconds) {
   static Progress compute(
-      OutboxEntry entry, Directory directory, RecipientCache cache, long nowSeconds) {
+      OutboxEntry entry, Directory directory,  long nowSeconds) {
     long id = directory.resolveAlias(entry.getConversationId());
     if (!entry.isToGroup()) {
       Recipient contact =
@@ -37,14 +37,14 @@ record Progress(
       // The group's record was lost to damage.
       return new Progress(entry, Collections.emptyList(), true, nowSeconds);
     }
-    List<Recipient> audience = cache.listRecipients(id, entry.getAudience());
+    List<Recipient> audience = directory.listRecipients(id, entry.getAudience());
     if (!entry.isRestricted()) {
       boolean isComplete = directory.isRosterComplete(id, entry.getAudience());
       return new Progress(entry, audience, isComplete, nowSeconds);
     }
 
     Map<Long, Recipient> atResend = new HashMap<>();
-    cache.listRecipients(id, entry.getLatestHead()).forEach(r -> atResend.put(r.subject(), r));
+    directory.listRecipients(id, entry.getLatestHead()).forEach(r -> atResend.put(r.subject(), r));
     List<Recipient> recipients = new ArrayList<>();
     for (Recipient first : audience) {
       Recipient latest = atResend.get(first.subject());

@@ -145,7 +145,7 @@ record Voids(Changes changes, Directory directory, Routes routes, Outbox outbox)
           Fields.putVarints(output, header.sequence(), entry.getVoidCounter());
           output.putInt((int) OrderKeys.getSeconds(header.orderKey()));
           if (entry.isToGroup()) {
-            output.putLong(directory.getBindHash(header.conversationId(), entry.getLatestHead()));
+            output.putLong(directory.getBindHash(header.conversationId()));
           }
         });
   }

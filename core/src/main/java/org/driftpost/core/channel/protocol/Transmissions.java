@@ -107,7 +107,11 @@ public final class Transmissions {
     return queue == null ? Collections.emptyList() : queue.getAll();
   }
 
-  @Nullable Transmission find(Device device, long itemId) {
+  public boolean contains(Device device, long itemId) {
+ return find(device, itemId) != null;
+ }
+
+ @Nullable Transmission find(Device device, long itemId) {
     Queue queue = findQueue(device);
     return queue == null ? null : queue.byId.get(itemId);
   }

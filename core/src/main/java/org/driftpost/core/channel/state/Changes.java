@@ -15,7 +15,8 @@ public final class Changes {
   private final NodeListener listener;
   private final DueSet contacts = new DueSet();
   private final DueSet groups = new DueSet();
-  private final DueSet deviceStatuses = new DueSet();
+  private final DueSet lists = new DueSet();
+ private final DueSet deviceStatuses = new DueSet();
   private final DueSet devices = new DueSet();
   private final Set<ItemKey> items = new LinkedHashSet<>(0);
 
@@ -28,7 +29,7 @@ public final class Changes {
   /** The changes before this revision cannot be listed. */
   private long oldestRevision;
 
-  private long markCount;
+  
 
   public Changes(RandomSource random, NodeListener listener) {
     this.listener = listener;
@@ -39,7 +40,7 @@ public final class Changes {
 
   public void markContact(long contactId) {
     contacts.mark(contactId);
-    markCount++;
+    
   }
 
   public void markContactAt(long contactId, long seconds) {
@@ -48,16 +49,25 @@ public final class Changes {
 
   public void markGroup(long groupId) {
     groups.mark(groupId);
-    markCount++;
+    
   }
 
   public void markGroupAt(long groupId, long seconds) {
     groups.markAt(groupId, seconds);
   }
 
+  /** Records that the next sealing must look at an own list's messages, key and holders. */
+  public void markList(long groupId) {
+    lists.mark(groupId);
+  }
+
+  public void markListAt(long groupId, long seconds) {
+    lists.markAt(groupId, seconds);
+  }
+
   /** Records that the device's need for keys, or any item that is due to it, may have changed. */
   public void markDevice(long deviceId) {
-    markCount++;
+    
     devices.mark(deviceId);
   }
 
@@ -68,7 +78,7 @@ public final class Changes {
   /** Records a change of the device's keys, incarnation, zones, block, problem or silence. */
   public void markDeviceStatus(long deviceId) {
     deviceStatuses.mark(deviceId);
-    markCount++;
+    
     devices.mark(deviceId);
   }
 
@@ -80,7 +90,7 @@ public final class Changes {
   /** Records a change that the owner can see. */
   public void markConversation(long conversationId) {
     revisions.put(conversationId, ++revision);
-    markCount++;
+    
     listener.onMessengerChanged();
   }
 
@@ -97,10 +107,7 @@ public final class Changes {
     listener.onMessengerChanged();
   }
 
-  /** Returns a number that grows whenever a contact, a group or a device is marked as changed. */
-  public long getMarkCount() {
-    return markCount;
-  }
+
 
   public long getRevision() {
     return revision;
@@ -123,7 +130,11 @@ public final class Changes {
     return groups.poll(nowSeconds);
   }
 
-  public long pollDeviceStatus() {
+  public long pollList(long nowSeconds) {
+ return lists.poll(nowSeconds);
+ }
+
+ public long pollDeviceStatus() {
     return deviceStatuses.poll(0);
   }
 
