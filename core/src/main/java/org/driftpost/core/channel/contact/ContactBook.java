@@ -118,7 +118,6 @@ public final class ContactBook {
             store,
             changes,
             identity,
-            clock,
             invitations,
             contacts,
             groups,
