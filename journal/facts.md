@@ -21,7 +21,7 @@ A person key was rejected: a replacement means a lost or stolen phone, so the ne
 
 ## Rules that proved wrong or missing
 
-`models/fact_extension_model.py 8` adds leaves, blocks, lists, provisional facts and two creators. The built rules have no violation in 38,004 states, 47,893 for a list and 248,564 after an
+`models/fact_extension_model.py 8` adds leaves, blocks, lists, provisional facts and two creators. The built rules have no violation in 38,042 states, 47,935 for a list and 249,021 after an
 upgrade. Each row removes one part; "test" means that only a directed test covers it.
 
 | Part | Counterexample without it | States |
@@ -44,6 +44,7 @@ upgrade. Each row removes one part; "test" means that only a directed test cover
 | An invitation from before a replacement or a block needs consent | A stolen phone uses it (GR154) | Test: `LateInvitationTest` |
 | A log retires a device's earlier users | A team that never had the former user shows the next one under that name (GR112) | Test: `InactiveMemberDeviceTest` |
 | A contact is exempt by any Bind of its subject, not only its first | A phone returns to its first user, and the second one's Retire holds that contact | Test: `InactiveMemberDeviceTest` |
+| A member that this incarnation has retired is bound also if a parent is missing | Add, remove, restore, add, replace. No node has the first Bind, so the new phone never joins. 2 of about 300 seeds of `TeamConvergenceTest`; both models still hold | Test: `RestoredCreatorRosterTest` |
 | A new fact's position exceeds every known one | A slow clock draws a lower incarnation, and a lost Remove then seems to follow a later Bind | Test: `MergeRulePropertyTest` |
 
 The repeated addition has a cost, in 117 states: a Leave that crosses it does not cover it, and the member is asked again. Its first version was wrong twice, and the model showed both: a list's

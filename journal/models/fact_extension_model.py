@@ -94,6 +94,7 @@ def reconcile_member(world, options, is_caught_up):
     if status == "active" and active in disk.retired:
         return reconcile_member(sign_fact(world, RETIRE, active), options, is_caught_up)
     is_complete = all(fact.parents <= {other.index for other in facts} for fact in facts)
+    is_complete |= all(head.stream == world.stream > 0 for head in list_heads(facts, RULE))
     needs_bind = status == "awaiting" or (status != "active" and "repeat" in options and is_added_since_restore(world))
     awaits_leave = not is_caught_up and status == "awaiting" and any(fact.kind == BIND for fact in disk.facts)
     if needs_bind and is_complete and not awaits_leave and not list_retirements(facts, disk.device, RULE):

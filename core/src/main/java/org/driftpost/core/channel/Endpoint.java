@@ -1,12 +1,12 @@
 package org.driftpost.core.channel;
 
-import java.util.function.LongPredicate;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.api.Messenger;
@@ -274,7 +274,9 @@ public final class Endpoint {
             changes,
             devices,
             directory,
-            messages, transmissions, listener);
+            messages,
+            transmissions,
+            listener);
     Subscriptions subscriptions =
         new Subscriptions(channels, clock, store, receipts, directory, messages);
     lists =
@@ -385,11 +387,12 @@ public final class Endpoint {
     addresses.collectListed(expected);
   }
 
-/**
+  /**
    * Appends the expected addresses that pass {@code isCarried}: of all, or of those that are new
    * since the last call.
    */
-  public void collectCarriedAddresses(boolean isFullScan, LongPredicate isCarried, LongArrayList carried) {
+  public void collectCarriedAddresses(
+      boolean isFullScan, LongPredicate isCarried, LongArrayList carried) {
     reconciler.runDeferredTasks();
     if (reconciler.isReady()) {
       addresses.collectCarried(isFullScan, isCarried, carried);

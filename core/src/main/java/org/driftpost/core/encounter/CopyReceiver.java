@@ -10,7 +10,6 @@ import org.driftpost.core.carry.Label;
 import org.driftpost.core.channel.Endpoint;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
-import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.policy.RoutingPolicy;
@@ -93,7 +92,10 @@ public final class CopyReceiver {
     LongArrayList addresses = new LongArrayList();
     CopyIndex localCopies = copies.getCopies(Label.LOCAL);
     CopyIndex privateCopies = copies.getCopies(Label.PRIVATE);
-    endpoint.collectCarriedAddresses(isFullScan, address -> localCopies.contains(address) || privateCopies.contains(address), addresses);
+    endpoint.collectCarriedAddresses(
+        isFullScan,
+        address -> localCopies.contains(address) || privateCopies.contains(address),
+        addresses);
     byte[] envelope = new byte[CacheItem.MAX_BYTES];
     boolean delivered = false;
     for (int i = 0; i < addresses.size(); i++) {

@@ -2,6 +2,7 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Contact.Membership;
 import org.driftpost.core.testing.MemoryStorage;
@@ -62,5 +63,28 @@ class RestoredCreatorRosterTest extends GroupFixture {
     alice.confirmContact("group");
     exchangeAll(offlineHours, ben);
     exchangeAll(48);
+  }
+
+  @Test
+  void replacedMemberIsBoundThoughARestoreHasLostAParentForGood() {
+    addContact("eva");
+    TestEndpoint fay = addContact("fay");
+    alice.getMessenger().createGroup("crew", List.of("eva"), false);
+    long crewId = alice.getContact("crew").id();
+    exchangeAll(RECEIPT_HOURS);
+    MemoryStorage backup = alice.storage.copy();
+    alice.getMessenger().setGroupMembers(crewId, List.of("eva", "fay"));
+    alice.takeEnvelopes();
+    alice.getMessenger().setGroupMembers(crewId, List.of("eva"));
+    exchangeAll(1, fay);
+    restore(alice, backup);
+    exchangeAll(2 * RECEIPT_HOURS);
+    alice.getMessenger().setGroupMembers(crewId, List.of("eva", "fay"));
+    exchangeAll(RECEIPT_HOURS);
+
+    TestEndpoint newPhone = replaceDevice("fay");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(newPhone.getMessenger().findContact("crew")).isNotNull();
   }
 }

@@ -1,10 +1,11 @@
 package org.driftpost.core.channel.address;
 
-import java.util.Arrays;
 import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
 import java.util.function.LongPredicate;
-import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.device.ReceiveWindow;
+import org.driftpost.core.channel.wire.Packet;
+
 /** Addresses with the window and index of each, in parallel arrays. */
 public final class AddressList {
   long[] addresses;
@@ -58,7 +59,7 @@ public final class AddressList {
       addresses = Arrays.copyOf(addresses, capacity);
       windows = Arrays.copyOf(windows, capacity);
       indexes = Arrays.copyOf(indexes, capacity);
-}
+    }
   }
 
   /** Returns the position of {@code address}, or -1. No address may change after the first call. */

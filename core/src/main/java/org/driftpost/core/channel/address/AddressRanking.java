@@ -177,6 +177,7 @@ final class AddressRanking {
   private void addCursors(ReceiveWindow window) {
     int knownCount = window.getKnownCount();
     window.setTestedRange(knownCount, knownCount);
+    window.setLocalEnd(0);
     double weight = byTraffic ? getArrivalWeight(window) : 1;
     int gap = window.findGapBelow(knownCount);
     if (gap >= 0) {
@@ -281,7 +282,10 @@ final class AddressRanking {
 
   private AddressList merge(int testedCount, int rankedCount) {
     AddressList list =
-        new AddressList(cursors.isEmpty() ? 0 : rankedCount + cursors.stream().mapToInt(AddressRanking::estimateCount).sum());
+        new AddressList(
+            cursors.isEmpty()
+                ? 0
+                : rankedCount + cursors.stream().mapToInt(AddressRanking::estimateCount).sum());
     // A bucket queue: values only fall, and their order within a bucket does not matter.
     @Nullable Cursor[] buckets = new Cursor[BUCKET_COUNT];
     cursors.forEach(cursor -> enqueue(cursor, buckets));
@@ -330,7 +334,11 @@ final class AddressRanking {
   }
 
   private static boolean append(Cursor cursor, AddressList list) {
-    list.add(cursor.lastRank, cursor.window, cursor.index);
+    ReceiveWindow window = cursor.window;
+    if (cursor.index == window.getLocalEnd()) {
+      window.setLocalEnd(cursor.index + 1);
+    }
+    list.add(cursor.lastRank, window, cursor.index);
     cursor.lastRank = list.size - 1;
     cursor.count++;
     return cursor.advance();

@@ -1,6 +1,5 @@
 package org.driftpost.core.channel.address;
 
-import java.util.function.LongPredicate;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Channels;
 import org.driftpost.core.channel.device.ReceiveChain;
@@ -62,7 +62,7 @@ public final class AddressTable {
   private AddressList listed = new AddressList(0);
 
   private LocalAddresses local = new LocalAddresses(0);
- private AddressList direct = new AddressList(0);
+  private AddressList direct = new AddressList(0);
   private final IntArrayList rankedZones = new IntArrayList(0);
   private long rankingPeriod = -1;
   private final Set<Channel> unranked = new LinkedHashSet<>();
@@ -73,7 +73,7 @@ public final class AddressTable {
   private int maxDirectCount = -1;
   private int frequentOffset;
   private int rareOffset;
- private int scannedKeyVersion;
+  private int scannedKeyVersion;
 
   public AddressTable(
       NodeClock clock,
@@ -93,7 +93,7 @@ public final class AddressTable {
     rankIfOutdated();
     int budget = getBudget(announcer);
     addresses.ensureCapacity(addresses.size() + following.size + budget + budget / 64);
- addresses.add(following.addresses, 0, following.size);
+    addresses.add(following.addresses, 0, following.size);
     // Three tiers: every time, about every fourth time, and as often as the rest of the budget
     // allows.
     int fixedEnd = Math.min(ranked.size, getFixedCount(budget));
@@ -126,7 +126,7 @@ public final class AddressTable {
     addresses.add(listed.addresses, 0, listed.size);
   }
 
-/**
+  /**
    * Appends the addresses that pass {@code isCarried}: of all, or of those that are new or may have
    * become usable since the last call.
    */
@@ -141,7 +141,8 @@ public final class AddressTable {
     following.scannedCount = 0;
     listed.scannedCount = 0;
     local.list.scannedCount = isFullScan ? 0 : local.list.scannedCount;
-    List.of(following, ranked, listed, local.list).forEach(list -> list.scanAddresses(isCarried, addresses));
+    List.of(following, ranked, listed, local.list)
+        .forEach(list -> list.scanAddresses(isCarried, addresses));
   }
 
   /** Returns how often the addresses have been ranked, which takes time. */
@@ -151,7 +152,9 @@ public final class AddressTable {
 
   /** Makes the checks that cost too much for each lookup. Call it before each encounter. */
   public void checkRanking() {
-    outdated |= rankingZones != zones.getOwnZones() || following.size - following.removedCount > getBudget(Role.PHONE) / 3;
+    outdated |=
+        rankingZones != zones.getOwnZones()
+            || following.size - following.removedCount > getBudget(Role.PHONE) / 3;
   }
 
   private void rankIfOutdated() {
@@ -212,15 +215,18 @@ public final class AddressTable {
     long nowSeconds = clock.getNowSeconds();
     List<ReceiveWindow> windows =
         AddressRanking.listWindows(zones, chains, nowSeconds, untilSeconds);
+    AddressList list =
+        windows.isEmpty()
+            ? new AddressList(0)
+            : AddressRanking.rank(
+                nowSeconds, policy, windows, untilSeconds, testedCount, rankedCount);
     local.addWindows(windows);
     for (ReceiveChain chain : chains) {
       if (chain.kind == ReceiveChain.Kind.RECOVERY) {
         addBackupAddresses(chain, nowSeconds, untilSeconds);
       }
     }
-    return windows.isEmpty()
-        ? new AddressList(0)
-        : AddressRanking.rank(nowSeconds, policy, windows, untilSeconds, testedCount, rankedCount);
+    return list;
   }
 
   private void addBackupAddresses(ReceiveChain chain, long nowSeconds, long untilSeconds) {
@@ -287,6 +293,7 @@ public final class AddressTable {
 
   /** Retires an index. The caller saves the channel. */
   public void retire(ReceiveWindow window, int index) {
+    local.activateWindow(window);
     window.retire(index);
     long address = window.computeAddress(index);
     ranked.remove(address);
@@ -300,6 +307,7 @@ public final class AddressTable {
    * channel.
    */
   public void retireMarker(ReceiveWindow window, int index, int usedCount) {
+    local.activateWindow(window);
     window.retireMarker(index, usedCount);
     extendTestedRange(window, usedCount);
   }
@@ -380,9 +388,9 @@ public final class AddressTable {
     rankingZones = zones.getOwnZones();
     previousFollowing = following;
     local = new LocalAddresses(channels.getListening().size());
- following = new AddressList(0);
- // The old ranking need not be in the heap beside the new one.
- ranked = following;
+    following = new AddressList(0);
+    // The old ranking need not be in the heap beside the new one.
+    ranked = following;
     ranked =
         rankChains(
             selectUnrankedChains(channels.getListening(), false),

@@ -1,7 +1,6 @@
 package org.driftpost.core.channel.address;
 
 import java.util.List;
-import com.carrotsearch.hppc.LongArrayList;
 import org.driftpost.core.channel.device.ReceiveWindow;
 import org.driftpost.core.channel.device.SendChain;
 import org.driftpost.core.channel.wire.AddressSpace;
@@ -30,15 +29,26 @@ final class LocalAddresses {
   final AddressList list = new AddressList(0);
   private final long[] buffer = new long[BATCH_COUNT];
   private final int idleMarkerCount;
- private int extraCount;
-  
+  private int extraCount;
+
   LocalAddresses(int channelCount) {
-    idleMarkerCount = Math.max(MIN_IDLE_MARKER_COUNT, Math.min(CountMarker.MAX_COUNT, MAX_IDLE_MARKERS_PER_EPOCH / Math.max(1, channelCount)));
+    idleMarkerCount =
+        Math.max(
+            MIN_IDLE_MARKER_COUNT,
+            Math.min(
+                CountMarker.MAX_COUNT, MAX_IDLE_MARKERS_PER_EPOCH / Math.max(1, channelCount)));
   }
 
+  /** Follows the ranking of {@code windows}, whose addresses it omits as far as that is simple. */
   void addWindows(List<ReceiveWindow> windows) {
-    long idleCount = windows.stream().filter(window -> !window.isReusable() && !window.isComplete()).count();
-    list.reserveCapacity((int) idleCount * (CountMarker.MIN_LOOKAHEAD_COUNT + idleMarkerCount));
+    int count = 0;
+    for (ReceiveWindow window : windows) {
+      if (!window.isReusable() && !window.isComplete()) {
+        count +=
+            idleMarkerCount + Math.max(0, CountMarker.MIN_LOOKAHEAD_COUNT - window.getLocalEnd());
+      }
+    }
+    list.reserveCapacity(count);
     windows.forEach(this::addWindow);
   }
 
@@ -53,9 +63,8 @@ final class LocalAddresses {
       }
       return;
     }
-    window.setLocalEnd(0);
     extendWindow(window);
-    addMarkers(window, 0, idleMarkerCount);
+    addMarkers(window, 0, window.getKnownCount() == 0 ? idleMarkerCount : CountMarker.MAX_COUNT);
   }
 
   /** Adds the indexes that the window's known count has brought within the lookahead. */
@@ -71,10 +80,14 @@ final class LocalAddresses {
     int previousSize = list.size;
     addRange(window, start, end);
     extraCount += Math.max(0, list.size - previousSize - CountMarker.MIN_LOOKAHEAD_COUNT);
-    if (window.getLocalEnd() <= CountMarker.MIN_LOOKAHEAD_COUNT && end > CountMarker.MIN_LOOKAHEAD_COUNT) {
+    window.setLocalEnd(Math.max(window.getLocalEnd(), end));
+  }
+
+  /** Adds the markers that the window has lacked. Call it before each change of its known count. */
+  void activateWindow(ReceiveWindow window) {
+    if (window.getKnownCount() == 0 && !window.isReusable()) {
       addMarkers(window, idleMarkerCount, CountMarker.MAX_COUNT);
     }
-    window.setLocalEnd(Math.max(window.getLocalEnd(), end));
   }
 
   private void addMarkers(ReceiveWindow window, int start, int end) {
@@ -98,6 +111,4 @@ final class LocalAddresses {
       }
     }
   }
-
-
 }

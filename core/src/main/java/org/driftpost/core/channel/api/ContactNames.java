@@ -3,6 +3,7 @@ package org.driftpost.core.channel.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.text.Normalizer;
+import java.util.regex.Pattern;
 
 /** The rules for the labels of contacts. */
 public final class ContactNames {
@@ -10,6 +11,9 @@ public final class ContactNames {
 
   /** What a record's length byte can hold. */
   public static final int MAX_BYTES = 255;
+
+  private static final Pattern INVISIBLE = Pattern.compile("\\p{Cf}");
+  private static final Pattern SPACES = Pattern.compile("\\p{Z}+");
 
   private ContactNames() {}
 
@@ -20,12 +24,26 @@ public final class ContactNames {
 
   /** Returns a key that is equal for names that differ only in encoding or in invisible ways. */
   public static String getKey(String name) {
-    if (name.chars().allMatch(character -> character > ' ' && character < 0x7f)) {
+    if (isPlain(name)) {
       return name;
     }
-    return Normalizer.normalize(name.replaceAll("\\p{Cf}", ""), Normalizer.Form.NFKC)
-        .replaceAll("\\p{Z}+", " ")
+    return SPACES
+        .matcher(Normalizer.normalize(INVISIBLE.matcher(name).replaceAll(""), Normalizer.Form.NFKC))
+        .replaceAll(" ")
         .trim();
+  }
+
+  /** Returns whether the name is printable ASCII with only single, inner spaces. */
+  private static boolean isPlain(String name) {
+    char previous = ' ';
+    for (int index = 0; index < name.length(); index++) {
+      char character = name.charAt(index);
+      if (character < ' ' || character >= 0x7f || (character == ' ' && previous == ' ')) {
+        return false;
+      }
+      previous = character;
+    }
+    return previous != ' ';
   }
 
   public static boolean isValid(String name) {

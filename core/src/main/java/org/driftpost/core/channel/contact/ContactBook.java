@@ -31,7 +31,7 @@ public final class ContactBook {
   private final PeerLogStore peers;
   private final Function<LongUnaryOperator, ContactViews> viewFactory;
   private final Recipients recipients = new Recipients();
- private final Directory directory;
+  private final Directory directory;
   private final KeyRules keyRules;
   private final Traffic traffic;
   private final Reconcilable reconciler;
@@ -96,7 +96,16 @@ public final class ContactBook {
             memberContacts);
     directory =
         new Directory(
-            identity, clock, devices, invitations, contacts, groups, rules, binder, inventories, recipients);
+            identity,
+            clock,
+            devices,
+            invitations,
+            contacts,
+            groups,
+            rules,
+            binder,
+            inventories,
+            recipients);
     GroupCommands groupCommands =
         new GroupCommands(
             store,
@@ -127,7 +136,8 @@ public final class ContactBook {
             receiver,
             memberContacts,
             groupReconciler,
-            recipients, new LostContacts(store, random, carrier, devices, contacts, keyRules));
+            recipients,
+            new LostContacts(store, random, carrier, devices, contacts, keyRules));
     commands =
         new ContactCommands(
             store,
@@ -201,8 +211,8 @@ public final class ContactBook {
   }
 
   /** Discards what was computed before a change, whose dependents the caller then marks. */
- private Dependents startChange() {
- recipients.discardResults();
+  private Dependents startChange() {
+    recipients.discardResults();
     return new Dependents(changes, facts.getIndex(), contacts, groups, peers, ownId);
   }
 }

@@ -26,19 +26,19 @@ import org.jspecify.annotations.Nullable;
  * only stages, and a refusal precedes every change.
  */
 public record ContactCommands(
-      ChannelStore store,
-      Changes changes,
-      Devices devices,
-      Invitations invitations,
-      Connections connections,
-      ContactStore contacts,
-      FactStore facts,
-      DeviceRules rules,
-      GroupSigner signer,
-      ContactBinder binder,
-      MemberContacts memberContacts,
-      Directory directory,
-      GroupCommands groupCommands) {
+    ChannelStore store,
+    Changes changes,
+    Devices devices,
+    Invitations invitations,
+    Connections connections,
+    ContactStore contacts,
+    FactStore facts,
+    DeviceRules rules,
+    GroupSigner signer,
+    ContactBinder binder,
+    MemberContacts memberContacts,
+    Directory directory,
+    GroupCommands groupCommands) {
 
   /** A repeated {@code idempotencyKey} returns the same URI while that invitation is open. */
   public String createInvitation(String name, @Nullable String idempotencyKey) {

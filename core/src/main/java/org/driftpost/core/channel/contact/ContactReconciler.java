@@ -25,11 +25,12 @@ record ContactReconciler(
     FactReceiver receiver,
     MemberContacts memberContacts,
     GroupReconciler groupReconciler,
-    Recipients recipients, LostContacts lostContacts)
+    Recipients recipients,
+    LostContacts lostContacts)
     implements Reconcilable {
   @Override
   public void markAll() {
- recipients.discardResults();
+    recipients.discardResults();
     contacts.getAll().forEach(contact -> changes.markContact(contact.id));
     groups.getAll().forEach(group -> changes.markGroup(group.id));
     for (PendingInvitation invitation : invitations.list()) {

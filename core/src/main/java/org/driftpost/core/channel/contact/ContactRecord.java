@@ -4,10 +4,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.driftpost.core.channel.fact.Binding;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.wire.Fields;
@@ -67,7 +65,7 @@ final class ContactRecord {
   /** The contact that vouched for its device or offered the group, or 0. */
   long introducerId;
 
-  final Set<Long> dismissedFactIds = new LinkedHashSet<>(0);
+  final List<Long> dismissedFactIds = new ArrayList<>(0);
 
   /** Its pending invitations by ID, each with the name that the contact takes if it succeeds. */
   final Map<Long, String> namesByInvitationId = new LinkedHashMap<>(0);
@@ -123,7 +121,10 @@ final class ContactRecord {
   }
 
   void dismiss(Collection<Fact> facts) {
-    facts.forEach(fact -> dismissedFactIds.add(fact.getId()));
+    facts.stream()
+        .map(Fact::getId)
+        .filter(id -> !dismissedFactIds.contains(id))
+        .forEach(dismissedFactIds::add);
   }
 
   /** Returns its present and former devices. */

@@ -1,21 +1,21 @@
 package org.driftpost.core.channel.contact;
 
-import java.util.Arrays;
-import java.util.function.Consumer;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongObjectHashMap;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
@@ -25,7 +25,7 @@ import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
 /** The contact records, and their indexes. Every change only stages, and marks what it affects. */
-final class ContactStore  {
+final class ContactStore {
   /** Leaves space for a numeric suffix within both limits of a name. */
   private static final int MAX_SUFFIXED_NAME_BYTES = ContactNames.MAX_CHARACTERS - 8;
 
@@ -48,7 +48,7 @@ final class ContactStore  {
   private final Changes changes;
   private final BiConsumer<ContactRecord, Set<Long>> marker;
   private final Map<ContactRecord, Entry> entries = new LinkedHashMap<>();
-  
+
   /** For each {@link Field}, the contacts by its value. The lists are immutable. Never iterated. */
   private final List<LongObjectHashMap<List<ContactRecord>>> indexes = new ArrayList<>();
 
@@ -60,7 +60,7 @@ final class ContactStore  {
     this.store = store;
     this.changes = changes;
     this.marker = marker;
- Arrays.stream(Field.values()).forEach(field -> indexes.add(new LongObjectHashMap<>(0)));
+    Arrays.stream(Field.values()).forEach(field -> indexes.add(new LongObjectHashMap<>(0)));
     store.forEach(
         RecordType.CONTACT,
         (input, recordId) -> {
@@ -82,31 +82,31 @@ final class ContactStore  {
   }
 
   /** Also finds the contact that {@code id} was merged into. */
- @Nullable ContactRecord find(long id) {
+  @Nullable ContactRecord find(long id) {
     return findFirst(Field.ID, id);
   }
 
-   @Nullable ContactRecord findBySubject(long subject) {
+  @Nullable ContactRecord findBySubject(long subject) {
     return findFirst(Field.SUBJECT, subject);
   }
 
   /** Finds a listed contact by its present name. */
   @Nullable ContactRecord findByName(String name) {
     return findFirst(Field.NAME, hashName(name));
- }
+  }
 
   /** Finds a listed contact by its present or a former name. */
   @Nullable ContactRecord find(String name) {
     ContactRecord contact = findByName(name);
     return contact != null ? contact : findFirst(Field.FORMER_NAME, hashName(name));
- }
+  }
 
   /** Returns the contacts that are bound to the device, by ID. */
- List<ContactRecord> listByDevice(long deviceId) {
+  List<ContactRecord> listByDevice(long deviceId) {
     return list(Field.DEVICE, deviceId);
   }
 
-   List<ContactRecord> listByFormerDevice(long deviceId) {
+  List<ContactRecord> listByFormerDevice(long deviceId) {
     return list(Field.FORMER_DEVICE, deviceId);
   }
 
@@ -196,8 +196,7 @@ final class ContactStore  {
     Set<ContactRecord> holders = new LinkedHashSet<>(list(Field.FORMER_NAME, key));
     for (ContactRecord invited : list(Field.INVITED_NAME, key)) {
       if (!invited.equals(contact)) {
-        invited.namesByInvitationId.replaceAll(
-            (id, next) -> hashName(next) == key ? "" : next);
+        invited.namesByInvitationId.replaceAll((id, next) -> hashName(next) == key ? "" : next);
         holders.add(invited);
       }
     }

@@ -24,17 +24,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes contacts and groups as the owner sees them. It changes nothing. */
 public record ContactViews(
-      NodeClock clock,
-      Devices devices,
-      ContactStore contacts,
-      GroupStore groups,
-      DeviceRules rules,
-      ContactBinder binder,
-      MemberContacts memberContacts,
-      LongUnaryOperator missingCounter) {
+    NodeClock clock,
+    Devices devices,
+    ContactStore contacts,
+    GroupStore groups,
+    DeviceRules rules,
+    ContactBinder binder,
+    MemberContacts memberContacts,
+    LongUnaryOperator missingCounter) {
   /** Stands for the name of an introducer whose conversation is deleted. */
   private static final String ERASED_NAME = "?";
-
 
   public List<Contact> listContacts() {
     return describeAll(contacts.getAll(), ContactRecord::isListed);

@@ -11,12 +11,10 @@ import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.device.Invitations;
 import org.driftpost.core.channel.device.PendingInvitation;
 import org.driftpost.core.channel.device.SendStream;
-import org.driftpost.core.channel.device.ZoneState;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.LogHead;
 import org.driftpost.core.channel.fact.LogId;
 import org.driftpost.core.channel.fact.Member;
-import org.driftpost.core.channel.fact.Position;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +23,17 @@ import org.jspecify.annotations.Nullable;
  * What the mailbox needs to know about contacts and groups, which share the ID space of
  * conversations. Whatever changes an answer marks the affected conversations and devices.
  */
-public record Directory(Identity identity, NodeClock clock, Devices devices, Invitations invitations, ContactStore contacts, GroupStore groups, DeviceRules rules, ContactBinder binder, InventoryReceiver inventories, Recipients recipients) {
+public record Directory(
+    Identity identity,
+    NodeClock clock,
+    Devices devices,
+    Invitations invitations,
+    ContactStore contacts,
+    GroupStore groups,
+    DeviceRules rules,
+    ContactBinder binder,
+    InventoryReceiver inventories,
+    Recipients recipients) {
   /** The kinds of conversation. */
   public enum Kind {
     PRIVATE,
@@ -213,7 +221,8 @@ public record Directory(Identity identity, NodeClock clock, Devices devices, Inv
     GroupHead head = getHead(roster.group().id);
     return roster.isComplete()
             && !(roster.group().isCatchingUp() && roster.log().getMembers().isEmpty())
-            && recipients.listRecipients(roster, head).stream().noneMatch(member -> member.standing() == Standing.PRESENT)
+            && recipients.listRecipients(roster, head).stream()
+                .noneMatch(member -> member.standing() == Standing.PRESENT)
         ? "it has no other members"
         : null;
   }
@@ -308,7 +317,8 @@ public record Directory(Identity identity, NodeClock clock, Devices devices, Inv
 
   /**
    * Returns the members that were active at {@code head}, and those that were missed: each device
-   * once. A resend is for those of its own head whose subjects the first head has too. The caller does not change the list.
+   * once. A resend is for those of its own head whose subjects the first head has too. The caller
+   * does not change the list.
    */
   public List<Recipient> listRecipients(long groupId, GroupHead head) {
     Roster roster = findRoster(groupId);
@@ -320,16 +330,6 @@ public record Directory(Identity identity, NodeClock clock, Devices devices, Inv
     Roster roster = findRoster(groupId);
     return roster != null && Recipients.isRecipient(roster, head, deviceId);
   }
-
-
-
-
-
-
-
-
-
-
 
   /** Returns the subject whose present or else latest former device that is, or 0. */
   public long getSubject(long groupId, long deviceId) {
@@ -346,7 +346,10 @@ public record Directory(Identity identity, NodeClock clock, Devices devices, Inv
             && !(head.wasCatchingUp() && roster.group().isCatchingUp()));
   }
 
-  /** Returns a copy's {@code bindHash}: the group's short ID, above the low bits of this node's Bind's hash, which are 0 in a list or if it is provisional. */
+  /**
+   * Returns a copy's {@code bindHash}: the group's short ID, above the low bits of this node's
+   * Bind's hash, which are 0 in a list or if it is provisional.
+   */
   public long getBindHash(long groupId) {
     Roster roster = Objects.requireNonNull(findRoster(groupId), "not a group");
     Fact own = roster.findLatestOwnBind();
@@ -439,8 +442,6 @@ public record Directory(Identity identity, NodeClock clock, Devices devices, Inv
     }
     return rosterName.isEmpty() || !rules.isHeld(contact) ? contact.name : rosterName;
   }
-
-
 
   private @Nullable Roster findRoster(long conversationId) {
     GroupRecord group = groups.find(conversationId);

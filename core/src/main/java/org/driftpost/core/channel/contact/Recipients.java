@@ -1,20 +1,20 @@
 package org.driftpost.core.channel.contact;
 
 import java.util.ArrayList;
-import org.driftpost.core.channel.fact.Fact;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.driftpost.core.channel.fact.Member;
-import org.jspecify.annotations.Nullable;
-import org.driftpost.core.channel.fact.Position;
-import org.driftpost.core.channel.device.ZoneState;
 import org.driftpost.core.channel.contact.Directory.Recipient;
 import org.driftpost.core.channel.contact.Directory.Recipient.Standing;
+import org.driftpost.core.channel.device.ZoneState;
+import org.driftpost.core.channel.fact.Fact;
+import org.driftpost.core.channel.fact.Member;
+import org.driftpost.core.channel.fact.Position;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Computes whom a group's message is for. That takes over 10 ms for a list of 4,000, so all messages
- * under the same facts share the result until a contact, a group or a fact changes.
+ * Computes whom a group's message is for. That takes over 10 ms for a list of 4,000, so all
+ * messages under the same facts share the result until a contact, a group or a fact changes.
  */
 final class Recipients {
   /** Bounds the memory that a listing of messages with many different heads takes. */
@@ -61,7 +61,11 @@ final class Recipients {
 
   static boolean isRecipient(Roster roster, GroupHead head, long deviceId) {
     return roster.log().listMembers(deviceId).stream()
-        .anyMatch(member -> member.isActiveOn(deviceId) && getStanding(roster, head, member) == Standing.PRESENT && isReachable(roster, member));
+        .anyMatch(
+            member ->
+                member.isActiveOn(deviceId)
+                    && getStanding(roster, head, member) == Standing.PRESENT
+                    && isReachable(roster, member));
   }
 
   private static boolean isReachable(Roster roster, Member member) {
@@ -70,7 +74,7 @@ final class Recipients {
 
   /** Returns null if a message with {@code head} is not for the member. */
   private static @Nullable Standing getStanding(Roster roster, GroupHead head, Member member) {
- DeviceRules rules = roster.rules();
+    DeviceRules rules = roster.rules();
     Fact bind = member.findLatestBind();
     long deviceId = bind == null ? 0 : bind.getDeviceId();
     if (deviceId == rules.ownId()

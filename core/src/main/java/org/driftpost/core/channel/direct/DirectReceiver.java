@@ -1,11 +1,11 @@
 package org.driftpost.core.channel.direct;
 
-import java.util.BitSet;
 import com.carrotsearch.hppc.IntIntHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,12 +26,16 @@ final class DirectReceiver {
   private static final int RECORD_OVERHEAD_BYTES =
       DirectRecords.SEALED_OVERHEAD_BYTES + DirectRecords.REFERENCE_BYTES;
 
+  /** Nearly every lookup misses, and then finds an empty slot at once. */
+  private static final double SPARSE_LOAD_FACTOR = 0.03;
+
   private final DirectDelivery delivery;
   private final byte[] ownSalt;
   private final byte[] peerSalt;
 
   /** The number of each entry that the peer has offered. Never iterated. */
-  private final IntIntHashMap peerEntries = new IntIntHashMap(DirectRecords.OFFER_ENTRY_COUNT);
+  private final IntIntHashMap peerEntries =
+      new IntIntHashMap(DirectRecords.OFFER_ENTRY_COUNT, SPARSE_LOAD_FACTOR);
 
   private int peerEntryCount;
 
@@ -74,12 +78,9 @@ final class DirectReceiver {
       int[] values =
           DirectSummary.computeValues(peerSalt, expected.getAddresses(), expected.getSize());
       BitSet summarized = new BitSet();
- Arrays.stream(peerSummary).forEach(summarized::set);
- for (int i = 0; i < values.length; i++) {
-        ReceiveWindow window = expected.getWindows()[i];
-        if (summarized.get(values[i])
-            && window.isLive()
-            && canAnswer(window.chain)) {
+      Arrays.stream(peerSummary).forEach(summarized::set);
+      for (int i = 0; i < values.length; i++) {
+        if (summarized.get(values[i]) && canAnswer(expected.getWindows()[i])) {
           addresses.add(expected.getAddresses()[i]);
         }
       }
@@ -139,7 +140,7 @@ final class DirectReceiver {
     for (int i = 0; i < entries.length; i++) {
       int entry = peerEntries.getOrDefault((int) entries[i], -1);
       ReceiveWindow window = expected.getWindows()[i];
-      if (entry >= 0 && !matches.containsKey(entry) && window.isLive() && canAnswer(window.chain)) {
+      if (entry >= 0 && !matches.containsKey(entry) && canAnswer(window)) {
         matches.put(entry, window);
         receiptsDue.add(entry);
       }
@@ -147,10 +148,12 @@ final class DirectReceiver {
   }
 
   /** A restored node takes messages once the contact knows of that, and can prove them new. */
-  private boolean canAnswer(ReceiveChain chain) {
+  private boolean canAnswer(ReceiveWindow window) {
+    ReceiveChain chain = window.chain;
     Session session = chain.getChannel().getSession();
     boolean isRecovered = !session.recovery.isUnconfirmed() || session.sendsOn(chain.sessionId);
-    return delivery.channels.isOpen(chain.getChannel())
+    return window.isLive()
+        && delivery.channels.isOpen(chain.getChannel())
         && (isRecovered || !chain.kind.carriesMessages());
   }
 

@@ -1,7 +1,7 @@
 package org.driftpost.core.channel.fact;
 
+import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,10 +12,13 @@ import org.jspecify.annotations.Nullable;
  * @param origin the Bind from which the contact has its device, or null
  */
 public record Binding(
-    long deviceId, List<Long> formerDeviceIds, Set<Long> dismissedIds, @Nullable Fact origin) {
+    long deviceId,
+    List<Long> formerDeviceIds,
+    Collection<Long> dismissedIds,
+    @Nullable Fact origin) {
   /** Returns what applies to a member's device that has no contact. */
   public static Binding of(Fact bind) {
-    return new Binding(bind.getDeviceId(), List.of(), Set.of(), bind);
+    return new Binding(bind.getDeviceId(), List.of(), List.of(), bind);
   }
 
   public boolean isDismissed(Fact fact) {

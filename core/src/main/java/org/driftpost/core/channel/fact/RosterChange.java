@@ -22,14 +22,17 @@ public enum RosterChange {
   }
 
   /**
-   * Never binds a device whose retirement may be in transit. Of conflicts, it resolves only that of
+   * Never binds a device whose retirement may be in transit, unless this incarnation has made the
+   * member await one: a restore can lose a parent for good. Of conflicts, it resolves only that of
    * the owner's addition in the present {@code incarnation} with an end from before that restore.
    */
   public static RosterChange select(Member member, ContactState contact, long incarnation) {
     boolean canBind =
         contact == ContactState.CONNECTED
             && member.getStatus() != Member.Status.ACTIVE
-            && member.isComplete();
+            && (member.isComplete()
+                || member.getHeads().stream()
+                    .allMatch(head -> isSignedSinceRestore(head, incarnation)));
     return switch (member.getStatus()) {
       case ACTIVE ->
           contact == ContactState.REPLACED
@@ -45,14 +48,7 @@ public enum RosterChange {
    * signed.
    */
   public static boolean isAddedSinceRestore(Member member, long incarnation) {
-    // An issuer may count on from a higher incarnation, but keeps the random bits of its own.
-    List<Fact> own =
-        member.select(
-            fact ->
-                incarnation != 0
-                    && fact.isLocal()
-                    && Generations.getRandomBits(Position.getIncarnation(fact.getPosition()))
-                        == Generations.getRandomBits(incarnation));
+    List<Fact> own = member.select(fact -> isSignedSinceRestore(fact, incarnation));
     Fact last = own.isEmpty() ? null : own.get(own.size() - 1);
     return last != null
         && last.getKind() == Fact.Kind.BIND
@@ -60,6 +56,14 @@ public enum RosterChange {
         && !member.hasLeave(last)
         && !member.isRetired(last.getDeviceId())
         && own.stream().anyMatch(fact -> startsMembership(member, fact));
+  }
+
+  /** An issuer may count on from a higher incarnation, but keeps the random bits of its own. */
+  private static boolean isSignedSinceRestore(Fact fact, long incarnation) {
+    return incarnation != 0
+        && fact.isLocal()
+        && Generations.getRandomBits(Position.getIncarnation(fact.getPosition()))
+            == Generations.getRandomBits(incarnation);
   }
 
   /** The reconciler's facts continue a present member, so only a command signs any other. */

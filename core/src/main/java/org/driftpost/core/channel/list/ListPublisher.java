@@ -1,17 +1,17 @@
 package org.driftpost.core.channel.list;
 
-import java.util.HashSet;
-import org.driftpost.core.channel.protocol.Transmissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.driftpost.core.channel.contact.Directory;
@@ -25,6 +25,7 @@ import org.driftpost.core.channel.protocol.Dispatcher;
 import org.driftpost.core.channel.protocol.Item;
 import org.driftpost.core.channel.protocol.MarkerSender;
 import org.driftpost.core.channel.protocol.Sealer;
+import org.driftpost.core.channel.protocol.Transmissions;
 import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
@@ -45,24 +46,25 @@ import org.driftpost.core.time.NodeClock;
  * copies: a member that no shared envelope reaches gets the message on its own channel.
  */
 public record ListPublisher(
-      Sealer sealer,
-      TextCodec codec,
-      ChannelStore store,
-      NodeClock clock,
-      ZoneResolver zones,
-      RandomSource random,
-      Carrier carrier,
-      MarkerSender markers,
-      Timeouts timeouts,
-      Changes changes,
-      Devices devices,
-      Directory directory,
-      ListMessages messages, Transmissions transmissions, NodeListener listener) {
+    Sealer sealer,
+    TextCodec codec,
+    ChannelStore store,
+    NodeClock clock,
+    ZoneResolver zones,
+    RandomSource random,
+    Carrier carrier,
+    MarkerSender markers,
+    Timeouts timeouts,
+    Changes changes,
+    Devices devices,
+    Directory directory,
+    ListMessages messages,
+    Transmissions transmissions,
+    NodeListener listener) {
   /** More than the records of a key, a holder and a message's envelopes take, zones aside. */
   private static final int RECORD_BYTES = 512;
 
-
-/** Returns whether a shared envelope reaches {@code device}, and has not timed out. */
+  /** Returns whether a shared envelope reaches {@code device}, and has not timed out. */
   boolean isCovered(OwnedList list, SharedEnvelopes shared, Device device) {
     long timedOutSeconds = list.getTimedOutSeconds(shared);
     int[] destinations = zones.getDestinations(device);
@@ -127,7 +129,7 @@ public record ListPublisher(
       }
     }
 
-    Set<Device> members = listMembers(groupId);
+    Map<Long, Device> members = listMembers(groupId);
     dropKeyIfExposed(list, members);
     for (SharedEnvelopes shared : list.listEnvelopes()) {
       Item message = pending.get(shared.itemId());
@@ -136,7 +138,8 @@ public record ListPublisher(
       }
     }
     List<Item> unsealed = new ArrayList<>(pending.values());
-    unsealed.removeIf(message -> list.findEnvelopes(message.id()) != null || !messages.canShare(message.id()));
+    unsealed.removeIf(
+        message -> list.findEnvelopes(message.id()) != null || !messages.canShare(message.id()));
     try {
       updateKey(list, members, !pending.isEmpty());
       unsealed.forEach(message -> seal(list, message, members));
@@ -150,8 +153,10 @@ public record ListPublisher(
   }
 
   /** The first key precedes the first message. A later one waits, in case more members leave. */
-  private void updateKey(OwnedList list, Set<Device> members, boolean hasPendingMessage) {
-    boolean needsKey = hasPendingMessage || (list.isEmpty() && directory.getRoute(list.getGroupId()) == Directory.Route.OPEN);
+  private void updateKey(OwnedList list, Map<Long, Device> members, boolean hasPendingMessage) {
+    boolean needsKey =
+        hasPendingMessage
+            || (list.isEmpty() && directory.getRoute(list.getGroupId()) == Directory.Route.OPEN);
     if (list.getKey() == null && needsKey && !members.isEmpty()) {
       store.requireSpace(RECORD_BYTES);
       list.saveKey(createKey(list));
@@ -165,14 +170,16 @@ public record ListPublisher(
     SharedEnvelopes shared = list.findEnvelopes(message.id());
     for (long deviceId : messages.listOutstanding(message.id())) {
       Device device = devices.find(deviceId);
-      if (device != null && transmissions.contains(device, message.id()) == (shared != null && isCovered(list, shared, device))) {
+      if (device != null
+          && transmissions.contains(device, message.id())
+              == (shared != null && isCovered(list, shared, device))) {
         changes.markItem(deviceId, message.id());
       }
     }
   }
 
-  Set<Device> listMembers(long groupId) {
-    Set<Device> members = new LinkedHashSet<>();
+  Map<Long, Device> listMembers(long groupId) {
+    Map<Long, Device> members = new LinkedHashMap<>();
     if (!directory.isRemoved(groupId)) {
       for (Directory.Recipient member :
           directory.listRecipients(groupId, directory.getHead(groupId))) {
@@ -181,7 +188,7 @@ public record ListPublisher(
             && member.isReachable()
             && device != null
             && device.hasKeys()) {
-          members.add(device);
+          members.put(device.getId(), device);
         }
       }
     }
@@ -189,12 +196,12 @@ public record ListPublisher(
   }
 
   /** Only the present incarnations of {@code members} may have the key. */
-  private void dropKeyIfExposed(OwnedList list, Set<Device> members) {
+  private void dropKeyIfExposed(OwnedList list, Map<Long, Device> members) {
     List<KeyHolder> formerHolders = list.listHolders();
     formerHolders.removeIf(
         holder -> {
-          Device device = devices.find(holder.deviceId());
-          return device != null && members.contains(device) && holder.isCurrent(device);
+          Device device = members.get(holder.deviceId());
+          return device != null && holder.isCurrent(device);
         });
     if (!formerHolders.isEmpty() || members.isEmpty()) {
       dropKey(list, formerHolders);
@@ -237,9 +244,9 @@ public record ListPublisher(
   }
 
   /** Today's key would open today's earlier messages, so a later holder's starts tomorrow. */
-  private void distributeKey(OwnedList list, Set<Device> members) {
+  private void distributeKey(OwnedList list, Map<Long, Device> members) {
     ListKey key = list.getKey();
-    for (Device device : members) {
+    for (Device device : members.values()) {
       if (key != null && list.findHolder(device.getId()) == null) {
         store.commitIfStagingIsFull();
         store.requireSpace(0);
@@ -256,7 +263,7 @@ public record ListPublisher(
    * A message gets no envelope if a holder that it is not for could open it, or if its signed
    * packet exceeds the largest one.
    */
-  private void seal(OwnedList list, Item message, Set<Device> members) {
+  private void seal(OwnedList list, Item message, Map<Long, Device> members) {
     ListKey key = list.getKey();
     long nowSeconds = clock.getNowSeconds();
     if (key == null || message.endSeconds() <= clock.getWallSeconds()) {
@@ -264,7 +271,7 @@ public record ListPublisher(
     }
     SendChain chain = key.chain();
     int epoch = chain.getEpoch(nowSeconds);
-    List<Device> readers = new ArrayList<>(members);
+    List<Device> readers = new ArrayList<>(members.values());
     readers.removeIf(
         device ->
             !Objects.requireNonNull(list.findHolder(device.getId())).canOpen(key.version(), epoch));
@@ -273,7 +280,7 @@ public record ListPublisher(
             .createSharedPacket(message.id(), nowSeconds)
             .compressText(codec, NetworkTable.NO_ID);
     Set<Long> recipientIds = new HashSet<>(messages.listOutstanding(message.id()));
- if (readers.isEmpty()
+    if (readers.isEmpty()
         || !readers.stream().allMatch(device -> recipientIds.contains(device.getId()))
         || !Sealer.fitsEnvelope(
             packet.withSignature(new byte[Ed25519.SIGNATURE_BYTES]), key.stream())) {
@@ -339,14 +346,16 @@ public record ListPublisher(
             .findFirst()
             .orElseThrow(IllegalArgumentException::new)
             .zone();
-    List<Device> readers = listHolderDevices(list);
-    readers.removeIf(device -> !canOpen(list, shared, device));
-    list.markLeft(shared);
-    messages.handleSharedDeparture(
-        shared.itemId(),
-        readers,
+    Predicate<Device> isAddressed =
         device ->
-            Arrays.stream(zones.getDestinations(device)).anyMatch(own -> isSameSpace(own, zone)));
+            Arrays.stream(zones.getDestinations(device)).anyMatch(own -> isSameSpace(own, zone));
+    // The first departure has recorded the readers of the other zones.
+    boolean hasLeft = list.hasLeft(shared);
+    List<Device> readers = listHolderDevices(list);
+    readers.removeIf(
+        device -> (hasLeft && !isAddressed.test(device)) || !canOpen(list, shared, device));
+    list.markLeft(shared);
+    messages.handleSharedDeparture(shared.itemId(), readers, isAddressed);
   }
 
   private List<Device> listHolderDevices(OwnedList list) {

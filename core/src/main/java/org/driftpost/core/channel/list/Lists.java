@@ -91,7 +91,7 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
 
   /** Stages the key of a list that both sides have imported. Its members can forge its messages. */
   public void importKey(long groupId, byte[] secret, long agreedSeconds) {
-    long bindHash =  directory.getBindHash(groupId);
+    long bindHash = directory.getBindHash(groupId);
     long stream = Fields.getStream(ByteBuffer.wrap(Kdf.derive(secret, "driftpost list stream")));
     ListKey key = ListKey.derive(secret, 1, bindHash, stream, Epochs.getEpoch(agreedSeconds) - 1);
     Device owner = devices.find(directory.getDeviceId(groupId));
@@ -106,7 +106,7 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
     messages.importStream(groupId, stream);
     OwnedList list = getOwned(groupId);
     list.saveKey(key);
-    for (Device member : publisher.listMembers(groupId)) {
+    for (Device member : publisher.listMembers(groupId).values()) {
       store.commitIfStagingIsFull();
       list.markAcknowledged(list.putHolder(member, 0, 0));
     }
@@ -237,15 +237,13 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
     }
     Device owner = devices.find(ownerId);
     if (owner != null
-        && directory.admitGroup(ownerId,  directory.getBindHash(groupId)).verdict()
+        && directory.admitGroup(ownerId, directory.getBindHash(groupId)).verdict()
             == Directory.Admission.Verdict.ACCEPT) {
       joined.put(groupId, owner);
     } else {
       joined.remove(groupId);
     }
   }
-
-
 
   @Override
   public void handleDeviceStatus(Device device) {
@@ -271,7 +269,8 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
     for (long groupId; (groupId = changes.pollList(nowSeconds)) != DueSet.NONE; ) {
       OwnedList list = getOwned(groupId);
       try {
-        changes.markListAt(groupId, suspensions.callIsolated(groupId, Epochs.NEVER, () -> reconcile(list)));
+        changes.markListAt(
+            groupId, suspensions.callIsolated(groupId, Epochs.NEVER, () -> reconcile(list)));
       } catch (RefusedException noSpace) {
         changes.markListAt(groupId, nowSeconds + Scheduler.RETRY_SECONDS);
       }

@@ -64,8 +64,6 @@ public record ListMessages(
     return deviceIds;
   }
 
-
-
   public Packet createSharedPacket(long messageId, long sealedSeconds) {
     OutboxEntry entry = getEntry(messageId);
     return Packet.createMessage(

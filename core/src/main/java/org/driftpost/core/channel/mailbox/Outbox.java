@@ -86,7 +86,6 @@ final class Outbox {
   private final Changes changes;
   private final Directory directory;
   private final MailboxState state;
-  
 
   private final NumberedList<Row> rows = new NumberedList<>();
   private final Map<Long, History> histories = new HashMap<>(2);
@@ -120,7 +119,7 @@ final class Outbox {
     this.changes = changes;
     this.directory = directory;
     this.state = state;
-    
+
     tables = RecipientTable.loadAll(store);
     List<OutboxEntry> loaded = new ArrayList<>();
     store.forEach(

@@ -19,8 +19,7 @@ import org.driftpost.core.channel.contact.Directory.Recipient.Standing;
  */
 record Progress(
     OutboxEntry entry, List<Recipient> recipients, boolean isRosterComplete, long nowSeconds) {
-  static Progress compute(
-      OutboxEntry entry, Directory directory,  long nowSeconds) {
+  static Progress compute(OutboxEntry entry, Directory directory, long nowSeconds) {
     long id = directory.resolveAlias(entry.getConversationId());
     if (!entry.isToGroup()) {
       Recipient contact =

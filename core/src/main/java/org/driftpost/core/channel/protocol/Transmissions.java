@@ -108,10 +108,10 @@ public final class Transmissions {
   }
 
   public boolean contains(Device device, long itemId) {
- return find(device, itemId) != null;
- }
+    return find(device, itemId) != null;
+  }
 
- @Nullable Transmission find(Device device, long itemId) {
+  @Nullable Transmission find(Device device, long itemId) {
     Queue queue = findQueue(device);
     return queue == null ? null : queue.byId.get(itemId);
   }

@@ -16,7 +16,7 @@ public final class Changes {
   private final DueSet contacts = new DueSet();
   private final DueSet groups = new DueSet();
   private final DueSet lists = new DueSet();
- private final DueSet deviceStatuses = new DueSet();
+  private final DueSet deviceStatuses = new DueSet();
   private final DueSet devices = new DueSet();
   private final Set<ItemKey> items = new LinkedHashSet<>(0);
 
@@ -29,8 +29,6 @@ public final class Changes {
   /** The changes before this revision cannot be listed. */
   private long oldestRevision;
 
-  
-
   public Changes(RandomSource random, NodeListener listener) {
     this.listener = listener;
     // JSON numbers have 53 bits.
@@ -40,7 +38,6 @@ public final class Changes {
 
   public void markContact(long contactId) {
     contacts.mark(contactId);
-    
   }
 
   public void markContactAt(long contactId, long seconds) {
@@ -49,7 +46,6 @@ public final class Changes {
 
   public void markGroup(long groupId) {
     groups.mark(groupId);
-    
   }
 
   public void markGroupAt(long groupId, long seconds) {
@@ -67,7 +63,7 @@ public final class Changes {
 
   /** Records that the device's need for keys, or any item that is due to it, may have changed. */
   public void markDevice(long deviceId) {
-    
+
     devices.mark(deviceId);
   }
 
@@ -78,7 +74,7 @@ public final class Changes {
   /** Records a change of the device's keys, incarnation, zones, block, problem or silence. */
   public void markDeviceStatus(long deviceId) {
     deviceStatuses.mark(deviceId);
-    
+
     devices.mark(deviceId);
   }
 
@@ -90,7 +86,7 @@ public final class Changes {
   /** Records a change that the owner can see. */
   public void markConversation(long conversationId) {
     revisions.put(conversationId, ++revision);
-    
+
     listener.onMessengerChanged();
   }
 
@@ -106,8 +102,6 @@ public final class Changes {
     oldestRevision = ++revision;
     listener.onMessengerChanged();
   }
-
-
 
   public long getRevision() {
     return revision;
@@ -131,10 +125,10 @@ public final class Changes {
   }
 
   public long pollList(long nowSeconds) {
- return lists.poll(nowSeconds);
- }
+    return lists.poll(nowSeconds);
+  }
 
- public long pollDeviceStatus() {
+  public long pollDeviceStatus() {
     return deviceStatuses.poll(0);
   }
 

@@ -37,9 +37,12 @@ public final class DirectSummary {
   }
 
   public static int[] computeValues(byte[] salt, long[] addresses, int count) {
-    return Arrays.stream(DirectRecords.hashAddresses(salt, "summary", addresses, count))
-        .mapToInt(hash -> (int) (hash >>> (Long.SIZE - VALUE_BITS)))
-        .toArray();
+    long[] hashes = DirectRecords.hashAddresses(salt, "summary", addresses, count);
+    int[] values = new int[count];
+    for (int i = 0; i < count; i++) {
+      values[i] = (int) (hashes[i] >>> (Long.SIZE - VALUE_BITS));
+    }
+    return values;
   }
 
   /** Returns the request for the first {@link #REQUEST_ENTRY_COUNT} distinct {@code addresses}. */
