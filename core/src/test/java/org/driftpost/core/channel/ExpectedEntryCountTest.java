@@ -21,6 +21,7 @@ class ExpectedEntryCountTest extends GroupFixture {
 
   private final TestEndpoint ben = addContact("ben");
   private final TestEndpoint cai = addContact("cai");
+  private final TestEndpoint dawa = addContact("dawa");
 
   @Test
   void messageIsDeliveredAfterAnotherMemberHasReportedTheSecondAddition() {
@@ -31,11 +32,13 @@ class ExpectedEntryCountTest extends GroupFixture {
     assertThat(getMembership(ben)).isEqualTo(Contact.Membership.REMOVED);
 
     setMembers("ben", "cai", "dawa");
-    cai.fetch(alice.takeEnvelopes());
-    cai.send("group", "welcome");
+    // Ben has had no contact for cai, whose first entry he lacks, and so has no channel to her.
+    dawa.fetch(alice.takeEnvelopes());
+    dawa.send("group", "welcome");
     exchangeAll(RECEIPT_HOURS, alice);
 
     assertThat(getMembership(ben)).isEqualTo(Contact.Membership.ACTIVE);
+    assertThat(cai.receiveTexts()).containsExactly("welcome");
     assertBensMessageIsDelivered();
   }
 
@@ -107,7 +110,6 @@ class ExpectedEntryCountTest extends GroupFixture {
   }
 
   private void createTeamWithLostEntries(int... descendingIndexes) {
-    TestEndpoint dawa = addContact("dawa");
     exchangeAll(RECEIPT_HOURS);
     inFlight.clear();
     alice.getMessenger().createGroup("group", List.of("ben", "cai", "dawa"), false);
@@ -116,10 +118,11 @@ class ExpectedEntryCountTest extends GroupFixture {
     acceptGroup(cai);
     dawa.fetch(envelopes);
     acceptGroup(dawa);
+    List<byte[]> bensEnvelopes = new ArrayList<>(listEnvelopesFor(ben, envelopes));
     for (int index : descendingIndexes) {
-      envelopes.remove(index);
+      bensEnvelopes.remove(index);
     }
-    ben.fetch(envelopes);
+    ben.fetch(bensEnvelopes);
     acceptGroup(ben);
   }
 
