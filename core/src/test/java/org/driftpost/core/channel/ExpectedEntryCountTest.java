@@ -56,7 +56,6 @@ class ExpectedEntryCountTest extends GroupFixture {
 
   @Test
   void messageIsDeliveredAfterARestoredCreatorHasDroppedTheInventory() {
-    addContact("dawa");
     createGroup(false, "cai", "dawa");
     MemoryStorage backup = alice.storage.copy();
     setMembers("ben", "cai", "dawa");
