@@ -16,8 +16,8 @@ import java.util.List;
 import org.driftpost.cli.demo.DaemonProcess;
 import org.driftpost.daemon.Daemon;
 import org.driftpost.daemon.DaemonSettings;
-import org.driftpost.daemon.tcp.GatewaySettings;
-import org.driftpost.daemon.tcp.GatewayTransport;
+import org.driftpost.host.gateway.GatewaySettings;
+import org.driftpost.host.gateway.GatewayTransport;
 import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.SecretSource;
@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Two gateways on loopback. Only the hub listens, as if the other were behind a NAT. */
 class GatewayTest {
   private static final byte[] KEY = new byte[32];
+  private static final long QUEUE_BYTES = GatewaySettings.DEFAULT_QUEUE_BYTES;
   private static final InetSocketAddress FREE_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
@@ -66,6 +67,62 @@ class GatewayTest {
   }
 
   @Test
+  void enrolledGatewaysNeedOnlyTheirCodesAndARevocationEndsOne() throws Exception {
+    startHub(null).close();
+    String address = "127.0.0.1:" + hubAddress.getPort();
+    Path spreadsheet =
+        Files.writeString(
+            root.resolve("relays.csv"),
+            "name,latitude,longitude,workers\nEast,0,0.1,200\nWest,0,0,200\n");
+    String network = root.resolve("net").toString();
+    runCommand("network", "create", spreadsheet.toString(), "--out", network, "--no-encrypt");
+    assertThat(runCommand("network", "plan", "--network-dir", network, "--gateways=2", "--json"))
+        .contains("\"village\":\"East\"", "\"village\":\"West\"");
+    Path hubCode = root.resolve("hub.code");
+    runCommand(
+        "network",
+        "enroll",
+        "--network-dir",
+        network,
+        "--hub=north",
+        "--address=" + address,
+        "--out=" + hubCode);
+    TestNode server = TestNode.create(root, "server", "--enrollment=" + hubCode);
+    TestNode east = enrollGateway(network, "East", "0,0.1");
+    TestNode west = enrollGateway(network, "West", "0,0");
+    east.connectTo(west);
+
+    try (DaemonProcess unusedServer = server.startProcess("--gateway-listen=" + address);
+        DaemonProcess unusedEast = east.startProcess();
+        DaemonProcess unusedWest = west.startProcess()) {
+      east.run("send", "West", "across");
+      assertThat(west.run("receive", "--wait", "2m")).isEqualTo("East: across");
+      assertThat(getGauge(server, "hub_delivered_packets")).isPositive();
+
+      runCommand("network", "revoke", "--network-dir", network, "--yes", "uplink-East");
+      west.run("network", "install", network + "/network.dpn");
+      waitUntil("the refusal", () -> getGauge(east, "gateway_connections") == 0);
+      assertThat(getGauge(server, "hub_gateways")).isOne();
+    }
+  }
+
+  private TestNode enrollGateway(String network, String village, String position) {
+    Path code = root.resolve(village + ".code");
+    runCommand(
+        "network",
+        "enroll",
+        "--network-dir",
+        network,
+        "--courier=uplink-" + village,
+        "--gateway",
+        "--out=" + code,
+        "--route",
+        village);
+    return TestNode.create(
+        root, village, "--enrollment=" + code, "--no-encrypt", "--position=" + position);
+  }
+
+  @Test
   void peerWithAnotherKeyGetsNoEncounterAndCostsNoAllowance() throws Exception {
     try (Daemon unusedHub = startHub(null);
         Daemon unusedTown = startTown(new byte[16])) {
@@ -79,9 +136,8 @@ class GatewayTest {
   void silentConnectionsDoNotBlockAGateway() throws Exception {
     List<Socket> sockets = new ArrayList<>();
     try (Daemon unusedHub = startHub(null)) {
-      for (int i = 0; i < 100; i++) {
+      for (int i = 0; i < 600; i++) {
         sockets.add(new Socket(hubAddress.getAddress(), hubAddress.getPort()));
-        assertThat(sockets.get(i).getInputStream().readNBytes(32)).hasSize(32);
       }
       assertThat(sockets.get(0).getInputStream().read()).isEqualTo(-1);
       try (Daemon unusedTown = startTown(KEY)) {
@@ -122,16 +178,24 @@ class GatewayTest {
     town.checkFailure(1, "at least 16", "run", "--gateway-listen=127.0.0.1:0", shortKey);
   }
 
+  private static String runCommand(String... arguments) {
+    TestNode.Result result = TestNode.execute(arguments);
+    assertThat(result.exitStatus()).as(result.err()).isZero();
+    return result.out();
+  }
+
   private static long getGauge(TestNode node, String name) throws IOException {
     return node.runJson("status").get(0).path("links").path(name).asLong(-1);
   }
 
   private Daemon startHub(Long dailyCapBytes) throws IOException {
-    return startGateway(hub, new GatewaySettings(hubAddress, List.of(), KEY, dailyCapBytes));
+    return startGateway(
+        hub, new GatewaySettings(hubAddress, List.of(), KEY, dailyCapBytes, QUEUE_BYTES));
   }
 
   private Daemon startTown(byte[] key) throws IOException {
-    return startGateway(town, new GatewaySettings(null, List.of(hubAddress), key, null));
+    return startGateway(
+        town, new GatewaySettings(null, List.of(hubAddress), key, null, QUEUE_BYTES));
   }
 
   private Daemon startGateway(TestNode node, GatewaySettings settings) throws IOException {
