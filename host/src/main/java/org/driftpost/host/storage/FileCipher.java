@@ -1,5 +1,8 @@
 package org.driftpost.host.storage;
 
+import org.bouncycastle.util.Pack;
+import org.bouncycastle.util.Bytes;
+import javax.crypto.ShortBufferException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
@@ -16,6 +19,7 @@ final class FileCipher {
   static final int NONCE_BYTES = 12;
   private static final int RANDOM_BYTES = 8;
   private static final int BLOCK_BYTES = 16;
+  private static final int BATCH_BYTES = 4096;
 
   /** The block index of the check value. No file is long enough to reach it. */
   private static final int CHECK_BLOCK_INDEX = -1;
@@ -23,6 +27,8 @@ final class FileCipher {
   private final SecretKeySpec key;
   private final Cipher cipher;
   private final SecureRandom random = new SecureRandom();
+  private final byte[] counterBlocks = new byte[BATCH_BYTES];
+  private final byte[] keystream = new byte[BATCH_BYTES];
 
   FileCipher(byte[] key) {
     this.key = new SecretKeySpec(key, "AES");
@@ -90,28 +96,33 @@ final class FileCipher {
 
   /** Encrypts or decrypts, in place, the bytes that belong at {@code position} of a file. */
   void applyKeystream(byte[] nonce, long position, byte[] data, int offset, int length) {
-    int skippedBytes = (int) (position % BLOCK_BYTES);
-    byte[] keystream =
-        createKeystream(nonce, Math.toIntExact(position / BLOCK_BYTES), skippedBytes + length);
-    for (int i = 0; i < length; i++) {
-      data[offset + i] ^= keystream[skippedBytes + i];
+    for (int done = 0; done < length; ) {
+      int skippedBytes = (int) ((position + done) % BLOCK_BYTES);
+      int count = Math.min(length - done, BATCH_BYTES - skippedBytes);
+      fillKeystream(nonce, Math.toIntExact((position + done) / BLOCK_BYTES), skippedBytes + count);
+      Bytes.xorTo(count, keystream, skippedBytes, data, offset + done);
+      done += count;
     }
   }
 
   private byte[] completeNonce(byte[] prefix) {
     byte[] nonce = Arrays.copyOf(prefix, NONCE_BYTES);
-    byte[] check = createKeystream(nonce, CHECK_BLOCK_INDEX, BLOCK_BYTES);
-    System.arraycopy(check, 0, nonce, RANDOM_BYTES, NONCE_BYTES - RANDOM_BYTES);
+    fillKeystream(nonce, CHECK_BLOCK_INDEX, BLOCK_BYTES);
+    System.arraycopy(keystream, 0, nonce, RANDOM_BYTES, NONCE_BYTES - RANDOM_BYTES);
     return nonce;
   }
 
-  /** Returns the whole blocks that cover {@code length} bytes from {@code blockIndex}. */
-  private byte[] createKeystream(byte[] nonce, int blockIndex, int length) {
-    int blockCount = Math.max(1, (length + BLOCK_BYTES - 1) / BLOCK_BYTES);
-    ByteBuffer counters = ByteBuffer.allocate(blockCount * BLOCK_BYTES);
+  /** Computes the whole blocks that cover {@code length} bytes from {@code blockIndex}. */
+  private void fillKeystream(byte[] nonce, int blockIndex, int length) {
+    int blockCount = (length + BLOCK_BYTES - 1) / BLOCK_BYTES;
     for (int i = 0; i < blockCount; i++) {
-      counters.put(nonce).putInt(blockIndex + i);
+      System.arraycopy(nonce, 0, counterBlocks, i * BLOCK_BYTES, NONCE_BYTES);
+      Pack.intToBigEndian(blockIndex + i, counterBlocks, i * BLOCK_BYTES + NONCE_BYTES);
     }
-    return cipher.update(counters.array());
+    try {
+      cipher.update(counterBlocks, 0, blockCount * BLOCK_BYTES, keystream, 0);
+    } catch (ShortBufferException e) {
+      throw new IllegalStateException("AES refused a buffer for " + blockCount + " blocks", e);
+    }
   }
 }

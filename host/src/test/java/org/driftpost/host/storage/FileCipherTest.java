@@ -23,11 +23,11 @@ class FileCipherTest {
         Cipher.ENCRYPT_MODE,
         new SecretKeySpec(key, "AES"),
         new IvParameterSpec(Arrays.copyOf(nonce, 16)));
-    byte[] expected = reference.doFinal(new byte[10_000]);
+    byte[] expected = reference.doFinal(new byte[100_000]);
 
     byte[] actual = new byte[expected.length];
     for (int position = 0, length; position < actual.length; position += length) {
-      length = Math.min(random.nextInt(100), actual.length - position);
+      length = Math.min(random.nextInt(random.nextInt(20) == 0 ? 10_000 : 100), actual.length - position);
       cipher.applyKeystream(nonce, position, actual, position, length);
     }
 
