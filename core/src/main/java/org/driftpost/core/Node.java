@@ -2,6 +2,7 @@ package org.driftpost.core;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.SharedStorage;
@@ -10,10 +11,13 @@ import org.driftpost.core.channel.upgrade.Upgrade;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.encounter.EncounterTable;
 import org.driftpost.core.encounter.LinkEncounter;
+import org.driftpost.core.encounter.NodeParts;
 import org.driftpost.core.extension.EnrollmentTransfer;
 import org.driftpost.core.extension.NetworkTransfer;
+import org.driftpost.core.gateway.Gateway;
 import org.driftpost.core.keys.Enroller;
 import org.driftpost.core.keys.EnrollmentCode;
+import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.link.Beacon;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.ChannelFailureException;
@@ -415,6 +419,34 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  /** Returns whether the network file has this node's key as a gateway's or a hub's. */
+  public boolean isListedGatewayOrHub() {
+    Keyring keyring = refreshNode().keyring;
+    return keyring.findGatewayZone() >= 0 || keyring.isHub();
+  }
+
+  /** Returns this node's part among the gateways. The host opens at most one, and closes it. */
+  public Gateway openGateway(Gateway.Settings settings) {
+    Gateway.Host host =
+        new Gateway.Host() {
+          @Override
+          public NodeParts getParts() {
+            return refreshNode().parts;
+          }
+
+          @Override
+          public void runDueTasks() {
+            loaded.prepareRound();
+          }
+
+          @Override
+          public void installNetwork(NetworkFile file) {
+            updateNetwork(file);
+          }
+        };
+    return new Gateway(host, settings);
+  }
+
   /** Returns a fresh discovery beacon, which looks random without the network key. */
   public byte[] createBeacon() {
     return Beacon.create(getNetworkKeys().get(0), platform.random());
@@ -483,6 +515,7 @@ public final class Node implements AutoCloseable {
     int zone = node.movement.getCurrentZone();
     long cacheBytes =
         node.copies.getCacheBytes(Label.LOCAL) + node.copies.getCacheBytes(Label.PRIVATE);
+    IntPredicate hasKey = keyZone -> !node.keyring.getZoneKeys(keyZone, nowSeconds).isEmpty();
     return new NodeStatus(
         node.role,
         node.network.isAdHoc(),
@@ -503,9 +536,10 @@ public final class Node implements AutoCloseable {
         node.endpoint.listSuspendedNames(),
         enroller.getStatus(),
         node.needsPosition(),
-        node.role == Role.PHONE
-            && zone >= 0
-            && node.keyring.getZoneKeys(zone, nowSeconds).isEmpty(),
+        node.role == Role.PHONE && zone >= 0 && !hasKey.test(zone),
+        node.getPreferences().privateTravel()
+            ? List.of()
+            : node.movement.suggestCourierRoute(hasKey),
         node.getPreferences().stationaryPosition() != null,
         node.getPreferences().privateTravel(),
         !node.getPreferences().travelChosen() && node.keyring.offersPrivateTravel(),

@@ -3,6 +3,7 @@ package org.driftpost.core.policy;
 import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
 
 import com.carrotsearch.hppc.LongHashSet;
+import java.util.List;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
@@ -11,7 +12,6 @@ import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.platform.Platform;
-import org.driftpost.core.routing.Heading;
 import org.driftpost.core.routing.MovementTracker;
 
 /** Weighted replication with vaccines, inside the disclosure rules of the link classes. */
@@ -21,9 +21,6 @@ final class ZonedPolicy implements RoutingPolicy {
 
   /** Half an hour by default: the recipient has then left the peer that brought the envelope. */
   private static final int VACCINE_DELAY_DIVISOR = 8;
-
-  /** A node claims to be a gateway for this long after a remote link. */
-  private static final long GATEWAY_MILLIS = 6 * 3_600_000;
 
   private final NetworkFile network;
   private final CopyStore copies;
@@ -38,6 +35,7 @@ final class ZonedPolicy implements RoutingPolicy {
   private final GatewayCustody custody;
   private final Quarantine quarantine;
   private final boolean blindRelay;
+  private final boolean courier;
 
   /** The own envelopes that peers without the zone key have taken during this stay. */
   private final LongHashSet disclosedAddresses = new LongHashSet(0);
@@ -45,7 +43,6 @@ final class ZonedPolicy implements RoutingPolicy {
   private boolean privateTravel;
   private int stayZone;
   private int sweepNumber;
-  private long gatewayEndMillis = Long.MIN_VALUE;
 
   ZonedPolicy(
       NetworkFile network,
@@ -71,14 +68,7 @@ final class ZonedPolicy implements RoutingPolicy {
     CopyRules.NewCopy control =
         new CopyRules.NewCopy(1, /* adjusted= */ true, WeightAging.CONTROL_WEIGHT);
     rules = new CopyRules(/* caching= */ true, message, control, 2 * count, delaySeconds);
-    custody =
-        new GatewayCustody(
-            copies,
-            movement,
-            network.getZoneMap(),
-            keyring.getHolderNumber(),
-            keyring.isCourier(),
-            platform);
+    custody = new GatewayCustody(copies, movement, keyring, platform.clock());
     cacheBudget =
         new CacheBudget(
             copies,
@@ -89,6 +79,7 @@ final class ZonedPolicy implements RoutingPolicy {
             platform.clock());
     quarantine = new Quarantine(copies, network, platform);
     stayZone = movement.getCurrentZone();
+    courier = keyring.isCourier();
     blindRelay = Policies.isBlindRelay(network, keyring.getRole());
     sweepNumber = copies.getNowHour() / WeightAging.SWEEP_HOURS;
   }
@@ -106,28 +97,22 @@ final class ZonedPolicy implements RoutingPolicy {
   /** Without the zone key, a peer learns nothing but what the proofs have shown. */
   @Override
   public Claim createClaim(LinkProperties link, LinkClass peerClass, boolean enrolled) {
-    return Disclosure.isTrusted(peerClass, link.isGateway())
-        ? createClaim(link)
-        : new Claim(enrolled, Heading.NONE, 0, 0, enrolled ? 1 : 0);
+    return Disclosure.isTrusted(peerClass) ? createClaim(link) : Claim.createWithheld(enrolled);
   }
 
   private Claim createClaim(LinkProperties link) {
-    long nowMillis = platform.clock().getMonotonicMillis();
-    if (link.isGateway()) {
-      gatewayEndMillis = nowMillis + GATEWAY_MILLIS;
-    }
     int throttle = usage.getThrottle(link, LinkClass.RESIDENT);
     boolean storing = !usage.isFlashExhausted() && cacheBudget.hasCacheSpace();
     float admissionValue = storing ? cacheBudget.getAdmissionValue() : 1;
     if (getZone() == NO_ZONE) {
-      return new Claim(!linkClasses, Heading.NONE, admissionValue, throttle, 0);
+      return new Claim(Claim.Kind.PHONE, !linkClasses, List.of(), admissionValue, throttle, 0);
     }
-    // A phone with private travel would erase what its heading attracts.
-    Heading predicted = privateTravel ? Heading.NONE : movement.predictHeading();
-    Heading heading = nowMillis < gatewayEndMillis ? new Heading(getZone(), 1) : predicted;
+    boolean station = custody.isAttractingCopies() || (courier && movement.isStationary());
     return new Claim(
+        station ? Claim.Kind.STATION : Claim.Kind.PHONE,
         movement.isInReceivingZone(),
-        heading,
+        // A phone with private travel would erase what its headings attract.
+        privateTravel ? List.of() : movement.predictHeadings(),
         admissionValue,
         throttle,
         linkClasses ? movement.getRelayAffinity() : 0);
@@ -151,6 +136,7 @@ final class ZonedPolicy implements RoutingPolicy {
         copies,
         disclosure,
         valuation,
+        valuation.computeUtilities(peer),
         budget,
         own,
         peer,
@@ -206,10 +192,8 @@ final class ZonedPolicy implements RoutingPolicy {
   }
 
   @Override
-  public boolean hasCacheSpace(int zone) {
-    return zone < network.getZoneMap().getZoneCount()
-        && cacheBudget.hasCacheSpace()
-        && cacheBudget.hasQueueSpace(movement.getRoutes().resolveZone(zone));
+  public boolean reserveArrival(long senderId, int length) {
+    return usage.tryRecordWrite(length) && cacheBudget.reserveArrival(senderId, length);
   }
 
   @Override

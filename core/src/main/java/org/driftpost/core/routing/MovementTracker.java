@@ -1,6 +1,8 @@
 package org.driftpost.core.routing;
 
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.IntPredicate;
 import org.driftpost.core.model.Durations;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
@@ -265,10 +267,16 @@ public final class MovementTracker {
     return getCurrentZone() == getHomeZone() || getCurrentZone() == getTripZone();
   }
 
-  public Heading predictHeading() {
+  public List<Heading> predictHeadings() {
     return stationary || history.getCurrentZone() == NO_ZONE
-        ? Heading.NONE
-        : new HeadingPredictor(history, routes, clock.getNowSeconds()).predictHeading();
+        ? List.of()
+        : new HeadingPredictor(history, routes.getOverland(), clock.getNowSeconds())
+            .predictHeadings();
+  }
+
+  /** Returns the zones for which the owner should ask for a courier's code, the home first. */
+  public List<Integer> suggestCourierRoute(IntPredicate hasKey) {
+    return CourierSuggestion.findRoute(history, hasKey);
   }
 
   public RouteTable getRoutes() {

@@ -56,9 +56,6 @@ final class TestEndpoint implements Carrier, NodeListener {
   boolean isRelay;
   long bytesPerSecond = 1_000_000;
 
-  /** Whether {@link #bytesPerSecond} is the budgeted rate of a faster gateway link. */
-  boolean isMetered;
-
   int homeZone;
   int tripZone = -1;
   RecordStore store;
@@ -68,7 +65,7 @@ final class TestEndpoint implements Carrier, NodeListener {
   /** The addresses of the envelopes of which this endpoint no longer holds a copy. */
   private final Set<Long> removedAddresses = new HashSet<>();
 
-  private final NetworkFile network;
+  private NetworkFile network;
   private final SeededRandom random;
 
   TestEndpoint(SettableClock clock, NetworkFile network, long seed, long capacityBytes) {
@@ -111,9 +108,7 @@ final class TestEndpoint implements Carrier, NodeListener {
   }
 
   LinkProperties getLink() {
-    return isMetered
-        ? new LinkProperties(LinkKind.GATEWAY, 4096, 125_000, 0.02 * bytesPerSecond / 125_000)
-        : createLink(bytesPerSecond);
+    return createLink(bytesPerSecond);
   }
 
   /** Runs a direct exchange to its end, and returns its records. */
@@ -294,6 +289,11 @@ final class TestEndpoint implements Carrier, NodeListener {
     store = Upgrade.open(() -> RecordStore.open(storage, NodeListener.NONE), random, () -> {});
     nodeClock = new NodeClock(clock, store);
     endpoint = new Endpoint(false, network, store, nodeClock, random, this, counters, this);
+  }
+
+  void installNetwork(NetworkFile file) {
+    network = file;
+    restart();
   }
 
   void restore(MemoryStorage backup) {
