@@ -93,3 +93,26 @@ The share is from a profile of the second day at scale 1, on 12 threads, at abou
 The goal of 1 ms is met only by one thread on the first days. A whole week on 12 to 32 threads takes 1.2
 to 1.6 ms. No function has over 7% of the profile. What remains is spread over cache misses, since each
 encounter starts on two cold nodes, and about 0.5 MB of short-lived allocation per encounter.
+
+## The disks with weighted replication
+
+In 0.4.0 a phone of `highlands` 0.02 with `--hardware android` had 2.4 MB of simulated disk after three days. A parse of its snapshot showed 38,800 envelopes
+at 6 bytes each, 12,500 vaccines at their full 15 bytes, 0.58 MB of state log, 0.63 MB of header files, and 0.2 MB of durable log. The data plane dropped the header
+files of small caches and halved the state log. The rest is the simulator's:
+
+| Change | By itself |
+|---|---|
+| Share vaccines too; a token is 4 bytes, since a page of items gives the length | Disks of 914 MB against 1,239 on day 5, or 0.4 MB less for each phone. About 60 MB of that moved to the heap, by calculation |
+| Items in the heap, which has huge pages; no lock but for the first and the last reference | Nothing on one thread: 93.7 s in encounters for both, run concurrently. Contention on 32 threads was not measured |
+| State logs and header files spill from three quarters of `--memory` on | Not timed. A node reads them only when it starts, and cache files at random |
+
+A checkpoint of day 4 now takes 0.98 MB a phone. One of day 5 took 1.8 MB before the first change and the shorter state log.
+
+### What failed
+
+- **Prefetching the shared table's entries before an append.** Looking items up fell from 1.5% of the profile to 0.8%, and the total did not move (75.3 s against 73.6).
+- **G1 for a tight heap.** The indexes are rebuilt daily and grow by copying, so about 6 MB for each phone and day reach the old generation. I expected G1 to free
+  such regions without moving the rest. With 1.45 GB live in 2 GB, 34 hours of `highlands` 0.02 took 701 s of CPU against the parallel collector's 611. Its pauses were
+  shorter (26 s against 38), but concurrent marking took 13% of the profile. The parallel collector took 10% in all, with 25 full collections.
+- **Encrypting frames in place** was not built. Ciphers and links allocate 10% of an encounter's 2.3 MB, and young collections take 3 to 5% of the time, so it could gain about half a percent.
+  The ciphers' 6% are in BoringSSL and its JNI calls.

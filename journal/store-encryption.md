@@ -30,3 +30,8 @@ would otherwise cost a whole segment. The key file has a mirror for the same rea
 
 Cache files are most of a phone's store and hold only others' envelopes, so they have a key that stays, and skip the atomic rewrite and
 its two fsyncs: 0.8-1.1 ms for a new file of 1 MiB, 1.6-2.1 microseconds for a random read of 200 bytes.
+
+## Keystream buffers
+
+Each read allocated its counter blocks and its keystream, twice the size of the data. Two reused buffers of 4 kB cut the allocation of opening a full phone with
+4,000 contacts from 101 to 63 MB (`scripts/run-benchmark phone 4000`, C1 only). The CPU time stayed at 0.85 s.

@@ -1,0 +1,50 @@
+# Why workers were 62% busy
+
+Release 0.4.0 replayed `highlands` at full size on twenty 8-core workers in 2,363 s, with the threads busy for 62% of it. Nothing said what they waited for.
+
+## Wrong guesses
+
+I expected the chain of dependent encounters, as in [replay-critical-path.md](replay-critical-path.md), and then the latency of encounters between workers.
+`harnesses/scheduling_model.cpp` runs the real trace (19.1 million encounters) on the real placement, without nodes. An encounter costs 11 ms on average, more on later
+days and for phones that meet strangers. The workers' speeds are log-normal, with sigma 0.13, and the placement does not know them.
+
+| Variant | Time, s | Busy |
+|---|---|---|
+| Total work over 160 cores | 1,315 | |
+| The longest chain; with 60 ms for each encounter between workers | 115; 228 | |
+| The scheduler as it is | 1,882 | 72% |
+| Longest remaining chain first | 1,882 | 72% |
+| 20 ms instead of 60 | 1,882 | 72% |
+| Equal speeds | 1,478 | 89% |
+
+In every row the time equals the busiest worker's work. With BLE alone the chain is a tenth of the run, so neither priorities nor latency matter.
+For `highlands` 0.05 on 32 threads in one process, the model gives a chain of 21 s in 88 s, and 100% busy with the oldest task first.
+
+## The cause
+
+Four days on the real cluster, at c347a28d, agreed. The workers were 95% busy up to then, but finished day 3 between 441 and 850 s. The waiting comes at the end,
+when the early ones have nothing left. An encounter cost 11.6 to 19.5 ms, by worker, while the hypervisors withheld only 1 to 2% on most.
+
+- The planner priced all encounters alike, and took the difference for the machine's speed. It then gave half of all weight to the stores' sizes.
+- It balanced each day by itself, so a worker that was behind stayed behind.
+- Checkpoints took 4.4% of the threads' time, and threads waited another 3.9% for the four snapshots that could be in flight.
+
+## Changes
+
+| Change | Effect by itself |
+|---|---|
+| Price each node by its measured CPU time, and drop the estimate of speeds | In a test of the planner on the full trace, with costs that differ by district (0.7 to 1.3) and machine (1 to 1.3), the busiest worker has 1.30, 1.05, 1.02 and 1.03 times the mean on days 1 to 4. It moves 3,016, 834 and 716 nodes, and 0.8 to 1.7% of the edges' weight is cut |
+| Start each worker's load with its backlog | Not measured by itself |
+| Stores as a second constraint, which binds only near 1.4 times a fair share | Not measured by itself. Without equal sizes as a default, a small scenario went wholly to one worker |
+| Replicate a checkpoint from the disk, in the background | No node waits for a checkpoint |
+| Write references instead of expanding and hashing each envelope | `highlands` 0.02: 20 s of CPU for the checkpoint of day 3 before, 3.1 s for the larger one of day 4 after |
+
+## A full disk
+
+At full size a checkpoint took 5.5 MB a phone, twice with the replica. The fourth filled the 32 GB disks, and the next attempt ran into the same error.
+A failed write now discards that period's files, and the run keeps the checkpoint before it. [replay-memory.md](replay-memory.md) has the smaller format.
+
+## Depth-first scheduling gains nothing now
+
+Within each 32,768 tasks, the one that became ready last ran first. Eleven hours of day 5 of `highlands` 0.02, on one thread, concurrently: 92.3 s in encounters against 93.7,
+and 9.9 s of garbage collection against 12.6. The process's CPU time was 200 s against 199. It had cost 15% across machines before, so it stays out.
