@@ -1,14 +1,14 @@
 package org.driftpost.host.storage;
 
-import org.bouncycastle.util.Pack;
-import org.bouncycastle.util.Bytes;
-import javax.crypto.ShortBufferException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import javax.crypto.Cipher;
+import javax.crypto.ShortBufferException;
 import javax.crypto.spec.SecretKeySpec;
+import org.bouncycastle.util.Bytes;
+import org.bouncycastle.util.Pack;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -27,7 +27,9 @@ class FileCipherTest {
 
     byte[] actual = new byte[expected.length];
     for (int position = 0, length; position < actual.length; position += length) {
-      length = Math.min(random.nextInt(random.nextInt(20) == 0 ? 10_000 : 100), actual.length - position);
+      length =
+          Math.min(
+              random.nextInt(random.nextInt(20) == 0 ? 10_000 : 100), actual.length - position);
       cipher.applyKeystream(nonce, position, actual, position, length);
     }
 
