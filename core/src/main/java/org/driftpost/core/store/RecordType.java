@@ -76,14 +76,14 @@ public enum RecordType {
 
   /**
    * Returns whether other records refer to this one, and no peer can replace it. The {@link Parity}
-   * then covers it from its first commit.
+   * then covers it from its commit. Packets rewrite a channel's record, so there it covers the
+   * version that {@code isNew}, from which a reset recovers.
    */
-  static boolean needsParity(int code) {
-    return code == DEVICE.code
-        || code == INVITATION.code
-        || code == CONTACT.code
+  static boolean needsParity(int code, boolean isNew) {
+    return code == CONTACT.code
         || code == GROUP_STATE.code
-        || code == FACT.code;
+        || code == FACT.code
+        || (isNew && (code == DEVICE.code || code == INVITATION.code));
   }
 
   /** Returns whether the loss of a change to the record must be reported as a rollback. */
