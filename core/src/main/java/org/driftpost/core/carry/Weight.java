@@ -11,7 +11,7 @@ public final class Weight {
   /** Stored codes are below this. */
   public static final int CODE_LIMIT = 1 << 15;
 
-  /** Coarse codes count half octaves down from 4, and are below this. */
+  /** Coarse codes count half octaves down from 16, and are below this. */
   public static final int COARSE_CODE_LIMIT = 64;
 
   /** Without this many low bits, a stored code counts half octaves. */
@@ -21,7 +21,7 @@ public final class Weight {
   private static final int MANTISSA_BITS = 23;
   private static final int COARSE_SHIFT = MANTISSA_BITS - 1;
   private static final int ONE_BITS = Float.floatToRawIntBits(1f);
-  private static final int MAX_COARSE_BITS = Float.floatToRawIntBits(4f);
+  private static final int MAX_COARSE_BITS = Float.floatToRawIntBits(16f);
 
   /** The leading bits of the weight whose code is 0. */
   private static final int CODE_OFFSET = (Float.floatToRawIntBits(16f) >> CODE_SHIFT) - CODE_LIMIT;
@@ -64,7 +64,7 @@ public final class Weight {
 
   /** Approximates {@code weight} to the power {@code exponent}, identically on every platform. */
   public static float raise(float weight, float exponent) {
-    int logarithm = Math.min(0, Float.floatToRawIntBits(weight) - ONE_BITS);
+    int logarithm = Float.floatToRawIntBits(weight) - ONE_BITS;
     return Float.intBitsToFloat(ONE_BITS + (int) (logarithm * exponent));
   }
 }

@@ -159,7 +159,7 @@ final class CacheBudget {
     Claim own =
         new Claim(
             Claim.Kind.PHONE, movement.isInReceivingZone(), movement.predictHeadings(), 0, 0, 0);
-    float[] utilities = valuation.computeUtilities(own);
+    Utilities utilities = new Utilities(valuation, own);
     boolean gateway = custody.isGateway();
     return ValueEviction.evict(
         copies,
@@ -171,12 +171,13 @@ final class CacheBudget {
                 : computeValue(index, slot, valuation, utilities));
   }
 
-  private float computeValue(CopyIndex index, int slot, Valuation valuation, float[] utilities) {
+  private float computeValue(CopyIndex index, int slot, Valuation valuation, Utilities utilities) {
     int destination = index.getZone(slot);
-    boolean local = destination == movement.getHomeZone() || valuation.isLocal(destination);
-    float relayUtility = index.hasFlag(slot, CopyIndex.AT_RELAY) ? 0 : Valuation.RELAY_UTILITY / 2;
-    float factor = Valuation.getTimeFactor(valuation.getRemainingHours(index, slot), local);
-    float value = index.getWeight(slot) * (utilities[destination] + relayUtility) * factor;
+    float relayUtility = index.hasFlag(slot, CopyIndex.AT_RELAY) ? 0 : Utilities.RELAY_UTILITY / 2;
+    int remainingHours = valuation.getRemainingHours(index, slot);
+    float value =
+        valuation.computeValue(destination, index.getWeight(slot), remainingHours)
+            * (utilities.getUtility(destination) + relayUtility);
     return index.hasFlag(slot, CopyIndex.URGENT) ? 1 : value;
   }
 }

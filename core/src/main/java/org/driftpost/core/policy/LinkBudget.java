@@ -11,8 +11,8 @@ final class LinkBudget {
 
   private static final double RADIO_BYTES_PER_SECOND = 2700;
 
-  /** On a fast link the price stands for the receiver's storage, not for airtime. */
-  private static final float MIN_PRICE = 0.018f;
+  /** The price on a fast link, and the least on any. */
+  private static final float MIN_PRICE = 0.01f;
 
   /** At the owner's limit, a round carries little more than the two phones' own envelopes. */
   private static final int EXHAUSTED_DIVISOR = 80;
@@ -47,7 +47,9 @@ final class LinkBudget {
 
   /** Returns the least value for which a copy is worth its airtime. */
   float getPrice() {
-    double price = Math.max(MIN_PRICE, RADIO_PRICE * RADIO_BYTES_PER_SECOND / bytesPerSecond);
+    double radioPrice = RADIO_PRICE * RADIO_BYTES_PER_SECOND / bytesPerSecond;
+    double price =
+        fast && throttle < Claim.MAX_THROTTLE ? MIN_PRICE : Math.max(MIN_PRICE, radioPrice);
     return (float) (price * network.get(Setting.PRICE_FACTOR)) * (1 << throttle);
   }
 }

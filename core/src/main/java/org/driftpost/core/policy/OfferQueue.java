@@ -41,10 +41,11 @@ public final class OfferQueue {
   private static final int MAX_CANDIDATE_COUNT = 49_152;
 
   /**
-   * The cost of an offer's entry and its answer, in envelopes of mean length. It is seven times the
-   * bytes, for the lookups on both sides.
+   * The cost of an offer's entry and its answer, in envelopes of mean length. Its bytes are far
+   * less, but the optimizer of journal/value-function.md found their airtime better spent on a
+   * lower price.
    */
-  private static final float ENTRY_COST = 0.25f;
+  private static final float ENTRY_COST = 0.5f;
 
   /** The useful answers that a stratum is assumed to have before its first offer. */
   private static final float PRIOR_USEFUL_COUNT = 0.5f;

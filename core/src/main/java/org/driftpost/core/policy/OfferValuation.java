@@ -7,12 +7,12 @@ import org.driftpost.core.carry.Weight;
 /** What each copy is worth to the peer of one round, and whether that exceeds the link's price. */
 final class OfferValuation {
   /** On a fast link, the factor on the price of a transit copy for a phone that may leave. */
-  private static final float CARRIER_PRICE_FACTOR = 0.15f;
+  private static final float CARRIER_PRICE_FACTOR = 0.165f;
 
   private static final float CARRIER_PROBABILITY = 0.2f;
 
   /** On a fast link, the factor on the price of this zone's envelopes for a resident. */
-  private static final float RESIDENT_PRICE_FACTOR = 0.3f;
+  private static final float RESIDENT_PRICE_FACTOR = 0.21f;
 
   /** With fewer visible copies than this the network is lightly loaded, and prices fall. */
   private static final float LOADED_COPY_COUNT = 1000;
@@ -22,7 +22,7 @@ final class OfferValuation {
   private final float localPrice;
   private final float transitPrice;
   private final float relayUtility;
-  private final float[] utilities;
+  private final Utilities utilities;
   private final float[] giverFactors;
 
   OfferValuation(WeightedForwarding round) {
@@ -38,18 +38,21 @@ final class OfferValuation {
     transitPrice = price * (budget.fast && carrier ? CARRIER_PRICE_FACTOR : 1);
     localPrice = price * (budget.fast && peer.resident() ? RESIDENT_PRICE_FACTOR : 1);
     relayUtility =
-        peer.kind() == Claim.Kind.WITHHELD ? 0 : Valuation.RELAY_UTILITY * peer.relayAffinity();
+        peer.kind() == Claim.Kind.WITHHELD ? 0 : Utilities.RELAY_UTILITY * peer.relayAffinity();
     utilities = round.peerUtilities();
-    giverFactors = valuation.computeGiverFactors(round.own());
+    Utilities own = new Utilities(valuation, round.own());
+    giverFactors = new float[valuation.getZoneCount()];
+    for (int zone = 0; zone < giverFactors.length; zone++) {
+      giverFactors[zone] = own.getGiverFactor(zone);
+    }
   }
 
   /** Returns, by destination, a weight code that every copy with a positive rank exceeds. */
   int[] getMinWeightCodes() {
-    int[] codes = new int[utilities.length];
+    int[] codes = new int[giverFactors.length];
     for (int zone = 0; zone < codes.length; zone++) {
-      float maxFactor =
-          (utilities[zone] + relayUtility) * giverFactors[zone] * Valuation.MAX_COPY_FACTOR;
-      codes[zone] = Weight.encode(getPrice(zone) / maxFactor) - 1;
+      float maxUtility = (utilities.getUtility(zone) + relayUtility) * giverFactors[zone];
+      codes[zone] = Weight.encode(valuation.findMinWeight(zone, getPrice(zone) / maxUtility)) - 1;
     }
     return codes;
   }
@@ -64,17 +67,15 @@ final class OfferValuation {
     int remainingHours = valuation.getRemainingHours(index, slot);
     boolean atRelay = index.hasFlag(slot, CopyIndex.AT_RELAY);
     float value =
-        index.getWeight(slot)
-            * (utilities[destination] + (atRelay ? 0 : relayUtility))
-            * giverFactors[destination]
-            * valuation.getCopyFactor(index, slot);
-    float rank =
-        valuation.isLocal(destination) ? value : value * Valuation.getAgeFactor(remainingHours);
+        valuation.computeValue(destination, index.getWeight(slot), remainingHours)
+            * valuation.getHintFactor(index, slot)
+            * (utilities.getUtility(destination) + (atRelay ? 0 : relayUtility))
+            * giverFactors[destination];
     if (remainingHours > 0 && round.copies().isUnsent(index, slot)) {
       // However short-lived, a message must leave its author.
-      return Math.max(Math.max(rank, getPrice(destination)), Float.MIN_NORMAL);
+      return Math.max(Math.max(value, getPrice(destination)), Float.MIN_NORMAL);
     }
-    return value > getPrice(destination) && rank >= round.peer().admissionValue() ? rank : 0;
+    return value > getPrice(destination) && value >= round.peer().admissionValue() ? value : 0;
   }
 
   private float getPrice(int destination) {

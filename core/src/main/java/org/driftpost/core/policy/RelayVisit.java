@@ -28,10 +28,13 @@ public final class RelayVisit {
   /** The part of its weight that a copy gives the relay, once in a stay. */
   private static final float UPLOAD_SHARE = 0.5f;
 
+  /** The weight in a block of an envelope that is new to the relay, and the most of any. */
+  private static final float UPLOADED_WEIGHT = 1.5f;
+
   private static final float THIS_ZONE_FACTOR = 2;
 
   /** An upload has a fixed size, so copies that a relay has had fill what new ones leave. */
-  private static final float REPEAT_FACTOR = 0.1f;
+  private static final float REPEAT_FACTOR = 0.13f;
 
   /** The least rank of an own message whose block is gone. */
   private static final float AUTHORED_VALUE = 0.05f;
@@ -62,8 +65,7 @@ public final class RelayVisit {
 
   private final CopyStore copies;
   private final Valuation valuation;
-  private final float[] utilities;
-  private final float[] giverFactors;
+  private final Utilities utilities;
   private final RandomSource random;
   private final CacheBudget cacheBudget;
   private int remainingUrgentCount;
@@ -82,8 +84,7 @@ public final class RelayVisit {
     this.cacheBudget = cacheBudget;
     this.isolated = isolated;
     this.uploadsAuthored = uploadsAuthored;
-    utilities = valuation.computeUtilities(own);
-    giverFactors = valuation.computeGiverFactors(own);
+    utilities = new Utilities(valuation, own);
   }
 
   /**
@@ -134,7 +135,8 @@ public final class RelayVisit {
       markAtRelay(index, slot);
     }
     int remainingHours = valuation.getRemainingHours(index, slot);
-    boolean local = valuation.isLocal(index.getZone(slot));
+    int destination = index.getZone(slot);
+    boolean local = valuation.isLocal(destination);
     boolean authored = index.hasFlag(slot, CopyIndex.AUTHORED);
     // On a slow link the recipient may request the block, and the relay would know both ends.
     if (remainingHours <= 0 || (authored && local && !uploadsAuthored)) {
@@ -142,9 +144,9 @@ public final class RelayVisit {
     }
     float value =
         index.getWeight(slot)
-            * giverFactors[index.getZone(slot)]
-            * valuation.getCopyFactor(index, slot)
-            * (local ? THIS_ZONE_FACTOR : Valuation.getAgeFactor(remainingHours))
+            * valuation.getUrgency(destination, remainingHours)
+            * valuation.getHintFactor(index, slot)
+            * (local ? THIS_ZONE_FACTOR : utilities.getGiverFactor(destination))
             * (index.hasFlag(slot, CopyIndex.AT_RELAY) ? REPEAT_FACTOR : 1);
     if (listing != Listing.HELD
         && index.hasFlag(slot, CopyIndex.URGENT)
@@ -184,7 +186,8 @@ public final class RelayVisit {
       index.setWeight(slot, index.getWeight(slot) - share);
     }
     markAtRelay(index, slot);
-    return Weight.encodeCoarse(renewed ? 1 : Math.min(1, share), random);
+    return Weight.encodeCoarse(
+        renewed ? UPLOADED_WEIGHT : Math.min(UPLOADED_WEIGHT, share), random);
   }
 
   /**
@@ -192,7 +195,7 @@ public final class RelayVisit {
    * uploader's {@code weight}, as withholding the block could.
    */
   public static float getStreamedWeight(float weight, int streamCount) {
-    float base = Weight.raise(weight, 1 / 1.5f);
+    float base = Weight.raise(Math.min(UPLOADED_WEIGHT, weight), 1 / 1.5f);
     base /= 1 + STREAM_DECAY * streamCount * base;
     return STREAMED_SHARE * base * (float) Math.sqrt(base);
   }
@@ -200,9 +203,9 @@ public final class RelayVisit {
   public boolean isWorthKeeping(byte[] buffer, int offset, float weight) {
     int destination = valuation.resolveZone(Envelope.getZone(buffer, offset));
     int expiryHour = (int) (Envelope.getExpirySeconds(buffer, offset) / 3600);
-    boolean local = valuation.isLocal(destination);
-    float factor = Valuation.getTimeFactor(expiryHour - valuation.nowHour, local);
-    float value = weight * utilities[destination] * factor;
+    float value =
+        valuation.computeValue(destination, weight, expiryHour - valuation.nowHour)
+            * utilities.getUtility(destination);
     return value > MIN_KEPT_VALUE && value > cacheBudget.getAdmissionValue();
   }
 

@@ -3,108 +3,85 @@ package org.driftpost.core.policy;
 import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
 
 import java.util.Arrays;
-import java.util.List;
 import org.driftpost.core.carry.CopyIndex;
-import org.driftpost.core.envelope.Envelope;
-import org.driftpost.core.routing.Heading;
+import org.driftpost.core.carry.Weight;
 import org.driftpost.core.routing.RouteTable;
 
 /**
- * The factors of a copy's value in one zone and hour: value = weight x the receiver's utility for
- * the destination x the copy's own factor. An optimizer chose the constants:
- * journal/value-function.md.
+ * The part of a copy's value that no holder affects, in one zone and hour: its rarity x its urgency
+ * x the factors for its destination and progress hint. {@link Utilities} has the other part. An
+ * optimizer chose the constants of both: journal/value-function.md.
  */
 final class Valuation {
-  /** The utility that a phone near a relay adds for an envelope that no relay here has had. */
-  static final float RELAY_UTILITY = 0.4f;
+  /** Rarity is the weight, compressed around {@link #PIVOT_WEIGHT} by these exponents. */
+  private static final float TRANSIT_EXPONENT = 0.77f;
 
-  /** The utility of a station for any envelope in transit. */
-  static final float STATION_UTILITY = 2;
+  private static final float LOCAL_EXPONENT = 0.58f;
+  private static final float PIVOT_WEIGHT = 0.125f;
 
-  /** The utilities for an envelope of this zone. */
-  private static final float RESIDENT_UTILITY = 2;
+  /** A copy gains less on a long route, since more can still go wrong. */
+  private static final float COST_EXPONENT = -0.38f;
 
-  private static final float VISITOR_UTILITY = 0.1f;
+  private static final float REFERENCE_COST = 5;
 
-  /** The utility of any phone for an envelope in transit: it meets others, who may be better. */
-  private static final float BASE_UTILITY = 0.05f;
+  /** In a large zone, one more holder is less likely to be the one that meets the recipient. */
+  private static final float LOCAL_POPULATION_EXPONENT = -0.35f;
 
-  /** The same for a phone that withholds its claim. */
-  private static final float UNKNOWN_UTILITY = 0.55f;
+  private static final float TRANSIT_POPULATION_EXPONENT = 0.2f;
+  private static final float REFERENCE_POPULATION = 200;
 
-  /** The utility of a certain trip that saves {@link #FULL_PROGRESS} of the route cost. */
-  private static final float TRIP_UTILITY = 5;
+  /** The range of the zones on which the exponents were fitted. */
+  private static final int MIN_POPULATION = 100;
 
-  private static final float FULL_PROGRESS = 5;
+  private static final int MAX_POPULATION = 1000;
 
-  /** A holder that will itself make that progress divides a copy's value by 1 plus this. */
-  private static final float OWN_TRIP_DISCOUNT = 3;
+  /** The factor of a copy whose envelope has been nearer. It falls further with the distance. */
+  private static final float BEHIND_FACTOR = 0.8f;
 
-  /** The factor of a copy whose envelope has been nearer; it halves with each further distance. */
-  private static final float BEHIND_FACTOR = 0.7f;
-
-  private static final float BEHIND_HALVING_HINT_STEPS = 6;
-  private static final float MIN_BEHIND_EXPONENT = -10;
+  private static final double BEHIND_HALVING_HINT_STEPS = 15;
 
   /** The factor of a copy that no resident of this zone is known to have. */
-  private static final float UNDEPOSITED_FACTOR = 1.2f;
+  private static final float UNDEPOSITED_FACTOR = 1.5f;
 
-  /** With this long left, an envelope has half its chance. */
-  private static final float HALF_CHANCE_HOURS = 7;
+  /** With this long left beyond its route's time, an envelope has half its chance. */
+  private static final float TRANSIT_HALF_CHANCE_HOURS = 8;
 
-  private static final float LOCAL_HALF_CHANCE_HOURS = 4;
+  private static final float LOCAL_HALF_CHANCE_HOURS = 3;
 
   /** The time that a route takes at best. */
-  private static final float HOURS_PER_COST = 0.4f;
+  private static final float HOURS_PER_COST = 1;
 
   /** The header's expiry is this much later than the message's, on average. */
   private static final float EXPIRY_SLACK_HOURS = 2;
 
   private static final int MAX_LIFETIME_HOURS = 76;
-  private static final double AGE_HALF_LIFE_HOURS = 28;
 
-  /** The remaining hours at which the age factor is 1. */
+  /** An old envelope in transit has most likely been carried onward already. */
+  private static final double TRANSIT_HALF_LIFE_HOURS = 26;
+
+  /** An old envelope in its zone has little time left to be fetched, so its value grows. */
+  private static final double LOCAL_HALF_LIFE_HOURS = -60;
+
+  /** The remaining hours at which an age factor is 1. */
   private static final int REFERENCE_HOURS = 50;
 
-  /** A long envelope takes more of a link, but often holds several messages. */
-  private static final double LENGTH_EXPONENT = -0.4;
-
-  private static final double REFERENCE_BYTES = 150;
   private static final float HINT_STEPS_PER_ROOT_COST = 20;
+
+  // By remaining hours.
+  private static final float[] TRANSIT_CHANCES = computeChances(TRANSIT_HALF_CHANCE_HOURS);
   private static final float[] LOCAL_CHANCES = computeChances(LOCAL_HALF_CHANCE_HOURS);
-  private static final float[] TRANSIT_CHANCES = computeChances(HALF_CHANCE_HOURS);
-  private static final float[] AGE_FACTORS = new float[MAX_LIFETIME_HOURS + 1];
-  private static final float[] LENGTH_FACTORS = new float[Envelope.MAX_BYTES + 1];
+  private static final float[] TRANSIT_AGE_FACTORS = computeAgeFactors(TRANSIT_HALF_LIFE_HOURS);
+  private static final float[] LOCAL_AGE_FACTORS = computeAgeFactors(LOCAL_HALF_LIFE_HOURS);
 
   /** By the hint here less the copy's, plus {@link CopyIndex#NO_HINT}. */
-  private static final float[] HINT_FACTORS = new float[2 * CopyIndex.NO_HINT + 1];
-
-  static {
-    for (int hours = 0; hours < AGE_FACTORS.length; hours++) {
-      AGE_FACTORS[hours] =
-          (float) StrictMath.pow(2, (hours - REFERENCE_HOURS) / AGE_HALF_LIFE_HOURS);
-    }
-    for (int length = 0; length < LENGTH_FACTORS.length; length++) {
-      double ratio = length <= Envelope.MAX_CONTROL_BYTES ? 1 : length / REFERENCE_BYTES;
-      LENGTH_FACTORS[length] = (float) StrictMath.pow(ratio, LENGTH_EXPONENT);
-    }
-    Arrays.fill(HINT_FACTORS, UNDEPOSITED_FACTOR);
-    HINT_FACTORS[CopyIndex.NO_HINT] = 1;
-    for (int steps = 1; steps <= CopyIndex.NO_HINT; steps++) {
-      float exponent = Math.max(MIN_BEHIND_EXPONENT, -steps / BEHIND_HALVING_HINT_STEPS);
-      HINT_FACTORS[CopyIndex.NO_HINT + steps] = BEHIND_FACTOR * (float) StrictMath.pow(2, exponent);
-    }
-  }
-
-  /** No {@link #getCopyFactor} exceeds this. */
-  static final float MAX_COPY_FACTOR =
-      UNDEPOSITED_FACTOR * LENGTH_FACTORS[Envelope.MAX_CONTROL_BYTES + 1];
+  private static final float[] HINT_FACTORS = computeHintFactors();
 
   final int zone;
   final int nowHour;
-  private final RouteTable routes;
+  final RouteTable routes;
   private final float[] costs;
   private final int[] hints;
+  private final float[] destinationFactors;
 
   /** Without a {@code zone}, every envelope counts as one for this zone. */
   Valuation(RouteTable routes, int zone, int nowHour) {
@@ -113,7 +90,18 @@ final class Valuation {
     this.nowHour = nowHour;
     costs = zone == NO_ZONE ? new float[routes.getZoneCount()] : routes.getCosts(zone);
     hints = new int[costs.length];
-    Arrays.setAll(hints, i -> computeHint(costs[i]));
+    destinationFactors = new float[costs.length];
+    int population = zone == NO_ZONE ? MIN_POPULATION : routes.getPopulation(zone);
+    float size =
+        Math.max(MIN_POPULATION, Math.min(MAX_POPULATION, population)) / REFERENCE_POPULATION;
+    for (int destination = 0; destination < costs.length; destination++) {
+      hints[destination] = computeHint(costs[destination]);
+      destinationFactors[destination] =
+          isLocal(destination)
+              ? Weight.raise(size, LOCAL_POPULATION_EXPONENT)
+              : Weight.raise(size, TRANSIT_POPULATION_EXPONENT)
+                  * Weight.raise(costs[destination] / REFERENCE_COST, COST_EXPONENT);
+    }
   }
 
   private static float[] computeChances(float halfChanceHours) {
@@ -125,55 +113,28 @@ final class Valuation {
     return chances;
   }
 
-  /** Steps widen with the cost, so that one byte resolves both villages and districts. */
-  static int computeHint(float cost) {
-    return Math.min(CopyIndex.NO_HINT - 1, (int) (HINT_STEPS_PER_ROOT_COST * Math.sqrt(cost)));
-  }
-
-  /** Returns the utility of the node that makes {@code claim}, by destination. */
-  float[] computeUtilities(Claim claim) {
-    float baseUtility =
-        switch (claim.kind()) {
-          case PHONE -> BASE_UTILITY;
-          case WITHHELD -> claim.resident() ? UNKNOWN_UTILITY : BASE_UTILITY;
-          case STATION -> STATION_UTILITY;
-        };
-    float localUtility = claim.resident() ? RESIDENT_UTILITY : VISITOR_UTILITY;
-    float[] utilities = computeProgress(claim.headings());
-    for (int destination = 0; destination < costs.length; destination++) {
-      utilities[destination] =
-          isLocal(destination) ? localUtility : baseUtility + TRIP_UTILITY * utilities[destination];
-    }
-    return utilities;
-  }
-
-  /** Returns, by destination, the factor for giving away what the holder may itself carry on. */
-  float[] computeGiverFactors(Claim own) {
-    float[] factors = computeProgress(own.headings());
-    for (int destination = 0; destination < costs.length; destination++) {
-      factors[destination] = 1 / (1 + OWN_TRIP_DISCOUNT * factors[destination]);
+  private static float[] computeAgeFactors(double halfLifeHours) {
+    float[] factors = new float[MAX_LIFETIME_HOURS + 1];
+    for (int remaining = 0; remaining < factors.length; remaining++) {
+      factors[remaining] = (float) StrictMath.pow(2, (remaining - REFERENCE_HOURS) / halfLifeHours);
     }
     return factors;
   }
 
-  /** Returns, by destination, the expected share of full progress at a trip's best stop. */
-  private float[] computeProgress(List<Heading> headings) {
-    float[] progress = new float[costs.length];
-    for (int i = 0; i < headings.size() && zone != NO_ZONE; i++) {
-      Heading heading = headings.get(i);
-      float[] lowestCosts = costs.clone();
-      for (int stop : routes.findPath(zone, routes.resolveZone(heading.zone()))) {
-        float[] stopCosts = routes.getCosts(stop);
-        for (int destination = 0; destination < costs.length; destination++) {
-          lowestCosts[destination] = Math.min(lowestCosts[destination], stopCosts[destination]);
-        }
-      }
-      for (int destination = 0; destination < costs.length; destination++) {
-        float savedCost = costs[destination] - lowestCosts[destination];
-        progress[destination] += heading.probability() * Math.min(1, savedCost / FULL_PROGRESS);
-      }
+  private static float[] computeHintFactors() {
+    float[] factors = new float[2 * CopyIndex.NO_HINT + 1];
+    Arrays.fill(factors, UNDEPOSITED_FACTOR);
+    factors[CopyIndex.NO_HINT] = 1;
+    for (int steps = 1; steps <= CopyIndex.NO_HINT; steps++) {
+      factors[CopyIndex.NO_HINT + steps] =
+          BEHIND_FACTOR * (float) StrictMath.pow(2, -steps / BEHIND_HALVING_HINT_STEPS);
     }
-    return progress;
+    return factors;
+  }
+
+  /** Steps widen with the cost, so that one byte resolves both villages and districts. */
+  static int computeHint(float cost) {
+    return Math.min(CopyIndex.NO_HINT - 1, (int) (HINT_STEPS_PER_ROOT_COST * Math.sqrt(cost)));
   }
 
   int getZoneCount() {
@@ -192,33 +153,43 @@ final class Valuation {
     return costs[destination];
   }
 
-  /**
-   * Returns the factor for the copy's remaining time, progress hint and length, without its age.
-   */
-  float getCopyFactor(CopyIndex index, int slot) {
-    int destination = index.getZone(slot);
-    return getChance(destination, getRemainingHours(index, slot))
-        * HINT_FACTORS[CopyIndex.NO_HINT + hints[destination] - index.getHint(slot)]
-        * LENGTH_FACTORS[index.getLength(slot)];
+  /** Returns the value of a copy to a node with the utility 1, before {@link #getHintFactor}. */
+  float computeValue(int destination, float weight, int remainingHours) {
+    float rarity = PIVOT_WEIGHT * Weight.raise(weight / PIVOT_WEIGHT, getExponent(destination));
+    return rarity * destinationFactors[destination] * getUrgency(destination, remainingHours);
   }
 
-  /** Returns the chance that an envelope can still arrive in time. */
-  private float getChance(int destination, int remainingHours) {
-    // An estimate of the route that is too high must not strand an envelope.
-    int routeHours = Math.min(remainingHours * 3 / 4, (int) (costs[destination] * HOURS_PER_COST));
-    float[] chances = isLocal(destination) ? LOCAL_CHANCES : TRANSIT_CHANCES;
-    return chances[clampHours(remainingHours - routeHours)];
+  /** Returns a weight at or below which no copy has {@code value}, at any time or hint. */
+  float findMinWeight(int destination, float value) {
+    float maxAgeFactor =
+        isLocal(destination) ? LOCAL_AGE_FACTORS[0] : TRANSIT_AGE_FACTORS[MAX_LIFETIME_HOURS];
+    float rarity = value / (destinationFactors[destination] * maxAgeFactor * UNDEPOSITED_FACTOR);
+    // Outside this range the bit arithmetic of raise would overflow.
+    float ratio = Math.max(0x1p-40f, Math.min(0x1p40f, rarity / PIVOT_WEIGHT));
+    return PIVOT_WEIGHT * Weight.raise(ratio, 1 / getExponent(destination));
   }
 
-  /** Returns the product of the chance and the age factor, for an envelope without a route. */
-  static float getTimeFactor(int remainingHours, boolean local) {
+  private float getExponent(int destination) {
+    return isLocal(destination) ? LOCAL_EXPONENT : TRANSIT_EXPONENT;
+  }
+
+  /** Returns the chance of still arriving in time, times the age factor. */
+  float getUrgency(int destination, int remainingHours) {
     int hours = clampHours(remainingHours);
-    return local ? LOCAL_CHANCES[hours] : TRANSIT_CHANCES[hours] * AGE_FACTORS[hours];
+    if (isLocal(destination)) {
+      return LOCAL_CHANCES[hours] * LOCAL_AGE_FACTORS[hours];
+    }
+    // An estimate of the route that is too high must not strand an envelope.
+    int routeHours = Math.min(hours * 3 / 4, (int) (costs[destination] * HOURS_PER_COST));
+    return TRANSIT_CHANCES[hours - routeHours] * TRANSIT_AGE_FACTORS[hours];
   }
 
-  /** Ranks an envelope in transit: an old one has most likely been carried onward already. */
+  float getHintFactor(CopyIndex index, int slot) {
+    return HINT_FACTORS[CopyIndex.NO_HINT + hints[index.getZone(slot)] - index.getHint(slot)];
+  }
+
   static float getAgeFactor(int remainingHours) {
-    return AGE_FACTORS[clampHours(remainingHours)];
+    return TRANSIT_AGE_FACTORS[clampHours(remainingHours)];
   }
 
   private static int clampHours(int hours) {

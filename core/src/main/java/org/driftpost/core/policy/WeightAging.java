@@ -10,27 +10,26 @@ import org.driftpost.core.envelope.Envelope;
 final class WeightAging {
   static final int SWEEP_HOURS = 2;
 
-  static final float MESSAGE_WEIGHT = 12;
-  static final float CONTROL_WEIGHT = 0.15f;
+  /** An author raises its message to this weight again until a relay is known to have it. */
+  static final float MESSAGE_WEIGHT = 15;
 
-  /** An author raises its envelope to this weight again until a relay is known to have it. */
-  private static final float AUTHORED_WEIGHT = 0.6f * MESSAGE_WEIGHT;
+  static final float CONTROL_WEIGHT = 0.22f;
 
   /** The weights toward which progress renews a message, in a zone of the reference population. */
-  private static final float TRANSIT_WEIGHT = 2;
+  private static final float TRANSIT_WEIGHT = 1.85f;
 
-  private static final float ARRIVAL_WEIGHT = 3;
+  private static final float ARRIVAL_WEIGHT = 3.2f;
   private static final double REFERENCE_POPULATION = 150;
 
   /** A larger zone needs more copies before one meets the recipient or the next traveller. */
-  private static final double POPULATION_EXPONENT = 0.6;
+  private static final double POPULATION_EXPONENT = 0.63;
 
   private static final float VACCINE_DECAY = 0.8f;
 
   /** Progress raises weight / target to this power, less the saved cost over FULL_RENEWAL. */
-  private static final float RENEWAL_EXPONENT = 0.4f;
+  private static final float RENEWAL_EXPONENT = 0.58f;
 
-  private static final float FULL_RENEWAL = 5;
+  private static final float FULL_RENEWAL = 5.8f;
 
   private WeightAging() {}
 
@@ -41,7 +40,7 @@ final class WeightAging {
       if (index.hasFlag(slot, CopyIndex.AUTHORED)
           && !index.hasFlag(slot, CopyIndex.AT_RELAY | CopyIndex.CONTROL)
           && !here.isAhead(index, slot)) {
-        index.setWeight(slot, Math.max(AUTHORED_WEIGHT, index.getWeight(slot)));
+        index.setWeight(slot, MESSAGE_WEIGHT);
       }
     }
     for (Label label : Label.VALUES) {
@@ -53,11 +52,11 @@ final class WeightAging {
   }
 
   /**
-   * Renews the private copies for a move from where the route costs were {@code costsBefore}, into
-   * a zone with {@code population} workers. A detour keeps the weight, since most travellers come
-   * back.
+   * Renews the private copies for a move from where the route costs were {@code costsBefore}. A
+   * detour keeps the weight, since most travellers come back.
    */
-  static void renewPrivate(CopyStore copies, float[] costsBefore, Valuation here, int population) {
+  static void renewPrivate(CopyStore copies, float[] costsBefore, Valuation here) {
+    int population = here.routes.getPopulation(here.zone);
     float zoneScale =
         (float) StrictMath.pow(Math.max(1, population / REFERENCE_POPULATION), POPULATION_EXPONENT);
     CopyIndex index = copies.getCopies(Label.PRIVATE);

@@ -14,14 +14,13 @@ import org.driftpost.core.network.Setting;
 /**
  * Weighted replication between two phones: offer while a copy's value exceeds the link's price.
  *
- * @param peerUtilities by destination
  * @param disclosedAddresses the own envelopes that peers without the zone key took in this stay
  */
 record WeightedForwarding(
     CopyStore copies,
     Disclosure disclosure,
     Valuation valuation,
-    float[] peerUtilities,
+    Utilities peerUtilities,
     LinkBudget budget,
     Claim own,
     Claim peer,
@@ -31,6 +30,9 @@ record WeightedForwarding(
     implements Forwarding {
   /** What is new to a station is rarer in its zone than the share says. */
   private static final float STATION_WEIGHT = 1;
+
+  /** The part of an offered weight that moves to a peer that already holds the envelope. */
+  private static final float MERGED_SHARE = 2 / 3f;
 
   private static final float ANNOUNCEMENT_ENTRY_BYTES = 1.6f;
 
@@ -144,7 +146,7 @@ record WeightedForwarding(
   @Override
   public void handleSent(CopyIndex index, int slot, Share share) {
     // A station meets many phones, and keeps its weight for those that take the copy further.
-    float utility = peerUtilities[index.getZone(slot)] / Valuation.STATION_UTILITY;
+    float utility = peerUtilities.getUtility(index.getZone(slot)) / Utilities.STATION_UTILITY;
     boolean station = own.kind() == Claim.Kind.STATION;
     giveWeight(index, slot, share.weight() * (station ? Math.min(1, utility) : 1));
     index.setBackoff(slot, 0);
@@ -169,7 +171,7 @@ record WeightedForwarding(
       // The peer could otherwise mark an unsent envelope, and recognize it in another zone.
       return;
     }
-    giveWeight(index, slot, hasStation() ? 0 : weight);
+    giveWeight(index, slot, getMergedWeight(weight));
     index.setBackoff(slot, index.getBackoff(slot) + 1);
     if (atRelay) {
       index.setFlag(slot, CopyIndex.AT_RELAY, true);
@@ -179,11 +181,16 @@ record WeightedForwarding(
   private void giveWeight(CopyIndex index, int slot, float givenWeight) {
     float weight = index.getWeight(slot);
     // Another link may have taken weight since the offer.
-    index.setWeight(slot, Math.max(weight - givenWeight, weight / 4));
+    float keptWeight = Math.max(weight - givenWeight, weight / 4);
+    index.setWeight(slot, keptWeight * peerUtilities.getWeightFactor(index.getZone(slot)));
     markShared(index, slot);
   }
 
   /** A station renews what it receives, so merging weights with it would inflate them. */
+  private float getMergedWeight(float offeredWeight) {
+    return hasStation() ? 0 : MERGED_SHARE * offeredWeight;
+  }
+
   private boolean hasStation() {
     return own.kind() == Claim.Kind.STATION || peer.kind() == Claim.Kind.STATION;
   }
@@ -200,7 +207,7 @@ record WeightedForwarding(
 
   @Override
   public void mergeOffer(CopyIndex index, int slot, Share share) {
-    takeShare(index, slot, share, hasStation() ? 0 : share.weight());
+    takeShare(index, slot, share, getMergedWeight(share.weight()));
     index.setBackoff(slot, index.getBackoff(slot) + 1);
   }
 

@@ -153,7 +153,7 @@ final class ZonedPolicy implements RoutingPolicy {
         copies,
         disclosure,
         valuation,
-        valuation.computeUtilities(peer),
+        new Utilities(valuation, peer),
         budget,
         own,
         peer,
@@ -244,8 +244,7 @@ final class ZonedPolicy implements RoutingPolicy {
     int zone = movement.getCurrentZone();
     if (zone != stayZone && zone != NO_ZONE && stayZone != NO_ZONE) {
       float[] costsBefore = movement.getRoutes().getCosts(stayZone);
-      int population = network.getZoneMap().getPopulation(zone);
-      WeightAging.renewPrivate(copies, costsBefore, createValuation(), population);
+      WeightAging.renewPrivate(copies, costsBefore, createValuation());
       // No peer chooses the time of a move, and the visit to the new zone may be short.
       quarantine.releaseCopies();
     }

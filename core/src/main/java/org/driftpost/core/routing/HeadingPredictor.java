@@ -16,7 +16,7 @@ record HeadingPredictor(MovementHistory history, RouteTable routes, long nowSeco
   private static final float STATED_TRIP_PROBABILITY = 0.9f;
 
   /** A trip ends this long after its departure, unless it has returned earlier. */
-  private static final int TRIP_SECONDS = 10 * HOUR_SECONDS;
+  private static final int TRIP_SECONDS = 9 * HOUR_SECONDS;
 
   /** A visitor who has stayed this long is half as likely to go home next. */
   private static final float SETTLING_SECONDS = 8 * HOUR_SECONDS;

@@ -1,6 +1,6 @@
 package org.driftpost.core.routing;
 
-import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.IntArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -22,6 +22,17 @@ public final class RouteTable {
   /** The daily trips at which waiting for a carrier costs as much as the crossing. */
   private static final float BREAK_EVEN_TRIPS = 8;
 
+  private static final double TRIPS_EXPONENT = 0.8;
+
+  /**
+   * Long trips start in large zones. A route from a zone without a gateway costs up to this over
+   * (100 + its workers) more, in full from {@link #LONG_ROUTE_COST}.
+   */
+  private static final float BOARDING_COST = 360;
+
+  private static final float BOARDING_POPULATION = 100;
+  private static final float LONG_ROUTE_COST = 6;
+
   /** Exceeds a day's travel, and bounds the work that a peer's claim can cause. */
   private static final int MAX_PATH_LENGTH = 20;
 
@@ -29,10 +40,15 @@ public final class RouteTable {
 
   private record Edge(int neighbor, float cost) {}
 
+  /** The cheapest routes from one origin: by destination, the cost and the last zone before it. */
+  private record Routes(float[] costs, char[] predecessors) {}
+
   // The zone map is not referenced, so that its cache entry can be collected.
   private final Edge[][] edges;
   private final int[] resolvedZones;
-  private final AtomicReferenceArray<float[]> costsByOrigin;
+  private final int[] populations;
+  private final int[] gatewayZones;
+  private final AtomicReferenceArray<Routes> routesByOrigin;
 
   private final RouteTable overland;
 
@@ -40,7 +56,9 @@ public final class RouteTable {
     overland = gatewayZones.length == 0 ? this : new RouteTable(zones, new int[0]);
     edges = new Edge[zones.getZoneCount()][];
     resolvedZones = IntStream.range(0, edges.length).map(zones::resolveZone).toArray();
-    costsByOrigin = new AtomicReferenceArray<>(edges.length);
+    populations = IntStream.range(0, edges.length).map(zones::getPopulation).toArray();
+    this.gatewayZones = gatewayZones;
+    routesByOrigin = new AtomicReferenceArray<>(edges.length);
     int maxTrips = 1;
     for (int zone = 0; zone < edges.length; zone++) {
       for (int neighbor : zones.getNeighbors(zone)) {
@@ -57,7 +75,8 @@ public final class RouteTable {
       ZoneMap zones, int[] gatewayZones, int zone, float breakEvenTrips) {
     Map<Integer, Edge> edgesByNeighbor = new LinkedHashMap<>();
     for (int neighbor : zones.getNeighbors(zone)) {
-      float cost = 1 + breakEvenTrips / Math.max(1, zones.getDailyTrips(zone, neighbor));
+      float ratio = breakEvenTrips / Math.max(1, zones.getDailyTrips(zone, neighbor));
+      float cost = 1 + (float) StrictMath.pow(ratio, TRIPS_EXPONENT);
       edgesByNeighbor.put(neighbor, new Edge(neighbor, cost));
     }
     if (Arrays.stream(gatewayZones).anyMatch(gatewayZone -> gatewayZone == zone)) {
@@ -89,44 +108,48 @@ public final class RouteTable {
     return resolvedZones[zone];
   }
 
-  /** Returns the first zones that a traveller enters on the cheapest way from {@code zone}. */
-  public int[] findPath(int zone, int destination) {
-    IntArrayList path = new IntArrayList();
-    int hop = zone;
-    for (int next;
-        path.size() < MAX_PATH_LENGTH && (next = overland.getNextHop(hop, destination)) != hop;
-        hop = next) {
-      path.add(next);
-    }
-    return path.toArray();
+  public int getPopulation(int zone) {
+    return populations[zone];
   }
 
-  /** Returns the next zone on the cheapest route, or {@code zone} if there is none. */
-  private int getNextHop(int zone, int destination) {
-    int bestZone = zone;
-    float bestCost = zone == destination ? 0 : UNREACHABLE;
-    for (Edge edge : edges[zone]) {
-      float cost = edge.cost + getCosts(edge.neighbor)[destination];
-      if (cost < bestCost) {
-        bestCost = cost;
-        bestZone = edge.neighbor;
-      }
+  /** Returns the first zones that a traveller enters on the cheapest way from {@code zone}. */
+  public int[] findPath(int zone, int destination) {
+    Routes routes = overland.getRoutes(zone);
+    IntArrayDeque path = new IntArrayDeque();
+    boolean reachable = routes.costs[destination] < UNREACHABLE;
+    for (int hop = destination; reachable && hop != zone; hop = routes.predecessors[hop]) {
+      path.addFirst(hop);
     }
-    return bestZone;
+    return Arrays.copyOf(path.toArray(), Math.min(MAX_PATH_LENGTH, path.size()));
   }
 
   /** Returns the cost to each destination. The caller must not change the array. */
   public float[] getCosts(int origin) {
-    float[] costs = costsByOrigin.get(origin);
-    if (costs == null) {
-      costs = computeCosts(origin);
-      costsByOrigin.set(origin, costs);
+    return getRoutes(origin).costs;
+  }
+
+  private Routes getRoutes(int origin) {
+    Routes routes = routesByOrigin.get(origin);
+    if (routes == null) {
+      routes = computeRoutes(origin);
+      addBoardingCost(origin, routes.costs);
+      routesByOrigin.set(origin, routes);
     }
-    return costs;
+    return routes;
+  }
+
+  private void addBoardingCost(int origin, float[] costs) {
+    boolean hasGateway = Arrays.binarySearch(gatewayZones, origin) >= 0;
+    float fullCost = hasGateway ? 0 : BOARDING_COST / (BOARDING_POPULATION + populations[origin]);
+    for (int zone = 0; zone < costs.length; zone++) {
+      float cost = costs[zone] + fullCost * Math.min(1, costs[zone] / LONG_ROUTE_COST);
+      costs[zone] = Math.min(UNREACHABLE, cost);
+    }
   }
 
   /** Dijkstra's algorithm. Non-negative floats order like their bits, so a long is a queue key. */
-  private float[] computeCosts(int origin) {
+  private Routes computeRoutes(int origin) {
+    char[] predecessors = new char[edges.length];
     float[] costs = new float[edges.length];
     Arrays.fill(costs, UNREACHABLE);
     costs[origin] = 0;
@@ -142,10 +165,11 @@ public final class RouteTable {
         float cost = costs[zone] + edge.cost;
         if (cost < costs[edge.neighbor]) {
           costs[edge.neighbor] = cost;
+          predecessors[edge.neighbor] = (char) zone;
           queue.add((long) Float.floatToIntBits(cost) << Integer.SIZE | edge.neighbor);
         }
       }
     }
-    return costs;
+    return new Routes(costs, predecessors);
   }
 }

@@ -30,15 +30,17 @@ class TripValueTest {
 
   @Test
   void longTripIsWorthMoreForDistantZonesAndAsMuchForThoseOnItsWay() {
-    float[] shortTrip = computeUtilities(3);
-    float[] longTrip = computeUtilities(7);
-    float[] noTrip = valuation.computeUtilities(Claim.RESIDENT);
+    Utilities shortTrip = computeUtilities(3);
+    Utilities longTrip = computeUtilities(7);
+    Utilities noTrip = new Utilities(valuation, Claim.RESIDENT);
 
-    assertThat(longTrip[network.getZone(9)]).isGreaterThan(2 * shortTrip[network.getZone(9)]);
-    assertThat(longTrip[network.getZone(3)])
-        .isEqualTo(shortTrip[network.getZone(3)])
-        .isGreaterThan(noTrip[network.getZone(3)]);
-    assertThat(longTrip[network.getZone(0)]).isEqualTo(noTrip[network.getZone(0)]);
+    assertThat(longTrip.getUtility(network.getZone(9)))
+        .isGreaterThan(2 * shortTrip.getUtility(network.getZone(9)));
+    assertThat(longTrip.getUtility(network.getZone(3)))
+        .isEqualTo(shortTrip.getUtility(network.getZone(3)))
+        .isGreaterThan(noTrip.getUtility(network.getZone(3)));
+    assertThat(longTrip.getUtility(network.getZone(0)))
+        .isEqualTo(noTrip.getUtility(network.getZone(0)));
   }
 
   @Test
@@ -55,9 +57,9 @@ class TripValueTest {
     assertThat(readClaim(phone).kind()).isEqualTo(Claim.Kind.STATION);
   }
 
-  private float[] computeUtilities(int farSite) {
+  private Utilities computeUtilities(int farSite) {
     List<Heading> headings = List.of(new Heading(network.getZone(farSite), 1));
-    return valuation.computeUtilities(new Claim(Claim.Kind.PHONE, true, headings, 0, 0, 0));
+    return new Utilities(valuation, new Claim(Claim.Kind.PHONE, true, headings, 0, 0, 0));
   }
 
   private Claim readClaim(TestDevice phone) {
