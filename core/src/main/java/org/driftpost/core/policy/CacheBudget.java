@@ -71,14 +71,16 @@ final class CacheBudget {
         && copies.hasDiskSpace();
   }
 
-  /** Returns false if a copy for {@code destination} would join a gateway's queue that is full. */
-  boolean hasQueueSpace(int destination) {
-    return !custody.isGateway() || custodyQuota.hasSpace(destination, getLocalBudgetBytes());
+  /** As {@link #reserve}, for a copy from the gateway {@code senderId}. */
+  boolean reserveArrival(long senderId, int length) {
+    return custodyQuota.tryAddArrival(senderId, length, getLocalBudgetBytes()) && reserve(length);
   }
 
   /** As {@link #reserve}, for an envelope. */
   boolean reserveCopy(int destination, int length) {
-    boolean reserved = hasQueueSpace(destination) && reserve(length);
+    boolean reserved =
+        (!custody.isGateway() || custodyQuota.hasSpace(destination, getLocalBudgetBytes()))
+            && reserve(length);
     if (reserved) {
       custodyQuota.addCopy(destination, length);
     }
@@ -160,13 +162,12 @@ final class CacheBudget {
         new Claim(
             Claim.Kind.PHONE, movement.isInReceivingZone(), movement.predictHeadings(), 0, 0, 0);
     Utilities utilities = new Utilities(valuation, own);
-    boolean gateway = custody.isGateway();
     return ValueEviction.evict(
         copies,
         index,
         bytes,
         slot ->
-            gateway && custody.isInCustody(index, slot)
+            custody.isProtected(index, slot)
                 ? ValueEviction.PROTECTED
                 : computeValue(index, slot, valuation, utilities));
   }
