@@ -38,6 +38,18 @@ class ZoneUpdateTest extends EndpointPairFixture {
   }
 
   @Test
+  void firstUpdateForASecondZoneIsLongerThanAReceipt() {
+    alice.tripZone = 2;
+    alice.runDueTasks();
+    clock.advanceSeconds(2 * HOUR_SECONDS);
+    alice.runDueTasks();
+
+    assertThat(alice.takeEnvelopes())
+        .isNotEmpty()
+        .allMatch(envelope -> envelope.length > Envelope.MAX_CONTROL_BYTES);
+  }
+
+  @Test
   void contactsWhoBothMovedFindEachOther() {
     alice.send("bob", "hello");
     alice.takeEnvelopes();

@@ -3,6 +3,9 @@ package org.driftpost.core.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.driftpost.core.encounter.wire.Offer;
+import org.driftpost.core.network.RelaySite;
+import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.routing.Heading;
 import org.driftpost.core.routing.RouteTable;
 import org.driftpost.core.testing.TestDevice;
@@ -55,6 +58,52 @@ class TripValueTest {
 
     phone.moveTo(2);
     assertThat(readClaim(phone).kind()).isEqualTo(Claim.Kind.STATION);
+  }
+
+  @Test
+  void newsThatAnEnvelopeHasBeenNearerSpreadsThroughAnswers() {
+    TestDevice resident = network.addPhone(2);
+    List<byte[]> envelopes = network.createEnvelopes(1, 6, network.getZone(7));
+    network.createPeer(2, 2).sendCopies(envelopes, 1).visit(resident);
+    assertThat(readLead(resident, envelopes)).isZero();
+
+    network.createPeer(2, 2).answerOffers(Offer.createHeldAnswer(false, 2)).visit(resident);
+
+    assertThat(readLead(resident, envelopes)).isEqualTo(2);
+  }
+
+  @Test
+  void routeFromASmallZoneCostsMoreThanTheSameRouteFromALargeOne() {
+    ZoneMap map =
+        TestNetwork.createBuilder(1)
+            .addRelay(new RelaySite("town", TestNetwork.getPosition(1), 2000))
+            .addRoute(0, 1, 50)
+            .build()
+            .getZoneMap();
+    int village = map.findZone(TestNetwork.getPosition(0));
+    int town = map.findZone(TestNetwork.getPosition(1));
+    RouteTable routes = RouteTable.getShared(map);
+
+    assertThat(routes.getCosts(village)[town]).isGreaterThan(routes.getCosts(town)[village]);
+  }
+
+  /** The offer selection skips every copy at or below this weight without computing its value. */
+  @Test
+  void noCopyAtTheMinimumWeightExceedsTheValue() {
+    for (int zone = 0; zone < valuation.getZoneCount(); zone++) {
+      for (float value = 1e-6f; value < 100; value *= 3) {
+        float weight = valuation.findMinWeight(zone, value);
+        for (int hours = 0; hours < 100; hours++) {
+          assertThat(valuation.computeValue(zone, weight, hours)).isLessThan(value);
+        }
+      }
+    }
+  }
+
+  private int readLead(TestDevice phone, List<byte[]> envelopes) {
+    int answer =
+        network.createPeer(2, 2).ignoreOffers().probe(envelopes).visit(phone).answers.get(0);
+    return Offer.getLead((byte) answer);
   }
 
   private Utilities computeUtilities(int farSite) {

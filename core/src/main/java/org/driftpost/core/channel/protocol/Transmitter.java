@@ -14,6 +14,7 @@ import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Reset;
 import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.platform.RandomSource;
@@ -66,7 +67,12 @@ public record Transmitter(
     }
     Packet packet = packets.createReceipt(channel);
     boolean withReceipts = policy.sendsReceipts();
-    int sizeClass = packets.selectSizeClass(channel, 0, packet, withReceipts);
+    // Carriers know an envelope's priority only from its length.
+    int minBytes = priority == Priority.CONTROL ? 0 : Envelope.MAX_CONTROL_BYTES + 1;
+    int sizeClass =
+        Math.max(
+            Envelope.selectSizeClass(minBytes),
+            packets.selectSizeClass(channel, 0, packet, withReceipts));
     Receipts.Filled filled =
         packets.fillPacket(channel, packet, Sealer.getCapacityBytes(sizeClass), withReceipts);
     if (channel instanceof Device device) {

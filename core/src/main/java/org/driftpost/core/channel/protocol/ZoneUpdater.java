@@ -65,8 +65,8 @@ public record ZoneUpdater(
   boolean sendUpdate(Channel channel, boolean justSent) {
     ZoneState state = channel.getZones();
     boolean onTrip = Zones.getTrip(state.getAnnounced()) != Zones.NONE;
-    // Every later message depends on a new home.
-    Priority priority = onTrip ? Priority.CONTROL : Priority.ORDINARY;
+    // Every later message depends on a new home, which begins as a second zone.
+    Priority priority = onTrip && state.getUpdateCount() > 0 ? Priority.CONTROL : Priority.ORDINARY;
     if (!justSent && !transmitter.sendReceipt(channel, priority)) {
       return false;
     }
