@@ -177,6 +177,7 @@ final class AddressRanking {
   private void addCursors(ReceiveWindow window) {
     int knownCount = window.getKnownCount();
     window.setTestedRange(knownCount, knownCount);
+    window.setLocalEnd(0);
     double weight = byTraffic ? getArrivalWeight(window) : 1;
     int gap = window.findGapBelow(knownCount);
     if (gap >= 0) {
@@ -281,7 +282,10 @@ final class AddressRanking {
 
   private AddressList merge(int testedCount, int rankedCount) {
     AddressList list =
-        new AddressList(cursors.isEmpty() ? 0 : rankedCount + cursors.size() * 3 / 4);
+        new AddressList(
+            cursors.isEmpty()
+                ? 0
+                : rankedCount + cursors.stream().mapToInt(AddressRanking::estimateCount).sum());
     // A bucket queue: values only fall, and their order within a bucket does not matter.
     @Nullable Cursor[] buckets = new Cursor[BUCKET_COUNT];
     cursors.forEach(cursor -> enqueue(cursor, buckets));
@@ -303,9 +307,14 @@ final class AddressRanking {
         enqueue(cursor, buckets);
       }
     }
-    long[] buffer = new long[Math.max(SendChain.RECOVERY_INDEX_COUNT, rankedCount)];
+    long[] buffer = new long[cursors.stream().mapToInt(cursor -> cursor.count).max().orElse(0)];
     cursors.forEach(cursor -> computeAddresses(cursor, list, buffer));
     return list;
+  }
+
+  /** Returns about how many addresses of {@code cursor} follow the ranked ones. */
+  private static int estimateCount(Cursor cursor) {
+    return cursor.window.isReusable() ? SendChain.RECOVERY_INDEX_COUNT : 1;
   }
 
   /** A second address lets a rarely tested window survive the loss of its first envelope. */
@@ -325,7 +334,11 @@ final class AddressRanking {
   }
 
   private static boolean append(Cursor cursor, AddressList list) {
-    list.add(cursor.lastRank, cursor.window, cursor.index);
+    ReceiveWindow window = cursor.window;
+    if (cursor.index == window.getLocalEnd()) {
+      window.setLocalEnd(cursor.index + 1);
+    }
+    list.add(cursor.lastRank, window, cursor.index);
     cursor.lastRank = list.size - 1;
     cursor.count++;
     return cursor.advance();

@@ -15,6 +15,7 @@ public final class Changes {
   private final NodeListener listener;
   private final DueSet contacts = new DueSet();
   private final DueSet groups = new DueSet();
+  private final DueSet lists = new DueSet();
   private final DueSet deviceStatuses = new DueSet();
   private final DueSet devices = new DueSet();
   private final Set<ItemKey> items = new LinkedHashSet<>(0);
@@ -28,8 +29,6 @@ public final class Changes {
   /** The changes before this revision cannot be listed. */
   private long oldestRevision;
 
-  private long markCount;
-
   public Changes(RandomSource random, NodeListener listener) {
     this.listener = listener;
     // JSON numbers have 53 bits.
@@ -39,7 +38,6 @@ public final class Changes {
 
   public void markContact(long contactId) {
     contacts.mark(contactId);
-    markCount++;
   }
 
   public void markContactAt(long contactId, long seconds) {
@@ -48,16 +46,24 @@ public final class Changes {
 
   public void markGroup(long groupId) {
     groups.mark(groupId);
-    markCount++;
   }
 
   public void markGroupAt(long groupId, long seconds) {
     groups.markAt(groupId, seconds);
   }
 
+  /** Records that the next sealing must look at an own list's messages, key and holders. */
+  public void markList(long groupId) {
+    lists.mark(groupId);
+  }
+
+  public void markListAt(long groupId, long seconds) {
+    lists.markAt(groupId, seconds);
+  }
+
   /** Records that the device's need for keys, or any item that is due to it, may have changed. */
   public void markDevice(long deviceId) {
-    markCount++;
+
     devices.mark(deviceId);
   }
 
@@ -68,7 +74,7 @@ public final class Changes {
   /** Records a change of the device's keys, incarnation, zones, block, problem or silence. */
   public void markDeviceStatus(long deviceId) {
     deviceStatuses.mark(deviceId);
-    markCount++;
+
     devices.mark(deviceId);
   }
 
@@ -80,7 +86,7 @@ public final class Changes {
   /** Records a change that the owner can see. */
   public void markConversation(long conversationId) {
     revisions.put(conversationId, ++revision);
-    markCount++;
+
     listener.onMessengerChanged();
   }
 
@@ -95,11 +101,6 @@ public final class Changes {
   public void markAllConversations() {
     oldestRevision = ++revision;
     listener.onMessengerChanged();
-  }
-
-  /** Returns a number that grows whenever a contact, a group or a device is marked as changed. */
-  public long getMarkCount() {
-    return markCount;
   }
 
   public long getRevision() {
@@ -121,6 +122,10 @@ public final class Changes {
 
   public long pollGroup(long nowSeconds) {
     return groups.poll(nowSeconds);
+  }
+
+  public long pollList(long nowSeconds) {
+    return lists.poll(nowSeconds);
   }
 
   public long pollDeviceStatus() {
