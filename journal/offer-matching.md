@@ -31,6 +31,7 @@ The sender lists an address once a round, and gives a repeated candidate the ear
 
 The receiver's table is chained, with 5 to 6 bytes an address. An insertion has no branch, and a search advances all chains of an offer together. A candidate is confirmed by hashing its address.
 Vaccines remove copies during a round and move others, so each index logs its last 256 removals, and the table adds the changed slots. The prototype skipped that, and missed moved copies.
+The first version took the bucket from the value itself. The peer knows the salt, so it could have sent copies that fill one chain, and exhausted the heap with one offer. A secret multiplier now selects the bucket.
 A thread keeps at most four tables, and rebuilds one that another link has taken. So 32 links cost bounded memory, and no result depends on the cache.
 
 A query used to test at most 24,576 copies of each label. It now tests all, so a full query to a holder of 65,000 copies for its zones has one false match.

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.driftpost.core.crypto.AddressPrf;
+import org.driftpost.core.platform.RandomSource;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ public final class SaltedLookup {
 
   private final List<CopyIndex> indexes;
   private final AddressPrf salt;
+  private final int tableSeed;
 
   /** The size and the removal count of each index when the table was last updated. */
   private final int[] hashedSizes;
@@ -56,11 +58,12 @@ public final class SaltedLookup {
     }
   }
 
-  public SaltedLookup(CopyStore store, AddressPrf salt) {
-    this(store.indexes, salt);
+  public SaltedLookup(CopyStore store, AddressPrf salt, RandomSource random) {
+    this(store.indexes, salt, (int) random.nextLong());
   }
 
-  SaltedLookup(List<CopyIndex> indexes, AddressPrf salt) {
+  SaltedLookup(List<CopyIndex> indexes, AddressPrf salt, int tableSeed) {
+    this.tableSeed = tableSeed;
     this.indexes = indexes;
     this.salt = salt;
     hashedSizes = new int[indexes.size()];
@@ -112,7 +115,7 @@ public final class SaltedLookup {
   }
 
   private void rebuildTable(SaltedTable borrowed, HashHandler handler) {
-    borrowed.rebuild(indexes, salt, handler);
+    borrowed.rebuild(indexes, salt, tableSeed, handler);
     table = borrowed;
     tableGeneration = borrowed.getGeneration();
     recordSizes();

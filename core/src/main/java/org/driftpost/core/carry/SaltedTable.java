@@ -37,6 +37,7 @@ final class SaltedTable {
   private int[] entries = {};
   private int[] loadedLinks = {};
 
+  private int multiplier;
   private int bucketShift;
   private int nextEntry;
   private long generation;
@@ -54,7 +55,10 @@ final class SaltedTable {
     return generation;
   }
 
-  void rebuild(List<CopyIndex> indexes, AddressPrf salt, SaltedLookup.HashHandler handler) {
+  /** {@code seed} must be secret: the peer knows the salt, and could otherwise fill one chain. */
+  void rebuild(
+      List<CopyIndex> indexes, AddressPrf salt, int seed, SaltedLookup.HashHandler handler) {
+    multiplier = seed | 1;
     generation++;
     int entryCount = indexes.stream().mapToInt(CopyIndex::getSize).sum();
     int bucketCount = Integer.highestOneBit(Math.max(BATCH_COUNT, entryCount / 2));
@@ -112,7 +116,7 @@ final class SaltedTable {
     }
     for (int position = 0; position < values.length; position++) {
       positions[position] = position;
-      entries[position] = heads[values[position] >>> bucketShift];
+      entries[position] = heads[(values[position] * multiplier) >>> bucketShift];
     }
     // All chains advance together, so that their cache misses overlap. Entry 0 links to itself.
     for (int count = values.length; count > 0; ) {
@@ -140,11 +144,13 @@ final class SaltedTable {
     int[] bucketHeads = heads;
     int[] entryLinks = links;
     int shift = bucketShift;
+    int factor = multiplier;
     int firstEntry = nextEntry;
     for (int i = 0; i < count; i++) {
       int value = (int) batch[i];
-      entryLinks[firstEntry + i] = value << ENTRY_BITS | bucketHeads[value >>> shift];
-      bucketHeads[value >>> shift] = firstEntry + i;
+      int bucket = (value * factor) >>> shift;
+      entryLinks[firstEntry + i] = value << ENTRY_BITS | bucketHeads[bucket];
+      bucketHeads[bucket] = firstEntry + i;
     }
     nextEntry += count;
   }

@@ -56,11 +56,6 @@ record LinkSession(
         Salt.deriveAnnouncementSalt(handshakeHash, initiator == own, roundNumber));
   }
 
-  AddressPrf createOfferSalt(int roundNumber, int offerNumber, boolean own) {
-    return new AddressPrf(
-        Salt.deriveOfferSalt(handshakeHash, initiator == own, roundNumber, offerNumber));
-  }
-
   DirectExchange startDirectExchange(int roundNumber) {
     byte[] ownSalt = Salt.deriveDirectSalt(handshakeHash, initiator, roundNumber);
     byte[] peerSalt = Salt.deriveDirectSalt(handshakeHash, !initiator, roundNumber);

@@ -37,7 +37,7 @@ final class PhoneExchange implements Round {
     node = session.node();
     handoffs = session.receiver();
     offers = new OfferSender(session, roundNumber, forwarding);
-    lookup = new SaltedLookup(node.copies(), session.createSalt(roundNumber, false));
+    lookup = new SaltedLookup(node.copies(), session.createSalt(roundNumber, false), node.random());
     vaccines =
         new VaccineSender(
             node.copies(),

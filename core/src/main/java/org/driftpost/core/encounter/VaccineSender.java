@@ -57,18 +57,6 @@ final class VaccineSender {
     }
   }
 
-  /** Queues the vaccine of {@code address}, and returns false if there is none that is visible. */
-  boolean tryAddVaccine(long address) {
-    for (Label label : labels) {
-      CopyIndex index = copies.getVaccines(label);
-      int slot = index.find(address);
-      if (slot != CopyIndex.ABSENT && addVaccine(index, slot)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Returns whether links may see the vaccine. */
   private boolean addVaccine(CopyIndex index, int slot) {
     boolean released = !index.hasFlag(slot, CopyIndex.DELAYED);

@@ -12,7 +12,6 @@ import org.driftpost.core.carry.Weight;
 public final class Selection {
   private static final int RANK_BITS = 9;
   private static final int RANK_COUNT = 1 << RANK_BITS;
-  static final int LAST_RANK = RANK_COUNT - 1;
   private static final int PRIVATE_BIT = 1 << CopyIndex.SLOT_BITS;
   private static final int RANK_SHIFT = CopyIndex.SLOT_BITS + 1;
 

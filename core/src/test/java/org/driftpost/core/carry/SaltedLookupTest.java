@@ -8,6 +8,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Offer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,7 +23,7 @@ class SaltedLookupTest {
   void matchesEqualTheIndexesAfterAnyChanges(int lookupCount, int maxChangeCount) {
     List<AddressPrf> salts = IntStream.range(0, lookupCount).mapToObj(i -> createSalt()).toList();
     List<SaltedLookup> lookups =
-        salts.stream().map(salt -> new SaltedLookup(indexes, salt)).toList();
+        salts.stream().map(salt -> new SaltedLookup(indexes, salt, random.nextInt())).toList();
     for (int step = 0; step < 100; step++) {
       for (int i = random.nextInt(maxChangeCount); i >= 0; i--) {
         changeIndex(indexes.get(random.nextInt(indexes.size())));
@@ -46,6 +47,25 @@ class SaltedLookupTest {
         assertThat(matches.getSlots(index)).isEqualTo(expected);
       }
     }
+  }
+
+  /** The peer knows the salt, and sends copies whose values share their top and bottom bytes. */
+  @Test
+  void craftedAddressesDoNotFillOneChain() {
+    AddressPrf salt = createSalt();
+    CopyIndex index = indexes.get(0);
+    while (index.getSize() < 100) {
+      long[] addresses = random.longs(4096).toArray();
+      int[] values = Offer.computeValues(salt, addresses);
+      IntStream.range(0, values.length)
+          .filter(i -> (values[i] & 0xff0000ff) == 0)
+          .forEach(i -> index.add(addresses[i], 0, 100, 0, 0, 0));
+    }
+    SaltedTable table = new SaltedTable();
+
+    table.rebuild(indexes, salt, random.nextInt(), (hashed, firstSlot, hashes, count) -> {});
+
+    assertThat(table.findCandidates(new int[] {0}).size() / 2).isLessThan(10);
   }
 
   private AddressPrf createSalt() {

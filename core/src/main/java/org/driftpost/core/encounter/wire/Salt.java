@@ -12,13 +12,6 @@ public final class Salt {
     return derive(handshakeHash, 'a', initiator, round);
   }
 
-  /** Each offer between gateways has its own salt. */
-  public static byte[] deriveOfferSalt(
-      byte[] handshakeHash, boolean initiator, int round, int offerNumber) {
-    return Sha256.hash(
-        derive(handshakeHash, 'o', initiator, round), Pack.intToBigEndian(offerNumber));
-  }
-
   public static byte[] deriveDirectSalt(byte[] handshakeHash, boolean initiator, int round) {
     return derive(handshakeHash, 'd', initiator, round);
   }
