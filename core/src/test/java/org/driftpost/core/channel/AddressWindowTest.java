@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.wire.CountMarker;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.crypto.Ed25519;
@@ -167,6 +169,28 @@ class AddressWindowTest extends GroupFixture {
     assertThat(alice.usedAddresses).doesNotHaveDuplicates();
     assertThat(alice.usedAddresses.size() - initialCount)
         .isGreaterThanOrEqualTo(RUN_COUNT + 1 + CountMarker.MAX_COUNT);
+  }
+
+  @Test
+  void recipientWithManyChannelsTestsLaterMarkersOnceADayHasAnEnvelope() {
+    TestEndpoint office = new TestEndpoint(clock, NETWORK, 77, 64_000_000);
+    Messenger messenger = office.getMessenger();
+    messenger.runBatch(
+        () -> IntStream.range(0, 20_000).forEach(index -> messenger.createInvitation("w" + index)));
+    TestEndpoint.importChannel(alice, "alice", office, "office");
+    alice.send("office", "first");
+    office.carry(alice.meetCarrier());
+    // Each restart takes a further marker, and 20,000 channels leave an idle day six.
+    for (int lostCount = 0; lostCount < 7; lostCount++) {
+      sendBurst("office", 25, TTL_SECONDS);
+      alice.meetCarrier();
+      alice.restart();
+    }
+    alice.send("office", "last");
+
+    office.carry(alice.meetCarrier());
+
+    assertThat(office.receiveTexts()).containsExactly("first", "last");
   }
 
   @Test

@@ -1,6 +1,6 @@
 package org.driftpost.core.channel.address;
 
-import com.carrotsearch.hppc.LongArrayList;
+import java.util.List;
 import org.driftpost.core.channel.device.ReceiveWindow;
 import org.driftpost.core.channel.device.SendChain;
 import org.driftpost.core.channel.wire.AddressSpace;
@@ -17,12 +17,40 @@ final class LocalAddresses {
   /** Bounds the memory that contacts can occupy by stating high counts. */
   private static final int MAX_EXTRA_COUNT = 1 << 19;
 
+  /**
+   * Beyond 8,192 channels, a window without a known envelope has only its first markers. A later
+   * one is needed only if those and the whole lookahead are lost.
+   */
+  private static final int MAX_IDLE_MARKERS_PER_EPOCH = 1 << 17;
+
+  private static final int MIN_IDLE_MARKER_COUNT = 2;
   private static final int BATCH_COUNT = 64;
 
   final AddressList list = new AddressList(0);
   private final long[] buffer = new long[BATCH_COUNT];
+  private final int idleMarkerCount;
   private int extraCount;
-  private int collectedCount;
+
+  LocalAddresses(int channelCount) {
+    idleMarkerCount =
+        Math.max(
+            MIN_IDLE_MARKER_COUNT,
+            Math.min(
+                CountMarker.MAX_COUNT, MAX_IDLE_MARKERS_PER_EPOCH / Math.max(1, channelCount)));
+  }
+
+  /** Follows the ranking of {@code windows}, whose addresses it omits as far as that is simple. */
+  void addWindows(List<ReceiveWindow> windows) {
+    int count = 0;
+    for (ReceiveWindow window : windows) {
+      if (!window.isReusable() && !window.isComplete()) {
+        count +=
+            idleMarkerCount + Math.max(0, CountMarker.MIN_LOOKAHEAD_COUNT - window.getLocalEnd());
+      }
+    }
+    list.reserveCapacity(count);
+    windows.forEach(this::addWindow);
+  }
 
   void addWindow(ReceiveWindow window) {
     if (window.isReusable()) {
@@ -35,11 +63,8 @@ final class LocalAddresses {
       }
       return;
     }
-    window.setLocalEnd(0);
     extendWindow(window);
-    if (!window.isComplete()) {
-      addRange(window, CountMarker.FIRST_INDEX, CountMarker.FIRST_INDEX + CountMarker.MAX_COUNT);
-    }
+    addMarkers(window, 0, window.getKnownCount() == 0 ? idleMarkerCount : CountMarker.MAX_COUNT);
   }
 
   /** Adds the indexes that the window's known count has brought within the lookahead. */
@@ -58,6 +83,19 @@ final class LocalAddresses {
     window.setLocalEnd(Math.max(window.getLocalEnd(), end));
   }
 
+  /** Adds the markers that the window has lacked. Call it before each change of its known count. */
+  void activateWindow(ReceiveWindow window) {
+    if (window.getKnownCount() == 0 && !window.isReusable()) {
+      addMarkers(window, idleMarkerCount, CountMarker.MAX_COUNT);
+    }
+  }
+
+  private void addMarkers(ReceiveWindow window, int start, int end) {
+    if (!window.isComplete()) {
+      addRange(window, CountMarker.FIRST_INDEX + start, CountMarker.FIRST_INDEX + end);
+    }
+  }
+
   /** Adds the outstanding indexes in [{@code start}, {@code end}). */
   void addRange(ReceiveWindow window, int start, int end) {
     for (int first = start; first < end; first += BATCH_COUNT) {
@@ -72,12 +110,5 @@ final class LocalAddresses {
         }
       }
     }
-  }
-
-  /** Appends the addresses that were added since the last call, or all of them. */
-  void collectAddresses(boolean includesCollected, LongArrayList addresses) {
-    int start = includesCollected ? 0 : collectedCount;
-    addresses.add(list.addresses, start, list.size - start);
-    collectedCount = list.size;
   }
 }

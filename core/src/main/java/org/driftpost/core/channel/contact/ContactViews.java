@@ -23,37 +23,17 @@ import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** Describes contacts and groups as the owner sees them. It changes nothing. */
-public final class ContactViews {
+public record ContactViews(
+    NodeClock clock,
+    Devices devices,
+    ContactStore contacts,
+    GroupStore groups,
+    DeviceRules rules,
+    ContactBinder binder,
+    MemberContacts memberContacts,
+    LongUnaryOperator missingCounter) {
   /** Stands for the name of an introducer whose conversation is deleted. */
   private static final String ERASED_NAME = "?";
-
-  private final NodeClock clock;
-  private final Devices devices;
-  private final ContactStore contacts;
-  private final GroupStore groups;
-  private final DeviceRules rules;
-  private final ContactBinder binder;
-  private final MemberContacts memberContacts;
-  private final LongUnaryOperator missingCounter;
-
-  ContactViews(
-      NodeClock clock,
-      Devices devices,
-      ContactStore contacts,
-      GroupStore groups,
-      DeviceRules rules,
-      ContactBinder binder,
-      MemberContacts memberContacts,
-      LongUnaryOperator missingCounter) {
-    this.clock = clock;
-    this.devices = devices;
-    this.contacts = contacts;
-    this.groups = groups;
-    this.rules = rules;
-    this.binder = binder;
-    this.memberContacts = memberContacts;
-    this.missingCounter = missingCounter;
-  }
 
   public List<Contact> listContacts() {
     return describeAll(contacts.getAll(), ContactRecord::isListed);
