@@ -86,6 +86,17 @@ The last row gains only 0.8%, because a selection now reads 8 bytes a slot. It s
 Delivery was 71.40 / 95.05% before and 71.40 / 95.02% after (24 h / 72 h, with the same first three days).
 Not measured by themselves: ranking candidates in place, a search's reused buffers, and prefetching a batch's lookups. An encounter allocated 2.2 MB before those, 55% of it in offers and selection.
 
+### At full size
+
+One worker's profile on day 4, at e2436501: selection 17%, of which passes over a whole store 11; simulated disks 14%; the pass for offers and queries 12%; the daily opening 12%; answering offers 7%; ciphers 5%.
+Travellers' stores make selection the largest item, which the small maps hide. A microbenchmark selects from 150,000 copies for 40 zones, best of 600:
+
+| Variant | ms |
+|---|---|
+| The value function with branches on the zone, the relay flag and the price | 3.9 |
+| Tables in their place; the same selection | 2.5 |
+| Also values and strata in separate loops | 3.1; not kept |
+
 ### A full phone
 
 `scripts/run-benchmark phone` with C1, 532,000 copies. The 0.4.0 column is from another machine.

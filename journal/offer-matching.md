@@ -51,7 +51,7 @@ AES stays. SipHash wins only under C1 with the JDK's AES, which no device runs: 
 ## Roofline and result
 
 For each address the pass needs the cipher and its copies (1.7 ns), an insertion and a filter probe (about 1 ns each), and 8 bytes from memory. That is 0.3 ms for two phones of 40,000 entries.
-On a machine with a load of 70 it took 0.57 ms: **7% of a replay of `highlands` 0.02, and 9% of `survey` 0.05,** on day 4. A free pass could gain no more than that.
+On a machine with a load of 70 it took 0.57 ms: **7% of a replay of `highlands` 0.02, and 9% of `survey` 0.05,** on day 4, and 12% on a full-size worker. A free pass could gain no more than that.
 
 | A repeated encounter of a phone with 532,000 copies, C1, same machine | CPU, ms |
 |---|---|
