@@ -37,7 +37,7 @@ final class PhoneExchange implements Round {
     node = session.node();
     handoffs = session.receiver();
     offers = new OfferSender(session, roundNumber, forwarding);
-    lookup = new SaltedLookup(node.copies(), session.createSalt(roundNumber, false));
+    lookup = new SaltedLookup(node.copies(), session.createSalt(roundNumber, false), node.random());
     vaccines =
         new VaccineSender(
             node.copies(),
@@ -97,7 +97,7 @@ final class PhoneExchange implements Round {
           && codes[i] == Offer.WANTED
           && !index.hasFlag(slots[i], CopyIndex.QUARANTINED)) {
         boolean atRelay = forwarding.getShare(index, slots[i]).atRelay();
-        codes[i] = (byte) (atRelay ? Offer.HELD_AT_RELAY : Offer.HELD);
+        codes[i] = Offer.createHeldAnswer(atRelay, forwarding.getLead(index, slots[i]));
         forwarding.mergeOffer(index, slots[i], Share.decode(offer.shares()[i]));
       }
     }
