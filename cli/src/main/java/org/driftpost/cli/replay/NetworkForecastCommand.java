@@ -104,7 +104,7 @@ public final class NetworkForecastCommand implements Callable<Integer> {
       paramLabel = "SHARE",
       converter = ConditionOptions.ShareConverter.class,
       description =
-          "What if this share of the workers, those who travel most, were enrolled as couriers?")
+          "What if this share of the workers, those who most often lack a key, were couriers?")
   private double courierShare;
 
   @Option(
