@@ -84,7 +84,15 @@ final class SnapshotTransfers {
   /** Saves a device that is shut down, if the attempt takes checkpoints. */
   void submitSave(ReplayDevice device, int period) throws InterruptedException {
     if (assignment.checkpoints()) {
-      scheduler.submit(Activity.CHECKPOINT, () -> saveSnapshot(device, period), device.index);
+      // As an urgent task it also pulls forward the nodes that meet nobody on another worker.
+      scheduler.submit(
+          new TaskScheduler.NodeTask(Activity.CHECKPOINT, true, device.index) {
+            @Override
+            protected boolean run() {
+              saveSnapshot(device, period);
+              return true;
+            }
+          });
     }
   }
 

@@ -153,7 +153,7 @@ public final class TaskScheduler {
     }
   }
 
-  public void submit(Activity activity, Runnable action, int... nodes) throws InterruptedException {
+  void submit(Activity activity, Runnable action, int... nodes) throws InterruptedException {
     submit(
         new NodeTask(activity, false, nodes) {
           @Override

@@ -21,16 +21,17 @@ import org.driftpost.replay.engine.ReplayResult.Timing;
 /** The {@code timing} object of report.json: how long a replay took, and where the time went. */
 final class TimingFigures {
   private final Timing timing;
+  private final long runNanos;
   private final List<ProcessProfile> profiles;
 
   TimingFigures(Timing timing) {
     this.timing = timing;
     profiles = timing.profiles();
+runNanos = timing.wallNanos() - timing.preparationNanos();
   }
 
   void addTo(ObjectNode target, long reportNanos) {
-    double threadNanos =
-        Math.max(1.0, (double) timing.wallNanos() * sum(profiles, ProcessProfile::threadCount));
+    double threadNanos = Math.max(1.0, (double) runNanos * sum(profiles, ProcessProfile::threadCount));
     target
         .put("encounters", timing.encounterCount())
         .put("wall_s", toSeconds(timing.wallNanos()))
@@ -64,7 +65,7 @@ final class TimingFigures {
   }
 
   /** Adds seconds per thread, which compare with the wall time, and memory. */
-  private static void addUsage(ObjectNode target, List<ProcessProfile> group) {
+  private void addUsage(ObjectNode target, List<ProcessProfile> group) {
     long threadCount = Math.max(1, sum(group, ProcessProfile::threadCount));
     ObjectNode seconds = target.putObject("thread_s");
     Function<ToLongFunction<ProcessProfile>, Double> perThread =
@@ -79,6 +80,9 @@ final class TimingFigures {
     for (IdleCause cause : IdleCause.values()) {
       waiting.put(toKey(cause), perThread.apply(each -> each.idleNanos().getOrDefault(cause, 0L)));
     }
+    long accountedNanos =
+        sum(group, each -> each.busyNanos() + sum(List.copyOf(each.idleNanos().values()), Long::longValue));
+    waiting.put("the_end", toSeconds(Math.max(0, runNanos - accountedNanos / threadCount)));
     seconds
         .put(
             "garbage_collection",
