@@ -4,12 +4,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.driftpost.core.channel.contact.Directory;
@@ -23,6 +25,7 @@ import org.driftpost.core.channel.protocol.Dispatcher;
 import org.driftpost.core.channel.protocol.Item;
 import org.driftpost.core.channel.protocol.MarkerSender;
 import org.driftpost.core.channel.protocol.Sealer;
+import org.driftpost.core.channel.protocol.Transmissions;
 import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
@@ -42,68 +45,39 @@ import org.driftpost.core.time.NodeClock;
  * Seals each message of an own list once for each zone with members. That only suppresses their
  * copies: a member that no shared envelope reaches gets the message on its own channel.
  */
-public final class ListPublisher {
+public record ListPublisher(
+    Sealer sealer,
+    TextCodec codec,
+    ChannelStore store,
+    NodeClock clock,
+    ZoneResolver zones,
+    RandomSource random,
+    Carrier carrier,
+    MarkerSender markers,
+    Timeouts timeouts,
+    Changes changes,
+    Devices devices,
+    Directory directory,
+    ListMessages messages,
+    Transmissions transmissions,
+    NodeListener listener) {
   /** More than the records of a key, a holder and a message's envelopes take, zones aside. */
   private static final int RECORD_BYTES = 512;
-
-  private final ZoneResolver zones;
-  private final RandomSource random;
-  private final Carrier carrier;
-  private final Sealer sealer;
-  private final TextCodec codec;
-  private final MarkerSender markers;
-  private final Timeouts timeouts;
-  private final Changes changes;
-  private final Devices devices;
-  private final Directory directory;
-  private final ListMessages messages;
-  private final NodeListener listener;
-  private final ChannelStore store;
-  private final NodeClock clock;
-
-  public ListPublisher(
-      Sealer sealer,
-      TextCodec codec,
-      ChannelStore store,
-      NodeClock clock,
-      ZoneResolver zones,
-      RandomSource random,
-      Carrier carrier,
-      MarkerSender markers,
-      Timeouts timeouts,
-      Changes changes,
-      Devices devices,
-      Directory directory,
-      ListMessages messages,
-      NodeListener listener) {
-    this.sealer = sealer;
-    this.codec = codec;
-    this.store = store;
-    this.clock = clock;
-    this.zones = zones;
-    this.random = random;
-    this.carrier = carrier;
-    this.markers = markers;
-    this.timeouts = timeouts;
-    this.changes = changes;
-    this.devices = devices;
-    this.directory = directory;
-    this.messages = messages;
-    this.listener = listener;
-  }
 
   /** Returns whether a shared envelope reaches {@code device}, and has not timed out. */
   boolean isCovered(OwnedList list, SharedEnvelopes shared, Device device) {
     long timedOutSeconds = list.getTimedOutSeconds(shared);
-    return canOpen(list, shared, device)
-        && Arrays.stream(zones.getDestinations(device))
-            .allMatch(
-                zone ->
-                    shared.envelopes().stream()
-                        .anyMatch(
-                            envelope ->
-                                isSameSpace(envelope.zone(), zone)
-                                    && envelope.timeoutSeconds() > timedOutSeconds));
+    int[] destinations = zones.getDestinations(device);
+    int coveredCount = 0;
+    for (int zone : destinations) {
+      for (SharedEnvelopes.ZoneEnvelope envelope : shared.envelopes()) {
+        if (isSameSpace(envelope.zone(), zone) && envelope.timeoutSeconds() > timedOutSeconds) {
+          coveredCount++;
+          break;
+        }
+      }
+    }
+    return coveredCount == destinations.length && canOpen(list, shared, device);
   }
 
   private static boolean canOpen(OwnedList list, SharedEnvelopes shared, Device device) {
@@ -155,7 +129,7 @@ public final class ListPublisher {
       }
     }
 
-    Set<Device> members = listMembers(groupId);
+    Map<Long, Device> members = listMembers(groupId);
     dropKeyIfExposed(list, members);
     for (SharedEnvelopes shared : list.listEnvelopes()) {
       Item message = pending.get(shared.itemId());
@@ -163,20 +137,14 @@ public final class ListPublisher {
         withdraw(list, shared);
       }
     }
-    // The first key precedes the first message. A later one waits, in case more members leave.
-    boolean needsKey =
-        !pending.isEmpty()
-            || (list.isEmpty() && directory.getRoute(groupId) == Directory.Route.OPEN);
-    if (list.getKey() == null && needsKey && !members.isEmpty()) {
-      store.requireSpace(RECORD_BYTES);
-      list.saveKey(createKey(list));
-      list.listHolders().forEach(holder -> changes.markDevice(holder.deviceId()));
-    }
-    distributeKey(list, members);
-    for (Item message : pending.values()) {
-      if (list.findEnvelopes(message.id()) == null && messages.canShare(message.id())) {
-        seal(list, message, members);
-      }
+    List<Item> unsealed = new ArrayList<>(pending.values());
+    unsealed.removeIf(
+        message -> list.findEnvelopes(message.id()) != null || !messages.canShare(message.id()));
+    try {
+      updateKey(list, members, !pending.isEmpty());
+      unsealed.forEach(message -> seal(list, message, members));
+    } finally {
+      unsealed.forEach(message -> markCopies(list, message));
     }
     return list.listEnvelopes().stream()
         .mapToLong(shared -> applyTimeouts(list, shared))
@@ -184,8 +152,34 @@ public final class ListPublisher {
         .orElse(Epochs.NEVER);
   }
 
-  Set<Device> listMembers(long groupId) {
-    Set<Device> members = new LinkedHashSet<>();
+  /** The first key precedes the first message. A later one waits, in case more members leave. */
+  private void updateKey(OwnedList list, Map<Long, Device> members, boolean hasPendingMessage) {
+    boolean needsKey =
+        hasPendingMessage
+            || (list.isEmpty() && directory.getRoute(list.getGroupId()) == Directory.Route.OPEN);
+    if (list.getKey() == null && needsKey && !members.isEmpty()) {
+      store.requireSpace(RECORD_BYTES);
+      list.saveKey(createKey(list));
+      list.listHolders().forEach(holder -> changes.markDevice(holder.deviceId()));
+    }
+    distributeKey(list, members);
+  }
+
+  /** Marks each member that has both a copy and a shared envelope, or neither. */
+  private void markCopies(OwnedList list, Item message) {
+    SharedEnvelopes shared = list.findEnvelopes(message.id());
+    for (long deviceId : messages.listOutstanding(message.id())) {
+      Device device = devices.find(deviceId);
+      if (device != null
+          && transmissions.contains(device, message.id())
+              == (shared != null && isCovered(list, shared, device))) {
+        changes.markItem(deviceId, message.id());
+      }
+    }
+  }
+
+  Map<Long, Device> listMembers(long groupId) {
+    Map<Long, Device> members = new LinkedHashMap<>();
     if (!directory.isRemoved(groupId)) {
       for (Directory.Recipient member :
           directory.listRecipients(groupId, directory.getHead(groupId))) {
@@ -194,7 +188,7 @@ public final class ListPublisher {
             && member.isReachable()
             && device != null
             && device.hasKeys()) {
-          members.add(device);
+          members.put(device.getId(), device);
         }
       }
     }
@@ -202,12 +196,12 @@ public final class ListPublisher {
   }
 
   /** Only the present incarnations of {@code members} may have the key. */
-  private void dropKeyIfExposed(OwnedList list, Set<Device> members) {
+  private void dropKeyIfExposed(OwnedList list, Map<Long, Device> members) {
     List<KeyHolder> formerHolders = list.listHolders();
     formerHolders.removeIf(
         holder -> {
-          Device device = devices.find(holder.deviceId());
-          return device != null && members.contains(device) && holder.isCurrent(device);
+          Device device = members.get(holder.deviceId());
+          return device != null && holder.isCurrent(device);
         });
     if (!formerHolders.isEmpty() || members.isEmpty()) {
       dropKey(list, formerHolders);
@@ -244,15 +238,15 @@ public final class ListPublisher {
     return ListKey.derive(
         random.nextBytes(Fields.KEY_BYTES),
         Generations.drawNext(latestVersion, clock.getNowSeconds(), random),
-        directory.getBindHash(groupId, directory.getHead(groupId)),
+        directory.getBindHash(groupId),
         messages.getStream(groupId),
         Epochs.getEpoch(clock.getConfirmedSeconds()) - 1);
   }
 
   /** Today's key would open today's earlier messages, so a later holder's starts tomorrow. */
-  private void distributeKey(OwnedList list, Set<Device> members) {
+  private void distributeKey(OwnedList list, Map<Long, Device> members) {
     ListKey key = list.getKey();
-    for (Device device : members) {
+    for (Device device : members.values()) {
       if (key != null && list.findHolder(device.getId()) == null) {
         store.commitIfStagingIsFull();
         store.requireSpace(0);
@@ -269,7 +263,7 @@ public final class ListPublisher {
    * A message gets no envelope if a holder that it is not for could open it, or if its signed
    * packet exceeds the largest one.
    */
-  private void seal(OwnedList list, Item message, Set<Device> members) {
+  private void seal(OwnedList list, Item message, Map<Long, Device> members) {
     ListKey key = list.getKey();
     long nowSeconds = clock.getNowSeconds();
     if (key == null || message.endSeconds() <= clock.getWallSeconds()) {
@@ -277,7 +271,7 @@ public final class ListPublisher {
     }
     SendChain chain = key.chain();
     int epoch = chain.getEpoch(nowSeconds);
-    List<Device> readers = new ArrayList<>(members);
+    List<Device> readers = new ArrayList<>(members.values());
     readers.removeIf(
         device ->
             !Objects.requireNonNull(list.findHolder(device.getId())).canOpen(key.version(), epoch));
@@ -285,8 +279,9 @@ public final class ListPublisher {
         messages
             .createSharedPacket(message.id(), nowSeconds)
             .compressText(codec, NetworkTable.NO_ID);
+    Set<Long> recipientIds = new HashSet<>(messages.listOutstanding(message.id()));
     if (readers.isEmpty()
-        || !readers.stream().allMatch(device -> messages.isRecipient(message.id(), device))
+        || !readers.stream().allMatch(device -> recipientIds.contains(device.getId()))
         || !Sealer.fitsEnvelope(
             packet.withSignature(new byte[Ed25519.SIGNATURE_BYTES]), key.stream())) {
       return;
@@ -316,7 +311,6 @@ public final class ListPublisher {
             epoch,
             message.endSeconds(),
             envelopes));
-    readers.forEach(device -> changes.markItem(device.getId(), message.id()));
   }
 
   /** Makes the copies due whose timeouts have passed, and returns the next deadline. */
@@ -352,14 +346,16 @@ public final class ListPublisher {
             .findFirst()
             .orElseThrow(IllegalArgumentException::new)
             .zone();
-    List<Device> readers = listHolderDevices(list);
-    readers.removeIf(device -> !canOpen(list, shared, device));
-    list.markLeft(shared);
-    messages.handleSharedDeparture(
-        shared.itemId(),
-        readers,
+    Predicate<Device> isAddressed =
         device ->
-            Arrays.stream(zones.getDestinations(device)).anyMatch(own -> isSameSpace(own, zone)));
+            Arrays.stream(zones.getDestinations(device)).anyMatch(own -> isSameSpace(own, zone));
+    // The first departure has recorded the readers of the other zones.
+    boolean hasLeft = list.hasLeft(shared);
+    List<Device> readers = listHolderDevices(list);
+    readers.removeIf(
+        device -> (hasLeft && !isAddressed.test(device)) || !canOpen(list, shared, device));
+    list.markLeft(shared);
+    messages.handleSharedDeparture(shared.itemId(), readers, isAddressed);
   }
 
   private List<Device> listHolderDevices(OwnedList list) {
