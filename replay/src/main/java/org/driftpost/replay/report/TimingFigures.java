@@ -27,11 +27,12 @@ final class TimingFigures {
   TimingFigures(Timing timing) {
     this.timing = timing;
     profiles = timing.profiles();
-runNanos = timing.wallNanos() - timing.preparationNanos();
+    runNanos = timing.wallNanos() - timing.preparationNanos();
   }
 
   void addTo(ObjectNode target, long reportNanos) {
-    double threadNanos = Math.max(1.0, (double) runNanos * sum(profiles, ProcessProfile::threadCount));
+    double threadNanos =
+        Math.max(1.0, (double) runNanos * sum(profiles, ProcessProfile::threadCount));
     target
         .put("encounters", timing.encounterCount())
         .put("wall_s", toSeconds(timing.wallNanos()))
@@ -81,7 +82,10 @@ runNanos = timing.wallNanos() - timing.preparationNanos();
       waiting.put(toKey(cause), perThread.apply(each -> each.idleNanos().getOrDefault(cause, 0L)));
     }
     long accountedNanos =
-        sum(group, each -> each.busyNanos() + sum(List.copyOf(each.idleNanos().values()), Long::longValue));
+        sum(
+            group,
+            each ->
+                each.busyNanos() + sum(List.copyOf(each.idleNanos().values()), Long::longValue));
     waiting.put("the_end", toSeconds(Math.max(0, runNanos - accountedNanos / threadCount)));
     seconds
         .put(
