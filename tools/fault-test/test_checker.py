@@ -304,6 +304,21 @@ class MessageTest(CheckerTestCase):
         self.alice.add_audit_logs("open\nsealed e 1\ncount e 1\n", reuse, removal)
         self.assert_violations()
 
+    def test_vaccine_before_delivery_of_first_message_of_bundle_fails(self):
+        self.send_message()
+        self.deliver_message()
+        self.alice.add_audit_logs("sealed e 2\nsealed e 1\ncommit\nremoved VACCINATED e 21000\n")
+        self.assert_violations("false_vaccine")
+
+    def test_vaccine_for_bundle_whose_second_seal_was_interrupted_passes(self):
+        self.send_message()
+        self.deliver_message()
+        first = "open\nsealed e 1\ncount e 1\ncommit\n"
+        second = "count e 0\nremoved WITHDRAWN e 9000\ncount e 1\nsealed e 1\nsealed e 2\n"
+        removal = "open\nloaded e 1\ncount e 0\nremoved VACCINATED e 21000\ncommit\n"
+        self.alice.add_audit_logs(first + second, removal)
+        self.assert_violations()
+
     def test_handout_within_allowed_lead_passes(self):
         self.alice.set_clock_offset(172_800)
         self.send_message()

@@ -8,6 +8,7 @@ from message_checks import CLOCK_SKEW_SECONDS
 class VaccineChecker:
     def __init__(self, report):
         self._report = report
+        # By address: the IDs of the messages in its latest committed envelope.
         self._message_ids = {}
         self._first_removals = {}
         # By node: the seals of an interrupted commit, which the next load may show to be durable.
@@ -21,9 +22,14 @@ class VaccineChecker:
                 # The address of a seal that was lost before its commit is used again.
                 interrupted_ids.clear()
             if kind == "sealed":
-                staged_ids[fields[0]] = fields[1]
+                staged_ids.setdefault(fields[0], set()).add(fields[1])
+            elif kind == "removed" and fields[0] == "WITHDRAWN":
+                # A bundle that has not left is sealed again at its address.
+                staged_ids.pop(fields[1], None)
             elif kind == "loaded" and fields[0] in interrupted_ids:
-                self._message_ids[fields[0]] = interrupted_ids[fields[0]]
+                # An address that had an envelope before may still have that one.
+                ids = interrupted_ids[fields[0]]
+                self._message_ids[fields[0]] = ids & self._message_ids.get(fields[0], ids)
             elif kind in ("commit", "open"):
                 (self._message_ids if kind == "commit" else interrupted_ids).update(staged_ids)
                 staged_ids = {}
@@ -38,7 +44,7 @@ class VaccineChecker:
         """delivery_times maps each delivered message's ID to the time of its delivery."""
         for address, (time, node_name) in self._first_removals.items():
             # Receipts and handshakes have no ID, and no client sees their delivery.
-            if message_id := self._message_ids.get(address):
+            for message_id in sorted(self._message_ids.get(address, ())):
                 self._report.figures["message_envelopes_vaccinated"] += 1
                 if time + CLOCK_SKEW_SECONDS < delivery_times.get(message_id, math.inf):
                     self._report.add_violation(
