@@ -75,7 +75,7 @@ final class LogWriter {
       throws IOException {
     reserveInHead(budget.getStoredBytes(typeCode, length));
     int entryOffset = head.sizeBytes + bufferedBytes;
-    if (RecordType.needsParity(typeCode) && !index.hasType(id, typeCode)) {
+    if (RecordType.needsParity(typeCode, !index.hasType(id, typeCode))) {
       segments.parity.requireCoverage(head.toPosition(entryOffset));
     }
     index.put(id, typeCode, length, state, head, entryOffset);
