@@ -112,7 +112,7 @@ class Encounter:
         elif kind == REQUEST:
             self._answer_request(Reader(body))
         elif kind == OFFER:
-            self.send_record(ANSWER, bytes(-(-len(body) // 10)))
+            self.send_record(ANSWER, bytes(-(-len(body) // 20)))
         elif kind == COPIES:
             reader = Reader(body)
             while reader.remaining:

@@ -83,7 +83,7 @@ class ZonedPhoneTest(DaemonTestCase):
         offer = encounter.receive_record(OFFER)
         values = [encounter.compute_offer_value(each, is_own=True) for each in (missing, held[0])]
         encounter.send_record(OFFER, bytes([40, 40]), *values)
-        self.assertEqual(encounter.receive_record(ANSWER), bytes([0b0001_0000]))
+        self.assertEqual(encounter.receive_record(ANSWER), bytes([0b0100]))
         _, first_taken = encounter.run_until(lambda: encounter.taken)[0]
         self.assertIn(encounter.compute_offer_value(first_taken, is_own=False), offer)
 

@@ -149,19 +149,17 @@ final class OfferSender {
     for (int i = 0; i < slots.length; i++) {
       int position = positions.get(i);
       byte answer = entries.getAnswer(openEntries[i]);
-      int kind = Offer.getKind(answer);
       boolean listed = openEntries[i] == newEntry;
       newEntry += listed ? 1 : 0;
-      if (kind == Offer.WANTED) {
+      if (answer == Offer.WANTED) {
         if (!history.isWithheld(selection.getAddresses()[position])) {
           queue.handleWanted(position);
         }
-      } else if (kind == Offer.VACCINATED) {
+      } else if (answer == Offer.VACCINATED) {
         queue.handleVaccinated(position);
       } else if (listed && slots[i] != CopyIndex.ABSENT) {
-        boolean atRelay = kind == Offer.HELD_AT_RELAY;
-        forwarding.handlePeerHolds(
-            selection.getIndex(position), slots[i], openWeights[i], atRelay, Offer.getLead(answer));
+        boolean atRelay = answer == Offer.HELD_AT_RELAY;
+        forwarding.handlePeerHolds(selection.getIndex(position), slots[i], openWeights[i], atRelay);
       }
     }
     if (queue.needsWholeStore()) {

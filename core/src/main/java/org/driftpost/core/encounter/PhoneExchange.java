@@ -97,7 +97,7 @@ final class PhoneExchange implements Round {
           && codes[i] == Offer.WANTED
           && !index.hasFlag(slots[i], CopyIndex.QUARANTINED)) {
         boolean atRelay = forwarding.getShare(index, slots[i]).atRelay();
-        codes[i] = Offer.createHeldAnswer(atRelay, forwarding.getLead(index, slots[i]));
+        codes[i] = (byte) (atRelay ? Offer.HELD_AT_RELAY : Offer.HELD);
         forwarding.mergeOffer(index, slots[i], Share.decode(offer.shares()[i]));
       }
     }

@@ -63,13 +63,7 @@ public interface Forwarding {
   }
 
   /** Applies the peer's answer that it already holds the copy, offered with {@code weight}. */
-  default void handlePeerHolds(
-      CopyIndex index, int slot, float weight, boolean atRelay, int lead) {}
-
-  /** Returns, from 0 to 3, how much nearer to its destination a held envelope has been. */
-  default int getLead(CopyIndex index, int slot) {
-    return 0;
-  }
+  default void handlePeerHolds(CopyIndex index, int slot, float weight, boolean atRelay) {}
 
   /** Applies the peer's offer of a held copy. It moves no slot. */
   default void mergeOffer(CopyIndex index, int slot, Share share) {}

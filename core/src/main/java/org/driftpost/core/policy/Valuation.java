@@ -67,9 +67,6 @@ final class Valuation {
 
   private static final float HINT_STEPS_PER_ROOT_COST = 20;
 
-  /** By lead, the least number of steps by which a hint is below that of this zone. */
-  private static final int[] LEAD_STEPS = {0, 2, 10, 24};
-
   // By remaining hours.
   private static final float[] TRANSIT_CHANCES = computeChances(TRANSIT_HALF_CHANCE_HOURS);
   private static final float[] LOCAL_CHANCES = computeChances(LOCAL_HALF_CHANCE_HOURS);
@@ -211,24 +208,6 @@ final class Valuation {
   /** Returns whether the envelope has been nearer to its destination than this copy is. */
   boolean isAhead(CopyIndex index, int slot) {
     return index.getHint(slot) < getHintHere(index.getZone(slot));
-  }
-
-  /** Returns the copy's hint in 2 bits, relative to this zone. */
-  int getLead(CopyIndex index, int slot) {
-    int steps = getHintHere(index.getZone(slot)) - index.getHint(slot);
-    int lead = 0;
-    for (int i = 1; i < LEAD_STEPS.length; i++) {
-      lead += steps >= LEAD_STEPS[i] ? 1 : 0;
-    }
-    return lead;
-  }
-
-  /** Applies the {@link #getLead} of another node's copy, so that news of progress spreads back. */
-  void applyLead(CopyIndex index, int slot, int lead) {
-    if (lead > 0) {
-      int hint = Math.max(0, getHintHere(index.getZone(slot)) - LEAD_STEPS[lead]);
-      index.setHint(slot, Math.min(index.getHint(slot), hint));
-    }
   }
 
   /** Records that the envelope has reached this zone's residents or relay. */

@@ -166,18 +166,12 @@ record WeightedForwarding(
   }
 
   @Override
-  public int getLead(CopyIndex index, int slot) {
-    return valuation.getLead(index, slot);
-  }
-
-  @Override
-  public void handlePeerHolds(CopyIndex index, int slot, float weight, boolean atRelay, int lead) {
+  public void handlePeerHolds(CopyIndex index, int slot, float weight, boolean atRelay) {
     if (!disclosure.carriedCopies()) {
       // The peer could otherwise mark an unsent envelope, and recognize it in another zone.
       return;
     }
     giveWeight(index, slot, getMergedWeight(weight));
-    valuation.applyLead(index, slot, lead);
     index.setBackoff(slot, index.getBackoff(slot) + 1);
     if (atRelay) {
       index.setFlag(slot, CopyIndex.AT_RELAY, true);

@@ -3,7 +3,6 @@ package org.driftpost.core.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.network.RelaySite;
 import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.routing.Heading;
@@ -61,18 +60,6 @@ class TripValueTest {
   }
 
   @Test
-  void newsThatAnEnvelopeHasBeenNearerSpreadsThroughAnswers() {
-    TestDevice resident = network.addPhone(2);
-    List<byte[]> envelopes = network.createEnvelopes(1, 6, network.getZone(7));
-    network.createPeer(2, 2).sendCopies(envelopes, 1).visit(resident);
-    assertThat(readLead(resident, envelopes)).isZero();
-
-    network.createPeer(2, 2).answerOffers(Offer.createHeldAnswer(false, 2)).visit(resident);
-
-    assertThat(readLead(resident, envelopes)).isEqualTo(2);
-  }
-
-  @Test
   void routeFromASmallZoneCostsMoreThanTheSameRouteFromALargeOne() {
     ZoneMap map =
         TestNetwork.createBuilder(1)
@@ -98,12 +85,6 @@ class TripValueTest {
         }
       }
     }
-  }
-
-  private int readLead(TestDevice phone, List<byte[]> envelopes) {
-    int answer =
-        network.createPeer(2, 2).ignoreOffers().probe(envelopes).visit(phone).answers.get(0);
-    return Offer.getLead((byte) answer);
   }
 
   private Utilities computeUtilities(int farSite) {

@@ -175,10 +175,7 @@ final class PhoneProbe {
     byte[] answers =
         bodies.isEmpty() ? new byte[0] : Offer.decodeAnswers(bodies.get(0), addresses.length);
     return IntStream.range(0, answers.length)
-        .filter(
-            i ->
-                Offer.getKind(answers[i]) == Offer.HELD
-                    || Offer.getKind(answers[i]) == Offer.HELD_AT_RELAY);
+        .filter(i -> answers[i] == Offer.HELD || answers[i] == Offer.HELD_AT_RELAY);
   }
 
   /** The answer "vaccinated" leaves the weights of the other entries as they are. */

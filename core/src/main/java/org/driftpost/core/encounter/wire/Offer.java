@@ -18,7 +18,7 @@ public record Offer(int[] values, byte[] shares) {
 
   public static final int ENTRY_BYTES = Integer.BYTES + 1;
 
-  // An answer has 4 bits: one of these kinds, and above it the lead of a held copy.
+  // The answers, 2 bits for each entry.
   public static final int WANTED = 0;
   public static final int HELD = 1;
   public static final int HELD_AT_RELAY = 2;
@@ -26,22 +26,7 @@ public record Offer(int[] values, byte[] shares) {
   /** The peer has a vaccine, which follows. */
   public static final int VACCINATED = 3;
 
-  private static final int KIND_BITS = 2;
-  private static final int ANSWER_BITS = 4;
-  private static final int ANSWERS_PER_BYTE = Byte.SIZE / ANSWER_BITS;
-
-  /** {@code lead}, from 0 to 3, says how much nearer to its destination the envelope has been. */
-  public static byte createHeldAnswer(boolean atRelay, int lead) {
-    return (byte) (lead << KIND_BITS | (atRelay ? HELD_AT_RELAY : HELD));
-  }
-
-  public static int getKind(byte answer) {
-    return answer & ((1 << KIND_BITS) - 1);
-  }
-
-  public static int getLead(byte answer) {
-    return answer >> KIND_BITS;
-  }
+  private static final int ANSWERS_PER_BYTE = 4;
 
   /**
    * Returns the value by which an offer names each of {@code addresses}: the low bits of its hash,
@@ -78,8 +63,7 @@ public record Offer(int[] values, byte[] shares) {
     byte[] record = new byte[1 + (answers.length + ANSWERS_PER_BYTE - 1) / ANSWERS_PER_BYTE];
     record[0] = RecordKind.OFFER_ANSWER;
     for (int i = 0; i < answers.length; i++) {
-      record[1 + i / ANSWERS_PER_BYTE] |=
-          (byte) (answers[i] << (ANSWER_BITS * (i % ANSWERS_PER_BYTE)));
+      record[1 + i / ANSWERS_PER_BYTE] |= (byte) (answers[i] << (2 * (i % ANSWERS_PER_BYTE)));
     }
     return record;
   }
@@ -89,8 +73,8 @@ public record Offer(int[] values, byte[] shares) {
     byte[] answers = new byte[entryCount];
     int packed = 0;
     for (int i = 0; i < entryCount; i++) {
-      packed = i % ANSWERS_PER_BYTE == 0 ? body.get() : packed >> ANSWER_BITS;
-      answers[i] = (byte) (packed & ((1 << ANSWER_BITS) - 1));
+      packed = i % ANSWERS_PER_BYTE == 0 ? body.get() : packed >> 2;
+      answers[i] = (byte) (packed & 3);
     }
     return answers;
   }
