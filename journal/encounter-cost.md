@@ -88,7 +88,7 @@ Not measured by themselves: ranking candidates in place, a search's reused buffe
 
 ### At full size
 
-One worker's profile on day 4, at e2436501: selection 17%, of which passes over a whole store 11; simulated disks 14%; the pass for offers and queries 12%; the daily opening 12%; answering offers 7%; ciphers 5%.
+One worker's profile on day 4, at e2436501, in a window that includes a restart: selection 17%, of which passes over a whole store 11; simulated disks 14%; the pass for offers and queries 12%; the daily opening 12%; answering offers 7%; ciphers 5%.
 Travellers' stores make selection the largest item, which the small maps hide. A microbenchmark selects from 150,000 copies for 40 zones, best of 600:
 
 | Variant | ms |
@@ -103,9 +103,9 @@ Travellers' stores make selection the largest item, which the small maps hide. A
 
 | | 0.4.0 | Now | Cause |
 |---|---|---|---|
-| Allocated at opening | 310 MB | 69 MB, of which 25 are the file cipher's | The saved state has the indexes' sizes, and one buffer reads every file |
+| Allocated at opening | 310 MB | 38 MB | The saved state has the indexes' sizes, and one buffer reads every file (69 MB); the file cipher reuses its buffers |
 | Read in the next four encounters | 86 MB | 1.7 MB | A header file has each item's checksum, so no segment is verified again |
-| Allocated by a change of zone | 117 MB | 31 MB | One growth step, and entries written in place |
+| Allocated by a change of zone | 117 MB | 24 MB | One growth step, and entries written in place |
 | State appended in a repeated encounter | | 12 kB, from 145 | Weights are saved hourly |
 
 **A failure:** keeping a moved copy's "saved" bit made a change of zone take 2 s. `java.util.BitSet` scans for its highest word after each clear. The index has its own bit arrays now.

@@ -57,8 +57,8 @@ On a machine with a load of 70 it took 0.57 ms: **7% of a replay of `highlands` 
 |---|---|
 | 0.4.0 (another machine) | 351 |
 | One salt a round | 184 |
-| Also the query in that pass, and announcements matched page by page | 92 |
-| The same with Conscrypt as the default provider | 39 |
+| Also the query in that pass, and announcements matched page by page | 92 to 109 |
+| The same with Conscrypt as the default provider | 36 to 39 |
 
 **Wrong guesses.** I expected that only a bounded pass could reach 100 ms under C1. Half of the 184 ms was the query and the whole announcement, whose every false filter match searched 88 pages.
 And I expected the pass to dominate large stores. They also offer more entries, so its share grew little. [encounter-cost.md](encounter-cost.md) has the rest of the profile.

@@ -190,6 +190,11 @@ public final class CopyIndex {
     return (flags[slot] & mask) != 0;
   }
 
+  /** Returns 1 if the copy has {@code flag}, and otherwise 0, without a branch. */
+  public int getFlagBit(int slot, int flag) {
+    return -(flags[slot] & flag) >>> (Integer.SIZE - 1);
+  }
+
   /** Sets or clears flags other than {@link #COUNTED} and {@link #AUTHORED}. */
   public void setFlag(int slot, int flag, boolean value) {
     if ((getFlags(slot) & flag) == (value ? flag : 0)) {

@@ -25,6 +25,14 @@ final class OfferValuation {
   private final Utilities utilities;
   private final float[] giverFactors;
 
+  /**
+   * What the peer's visits to a relay add: {@link #relayUtility}, and 0 for a copy that is there.
+   */
+  private final float[] relayUtilities;
+
+  /** By destination, the bits of the highest value that is not offered. They order like values. */
+  private final int[] maxRejectedBits;
+
   OfferValuation(WeightedForwarding round) {
     this.round = round;
     valuation = round.valuation();
@@ -42,7 +50,13 @@ final class OfferValuation {
     utilities = round.peerUtilities();
     Utilities own = new Utilities(valuation, round.own());
     giverFactors = new float[valuation.getZoneCount()];
+    relayUtilities = new float[] {relayUtility, 0};
+    maxRejectedBits = new int[giverFactors.length];
     for (int zone = 0; zone < giverFactors.length; zone++) {
+      maxRejectedBits[zone] =
+          Math.max(
+              Float.floatToRawIntBits(getPrice(zone)),
+              Float.floatToRawIntBits(peer.admissionValue()) - 1);
       giverFactors[zone] = own.getGiverFactor(zone);
     }
   }
@@ -65,17 +79,19 @@ final class OfferValuation {
   float computeRank(CopyIndex index, int slot) {
     int destination = index.getZone(slot);
     int remainingHours = valuation.getRemainingHours(index, slot);
-    boolean atRelay = index.hasFlag(slot, CopyIndex.AT_RELAY);
     float value =
         valuation.computeValue(destination, index.getWeight(slot), remainingHours)
             * valuation.getHintFactor(index, slot)
-            * (utilities.getUtility(destination) + (atRelay ? 0 : relayUtility))
+            * (utilities.getUtility(destination)
+                + relayUtilities[index.getFlagBit(slot, CopyIndex.AT_RELAY)])
             * giverFactors[destination];
-    if (remainingHours > 0 && round.copies().isUnsent(index, slot)) {
+    if (round.copies().isUnsent(index, slot) && remainingHours > 0) {
       // However short-lived, a message must leave its author.
       return Math.max(Math.max(value, getPrice(destination)), Float.MIN_NORMAL);
     }
-    return value > getPrice(destination) && value >= round.peer().admissionValue() ? value : 0;
+    int bits = Float.floatToRawIntBits(value);
+    return Float.intBitsToFloat(
+        bits & ((maxRejectedBits[destination] - bits) >> (Integer.SIZE - 1)));
   }
 
   private float getPrice(int destination) {

@@ -79,12 +79,25 @@ final class Valuation {
   /** By the hint here less the copy's, plus {@link CopyIndex#NO_HINT}. */
   private static final float[] HINT_FACTORS = computeHintFactors();
 
+  // By the local bit.
+  private static final float[] EXPONENTS = {TRANSIT_EXPONENT, LOCAL_EXPONENT};
+  private static final float[][] CHANCES = {TRANSIT_CHANCES, LOCAL_CHANCES};
+  private static final float[][] AGE_FACTORS = {TRANSIT_AGE_FACTORS, LOCAL_AGE_FACTORS};
+
   final int zone;
   final int nowHour;
   final RouteTable routes;
   private final float[] costs;
   private final int[] hints;
   private final float[] destinationFactors;
+
+  /**
+   * By destination: 1 if it is local, and otherwise 0. It indexes tables, since a branch on it
+   * would often be mispredicted, and a round can valuate 100,000 copies.
+   */
+  private final int[] localBits;
+
+  private final int[] routeHours;
 
   /** Without a {@code zone}, every envelope counts as one for this zone. */
   Valuation(RouteTable routes, int zone, int nowHour) {
@@ -93,12 +106,17 @@ final class Valuation {
     this.nowHour = nowHour;
     costs = zone == NO_ZONE ? new float[routes.getZoneCount()] : routes.getCosts(zone);
     hints = new int[costs.length];
+    localBits = new int[costs.length];
+    routeHours = new int[costs.length];
     destinationFactors = new float[costs.length];
     int population = zone == NO_ZONE ? MIN_POPULATION : routes.getPopulation(zone);
     float size =
         Math.max(MIN_POPULATION, Math.min(MAX_POPULATION, population)) / REFERENCE_POPULATION;
     for (int destination = 0; destination < costs.length; destination++) {
       hints[destination] = computeHint(costs[destination]);
+      localBits[destination] = isLocal(destination) ? 1 : 0;
+      routeHours[destination] =
+          isLocal(destination) ? 0 : (int) (costs[destination] * HOURS_PER_COST);
       destinationFactors[destination] =
           isLocal(destination)
               ? Weight.raise(size, LOCAL_POPULATION_EXPONENT)
@@ -173,18 +191,16 @@ final class Valuation {
   }
 
   private float getExponent(int destination) {
-    return isLocal(destination) ? LOCAL_EXPONENT : TRANSIT_EXPONENT;
+    return EXPONENTS[localBits[destination]];
   }
 
   /** Returns the chance of still arriving in time, times the age factor. */
   float getUrgency(int destination, int remainingHours) {
     int hours = clampHours(remainingHours);
-    if (isLocal(destination)) {
-      return LOCAL_CHANCES[hours] * LOCAL_AGE_FACTORS[hours];
-    }
+    int local = localBits[destination];
     // An estimate of the route that is too high must not strand an envelope.
-    int routeHours = Math.min(hours * 3 / 4, (int) (costs[destination] * HOURS_PER_COST));
-    return TRANSIT_CHANCES[hours - routeHours] * TRANSIT_AGE_FACTORS[hours];
+    int slackHours = hours - Math.min((hours * 3) >> 2, routeHours[destination]);
+    return CHANCES[local][slackHours] * AGE_FACTORS[local][hours];
   }
 
   float getHintFactor(CopyIndex index, int slot) {
