@@ -2,4 +2,4 @@
 
 Found by an independent test of the pages, by a model.
 
-**Outcome.** The page now says that all others have left, and hides the composer. Not built: lines in the conversation for each join and leave. A leave has no time, so it has no position among the messages. Test: `UncertainMessageTest.lastMemberOfATeamIsToldSoAndCannotType`.
+**Outcome.** The page says that all others have left, and hides the composer. It also has a line for each addition, leave and removal. A Leave has no time, so each line is at the time when this node learned of it, which is the state of the fact's record. Tests: `UncertainMessageTest.lastMemberOfATeamIsToldSoAndCannotType`, `MemberChangeTest`.

@@ -9,7 +9,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.driftpost.core.channel.api.ContactNames;
-import org.driftpost.core.model.RefusedException;
 import org.driftpost.host.api.Route;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +42,7 @@ final class ContactIndex {
   String getContactId(String name) {
     JsonNode contact = findContact(name);
     if (contact == null) {
-      throw new RefusedException("unknown_contact", "there is no contact named '" + name + "'");
+      throw ContactNames.createUnknownRefusal(name);
     }
     return contact.path("contact_id").asText();
   }

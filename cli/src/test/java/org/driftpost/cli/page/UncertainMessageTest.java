@@ -97,6 +97,7 @@ class UncertainMessageTest extends PageFixture {
     page.openChat(clinic, "Team");
 
     page.waitForText(".notice", "All other members have left");
+    page.waitForText("li.member", "left");
     assertThat(page.listTexts(".composer")).isEmpty();
   }
 

@@ -334,6 +334,7 @@ public final class Endpoint {
             reconciler,
             directory,
             contacts.getCommands(),
+            contacts.getCommands().groupCommands(),
             contacts.createViews(mailbox.getConversations()::countMissing),
             mailbox,
             lists);

@@ -61,6 +61,7 @@ record ConversationHandlers(Messenger messenger, Parameters parameters) {
     }
     ObjectNode result = Json.createObject();
     result.set("items", toArray(page.items(), JsonViews::toJson));
+    result.set("member_changes", toArray(messenger.listMemberChanges(id), JsonViews::toJson));
     result.put("has_earlier", page.hasEarlier()).put("has_later", page.hasLater());
     return result.set("draft", Draft.decode(messenger.getDraft(id)).toJson());
   }

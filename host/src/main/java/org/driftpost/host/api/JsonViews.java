@@ -201,6 +201,14 @@ public final class JsonViews {
         .set("last_message", describeLastMessage(conversation.lastItem()));
   }
 
+  static ObjectNode toJson(Contact.MemberChange change) {
+    return Json.createObject()
+        .put("contact_id", formatId(change.contactId()))
+        .put("name", change.name())
+        .put("membership", formatName(change.membership()))
+        .put("learned", formatTime(change.seconds()));
+  }
+
   static ObjectNode toJson(Conversation.Item item) {
     ObjectNode view = Json.createObject().put("type", "message").put("cursor", item.cursor());
     ReceivedMessage received = item.received();

@@ -16,6 +16,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.api.MessageQuery;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.model.MalformedDataException;
@@ -158,7 +159,7 @@ public final class Parameters {
   static Contact findContactByName(Messenger messenger, String name) {
     Contact contact = messenger.findContact(name);
     if (contact == null) {
-      throw new RefusedException("unknown_contact", "there is no contact named '" + name + "'");
+      throw ContactNames.createUnknownRefusal(name);
     }
     return contact;
   }

@@ -40,6 +40,14 @@ public record Contact(
   public record Group(
       boolean announceOnly, boolean owned, List<Long> memberIds, Membership membership) {}
 
+  /**
+   * Another member's addition to a team, or its end.
+   *
+   * @param membership that member's, after the change
+   * @param seconds when this node learned of it
+   */
+  public record MemberChange(long contactId, String name, Membership membership, long seconds) {}
+
   /** Whether this node is in a group. Unless it is, sends are refused. The ordinal is stored. */
   public enum Membership {
     ACTIVE,

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.text.Normalizer;
 import java.util.regex.Pattern;
+import org.driftpost.core.model.RefusedException;
 
 /** The rules for the labels of contacts. */
 public final class ContactNames {
@@ -44,6 +45,11 @@ public final class ContactNames {
       previous = character;
     }
     return previous != ' ';
+  }
+
+  public static RefusedException createUnknownRefusal(String name) {
+    return new RefusedException(
+        "unknown_contact", "there is no contact named '" + name + "' (letter case counts)");
   }
 
   public static boolean isValid(String name) {

@@ -109,6 +109,11 @@ public interface Messenger {
   /** Makes a removed contact a contact again, and asks its device for a new channel. */
   void unblockContact(long contactId);
 
+  /**
+   * Returns how a team's members have changed since this node joined, oldest first; otherwise none.
+   */
+  List<Contact.MemberChange> listMemberChanges(long contactId);
+
   /** Returns the contacts that this one introduced, directly or through others, for removal. */
   List<Contact> listIntroducedContacts(long contactId);
 

@@ -52,7 +52,7 @@ public final class ContactBook {
     ownId = Device.computeId(identity.getPublicKey());
     contacts = new ContactStore(store, changes, this::markContact);
     groups = new GroupStore(store, this::markGroup);
-    facts = new FactStore(store, this::markFacts);
+    facts = new FactStore(store, clock::getWallSeconds, this::markFacts);
     peers = new PeerLogStore(store);
     DeviceRules rules = new DeviceRules(facts.getIndex(), contacts, ownId);
     GroupSigner signer = new GroupSigner(identity, clock, zones, devices, rules);
@@ -156,7 +156,15 @@ public final class ContactBook {
     viewFactory =
         missingCounter ->
             new ContactViews(
-                clock, devices, contacts, groups, rules, binder, memberContacts, missingCounter);
+                clock,
+                devices,
+                contacts,
+                groups,
+                facts,
+                rules,
+                binder,
+                memberContacts,
+                missingCounter);
   }
 
   public Directory getDirectory() {

@@ -356,28 +356,6 @@ public record ContactCommands(
     }
   }
 
-  public long createGroup(String name, List<String> memberNames, boolean isList) {
-    return groupCommands.create(name, memberNames, isList);
-  }
-
-  public void setGroupMembers(long groupId, List<String> memberNames) {
-    groupCommands.setMembers(contacts.get(groupId), memberNames);
-  }
-
-  public void leaveGroup(long groupId) {
-    groupCommands.leave(contacts.get(groupId));
-  }
-
-  /** Returns the ID of the list. */
-  public long importOwnedList(String name, byte[] secret, List<String> memberNames) {
-    return groupCommands.importList(name, null, memberNames, secret);
-  }
-
-  /** Returns the ID of the list. */
-  public long importJoinedList(String name, String ownerName, byte[] secret) {
-    return groupCommands.importList(name, contacts.get(ownerName), List.of(), secret);
-  }
-
   /** Erases the name of a removed contact, whose block or group outlives its history. */
   public void eraseName(long contactId) {
     ContactRecord contact = contacts.getIncludingRemoved(contactId);

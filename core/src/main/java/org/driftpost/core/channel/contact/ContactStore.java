@@ -125,7 +125,7 @@ final class ContactStore {
   ContactRecord get(String name) {
     ContactRecord contact = find(name);
     if (contact == null) {
-      throw new RefusedException("unknown_contact", "there is no contact named '" + name + "'");
+      throw ContactNames.createUnknownRefusal(name);
     }
     return contact;
   }

@@ -11,6 +11,7 @@ import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Contact.MemberChange;
 import org.driftpost.core.channel.api.Contact.Membership;
 import org.driftpost.core.channel.api.Contact.Problem;
 import org.driftpost.core.channel.api.Contact.State;
@@ -28,6 +29,7 @@ public record ContactViews(
     Devices devices,
     ContactStore contacts,
     GroupStore groups,
+    FactStore facts,
     DeviceRules rules,
     ContactBinder binder,
     MemberContacts memberContacts,
@@ -60,6 +62,51 @@ public record ContactViews(
       }
     }
     return describeAll(introduced, contact -> true);
+  }
+
+  /** A member that has never had a contact was gone before this node could write to it. */
+  public List<MemberChange> listMemberChanges(long groupId) {
+    List<MemberChange> changes = new ArrayList<>();
+    GroupRecord group = groups.find(groupId);
+    Roster roster = group == null || group.isList ? null : Roster.of(group, rules);
+    Fact own = roster == null ? null : roster.findLatestOwnBind();
+    if (roster == null || own == null) {
+      return changes;
+    }
+    for (Member member : roster.listMembers()) {
+      ContactRecord contact = rules.findContact(member);
+      if (contact == null || contact.isPending() || member.findFirstBind(rules.ownId()) != null) {
+        continue;
+      }
+      Membership previous = Membership.REMOVED;
+      for (Fact fact : member.getFacts()) {
+        Membership next =
+            switch (fact.getKind()) {
+              case BIND -> Membership.ACTIVE;
+              case LEAVE -> Membership.LEFT;
+              case REMOVE -> Membership.REMOVED;
+              default -> previous;
+            };
+        if ((next == Membership.ACTIVE) != (previous == Membership.ACTIVE)
+            && followsAddition(fact, own)) {
+          changes.add(
+              new MemberChange(contact.id, getName(contact), next, facts.getArrivalSeconds(fact)));
+        }
+        previous = next;
+      }
+    }
+    changes.removeIf(change -> change.seconds() == 0);
+    changes.sort(Comparator.comparingLong(MemberChange::seconds));
+    return changes;
+  }
+
+  /** Members that one command adds have one time. A Leave has only its Bind's position. */
+  private static boolean followsAddition(Fact fact, Fact ownBind) {
+    return switch (fact.getKind()) {
+      case BIND -> fact.getProfile().seconds() > ownBind.getProfile().seconds();
+      case REMOVE -> fact.getPosition() > ownBind.getPosition();
+      default -> true;
+    };
   }
 
   public @Nullable Contact findContact(String name) {

@@ -1,10 +1,12 @@
 package org.driftpost.core.channel.contact;
 
+import com.carrotsearch.hppc.LongIntHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.FactIndex;
 import org.driftpost.core.channel.fact.LogId;
@@ -14,7 +16,10 @@ import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
 
-/** One record for each fact. None is ever changed or deleted. */
+/**
+ * One record for each fact, whose state is the time of its arrival. None is ever changed or
+ * deleted.
+ */
 final class FactStore {
   /** The most that one fact takes in the store. */
   static final int RECORD_BYTES = RecordStore.getRecordBytes(Fact.MAX_BYTES + 12);
@@ -22,11 +27,16 @@ final class FactStore {
   private static final int VERSION = 1;
 
   private final ChannelStore store;
+  private final LongSupplier clock;
   private final Consumer<List<Fact>> marker;
   private final FactIndex index = new FactIndex();
 
+  /** By fact ID. Never iterated. */
+  private final LongIntHashMap recordIds = new LongIntHashMap(0);
+
   /** {@code marker} marks whatever depends on new facts of one log. */
-  FactStore(ChannelStore store, Consumer<List<Fact>> marker) {
+  FactStore(ChannelStore store, LongSupplier clock, Consumer<List<Fact>> marker) {
+    this.clock = clock;
     this.store = store;
     this.marker = marker;
     Map<LogId, List<Fact>> loaded = new HashMap<>(0);
@@ -35,6 +45,7 @@ final class FactStore {
         (input, recordId) -> {
           Fields.getVersion(input, VERSION);
           Fact fact = Fact.decodeStored(input);
+          recordIds.put(fact.getId(), recordId);
           loaded.computeIfAbsent(fact.getLog(), id -> new ArrayList<>()).add(fact);
         });
     loaded.forEach(index::merge);
@@ -42,6 +53,11 @@ final class FactStore {
 
   static byte[] encode(Fact fact) {
     return Fields.encode(output -> fact.encodeStored(output.put((byte) VERSION)));
+  }
+
+  /** Returns when a fact of the index was stored, or 0 if it was imported. */
+  long getArrivalSeconds(Fact fact) {
+    return store.records.getState(recordIds.get(fact.getId()));
   }
 
   /** The caller must not merge into it. */
@@ -63,7 +79,8 @@ final class FactStore {
         if (!store.reserveSpaceForDeletion()) {
           throw new RefusedException("store_full", "the store is full, and takes no further fact");
         }
-        store.put(-1, RecordType.FACT, encode(fact), 0);
+        recordIds.put(
+            fact.getId(), store.put(-1, RecordType.FACT, encode(fact), clock.getAsLong()));
         staged.add(fact);
       }
     } finally {

@@ -29,10 +29,10 @@ import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of {@link ContactCommands} that concerns groups. A method that starts with {@code try}
- * returns false if its contact is no group.
+ * The owner's changes to groups, which only stage. A method that starts with {@code try} returns
+ * false if its contact is no group.
  */
-record GroupCommands(
+public record GroupCommands(
     ChannelStore store,
     Identity identity,
     NodeClock clock,
@@ -71,7 +71,7 @@ record GroupCommands(
     return groups.find(contact.id) != null;
   }
 
-  long create(String name, List<String> memberNames, boolean isList) {
+  public long createGroup(String name, List<String> memberNames, boolean isList) {
     ContactRecord label = createContact(name);
     checkName(name);
     int tag = random.nextInt(Integer.MAX_VALUE);
@@ -93,10 +93,12 @@ record GroupCommands(
   }
 
   /**
-   * Adds a list whose keys derive from {@code secret}; {@code owner} is null on the owner's node.
+   * Adds a list whose keys derive from {@code secret}; {@code ownerName} is null on the owner's
+   * node.
    */
-  long importList(
-      String name, @Nullable ContactRecord owner, List<String> memberNames, byte[] secret) {
+  public long importList(
+      String name, @Nullable String ownerName, List<String> memberNames, byte[] secret) {
+    ContactRecord owner = ownerName == null ? null : contacts.get(ownerName);
     ContactRecord label = createContact(name);
     long id = Fields.hash64(Kdf.derive(secret, "driftpost import list tag")) | 1;
     LogId logId = new LogId(owner == null ? rules.ownId() : owner.deviceId, id);
@@ -126,7 +128,8 @@ record GroupCommands(
     facts.add(issuer.getIssued());
   }
 
-  void setMembers(ContactRecord label, List<String> memberNames) {
+  public void setMembers(long groupId, List<String> memberNames) {
+    ContactRecord label = contacts.get(groupId);
     GroupRecord group = groups.find(label.id);
     Roster roster = group == null ? null : Roster.of(group, rules);
     if (roster == null || !roster.isOwned() || roster.getMembership() != Membership.ACTIVE) {
@@ -246,7 +249,8 @@ record GroupCommands(
     }
   }
 
-  void leave(ContactRecord label) {
+  public void leaveGroup(long groupId) {
+    ContactRecord label = contacts.get(groupId);
     GroupRecord group = groups.find(label.id);
     if (group == null || (group.isList && Roster.of(group, rules).isOwned())) {
       throw new RefusedException(
@@ -293,7 +297,7 @@ record GroupCommands(
   boolean tryDecline(ContactRecord label) {
     GroupRecord group = findOfferedGroup(label);
     if (group != null && group.acceptedLeaveCount != GroupRecord.NOT_ACCEPTED) {
-      leave(label);
+      leaveGroup(label.id);
       return true;
     }
     return tryRemove(label);

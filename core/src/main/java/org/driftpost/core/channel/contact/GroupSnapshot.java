@@ -23,7 +23,7 @@ public record GroupSnapshot(boolean isCatchingUp, Map<String, Boolean> presenceB
     }
     DeviceRules rules =
         new DeviceRules(
-            new FactStore(store, added -> {}).getIndex(),
+            new FactStore(store, () -> 0, added -> {}).getIndex(),
             new ContactStore(
                 store, new Changes(() -> 0, NodeListener.NONE), (contact, deviceIds) -> {}),
             group.logId.issuerId());

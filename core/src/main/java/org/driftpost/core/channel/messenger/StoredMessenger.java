@@ -16,6 +16,7 @@ import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.contact.ContactCommands;
 import org.driftpost.core.channel.contact.ContactViews;
 import org.driftpost.core.channel.contact.Directory;
+import org.driftpost.core.channel.contact.GroupCommands;
 import org.driftpost.core.channel.list.Lists;
 import org.driftpost.core.channel.mailbox.Mailbox;
 import org.driftpost.core.channel.mailbox.MessageCommands;
@@ -38,6 +39,7 @@ public record StoredMessenger(
     Reconciler reconciler,
     Directory directory,
     ContactCommands contacts,
+    GroupCommands groups,
     ContactViews views,
     Mailbox mailbox,
     Lists lists)
@@ -71,18 +73,18 @@ public record StoredMessenger(
 
   @Override
   public long createGroup(String name, List<String> memberNames, boolean announceOnly) {
-    return call(() -> contacts.createGroup(name, memberNames, announceOnly));
+    return call(() -> groups.createGroup(name, memberNames, announceOnly));
   }
 
   @Override
   public void setGroupMembers(long groupId, List<String> memberNames) {
-    run(() -> contacts.setGroupMembers(groupId, memberNames));
+    run(() -> groups.setMembers(groupId, memberNames));
   }
 
   @Override
   public void leaveGroup(long groupId) {
     requireReady();
-    contacts.leaveGroup(groupId);
+    groups.leaveGroup(groupId);
     eraseDeleted();
   }
 
@@ -90,19 +92,17 @@ public record StoredMessenger(
   public void importOwnedList(
       String name, byte[] secret, List<String> memberNames, long agreedSeconds) {
     run(
-        () -> {
-          contacts.importOwnedList(name, secret, memberNames);
-          lists.importKey(views.getId(name), secret, agreedSeconds);
-        });
+        () ->
+            lists.importKey(
+                groups.importList(name, null, memberNames, secret), secret, agreedSeconds));
   }
 
   @Override
   public void importJoinedList(String name, String ownerName, byte[] secret, long agreedSeconds) {
     run(
-        () -> {
-          contacts.importJoinedList(name, ownerName, secret);
-          lists.importKey(views.getId(name), secret, agreedSeconds);
-        });
+        () ->
+            lists.importKey(
+                groups.importList(name, ownerName, List.of(), secret), secret, agreedSeconds));
   }
 
   @Override
@@ -152,6 +152,11 @@ public record StoredMessenger(
   @Override
   public List<Contact> listIntroducedContacts(long contactId) {
     return views.listIntroducedContacts(contactId);
+  }
+
+  @Override
+  public List<Contact.MemberChange> listMemberChanges(long contactId) {
+    return views.listMemberChanges(contactId);
   }
 
   @Override

@@ -1,4 +1,4 @@
-// The lines of a history: messages and gaps from the node, and the labels between them.
+// The lines of a history: messages, gaps and changes of members from the node, and the labels between them.
 
 import { createElement, createUserText } from '../dom.js';
 import { formatDay, formatDayAndTime, formatTime, translate } from '../i18n.js';
@@ -15,11 +15,19 @@ import {
 } from './states.js';
 
 /** Returns distinct JSON values. Only those that stand for an item have a `cursor`. */
-export function listEntries(items, dividerCursor) {
+export function listEntries(page, dividerCursor) {
+  const { items } = page;
   const entries = [];
+  const changes = page.member_changes.map((change, index) => ({ ...change, type: 'member', index }));
+  const takeChangesBefore = (time) =>
+    changes.splice(0, changes.filter(({ learned }) => learned < time).length);
+  if (page.has_earlier) {
+    takeChangesBefore(items.map(({ created }) => created).find(Boolean));
+  }
   let latestTime = null;
   items.forEach((item, index) => {
     const { created } = item;
+    entries.push(...takeChangesBefore(created));
     const isOtherDay = created && (!latestTime || formatDay(created) !== formatDay(latestTime));
     // Day labels only go forward. A message that arrives late shows its own day.
     const hasOwnDay = isOtherDay && latestTime !== null && created < latestTime;
@@ -36,7 +44,7 @@ export function listEntries(items, dividerCursor) {
       entries.push({ type: 'reason', key: getQueuedReasonKey(item), previousCursor: item.cursor });
     }
   });
-  return entries;
+  return page.has_later ? entries : [...entries, ...changes];
 }
 
 function createMessage(message) {
@@ -82,6 +90,8 @@ const ELEMENT_FACTORIES = {
   message: createMessage,
   gap: ({ missing_count: count }) =>
     createElement('li.event.gap', {}, translate('chat.gap', { count })),
+  member: ({ name, membership }) =>
+    createElement('li.event.member', {}, translate(`chat.member.${membership}`, { name })),
   day: ({ day }) => createElement('li.day', {}, day),
   divider: () => createElement('li.divider', {}, translate('chat.divider')),
   reason: ({ key }) => createElement('li.reason', {}, translate(key)),

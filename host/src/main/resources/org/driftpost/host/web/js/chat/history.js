@@ -130,7 +130,7 @@ export class History {
 
   renderPage(page) {
     this.page = page;
-    const entries = listEntries(page.items, this.dividerCursor);
+    const entries = listEntries(page, this.dividerCursor);
     const elements = this.renderEntries(entries);
     this.elementsByCursor = new Map(
       entries.map(({ cursor }, index) => [cursor, elements[index]]).filter(([cursor]) => cursor),
