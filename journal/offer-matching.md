@@ -31,6 +31,7 @@ The sender lists an address once a round, and gives a repeated candidate the ear
 
 The receiver's table is chained, with 5 to 6 bytes an address. An insertion has no branch, and a search advances all chains of an offer together. A candidate is confirmed by hashing its address.
 Vaccines remove copies during a round and move others, so each index logs its last 256 removals, and the table adds the changed slots. The prototype skipped that, and missed moved copies.
+The first version took the bucket from the value itself. The peer knows the salt, so it could have sent copies that fill one chain, and exhausted the heap with one offer. A secret multiplier now selects the bucket.
 A thread keeps at most four tables, and rebuilds one that another link has taken. So 32 links cost bounded memory, and no result depends on the cache.
 
 A query used to test at most 24,576 copies of each label. It now tests all, so a full query to a holder of 65,000 copies for its zones has one false match.
@@ -50,7 +51,7 @@ AES stays. SipHash wins only under C1 with the JDK's AES, which no device runs: 
 ## Roofline and result
 
 For each address the pass needs the cipher and its copies (1.7 ns), an insertion and a filter probe (about 1 ns each), and 8 bytes from memory. That is 0.3 ms for two phones of 40,000 entries.
-On a machine with a load of 70 it took 0.57 ms: **7% of a replay of `highlands` 0.02, and 9% of `survey` 0.05,** on day 4. A free pass could gain no more than that.
+On a machine with a load of 70 it took 0.57 ms: **7% of a replay of `highlands` 0.02, and 9% of `survey` 0.05,** on day 4, and 12% on a full-size worker. A free pass could gain no more than that.
 
 | A repeated encounter of a phone with 532,000 copies, C1, same machine | CPU, ms |
 |---|---|

@@ -10,6 +10,7 @@ import org.driftpost.core.channel.device.ZoneState;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.fact.Position;
+import org.driftpost.core.channel.fact.RosterChange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,7 +120,11 @@ final class Recipients {
       return index != null && head.importedMembers().get(index);
     }
     Member past = member.restrictTo(head.log());
-    return past != null && past.isPresent();
+    // A lost disk's end has a position below the head, but the owner's addition overrides it.
+    return past != null
+        && (past.isPresent()
+            || RosterChange.isAddedSinceRestore(
+                past, Position.getIncarnation(head.log().position())));
   }
 
   /** Two clocks only suggest a resend here, and decide no delivery. */
