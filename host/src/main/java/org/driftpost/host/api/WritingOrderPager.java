@@ -3,61 +3,62 @@ package org.driftpost.host.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.TreeSet;
 import org.driftpost.core.channel.api.MessageQuery;
+import org.driftpost.core.channel.api.WritingOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the inbox with each contact's messages in the order of writing, although its pages come in
- * the order of delivery. A first pass notes the messages that were overtaken. The second holds a
- * message back only until all that it overtook have been read.
+ * the order of delivery. A first pass sorts their sequence numbers. A listing that is too long to
+ * keep is then read again in parts, so that no order of delivery can exhaust the memory.
  */
 final class WritingOrderPager implements MessageListing {
-  private static final class ContactOrder {
-    final TreeSet<Long> overtakenKeys = new TreeSet<>();
-    final PriorityQueue<JsonNode> held =
-        new PriorityQueue<>(Comparator.comparingLong(WritingOrderPager::getOrderKey));
-    long maxKey = Long.MIN_VALUE;
-  }
+  private record Key(int contactIndex, long orderKey, long sequenceNumber) {}
 
-  private final int maxCount;
-  private final Queue<JsonNode> keptPages = new ArrayDeque<>();
-  private final Map<String, ContactOrder> ordersByContactId = new LinkedHashMap<>();
-  private @Nullable MessagePager secondPass;
-  private int unreleasedCount;
+  private final Source source;
+  private final @Nullable String contactName;
+  private final int maxKeptCount;
+
+  /** In the order of the listing. */
+  private final long[] sequenceNumbers;
+
+  /** The whole listing if it is short enough, and otherwise the part that is being read. */
+  private final Map<Long, JsonNode> keptMessages = new HashMap<>();
+
+  private int position;
   private boolean finished;
 
-  /**
-   * Runs the first pass, to list the last {@code maxCount} messages that {@code query} selects. The
-   * second pass reads the source again only if they exceed {@code maxKeptCount}.
-   */
+  /** Runs the first pass, to list the last {@code maxCount} messages that {@code query} selects. */
   WritingOrderPager(Source source, MessageQuery query, int maxCount, long maxKeptCount)
       throws IOException {
-    this.maxCount = maxCount;
-    MessagePager firstPass = new MessagePager(source, query);
-    JsonNode firstPage = firstPass.readPage();
-    unreleasedCount = noteOvertaken(firstPage);
-    keptPages.add(firstPage);
-    while (firstPass.hasNextPage()) {
-      JsonNode page = firstPass.readPage();
-      unreleasedCount += noteOvertaken(page);
-      keptPages.add(page);
-      if (unreleasedCount > maxKeptCount) {
-        keptPages.clear();
+    this.source = source;
+    this.maxKeptCount = (int) Math.min(maxKeptCount, Integer.MAX_VALUE);
+    contactName = query.contactName();
+    List<Key> keys = new ArrayList<>();
+    Map<String, Integer> contactIndexes = new HashMap<>();
+    for (MessagePager pager = new MessagePager(source, query); pager.hasNextPage(); ) {
+      for (JsonNode message : pager.readPage()) {
+        String contactId = message.path("contact_id").asText();
+        int contactIndex = contactIndexes.computeIfAbsent(contactId, id -> contactIndexes.size());
+        keys.add(new Key(contactIndex, message.path("order_key").asLong(), getNumber(message)));
+        if (keys.size() <= maxKeptCount) {
+          keptMessages.put(getNumber(message), message);
+        }
       }
     }
-    if (keptPages.isEmpty()) {
-      long start = MessagePager.getSequenceNumber(firstPage, 0) - 1;
-      secondPass =
-          new MessagePager(
-              source, MessageQuery.selectAfter(query.contactName(), start, unreleasedCount));
+    if (keys.size() > maxKeptCount) {
+      keptMessages.clear();
     }
+    sequenceNumbers =
+        WritingOrder.sortWithinContacts(keys, Key::contactIndex, Key::orderKey).stream()
+            .skip(Math.max(0, keys.size() - maxCount))
+            .mapToLong(Key::sequenceNumber)
+            .toArray();
   }
 
   @Override
@@ -67,62 +68,42 @@ final class WritingOrderPager implements MessageListing {
 
   @Override
   public JsonNode readPage() throws IOException {
-    if (secondPass == null) {
-      JsonNode page = keptPages.remove();
-      return releaseMessages(page, keptPages.isEmpty());
+    int count = Math.min(maxKeptCount, sequenceNumbers.length - position);
+    long[] part = Arrays.copyOfRange(sequenceNumbers, position, position + count);
+    if (keptMessages.isEmpty()) {
+      fetchMessages(part.clone());
     }
-    JsonNode page = secondPass.readPage();
-    return releaseMessages(page, !secondPass.hasNextPage());
-  }
-
-  private int noteOvertaken(JsonNode page) {
-    for (JsonNode message : page) {
-      ContactOrder order = getContactOrder(message);
-      long key = getOrderKey(message);
-      if (key < order.maxKey) {
-        order.overtakenKeys.add(key);
-      } else {
-        order.maxKey = key;
+    ArrayNode page = Json.createArray();
+    for (long number : part) {
+      // It may have been deleted since the first pass.
+      if (keptMessages.containsKey(number)) {
+        page.add(keptMessages.get(number));
       }
     }
-    return page.size();
+    keptMessages.clear();
+    position += count;
+    finished = position == sequenceNumbers.length;
+    return page;
   }
 
-  private JsonNode releaseMessages(JsonNode page, boolean lastPage) {
-    ArrayNode released = Json.createArray();
-    for (JsonNode message : page) {
-      ContactOrder order = getContactOrder(message);
-      order.overtakenKeys.remove(getOrderKey(message));
-      order.held.add(message);
-      releaseHeld(order, released);
-    }
-    finished = lastPage;
-    if (lastPage) {
-      // An overtaken message may have been deleted between the passes.
-      for (ContactOrder order : ordersByContactId.values()) {
-        order.overtakenKeys.clear();
-        releaseHeld(order, released);
-      }
-    }
-    return released;
-  }
-
-  private void releaseHeld(ContactOrder order, ArrayNode released) {
-    while (!order.held.isEmpty()
-        && order.overtakenKeys.lower(getOrderKey(order.held.element())) == null) {
-      JsonNode message = order.held.remove();
-      if (unreleasedCount-- <= maxCount) {
-        released.add(message);
+  private void fetchMessages(long[] numbers) throws IOException {
+    Arrays.sort(numbers);
+    long lastReadNumber = 0;
+    for (long number : numbers) {
+      if (number > lastReadNumber) {
+        MessageQuery query =
+            MessageQuery.selectAfter(contactName, number - 1, MessagePager.PAGE_MESSAGE_COUNT);
+        for (JsonNode message : new MessagePager(source, query).readPage()) {
+          lastReadNumber = getNumber(message);
+          if (Arrays.binarySearch(numbers, lastReadNumber) >= 0) {
+            keptMessages.put(lastReadNumber, message);
+          }
+        }
       }
     }
   }
 
-  private ContactOrder getContactOrder(JsonNode message) {
-    return ordersByContactId.computeIfAbsent(
-        message.path("contact_id").asText(), id -> new ContactOrder());
-  }
-
-  private static long getOrderKey(JsonNode message) {
-    return message.path("order_key").asLong();
+  private static long getNumber(JsonNode message) {
+    return message.path(JsonViews.SEQUENCE_NUMBER_FIELD).asLong();
   }
 }

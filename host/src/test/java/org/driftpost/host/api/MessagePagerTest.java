@@ -95,6 +95,29 @@ class MessagePagerTest {
                     .isSorted());
   }
 
+  @Test
+  void messageThatAllOthersOvertookKeepsNoMoreOfThemInMemory() throws IOException {
+    MessageListing.Source source =
+        parameters ->
+            JsonViews.toArray(
+                select(parseQuery(parameters)),
+                number ->
+                    Json.createObject()
+                        .put("sequence_number", number)
+                        .put("order_key", number % stored.last()));
+    MessageQuery query = MessageQuery.selectNewest(null, Integer.MAX_VALUE);
+
+    List<Long> keys = new ArrayList<>();
+    for (MessageListing pager = new WritingOrderPager(source, query, Integer.MAX_VALUE, 1000);
+        pager.hasNextPage(); ) {
+      JsonNode page = pager.readPage();
+      assertThat(page.size()).isLessThanOrEqualTo(1000);
+      page.forEach(message -> keys.add(message.path("order_key").asLong()));
+    }
+
+    assertThat(keys).hasSize(MESSAGE_COUNT).isSorted();
+  }
+
   private JsonNode listPage(ObjectNode parameters) {
     MessageQuery query = parseQuery(parameters);
     assertThat(query.maxCount()).isLessThanOrEqualTo(MessagePager.PAGE_MESSAGE_COUNT);
