@@ -1,8 +1,11 @@
 package org.driftpost.core.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,7 @@ public final class TextCodec {
   private static final int FIRST_BUILT_IN_SELECTOR = MAX_PLAIN_BYTES + 1;
   private static final int FIRST_FILE_SELECTOR = 254;
   private static final int ID_SELECTOR = 255;
+  private static final byte SCSU_MARKER = (byte) 0xff;
 
   /** An estimate is rough, so the second table is also tried if it is within 12 bits. */
   private static final double RUNNER_UP_RATIO = 0x1p-12;
@@ -57,6 +61,9 @@ public final class TextCodec {
    * {@code recipientId}. It is never longer than {@link #encodePlain}.
    */
   public byte[] encode(byte[] text, int recipientId) {
+    if (!isText(text)) {
+      return encodePlain(text);
+    }
     Candidate[] best = new Candidate[2];
     double[] probabilities = new double[2];
     for (Candidate candidate : listCandidates(text, recipientId)) {
@@ -76,6 +83,12 @@ public final class TextCodec {
       shortest = compressed.length < shortest.length ? compressed : shortest;
     }
     return shortest;
+  }
+
+  /** No table predicts bytes that are neither UTF-8 nor the app's SCSU, so none is tried. */
+  private static boolean isText(byte[] bytes) {
+    return (bytes.length > 0 && bytes[0] == SCSU_MARKER)
+        || Arrays.equals(new String(bytes, UTF_8).getBytes(UTF_8), bytes);
   }
 
   private List<Candidate> listCandidates(byte[] text, int recipientId) {

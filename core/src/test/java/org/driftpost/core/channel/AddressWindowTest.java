@@ -21,6 +21,7 @@ class AddressWindowTest extends GroupFixture {
 
   @BeforeEach
   void connect() {
+    alice.disableBundles();
     bob = addContact("bob");
     createGroup(true, "bob");
     for (int index = 0; index < 398; index++) {

@@ -303,6 +303,7 @@ class BlockTest extends GroupFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void unblockedMemberGetsNoTeamMessageThatWaitedDuringItsBlock(boolean catchesUp) {
+    alice.disableBundles();
     connect(ben, "ben", cai, "cai");
     long benId = cai.getContact("ben").id();
     if (catchesUp) {

@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
-import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.testing.IncompressibleText;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,12 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several items in one envelope. */
 class BundleTest extends EndpointPairFixture {
-  private static final NetworkFile BUNDLING_NETWORK = TestEndpoint.createNetworkBuilder().build();
-
   @BeforeEach
   void connect() {
-    alice = new TestEndpoint(clock, BUNDLING_NETWORK, 1);
-    bob = new TestEndpoint(clock, BUNDLING_NETWORK, 2);
     importChannel();
   }
 
@@ -109,8 +104,8 @@ class BundleTest extends EndpointPairFixture {
 
   @Test
   void itemThatAFullInboxDefersArrivesLaterFromTheSameEnvelope() {
-    bob = new TestEndpoint(clock, BUNDLING_NETWORK, 3, 200_000);
-    alice = new TestEndpoint(clock, BUNDLING_NETWORK, 4);
+    bob = new TestEndpoint(clock, NETWORK, 3, 200_000);
+    alice = new TestEndpoint(clock, NETWORK, 4);
     importChannel();
     List<byte[]> envelopes;
     int sentCount = 0;

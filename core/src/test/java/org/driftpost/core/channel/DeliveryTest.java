@@ -74,6 +74,7 @@ class DeliveryTest extends EndpointPairFixture {
 
   @Test
   void redeliveryJustBeforeExpiryAfterHeavyTrafficAndARestartIsDropped() {
+    alice.disableBundles();
     long id = alice.send("bob", "first");
     List<byte[]> original = alice.takeEnvelopes();
     TestEndpoint.exchangeDirectly(alice, bob, 5);
@@ -108,6 +109,7 @@ class DeliveryTest extends EndpointPairFixture {
   @ParameterizedTest
   @CsvSource({"60, 54", "259200, 258300"})
   void deliveryEndsEarlyToAllowForASlowClock(int ttlSeconds, int deadlineSeconds) {
+    alice.disableBundles();
     alice.getMessenger().send("bob", new byte[1], ttlSeconds, null);
     alice.getMessenger().send("bob", new byte[1], ttlSeconds, null);
     List<byte[]> envelopes = alice.takeEnvelopes();
@@ -186,6 +188,7 @@ class DeliveryTest extends EndpointPairFixture {
 
   @Test
   void headerExpiryIsRandomizedWithinTheSlack() {
+    alice.disableBundles();
     long expirySeconds = clock.getWallMillis() / 1000 + TTL_SECONDS;
     for (int i = 0; i < 50; i++) {
       alice.send("bob", "x");
@@ -210,6 +213,7 @@ class DeliveryTest extends EndpointPairFixture {
 
   @Test
   void runOfLossesDoesNotDesynchronizeTheChannel() {
+    alice.disableBundles();
     for (int i = 0; i < 3000; i++) {
       alice.getMessenger().send("bob", new byte[1], 60, null);
     }

@@ -176,6 +176,7 @@ class DirectExchangeTest extends EndpointPairFixture {
 
   @Test
   void directDeliveryKeepsTheAddressWindowInStep() {
+    alice.disableBundles();
     importChannel();
     for (int i = 0; i < 1000; i++) {
       alice.send("bob", "direct");

@@ -12,7 +12,6 @@ import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
-import org.driftpost.core.network.Setting;
 import org.driftpost.core.testing.SettableClock;
 
 /** The base of the channel tests: two endpoints on one clock, and ways to connect them. */
@@ -27,9 +26,7 @@ abstract class EndpointPairFixture {
   /** The longest recovery of journal/models/recovery_model.py, and the trip of a message. */
   static final int MAX_ROUND_TRIPS = 4;
 
-  /** One item in each envelope, so that a test can lose or reorder any of them. */
-  static final NetworkFile NETWORK =
-      TestEndpoint.createNetworkBuilder().set(Setting.MAX_BUNDLE_ITEMS, 1).build();
+  static final NetworkFile NETWORK = TestEndpoint.createNetworkBuilder().build();
 
   final SettableClock clock = new SettableClock();
   TestEndpoint alice = new TestEndpoint(clock, NETWORK, 1);

@@ -204,6 +204,7 @@ class ExclusionTest extends GroupFixture {
 
   @Test
   void memberWhoseEntryIsLostEverywhereIsToldOfItsRemoval() {
+    alice.disableBundles();
     MemoryStorage backup = alice.storage.copy();
     alice.getMessenger().createGroup("group", List.of("ben"), false);
     // Only the invitation leaves, and none of the entries.
@@ -227,6 +228,7 @@ class ExclusionTest extends GroupFixture {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4})
   void memberThatRegainsATeamFromAnUnsignedMemberAgreesWithTheCreator(int lostNoticeIndex) {
+    alice.disableBundles();
     connect(ben, "ben", cai, "cai");
     MemoryStorage memberBackup = cai.storage.copy();
     createGroup(false, "cai");

@@ -53,6 +53,7 @@ class ExpectedEntryCountTest extends GroupFixture {
 
   @Test
   void messageIsDeliveredAfterARestoredCreatorHasDroppedTheInventory() {
+    alice.disableBundles();
     addContact("dawa");
     createGroup(false, "cai", "dawa");
     MemoryStorage backup = alice.storage.copy();
@@ -107,6 +108,7 @@ class ExpectedEntryCountTest extends GroupFixture {
   }
 
   private void createTeamWithLostEntries(int... descendingIndexes) {
+    alice.disableBundles();
     TestEndpoint dawa = addContact("dawa");
     exchangeAll(RECEIPT_HOURS);
     inFlight.clear();

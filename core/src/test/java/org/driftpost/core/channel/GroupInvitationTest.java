@@ -44,6 +44,7 @@ class GroupInvitationTest extends GroupFixture {
   @ParameterizedTest
   @CsvSource({"0", "1", "2"})
   void laterEntriesThatOvertakeAMembersOwnAreNoRemoval(int delayedIndex) {
+    alice.disableBundles();
     addContact("cai");
     alice.takeEnvelopes();
     alice.getMessenger().createGroup("group", List.of("ben"), false);
@@ -66,6 +67,7 @@ class GroupInvitationTest extends GroupFixture {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void messageReachesAMemberWhoseEntryALaterOneOvertakes(int delayedIndex) {
+    alice.disableBundles();
     TestEndpoint cai = addContact("cai");
     addContact("dawa");
     alice.takeEnvelopes();
@@ -165,6 +167,7 @@ class GroupInvitationTest extends GroupFixture {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void rosterCompletesIfALaterEntryHasReplacedACountedOne(int delayedIndex) {
+    alice.disableBundles();
     addContact("cai");
     alice.takeEnvelopes();
     alice.getMessenger().createGroup("group", List.of("ben", "cai"), false);
@@ -221,6 +224,7 @@ class GroupInvitationTest extends GroupFixture {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
   void memberThatRemovedTheTeamRegainsItsRosterInAnyOrder(int shuffleSeed) {
+    alice.disableBundles();
     TestEndpoint cai = addContact("cai");
     TestEndpoint dawa = addContact("dawa");
     createGroup(false, "ben", "cai", "dawa");

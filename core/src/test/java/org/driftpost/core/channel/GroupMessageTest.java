@@ -40,6 +40,7 @@ class GroupMessageTest extends GroupFixture {
 
   @Test
   void messageReachesAMemberWhoseEntryArrivesAfterItWasWritten() {
+    alice.disableBundles();
     alice.getMessenger().createGroup("group", List.of("ben", "carol"), false);
     List<byte[]> notices = alice.takeEnvelopes();
     for (int count = 1; ben.getMessenger().findContact("group") == null; count++) {

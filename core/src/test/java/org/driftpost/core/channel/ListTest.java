@@ -91,6 +91,7 @@ class ListTest extends GroupFixture {
 
   @Test
   void removalsChangeTheKeyOnceAndItsNoticesLeaveSpaceForOtherMessages() {
+    alice.disableBundles();
     List<String> names = new ArrayList<>(List.of("ben"));
     alice
         .getMessenger()

@@ -305,6 +305,7 @@ class MemberStateTest extends GroupFixture {
 
   @Test
   void unblockWhileTheRosterIsIncompleteExcludesOnlyThatContact() {
+    alice.disableBundles();
     TestEndpoint dana = addContact("dana");
     connect(dana, "dana", carol, "carol");
     long carolId = dana.getContact("carol").id();

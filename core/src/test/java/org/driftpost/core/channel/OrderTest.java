@@ -26,6 +26,7 @@ class OrderTest extends EndpointPairFixture {
 
   @Test
   void messagesOfOneSecondThatArriveShuffledAreShownAsWritten() {
+    alice.disableBundles();
     List<byte[]> envelopes = sendNumbers(1, 8);
     for (int number : new int[] {4, 8, 5, 6, 7, 2, 3, 1}) {
       bob.fetch(List.of(envelopes.get(number - 1)));
@@ -94,6 +95,7 @@ class OrderTest extends EndpointPairFixture {
 
   @Test
   void gapIsShownUntilItsMessagesArriveLateAndUnread() {
+    alice.disableBundles();
     List<byte[]> envelopes = sendNumbers(1, 4);
     bob.fetch(List.of(envelopes.get(0), envelopes.get(3)));
     long contactId = bob.getContact("alice").id();

@@ -12,6 +12,7 @@ class PartialRosterTest extends GroupFixture {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void messageReachesAnEarlierMemberWhoseEntryALaterOneHasOvertaken(int delayedIndex) {
+    alice.disableBundles();
     TestEndpoint ben = addContact("ben");
     TestEndpoint cai = addContact("cai");
     addContact("dawa");
@@ -37,6 +38,7 @@ class PartialRosterTest extends GroupFixture {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void messageWaitsForALostEntryAfterAllKnownMembersHaveAnswered(int lostIndex) {
+    alice.disableBundles();
     TestEndpoint ben = addContact("ben");
     TestEndpoint cai = addContact("cai");
     addContact("dawa");

@@ -107,6 +107,7 @@ class ReceiptTest extends GroupFixture {
 
   @Test
   void onlyOneEnvelopeOfABurstGrowsForReceipts() {
+    bob.disableBundles();
     bob.send("alice", "first");
     bob.send("alice", "later");
 

@@ -293,6 +293,7 @@ class TeamRosterTest extends GroupFixture {
 
   @Test
   void restoredMemberThatReceivesOnlyTheOldInvitationAsksTheCreatorForTheRoster() {
+    alice.disableBundles();
     MemoryStorage backup = ben.storage.copy();
     alice.getMessenger().createGroup("group", List.of("ben", "carol"), false);
     List<byte[]> notices = listEnvelopesFor(ben, alice.takeEnvelopes());
@@ -325,6 +326,7 @@ class TeamRosterTest extends GroupFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void creatorLearnsOfADeclineThatPrecedesTheRoster(boolean rosterArrives) {
+    alice.disableBundles();
     MemoryStorage backup = ben.storage.copy();
     alice.getMessenger().createGroup("group", List.of("ben", "carol"), false);
     List<byte[]> notices = alice.takeEnvelopes();
@@ -405,6 +407,7 @@ class TeamRosterTest extends GroupFixture {
 
   @Test
   void laterMemberDoesNotCompleteARosterThatLacksTheCreator() {
+    alice.disableBundles();
     createGroup(false, "ben");
     ben.getMessenger().removeContact("group");
     exchangeAll(RECEIPT_HOURS);
@@ -447,6 +450,7 @@ class TeamRosterTest extends GroupFixture {
 
   @Test
   void teamWorksWithoutAnEntryThatOnlyTheCreatorsLostDiskHad() {
+    alice.disableBundles();
     MemoryStorage backup = alice.storage.copy();
     alice.getMessenger().createGroup("group", List.of("ben", "carol"), false);
     // The invitation, and the entries of alice and ben.

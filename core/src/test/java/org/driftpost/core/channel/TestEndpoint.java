@@ -25,6 +25,7 @@ import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.NetworkFixtures;
 import org.driftpost.core.network.RelaySite;
+import org.driftpost.core.network.Setting;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.testing.MemoryStorage;
@@ -299,6 +300,15 @@ final class TestEndpoint implements Carrier, NodeListener {
   void installNetwork(NetworkFile file) {
     network = file;
     restart();
+  }
+
+  /** Restarts with one item in each envelope, so that a test can count, lose or reorder them. */
+  void disableBundles() {
+    store.commit();
+    installNetwork(
+        NetworkBuilder.startUpdate(NetworkFixtures.SIGNING_KEY, network)
+            .set(Setting.MAX_BUNDLE_ITEMS, 1)
+            .build());
   }
 
   void restore(MemoryStorage backup) {

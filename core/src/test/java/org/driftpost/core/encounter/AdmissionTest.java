@@ -21,7 +21,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AdmissionTest {
   private static final int CAPACITY_BYTES = 400_000;
 
-  private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+  private final TestNetwork network =
+      new TestNetwork(TestNetwork.createUnbundledBuilder(2).build(), 1);
 
   private void fillStore(TestDevice device, int site, int givenCount) {
     for (int visit = 0; visit < 12; visit++) {
@@ -53,7 +54,7 @@ class AdmissionTest {
   @CsvSource({"ZONED, 0", "ZONED, 1", "BASELINE, 1"})
   void carryLimitBoundsTheCopiesOfALargeStoreAlsoAfterARestart(Design design, int givenCount) {
     TestNetwork limited =
-        new TestNetwork(TestNetwork.createBuilder(2).setDesign(design).build(), 1);
+        new TestNetwork(TestNetwork.createUnbundledBuilder(2).setDesign(design).build(), 1);
     TestDevice phone = limited.addDevice(Role.PHONE, 0, 1_000_000_000, NodeListener.NONE);
     phone.node.limitCarriedBytes(CAPACITY_BYTES);
     phone.restart();

@@ -21,7 +21,8 @@ class CrowdTest {
   private static final LinkProperties LINK = TestLink.WIFI;
   private static final int TICK_MILLIS = 250;
 
-  private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+  private final TestNetwork network =
+      new TestNetwork(TestNetwork.createUnbundledBuilder(2).build(), 1);
   private final List<Pair> pairs = new ArrayList<>();
   private final byte[] frame = new byte[LINK.mtuBytes()];
   private final Random random = new Random(1);

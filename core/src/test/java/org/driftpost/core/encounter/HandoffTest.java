@@ -51,7 +51,8 @@ class HandoffTest {
   void copyWhoseCountIsAdjustedToZeroStaysInTheCache() {
     TestNetwork network =
         new TestNetwork(
-            TestNetwork.createBuilder(2).set(Setting.ADJUSTMENT_PROBABILITY, 1).build(), 1);
+            TestNetwork.createUnbundledBuilder(2).set(Setting.ADJUSTMENT_PROBABILITY, 1).build(),
+            1);
     TestDevice author = network.addPhone(0);
     TestDevice carrier = network.addPhone(0);
     network.connect(author, "author", network.addPhone(0), "recipient");

@@ -28,7 +28,8 @@ class PhoneRoundTest {
   private static final int SIZE_CLASS = 8;
   private static final Share URGENT = new Share(1e-6f, false, true);
 
-  private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(6).build(), 1);
+  private final TestNetwork network =
+      new TestNetwork(TestNetwork.createUnbundledBuilder(6).build(), 1);
   private final TestDevice first = addPhone();
   private final TestDevice second = addPhone();
 

@@ -27,7 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RelayCapacityTest {
   private static final int CAPACITY_BYTES = 8_000_000;
 
-  private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+  private final TestNetwork network =
+      new TestNetwork(TestNetwork.createUnbundledBuilder(2).build(), 1);
   private final TestDevice phone = network.addPhone(0);
 
   /** Indexes take 4 bytes an envelope, so the encounter reaches back about 6 hours of arrivals. */
@@ -94,7 +95,7 @@ class RelayCapacityTest {
 
     public static void main(String[] arguments) {
       Backend.useProvider(Conscrypt.isAvailable() ? Conscrypt.newProvider() : null);
-      TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+      TestNetwork network = new TestNetwork(TestNetwork.createUnbundledBuilder(2).build(), 1);
       TestDevice relay = network.addDevice(Role.RELAY, 0, CAPACITY_BYTES, NodeListener.NONE);
       for (int i = 0; i < 40; i++) {
         new ScriptedUploader(network, 0, generateEnvelopes(network, UPLOAD_COUNT))

@@ -18,7 +18,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ThroughputTest {
   private static final int SECONDS = 10;
 
-  private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+  private final TestNetwork network =
+      new TestNetwork(TestNetwork.createUnbundledBuilder(2).build(), 1);
   private final TestDevice phone = network.addPhone(0);
   private final TestDevice relay = network.addRelay(0);
 

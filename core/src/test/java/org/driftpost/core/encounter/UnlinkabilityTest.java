@@ -27,7 +27,8 @@ class UnlinkabilityTest {
   /** The width of the values of a fast link's padded announcement. */
   private static final int VALUE_BITS = 29;
 
-  private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(1).build(), 1);
+  private final TestNetwork network =
+      new TestNetwork(TestNetwork.createUnbundledBuilder(1).build(), 1);
   private final List<byte[]> envelopes = network.createEnvelopes(ENVELOPE_COUNT, 0, 0);
 
   @Test
@@ -75,7 +76,8 @@ class UnlinkabilityTest {
   @Test
   void baselineFilterDoesNotMatchTheHashesOfAnotherEncounter() {
     TestNetwork baseline =
-        new TestNetwork(TestNetwork.createBuilder(1).setDesign(Design.BASELINE).build(), 1);
+        new TestNetwork(
+            TestNetwork.createUnbundledBuilder(1).setDesign(Design.BASELINE).build(), 1);
     TestDevice phone = createHolder(baseline);
     ScriptedPeer first = new ScriptedPeer(baseline, Role.PHONE, TestLink.WIFI).visit(phone);
     ScriptedPeer second = new ScriptedPeer(baseline, Role.PHONE, TestLink.WIFI).visit(phone);

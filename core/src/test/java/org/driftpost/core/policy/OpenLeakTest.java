@@ -23,7 +23,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class OpenLeakTest {
   private static final int FAR_SITE = 5;
 
-  private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(6).build(), 1);
+  private final TestNetwork network =
+      new TestNetwork(TestNetwork.createUnbundledBuilder(6).build(), 1);
   private final TestDevice neighbor = network.addPhone(1);
   private final TestDevice traveller = network.addPhone(0);
   private final List<byte[]> envelopes = network.createEnvelopes(200, 6, network.getZone(1));

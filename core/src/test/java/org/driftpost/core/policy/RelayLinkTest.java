@@ -32,7 +32,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RelayLinkTest {
   private static final int HOUR_SECONDS = 3600;
 
-  private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(6).build(), 1);
+  private final TestNetwork network =
+      new TestNetwork(TestNetwork.createUnbundledBuilder(6).build(), 1);
   private final RecordLog log = new RecordLog();
   private final TestDevice phone = network.addPhone(0);
   private final List<byte[]> envelopes = network.createEnvelopes(20, 6, network.getZone(2));
@@ -66,7 +67,7 @@ class RelayLinkTest {
   void anotherSiteOfTheZoneHasAnotherKey() {
     Position otherSite = new Position(0, 4000);
     NetworkFile file =
-        TestNetwork.createBuilder(0)
+        TestNetwork.createUnbundledBuilder(0)
             .addRelay(new RelaySite("first", TestNetwork.getPosition(0), 200), 0)
             .addRelay(new RelaySite("second", otherSite, 200), 0)
             .addRelay(new RelaySite("third", TestNetwork.getPosition(1), 200), 1)

@@ -20,7 +20,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class TimingLeakTest {
   private static final int FAR_SITE = 5;
 
-  private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(6).build(), 1);
+  private final TestNetwork network =
+      new TestNetwork(TestNetwork.createUnbundledBuilder(6).build(), 1);
   private final TestDevice phone = network.addPhone(0);
   private final TestDevice bystander = network.addPhone(0);
 

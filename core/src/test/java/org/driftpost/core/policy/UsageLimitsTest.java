@@ -100,7 +100,7 @@ class UsageLimitsTest {
 
   @Test
   void linkThatStaysUpPausesAtTheLimitExceptForTheOwnersMessages() {
-    TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+    TestNetwork network = new TestNetwork(TestNetwork.createUnbundledBuilder(2).build(), 1);
     TestDevice phone = network.addPhone(0);
     TestDevice neighbor = network.addPhone(0);
     network.connect(neighbor, "neighbor", network.addPhone(0), "friend");
@@ -145,7 +145,7 @@ class UsageLimitsTest {
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void airtimeLimitBindsRelayVisits() {
-    TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+    TestNetwork network = new TestNetwork(TestNetwork.createUnbundledBuilder(2).build(), 1);
     TestDevice phone = network.addPhone(0);
     TestDevice relay = network.addRelay(0);
     int limitSeconds = 2;
@@ -170,7 +170,7 @@ class UsageLimitsTest {
 
   private static Usage measureDailyUsage(
       LinkProperties link, UsageLimits limits, Consumer<TestDevice> afterEncounter) {
-    TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+    TestNetwork network = new TestNetwork(TestNetwork.createUnbundledBuilder(2).build(), 1);
     TestDevice phone = network.addPhone(0);
     phone.node.setUsageLimits(limits);
     for (int i = 0; i < DAY_COUNT * ENCOUNTERS_PER_DAY; i++) {

@@ -44,7 +44,7 @@ public final class ProbedPhone {
   private static final int[] CLOCK_ERROR_HOURS = {0, 48, 0, -24, 0, 7, 0, 400 * 24};
 
   public final TestNetwork network =
-      new TestNetwork(TestNetwork.createBuilder(SITE_COUNT).build(), 1);
+      new TestNetwork(TestNetwork.createUnbundledBuilder(SITE_COUNT).build(), 1);
 
   public final TestDevice device;
 

@@ -47,8 +47,12 @@ public final class TestNetwork {
         builder.addRoute(site - 1, site, 50);
       }
     }
-    // Tests of routing and storage create one envelope with each send.
-    return builder.set(Setting.MAX_BUNDLE_ITEMS, 1);
+    return builder;
+  }
+
+  /** As {@link #createBuilder}, for a test that needs one envelope for each message. */
+  public static NetworkBuilder createUnbundledBuilder(int zoneCount) {
+    return createBuilder(zoneCount).set(Setting.MAX_BUNDLE_ITEMS, 1);
   }
 
   public static Position getPosition(int site) {

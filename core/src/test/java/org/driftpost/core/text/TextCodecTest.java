@@ -66,6 +66,7 @@ class TextCodecTest {
     for (int value = 0; value < 256; value++) {
       byte[] text = new byte[MAX_PLAIN_BYTES - value % 7];
       Arrays.fill(text, (byte) value);
+      text[0] = (byte) 0xff;
       assertThat(assertSurvives(BUILT_IN, text)).hasSizeLessThan(40);
     }
   }

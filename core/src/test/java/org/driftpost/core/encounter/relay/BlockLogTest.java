@@ -22,7 +22,8 @@ class BlockLogTest {
   private static final LinkProperties BLE = new LinkProperties(LinkKind.BLE, 490, 22_000);
   private static final int CAPACITY_BYTES = 2_000_000;
 
-  private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+  private final TestNetwork network =
+      new TestNetwork(TestNetwork.createUnbundledBuilder(2).build(), 1);
   private final TestDevice phone = network.addPhone(0);
   private final TestDevice relay =
       network.addDevice(Role.RELAY, 0, CAPACITY_BYTES, NodeListener.NONE);

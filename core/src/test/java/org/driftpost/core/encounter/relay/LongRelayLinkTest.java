@@ -27,7 +27,8 @@ class LongRelayLinkTest {
   private static final LinkProperties BLE = new LinkProperties(LinkKind.BLE, 490, 22_000);
   private static final LinkProperties LORA = new LinkProperties(LinkKind.RADIO, 254, 683, 0.1);
 
-  private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+  private final TestNetwork network =
+      new TestNetwork(TestNetwork.createUnbundledBuilder(2).build(), 1);
   private final RecordLog log = new RecordLog();
   private final TestDevice phone = network.addPhone(0);
   private final TestDevice relay = network.addDevice(Role.RELAY, 0, 8_000_000, log);

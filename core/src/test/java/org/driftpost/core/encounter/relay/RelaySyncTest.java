@@ -36,7 +36,7 @@ class RelaySyncTest {
 
   /** Returns the steps of one visit in which the phone syncs its disk. */
   private static List<Integer> listSyncSteps(LinkProperties properties, Activity activity) {
-    TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+    TestNetwork network = new TestNetwork(TestNetwork.createUnbundledBuilder(2).build(), 1);
     TestDevice phone = network.addPhone(0);
     TestDevice neighbor = network.addPhone(0);
     TestDevice relay = network.addRelay(0);
