@@ -206,9 +206,9 @@ public final class CopyIndex {
     return acknowledgedSlots.get(slot) == 1;
   }
 
-  public void markAcknowledged(int slot) {
-    unsavedSlots.setIf(slot, !isAcknowledged(slot));
-    acknowledgedSlots.set(slot);
+  public void setAcknowledged(int slot, boolean value) {
+    unsavedSlots.setIf(slot, isAcknowledged(slot) != value);
+    acknowledgedSlots.put(slot, value ? 1 : 0);
   }
 
   /** Returns the bytes that the copy adds to {@link #getCacheBytes} or to the durable store. */
