@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.model.MalformedDataException;
@@ -37,8 +38,10 @@ public final class TextSample {
           throw new MalformedDataException(
               file + ", line " + lineNumber + ": a character is not UTF-8; save the file in UTF-8");
         }
-        if (!line.isBlank()) {
-          lines.add(line.strip());
+        // A word processor's file differs in these from what a phone's keyboard writes.
+        String typed = Normalizer.normalize(line, Normalizer.Form.NFC).replace('\u00a0', ' ');
+        if (!typed.isBlank()) {
+          lines.add(typed.strip());
         }
       }
     } catch (IOException e) {
