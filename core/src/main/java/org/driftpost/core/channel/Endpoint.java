@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.api.Messenger;
@@ -264,6 +265,7 @@ public final class Endpoint {
             devices,
             directory,
             messages,
+            transmissions,
             listener);
     Subscriptions subscriptions =
         new Subscriptions(channels, clock, store, receipts, directory, messages);
@@ -376,12 +378,14 @@ public final class Endpoint {
   }
 
   /**
-   * Appends the addresses that are tested only against this node's copies: those that are new since
-   * the last call, or all of them.
+   * Appends the expected addresses that pass {@code isCarried}: of all, or of those that are new
+   * since the last call.
    */
-  public void collectLocalAddresses(boolean includesCollected, LongArrayList expected) {
+  public void collectCarriedAddresses(
+      boolean isFullScan, LongPredicate isCarried, LongArrayList carried) {
+    reconciler.runDeferredTasks();
     if (reconciler.isReady()) {
-      addresses.collectLocal(includesCollected, expected);
+      addresses.collectCarried(isFullScan, isCarried, carried);
     }
   }
 

@@ -109,6 +109,10 @@ public final class Transmissions {
     return queue == null ? Collections.emptyList() : queue.getAll();
   }
 
+  public boolean contains(Device device, long itemId) {
+    return find(device, itemId) != null;
+  }
+
   @Nullable Transmission find(Device device, long itemId) {
     Queue queue = findQueue(device);
     return queue == null ? null : queue.byId.get(itemId);
