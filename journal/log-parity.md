@@ -27,7 +27,7 @@ The entries' checksums show where it starts, and confirm the repair. The width i
 
 A repair undoes nothing, so the node does not treat it as a restore: no channel is reset, and no message is marked. It still reports the damage, and the next commit rewrites the segment.
 
-- **When.** A checkpoint follows a commit that adds a contact, device, invitation, group or fact, and precedes the deletion of each segment. A send does not wait for one, so a message in the last two segments may be uncovered.
+- **When.** A checkpoint follows a commit that adds a contact, device, invitation, group or fact, or changes a contact or group, and precedes the deletion of each segment. A send does not wait for one, so a message in the last two segments may be uncovered.
   A store without such a record, like most relays', keeps none.
 - **Crashes.** Two names alternate, and the old file goes only once the new one is synced. Recovery writes one before it deletes a retired segment.
 - **Erasure.** An old checkpoint and the remaining segments would give the XOR of an erased segment. So it is deleted with that segment, even if a full disk leaves no space for the next.
@@ -42,5 +42,7 @@ A repair undoes nothing, so the node does not treat it as a restore: no channel 
 | Syncs for each of those commits | 1.077 | 1.116 |
 
 The first version also wrote a checkpoint whenever a segment closed, and in stores without contacts. That broke `RecordStoreTest`'s bound of 1.25 on the bytes written. A compaction follows soon anyway.
+
+It also covered only new records. An independent test then lost the acceptance of a team, which is a change, to one block.
 
 The simulator drew the damaged file among all files, and gave up if that one had no settled commit. The new file would have diluted the damage, so it now draws among those that have one: 190 damages in 1,000 `storage` seeds, where there were 92.

@@ -252,7 +252,7 @@ final class Recovery {
       default -> {
         int length = scanner.getBodyLength();
         int offset = scanner.getStart();
-        if (RecordType.needsParity(scanner.getTypeCode())) {
+        if (RecordType.needsParity(scanner.getTypeCode(), true)) {
           segments.parity.requireCoverage(segment.toPosition(offset));
         }
         index.put(id, scanner.getTypeCode(), length, scanner.getPutState(), segment, offset);

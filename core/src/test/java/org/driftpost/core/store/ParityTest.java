@@ -76,6 +76,22 @@ class ParityTest {
   }
 
   @Test
+  void changedContactIsRepaired() throws IOException {
+    RecordStore store = RecordStore.create(storage, 1_000_000, 7, NodeListener.NONE);
+    int id = store.put(-1, RecordType.CONTACT, random.nextBytes(100));
+    store.commit();
+    String name = listSegments(storage).get(0);
+    int changeOffset = (int) storage.getSize(name);
+    store.replace(id, random.nextBytes(100));
+    store.commit();
+    List<String> expected = listRecords(store);
+
+    corruptRun(storage, name, changeOffset, 50);
+
+    assertThat(listRecords(openStore(storage))).isEqualTo(expected);
+  }
+
+  @Test
   void secondRunIsReportedAsALossAndYieldsNoWrongRecord() throws IOException {
     List<String> expected = listRecords(createSegments());
     corruptRun(storage, listSegments(storage).get(0), 100, 512);
