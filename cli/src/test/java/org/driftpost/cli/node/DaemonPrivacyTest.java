@@ -87,7 +87,11 @@ away,0,3,200
     // The busy phone gets an envelope for each message.
     TestNode.Result created =
         TestNode.execute(
-            "network", "create", spreadsheet.toString(), "--out=" + root.resolve("net"), "--set=max_bundle_items=1");
+            "network",
+            "create",
+            spreadsheet.toString(),
+            "--out=" + root.resolve("net"),
+            "--set=max_bundle_items=1");
     assertThat(created.exitStatus()).as(created.err()).isZero();
     networkOption = "--network=" + root.resolve("net/network.dpn");
     Phone busy = startPhone("busy");
