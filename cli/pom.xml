@@ -22,6 +22,10 @@
       <artifactId>driftpost-replay</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.conscrypt</groupId>
+      <artifactId>conscrypt-openjdk-uber</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
       <version>4.7.7</version>
@@ -30,6 +34,13 @@
       <groupId>me.tongfei</groupId>
       <artifactId>progressbar</artifactId>
       <version>0.10.2</version>
+    </dependency>
+    <dependency>
+      <groupId>org.driftpost</groupId>
+      <artifactId>driftpost-core</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.seleniumhq.selenium</groupId>
@@ -127,12 +138,18 @@
                 <excludes>
                   <exclude>org.driftpost:driftpost-replay</exclude>
                   <exclude>io.netty:*</exclude>
-                  <exclude>org.conscrypt:*</exclude>
                   <exclude>me.tongfei:*</exclude>
                   <exclude>org.jline:*</exclude>
                 </excludes>
               </artifactSet>
               <filters combine.children="append">
+                <filter>
+                  <artifact>org.conscrypt:*</artifact>
+                  <excludes>
+                    <exclude>META-INF/native/*.dll</exclude>
+                    <exclude>META-INF/native/*.dylib</exclude>
+                  </excludes>
+                </filter>
                 <filter>
                   <artifact>org.driftpost:driftpost-cli</artifact>
                   <excludes>

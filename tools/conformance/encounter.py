@@ -22,7 +22,7 @@ MAX_BATCH_ITEMS = 24
 VALUE_BITS = 20
 LAST_PAGE = 0x80
 # A resident with no heading, no admission value and no relay affinity.
-STAY = bytes.fromhex("8000003f00")
+STAY = bytes.fromhex("803f" + 3 * "000000")
 # Weight code 0 and no progress hint.
 ITEM_PREFIX = b"\0\xff"
 TIMEOUT_SECONDS = 30
@@ -112,7 +112,7 @@ class Encounter:
         elif kind == REQUEST:
             self._answer_request(Reader(body))
         elif kind == OFFER:
-            self.send_record(ANSWER, bytes(-(-len(body) // 20)))
+            self.send_record(ANSWER, bytes(-(-len(body) // 10)))
         elif kind == COPIES:
             reader = Reader(body)
             while reader.remaining:
@@ -127,9 +127,9 @@ class Encounter:
         round_number = encode_integer(self.round_number, 4)
         return compute_sha256(self.link.handshake_hash, purpose, initiator, round_number)
 
-    def compute_offer_value(self, envelope, offer_number, is_own):
-        salt = compute_sha256(self.derive_salt(b"o", is_own), encode_integer(offer_number, 4))
-        return encode_integer(compute_prf(salt, get_address(envelope)) >> 32, 4)
+    def compute_offer_value(self, envelope, is_own):
+        salted_hash = compute_prf(self.derive_salt(b"a", is_own), get_address(envelope))
+        return encode_integer(salted_hash & 0xFFFFFFFF, 4)
 
     def _compute_own_value(self, envelope):
         salted_hash = compute_prf(self.derive_salt(b"a", is_own=True), get_address(envelope))

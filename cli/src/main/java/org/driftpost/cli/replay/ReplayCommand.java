@@ -19,6 +19,7 @@ import org.driftpost.replay.distributed.LocalWorkers;
 import org.driftpost.replay.engine.EncounterHook;
 import org.driftpost.replay.engine.LoadScaler;
 import org.driftpost.replay.engine.LocalReplay;
+import org.driftpost.replay.engine.ReplayRange;
 import org.driftpost.replay.engine.ReplayResult;
 import org.driftpost.replay.engine.RunSettings;
 import org.driftpost.replay.report.ReportWriter;
@@ -47,8 +48,10 @@ public final class ReplayCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ResourceOptions resources;
   @Mixin private ConditionOptions conditions;
+  @Mixin private TextOptions texts;
   @Mixin private WorkerOptions workers;
   @Mixin private AdversaryOptions adversary;
+  @Mixin private RangeOptions range;
 
   @Parameters(paramLabel = "SCENARIO_DIR", description = "The scenario directory.")
   private Path scenarioDirectory;
@@ -107,12 +110,16 @@ public final class ReplayCommand implements Callable<Integer> {
     Scenario scenario = Scenario.load(directory);
     Path scaledDirectory = Files.createDirectories(outputDirectory).resolve(scaledName);
     return conditions.applyLinks(
-        load == 1 ? scenario : LoadScaler.scale(scenario, load, seed, scaledDirectory));
+        load == 1 ? scenario : LoadScaler.scale(scenario, load, seed, scaledDirectory),
+        parseOverrides());
   }
 
   private RunSettings createSettings(Scenario scenario, long runSeed) {
     return RunSettings.create(
-            scenario, ScenarioNetwork.create(scenario, design, parseOverrides()), runSeed)
+            scenario,
+            ScenarioNetwork.create(scenario, design, parseOverrides(), texts.createBuilder()),
+            runSeed)
+        .withTexts(texts.readTexts())
         .withPeriodHours(periodHours)
         .withDevices(conditions.createDeviceOptions(design));
   }
@@ -141,7 +148,11 @@ public final class ReplayCommand implements Callable<Integer> {
       if (!workers.isDistributed()) {
         LocalReplay replay = resources.createReplay(outputDirectory, progress);
         if (!adversary.isEnabled()) {
-          return replay.run(scenario, settings, EncounterHook.NONE);
+          ReplayRange part = range.createRange(spec.commandLine(), settings);
+          if (part.stopSeconds() < scenario.getSettings().durationSeconds()) {
+            reportFields.put("stopped_at_s", part.stopSeconds());
+          }
+          return replay.run(scenario, settings, EncounterHook.NONE, part);
         }
         AdversaryReplay.Options options = adversary.createOptions();
         AdversaryReplay.Input input = new AdversaryReplay.Input(scenario, settings);
@@ -164,6 +175,11 @@ public final class ReplayCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(),
           "--adversary runs in one process, without --workers or --local-workers");
+    }
+    if (range.isEnabled() && (adversary.isEnabled() || workers.isDistributed())) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--stop-hours, --save-checkpoint and --resume run in one process, without an adversary");
     }
     if (!(load > 0 && load <= MAX_LOAD)) {
       throw new ParameterException(
@@ -192,6 +208,7 @@ public final class ReplayCommand implements Callable<Integer> {
     overrides.forEach((setting, value) -> settingsByName.put(setting.getName(), value));
     Map<String, Object> fields = new HashMap<>();
     conditions.addReportFields(fields);
+    texts.addReportFields(fields);
     fields.put("devices", settings.devices());
     fields.put("design", design.name().toLowerCase(Locale.ROOT));
     fields.put("seed", seed);

@@ -4,10 +4,11 @@ import com.carrotsearch.hppc.BitMixer;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import org.driftpost.core.crypto.AddressPrf;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies by address, as dense parallel arrays, so that planning an encounter is a sequential scan.
@@ -46,63 +47,72 @@ public final class CopyIndex {
   /** Leaves bits of an int for a rank beside the slot. */
   public static final int SLOT_BITS = 22;
 
-  private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
-  private static final int LENGTH_BITS = 9;
-  private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
-  private static final int HINT_BITS = 8;
-  private static final int EXPIRY_BITS = 21;
-  private static final int EXPIRY_MASK = (1 << EXPIRY_BITS) - 1;
-  private static final int BACKOFF_SHIFT = HINT_BITS + EXPIRY_BITS;
+  // The fields of an element of attributes, from the low bits.
+  private static final int WEIGHT_MASK = Weight.CODE_LIMIT - 1;
+  private static final int ZONE_SHIFT = 16;
+  private static final int HINT_SHIFT = 32;
+  private static final int EXPIRY_SHIFT = 40;
+  private static final int EXPIRY_MASK = (1 << 21) - 1;
+  private static final int BACKOFF_SHIFT = 61;
+
+  // The fields of an element of payloads, below which is the location.
+  private static final int CHECKSUM_SHIFT = 32;
+  private static final int LENGTH_SHIFT = 48;
+
   private static final int MAX_BACKOFF = 7;
   private static final int MIN_SPARE_COUNT = 16;
+  private static final int SMALL_SPARE_COUNT = 512;
   private static final int MAX_SHARED_PREFIX_COUNT = 4;
+  private static final int LOGGED_REMOVAL_COUNT = 256;
 
   /** Above what a relay's stream gives a copy, so few copies of a large store are this heavy. */
   private static final int HEAVY_WEIGHT_CODE = Weight.encode(0.6f);
 
-  /** Secret and odd, so that a peer cannot choose addresses that collide in the table. */
-  private final long tableMultiplier;
+  private final SlotTable table;
 
-  /**
-   * The slots that have changed since the state was saved, by more than a back-off or half an
-   * octave of weight. Bits from the size on mean nothing.
-   */
-  final BitSet unsavedSlots = new BitSet();
+  /** The slots that have changed since the state was saved, in more than weight or back-off. */
+  final SlotBits unsavedSlots = new SlotBits();
+
+  /** The slots whose weights have changed by half an octave since they were saved. */
+  final SlotBits reweightedSlots = new SlotBits();
 
   /** See {@link #isAcknowledged}. Only a gateway sets any bit. */
-  private final BitSet acknowledgedSlots = new BitSet(0);
+  private final SlotBits acknowledgedSlots = new SlotBits();
 
   private long[] addresses = new long[0];
 
-  /** A record ID if the copy is counted, and otherwise a location in the {@link CacheLog}. */
-  private int[] locations = new int[0];
+  /** The weight, zone, hint, expiry hour and back-off, which an offer reads together. */
+  private long[] attributes = new long[0];
 
-  private char[] weights = new char[0];
-  private char[] zones = new char[0];
+  private byte[] flags = new byte[0];
 
-  /** From the high bits: the back-off, the expiry hour, the hint. */
-  private int[] expiriesAndHints = new int[0];
+  /**
+   * A record ID if the copy is counted, and otherwise a location in the {@link CacheLog}; the
+   * checksum of a cache copy; the length.
+   */
+  private long[] payloads = new long[0];
 
-  private char[] flagsAndLengths = new char[0];
-
-  /** Of a cache copy's bytes; 0 until a loaded copy's segment has been verified. */
-  private char[] checksums = new char[0];
-
-  /** Linear probing. An entry is a tag of hash bits above slot + 1, so a miss reads no address. */
-  private int[] table = new int[1];
-
-  /** A bit for each slot that has lately been added, or is authored. */
-  private long[] recentBits = new long[0];
+  /** The slots that have lately been added, or are authored. */
+  private final SlotBits recentSlots = new SlotBits();
 
   private final Set<Long> urgentAddresses = new LinkedHashSet<>();
+
+  /** A ring of the slots that the latest removals have freed. */
+  private final int[] removedSlots = new int[LOGGED_REMOVAL_COUNT];
+
+  private int removalCount;
   private int size;
   private long urgentBytes;
+
+  /** Never read: it keeps the compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedSum;
 
   private long cacheBytes;
   private long countedBytes;
 
   CopyIndex(long tableSeed) {
-    tableMultiplier = tableSeed | 1;
+    table = new SlotTable(tableSeed);
   }
 
   public int getSize() {
@@ -129,57 +139,55 @@ public final class CopyIndex {
   }
 
   public int getWeightCode(int slot) {
-    return weights[slot];
+    return (int) attributes[slot] & WEIGHT_MASK;
   }
 
   public float getWeight(int slot) {
-    return Weight.decode(weights[slot]);
+    return Weight.decode(getWeightCode(slot));
   }
 
   public void setWeight(int slot, float weight) {
     int code = Weight.encode(weight);
-    markUnsavedIf(slot, (code ^ weights[slot]) >>> Weight.HALF_OCTAVE_SHIFT != 0);
-    weights[slot] = (char) code;
+    reweightedSlots.setIf(slot, (code ^ getWeightCode(slot)) >>> Weight.HALF_OCTAVE_SHIFT != 0);
+    setField(attributes, slot, 0, WEIGHT_MASK, code);
   }
 
   /** Returns the destination zone. */
   public int getZone(int slot) {
-    return zones[slot];
+    return (int) attributes[slot] >>> ZONE_SHIFT;
   }
 
   /** Returns the expiry in hours since the Unix epoch. */
   public int getExpiryHour(int slot) {
-    return expiriesAndHints[slot] >>> HINT_BITS & EXPIRY_MASK;
+    return (int) (attributes[slot] >>> EXPIRY_SHIFT) & EXPIRY_MASK;
   }
 
   /** Returns how many offers of the copy in a row have found it held, up to 7. */
   public int getBackoff(int slot) {
-    return expiriesAndHints[slot] >>> BACKOFF_SHIFT;
+    return (int) (attributes[slot] >>> BACKOFF_SHIFT);
   }
 
   public void setBackoff(int slot, int backoff) {
-    expiriesAndHints[slot] =
-        (expiriesAndHints[slot] & ((1 << BACKOFF_SHIFT) - 1))
-            | Math.min(MAX_BACKOFF, backoff) << BACKOFF_SHIFT;
+    setField(attributes, slot, BACKOFF_SHIFT, MAX_BACKOFF, Math.min(MAX_BACKOFF, backoff));
   }
 
   /** Returns the lowest quantized route cost that the envelope is known to have had. */
   public int getHint(int slot) {
-    return expiriesAndHints[slot] & NO_HINT;
+    return (int) (attributes[slot] >>> HINT_SHIFT) & NO_HINT;
   }
 
   public void setHint(int slot, int hint) {
-    markUnsavedIf(slot, hint != getHint(slot));
-    expiriesAndHints[slot] = (expiriesAndHints[slot] & ~NO_HINT) | hint;
+    unsavedSlots.setIf(slot, hint != getHint(slot));
+    setField(attributes, slot, HINT_SHIFT, NO_HINT, hint);
   }
 
   public int getLength(int slot) {
-    return flagsAndLengths[slot] & LENGTH_MASK;
+    return (int) (payloads[slot] >>> LENGTH_SHIFT);
   }
 
-  /** Returns whether the copy has any of {@code flags}. */
-  public boolean hasFlag(int slot, int flags) {
-    return (getFlags(slot) & flags) != 0;
+  /** Returns whether the copy has any flag of {@code mask}. */
+  public boolean hasFlag(int slot, int mask) {
+    return (flags[slot] & mask) != 0;
   }
 
   /** Sets or clears flags other than {@link #COUNTED} and {@link #AUTHORED}. */
@@ -188,20 +196,19 @@ public final class CopyIndex {
       return;
     }
     unsavedSlots.set(slot);
-    int bits = flag << LENGTH_BITS;
     chargeUrgency(slot, -1);
-    flagsAndLengths[slot] = (char) ((flagsAndLengths[slot] & ~bits) | (value ? bits : 0));
+    flags[slot] = (byte) ((flags[slot] & ~flag) | (value ? flag : 0));
     chargeUrgency(slot, 1);
   }
 
   /** Returns whether a gateway at the end of the copy's route has confirmed that it stores it. */
   public boolean isAcknowledged(int slot) {
-    return acknowledgedSlots.get(slot);
+    return acknowledgedSlots.get(slot) == 1;
   }
 
-  public void markAcknowledged(int slot) {
-    markUnsavedIf(slot, !isAcknowledged(slot));
-    acknowledgedSlots.set(slot);
+  public void setAcknowledged(int slot, boolean value) {
+    unsavedSlots.setIf(slot, isAcknowledged(slot) != value);
+    acknowledgedSlots.put(slot, value ? 1 : 0);
   }
 
   /** Returns the bytes that the copy adds to {@link #getCacheBytes} or to the durable store. */
@@ -213,14 +220,7 @@ public final class CopyIndex {
 
   /** Returns the slot of {@code address}, or {@link #ABSENT}. */
   public int find(long address) {
-    int tag = getTag(address);
-    for (int i = getHomeIndex(address); table[i] != 0; i = getNextIndex(i)) {
-      int slot = (table[i] & SLOT_MASK) - 1;
-      if ((table[i] & ~SLOT_MASK) == tag && addresses[slot] == address) {
-        return slot;
-      }
-    }
-    return ABSENT;
+    return table.find(address);
   }
 
   /** As {@link #find(long)}, but without a table lookup if the copy is still at {@code oldSlot}. */
@@ -228,21 +228,9 @@ public final class CopyIndex {
     return oldSlot < size && addresses[oldSlot] == address ? oldSlot : find(address);
   }
 
-  /** Returns the part of an address by which the table finds it. */
-  private static int getPrefix(long address) {
-    return (int) (address >>> Integer.SIZE);
-  }
-
   /** Returns whether so many addresses share the prefix of this one that they must be forged. */
   public boolean isCrowded(long address) {
-    int tag = getTag(address);
-    int count = 0;
-    for (int i = getHomeIndex(address); table[i] != 0; i = getNextIndex(i)) {
-      boolean tagged = (table[i] & ~SLOT_MASK) == tag;
-      count +=
-          tagged && getPrefix(addresses[(table[i] & SLOT_MASK) - 1]) == getPrefix(address) ? 1 : 0;
-    }
-    return count >= MAX_SHARED_PREFIX_COUNT;
+    return table.countSharedPrefixes(address) >= MAX_SHARED_PREFIX_COUNT;
   }
 
   /**
@@ -253,23 +241,60 @@ public final class CopyIndex {
   public IntArrayList findHeavier(int[] weightCodesByZone, int maxCount, long seed) {
     int count = Math.min(size, maxCount);
     int start = count == size ? 0 : (int) ((seed >>> 1) % size);
-    IntArrayList slots = new IntArrayList(count + 1);
-    int[] buffer = slots.buffer;
-    int foundCount = 0;
-    for (int position = start; position < start + count; position++) {
-      int slot = position < size ? position : position - size;
-      buffer[foundCount] = slot;
-      foundCount += (weightCodesByZone[zones[slot]] - weights[slot]) >>> (Integer.SIZE - 1);
-    }
-    slots.elementsCount = foundCount;
+    SlotBits found = new SlotBits();
+    found.resize(addresses.length);
+    long[] heavier = found.words;
+    long[] recentBits = recentSlots.words;
+    markHeavier(weightCodesByZone, start, Math.min(size, start + count), heavier);
+    markHeavier(weightCodesByZone, 0, start + count - size, heavier);
     int remainingCount = count < size ? count : 0;
     for (int word = recentBits.length - 1; word >= 0 && remainingCount > 0; word--) {
-      for (long bits = recentBits[word]; bits != 0; bits &= bits - 1, remainingCount--) {
+      long bits = recentBits[word];
+      remainingCount -= Long.bitCount(bits);
+      for (; bits != 0; bits &= bits - 1) {
         int slot = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        if ((slot < start ? slot + size : slot) >= start + count
-            && weights[slot] > weightCodesByZone[zones[slot]]) {
-          slots.add(slot);
-        }
+        heavier[word] |= (long) getHeavierBit(weightCodesByZone, slot) << slot;
+      }
+    }
+    return found.listSlots();
+  }
+
+  /** A bit for each slot costs neither a branch nor a store whose address depends on a load. */
+  private void markHeavier(int[] weightCodesByZone, int start, int end, long[] heavier) {
+    for (int slot = start; slot < end; ) {
+      int word = slot / Long.SIZE;
+      long bits = 0;
+      for (int wordEnd = Math.min(end, (word + 1) * Long.SIZE); slot < wordEnd; slot++) {
+        bits |= (long) getHeavierBit(weightCodesByZone, slot) << slot;
+      }
+      heavier[word] |= bits;
+    }
+  }
+
+  private int getHeavierBit(int[] weightCodesByZone, int slot) {
+    return (weightCodesByZone[getZone(slot)] - getWeightCode(slot)) >>> (Integer.SIZE - 1);
+  }
+
+  /**
+   * Starts loading the copy's attributes. A loop of these calls overlaps cache misses that a loop
+   * with unpredictable branches would wait for one by one.
+   */
+  public void prefetchAttributes(int slot) {
+    prefetchedSum += (int) attributes[slot] + flags[slot];
+  }
+
+  /** As {@link #prefetchAttributes}, for the table entry at which a search will start. */
+  void prefetchEntry(long address) {
+    prefetchedSum += table.readHomeEntry(address);
+  }
+
+  /** Returns the slots whose expiry hours are outside the inclusive range, ascending. */
+  IntArrayList listExpiringOutside(int minHour, int maxHour) {
+    IntArrayList slots = new IntArrayList();
+    for (int slot = 0; slot < size; slot++) {
+      int hour = getExpiryHour(slot);
+      if (hour < minHour || hour > maxHour) {
+        slots.add(slot);
       }
     }
     return slots;
@@ -283,12 +308,17 @@ public final class CopyIndex {
 
   /** Passes the slot of each {@link #AUTHORED} copy to {@code action}, which must move none. */
   public void forEachAuthored(IntConsumer action) {
-    BitSet.valueOf(recentBits).stream().filter(slot -> hasFlag(slot, AUTHORED)).forEach(action);
+    IntArrayList slots = recentSlots.listSlots();
+    for (int i = 0; i < slots.size(); i++) {
+      if (hasFlag(slots.buffer[i], AUTHORED)) {
+        action.accept(slots.buffer[i]);
+      }
+    }
   }
 
-  /** Returns whether the copy has lately been added, or is this node's own. */
-  public boolean isRecent(int slot) {
-    return (recentBits[slot / Long.SIZE] >>> slot & 1) != 0;
+  /** Returns 1 if the copy has lately been added or is this node's own, and otherwise 0. */
+  public int getRecentBit(int slot) {
+    return recentSlots.get(slot);
   }
 
   /**
@@ -296,12 +326,13 @@ public final class CopyIndex {
    * the rounds so far have not passed it on.
    */
   public void ageRecent(long seed) {
+    long[] recentBits = recentSlots.words;
     for (int word = 0; word < recentBits.length; word++) {
       long hash = BitMixer.mix64(seed + word);
       long bits = recentBits[word] & hash & Long.rotateLeft(hash, 21) & Long.rotateLeft(hash, 42);
       for (; bits != 0; bits &= bits - 1) {
         int slot = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        if (!hasFlag(slot, AUTHORED) && weights[slot] < HEAVY_WEIGHT_CODE) {
+        if (!hasFlag(slot, AUTHORED) && getWeightCode(slot) < HEAVY_WEIGHT_CODE) {
           recentBits[word] ^= Long.lowestOneBit(bits);
         }
       }
@@ -312,102 +343,158 @@ public final class CopyIndex {
     return find(address) != ABSENT;
   }
 
+  /** Writes the hashes of {@code count} addresses from {@code firstSlot} to {@code hashes}. */
+  void hashAddresses(AddressPrf salt, int firstSlot, int count, long[] hashes) {
+    salt.apply(addresses, firstSlot, count, hashes, 0);
+  }
+
+  /** Returns the number of removals, modulo 2^32. */
+  int getRemovalCount() {
+    return removalCount;
+  }
+
+  /**
+   * Returns the slots whose addresses may have changed since the index had {@code oldSize} and
+   * {@code oldRemovalCount}, or null if that was too many removals ago.
+   */
+  @Nullable IntArrayList listChangedSlots(int oldSize, int oldRemovalCount) {
+    int removedCount = removalCount - oldRemovalCount;
+    if (removedCount < 0 || removedCount > LOGGED_REMOVAL_COUNT) {
+      return null;
+    }
+    int minSize = Math.max(0, oldSize - removedCount);
+    IntArrayList slots = new IntArrayList(removedCount + size - minSize);
+    for (int i = 0; i < removedCount; i++) {
+      int slot = removedSlots[(oldRemovalCount + i) & (LOGGED_REMOVAL_COUNT - 1)];
+      if (slot < minSize) {
+        slots.add(slot);
+      }
+    }
+    for (int slot = minSize; slot < size; slot++) {
+      slots.add(slot);
+    }
+    return slots;
+  }
+
   int getFlags(int slot) {
-    return flagsAndLengths[slot] >>> LENGTH_BITS;
+    return flags[slot];
   }
 
   int getLocation(int slot) {
-    return locations[slot];
+    return (int) payloads[slot];
   }
 
   void setLocation(int slot, int location) {
     unsavedSlots.set(slot);
-    locations[slot] = location;
+    setField(payloads, slot, 0, 0xffffffffL, location);
   }
 
   int getChecksum(int slot) {
-    return checksums[slot];
+    return (char) (payloads[slot] >>> CHECKSUM_SHIFT);
   }
 
   void setChecksum(int slot, int checksum) {
-    checksums[slot] = (char) checksum;
+    setField(payloads, slot, CHECKSUM_SHIFT, 0xffff, checksum);
   }
 
   /** Adds a copy of an absent address, with the least weight and no hint, and returns its slot. */
-  int add(long address, int location, int length, int zone, int expiryHour, int flags) {
+  int add(long address, int location, int length, int zone, int expiryHour, int flagBits) {
     assert !contains(address) : "the address is already in the index";
     if (size == addresses.length) {
-      resize(size + size / 4 + MIN_SPARE_COUNT);
+      resize(size + getSpareCount());
     }
     int slot = size++;
     unsavedSlots.set(slot);
     addresses[slot] = address;
-    locations[slot] = location;
-    weights[slot] = (char) Weight.encode(0);
-    zones[slot] = (char) zone;
-    expiriesAndHints[slot] = Math.min(EXPIRY_MASK, expiryHour) << HINT_BITS | NO_HINT;
-    flagsAndLengths[slot] = (char) (flags << LENGTH_BITS | length);
-    checksums[slot] = 0;
-    insertIntoTable(slot);
-    recentBits[slot / Long.SIZE] |= 1L << slot;
+    attributes[slot] =
+        (long) Math.min(EXPIRY_MASK, expiryHour) << EXPIRY_SHIFT
+            | (long) NO_HINT << HINT_SHIFT
+            | (long) zone << ZONE_SHIFT
+            | Weight.encode(0);
+    flags[slot] = (byte) flagBits;
+    payloads[slot] = (long) length << LENGTH_SHIFT | Integer.toUnsignedLong(location);
+    table.insert(slot);
+    recentSlots.set(slot);
     chargeBytes(slot, 1);
     return slot;
   }
 
-  /** Adds the copy at {@code slot} of {@code source}, whose payload it then shares. */
+  /** Moves a copy from the other label at the end of a stay. The caller clears {@code source}. */
   int addFrom(CopyIndex source, int slot) {
     int added =
         add(
             source.addresses[slot],
-            source.locations[slot],
+            source.getLocation(slot),
             source.getLength(slot),
-            source.zones[slot],
+            source.getZone(slot),
             source.getExpiryHour(slot),
             source.getFlags(slot));
-    weights[added] = source.weights[slot];
-    checksums[added] = source.checksums[slot];
-    setHint(added, source.getHint(slot));
-    acknowledgedSlots.set(added, source.isAcknowledged(slot));
+    attributes[added] = source.attributes[slot];
+    payloads[added] = source.payloads[slot];
+    acknowledgedSlots.put(added, source.acknowledgedSlots.get(slot));
+    unsavedSlots.put(added, source.unsavedSlots.get(slot));
+    reweightedSlots.put(added, source.reweightedSlots.get(slot));
     return added;
   }
 
+  /** Clears what held only in the stay that has ended. The saved state needs no entry for it. */
+  void resetStayAttributes() {
+    for (int slot = 0; slot < size; slot++) {
+      setBackoff(slot, 0);
+      if (!hasFlag(slot, AUTHORED)) {
+        flags[slot] = (byte) (flags[slot] & ~AT_RELAY);
+      }
+    }
+  }
+
+  /** Makes space for {@code count} copies, and for the next few. */
+  void ensureCapacity(int count) {
+    if (count > addresses.length) {
+      resize(count + count / 32);
+    }
+  }
+
   void remove(int slot) {
+    removedSlots[removalCount++ & (LOGGED_REMOVAL_COUNT - 1)] = slot;
     chargeBytes(slot, -1);
-    removeFromTable(findTableIndex(slot));
+    table.remove(slot);
     int last = --size;
     if (slot != last) {
-      unsavedSlots.set(slot, unsavedSlots.get(last));
-      table[findTableIndex(last)] += slot - last;
+      table.move(last, slot);
       addresses[slot] = addresses[last];
-      locations[slot] = locations[last];
-      weights[slot] = weights[last];
-      zones[slot] = zones[last];
-      expiriesAndHints[slot] = expiriesAndHints[last];
-      flagsAndLengths[slot] = flagsAndLengths[last];
-      checksums[slot] = checksums[last];
-      acknowledgedSlots.set(slot, isAcknowledged(last));
-      recentBits[slot / Long.SIZE] &= ~(1L << slot);
-      recentBits[slot / Long.SIZE] |= (recentBits[last / Long.SIZE] >>> last & 1) << slot;
+      attributes[slot] = attributes[last];
+      flags[slot] = flags[last];
+      payloads[slot] = payloads[last];
     }
-    recentBits[last / Long.SIZE] &= ~(1L << last);
-    acknowledgedSlots.clear(last);
+    unsavedSlots.move(last, slot);
+    reweightedSlots.move(last, slot);
+    acknowledgedSlots.move(last, slot);
+    recentSlots.move(last, slot);
   }
 
   void clear() {
+    removalCount += LOGGED_REMOVAL_COUNT + 1;
     size = 0;
     cacheBytes = 0;
     countedBytes = 0;
     urgentBytes = 0;
     urgentAddresses.clear();
-    acknowledgedSlots.clear();
     resize(0);
   }
 
   /** Returns spare memory once it exceeds what one growth step leaves. */
   void trimToSize() {
-    if (addresses.length > size + size / 3 + 2 * MIN_SPARE_COUNT) {
-      resize(size + size / 8);
+    if (addresses.length > size + getSpareCount() * 5 / 4) {
+      resize(size + getSpareCount() / 2);
     }
+  }
+
+  private int getSpareCount() {
+    return MIN_SPARE_COUNT + Math.max(size / 8, Math.min(size / 2, SMALL_SPARE_COUNT));
+  }
+
+  private static void setField(long[] column, int slot, int shift, long mask, int value) {
+    column[slot] = (column[slot] & ~(mask << shift)) | (value & mask) << shift;
   }
 
   private void chargeUrgency(int slot, int sign) {
@@ -418,12 +505,6 @@ public final class CopyIndex {
       } else {
         urgentAddresses.remove(addresses[slot]);
       }
-    }
-  }
-
-  private void markUnsavedIf(int slot, boolean changed) {
-    if (changed) {
-      unsavedSlots.set(slot);
     }
   }
 
@@ -438,62 +519,13 @@ public final class CopyIndex {
 
   private void resize(int capacity) {
     addresses = Arrays.copyOf(addresses, capacity);
-    locations = Arrays.copyOf(locations, capacity);
-    weights = Arrays.copyOf(weights, capacity);
-    zones = Arrays.copyOf(zones, capacity);
-    expiriesAndHints = Arrays.copyOf(expiriesAndHints, capacity);
-    flagsAndLengths = Arrays.copyOf(flagsAndLengths, capacity);
-    checksums = Arrays.copyOf(checksums, capacity);
-    recentBits = Arrays.copyOf(recentBits, (capacity + Long.SIZE - 1) / Long.SIZE);
-    table = new int[capacity + capacity / 3 + 1];
-    for (int slot = 0; slot < size; slot++) {
-      insertIntoTable(slot);
-    }
-  }
-
-  private void insertIntoTable(int slot) {
-    int i = getHomeIndex(addresses[slot]);
-    while (table[i] != 0) {
-      i = getNextIndex(i);
-    }
-    table[i] = getTag(addresses[slot]) | (slot + 1);
-  }
-
-  private int findTableIndex(int slot) {
-    int i = getHomeIndex(addresses[slot]);
-    while ((table[i] & SLOT_MASK) != slot + 1) {
-      i = getNextIndex(i);
-    }
-    return i;
-  }
-
-  /** Backward-shift deletion: later entries of the cluster move up, so no tombstone is needed. */
-  private void removeFromTable(int tableIndex) {
-    int gap = tableIndex;
-    for (int i = getNextIndex(gap); table[i] != 0; i = getNextIndex(i)) {
-      int home = getHomeIndex(addresses[(table[i] & SLOT_MASK) - 1]);
-      boolean staysReachable = gap < i ? home > gap && home <= i : home > gap || home <= i;
-      if (!staysReachable) {
-        table[gap] = table[i];
-        gap = i;
-      }
-    }
-    table[gap] = 0;
-  }
-
-  private int getHomeIndex(long address) {
-    return (int) (((hashPrefix(address) >>> Integer.SIZE) * table.length) >>> Integer.SIZE);
-  }
-
-  private int getNextIndex(int tableIndex) {
-    return tableIndex + 1 == table.length ? 0 : tableIndex + 1;
-  }
-
-  private int getTag(long address) {
-    return (int) hashPrefix(address) & ~SLOT_MASK;
-  }
-
-  private long hashPrefix(long address) {
-    return (address >>> Integer.SIZE) * tableMultiplier;
+    attributes = Arrays.copyOf(attributes, capacity);
+    flags = Arrays.copyOf(flags, capacity);
+    payloads = Arrays.copyOf(payloads, capacity);
+    unsavedSlots.resize(capacity);
+    reweightedSlots.resize(capacity);
+    acknowledgedSlots.resize(capacity);
+    recentSlots.resize(capacity);
+    table.rebuild(addresses, size);
   }
 }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.api.Messenger;
@@ -17,6 +18,7 @@ import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.device.Handshaker;
 import org.driftpost.core.channel.device.Invitations;
+import org.driftpost.core.channel.device.KeyUpdater;
 import org.driftpost.core.channel.device.PendingInvitation;
 import org.driftpost.core.channel.device.Timeouts;
 import org.driftpost.core.channel.device.ZoneResolver;
@@ -30,6 +32,7 @@ import org.driftpost.core.channel.mailbox.Mailbox;
 import org.driftpost.core.channel.messenger.Reconciler;
 import org.driftpost.core.channel.messenger.Retention;
 import org.driftpost.core.channel.messenger.StoredMessenger;
+import org.driftpost.core.channel.protocol.BundleSealer;
 import org.driftpost.core.channel.protocol.Connections;
 import org.driftpost.core.channel.protocol.ContactSearch;
 import org.driftpost.core.channel.protocol.Dispatcher;
@@ -37,7 +40,6 @@ import org.driftpost.core.channel.protocol.HandshakeHandler;
 import org.driftpost.core.channel.protocol.HolderKeys;
 import org.driftpost.core.channel.protocol.Item;
 import org.driftpost.core.channel.protocol.ItemSender;
-import org.driftpost.core.channel.protocol.KeyUpdater;
 import org.driftpost.core.channel.protocol.Maintenance;
 import org.driftpost.core.channel.protocol.MarkerSender;
 import org.driftpost.core.channel.protocol.PacketBuilder;
@@ -127,25 +129,14 @@ public final class Endpoint {
     Traffics traffics = new Traffics(suspensions);
     Receipts receipts = new Receipts(clock, store, channels, timeouts, traffics);
     KeyUpdater keyUpdater = new KeyUpdater(handshaker, channels, identity, clock, random);
-    packets = new PacketBuilder(clock, zones, keyUpdater, receipts);
+    packets = new PacketBuilder(clock, zones, keyUpdater, receipts, network.getTextCodec());
     Sealer sealer = new Sealer(store, channels, clock, random, zones, carrier);
     Transmissions transmissions = new Transmissions(store, channels, carrier);
+    BundleSealer bundles =
+        new BundleSealer(policy, sealer, packets, transmissions, listener, counters);
     ItemSender sender =
         new ItemSender(
-            channels,
-            clock,
-            store,
-            zones,
-            policy,
-            receipts,
-            sealer,
-            packets,
-            transmissions,
-            traffics,
-            timeouts,
-            changes,
-            listener,
-            counters);
+            channels, clock, store, zones, bundles, transmissions, traffics, timeouts, changes);
     dispatcher =
         new Dispatcher(store, channels, clock, carrier, traffics, transmissions, receipts, sender);
     unsentResets = new UnsentResets(channels, carrier, clock);
@@ -261,8 +252,21 @@ public final class Endpoint {
     ListMessages messages = mailbox.getListMessages();
     ListPublisher publisher =
         new ListPublisher(
-            sealer, store, clock, zones, random, carrier, markers, timeouts, changes, devices,
-            directory, messages, listener);
+            sealer,
+            network.getTextCodec(),
+            store,
+            clock,
+            zones,
+            random,
+            carrier,
+            markers,
+            timeouts,
+            changes,
+            devices,
+            directory,
+            messages,
+            transmissions,
+            listener);
     Subscriptions subscriptions =
         new Subscriptions(channels, clock, store, receipts, directory, messages);
     lists =
@@ -374,12 +378,14 @@ public final class Endpoint {
   }
 
   /**
-   * Appends the addresses that are tested only against this node's copies: those that are new since
-   * the last call, or all of them.
+   * Appends the expected addresses that pass {@code isCarried}: of all, or of those that are new
+   * since the last call.
    */
-  public void collectLocalAddresses(boolean includesCollected, LongArrayList expected) {
+  public void collectCarriedAddresses(
+      boolean isFullScan, LongPredicate isCarried, LongArrayList carried) {
+    reconciler.runDeferredTasks();
     if (reconciler.isReady()) {
-      addresses.collectLocal(includesCollected, expected);
+      addresses.collectCarried(isFullScan, isCarried, carried);
     }
   }
 

@@ -13,6 +13,7 @@ import org.driftpost.core.encounter.wire.Request;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.policy.Disclosure;
+import org.jspecify.annotations.Nullable;
 
 /** The recipient's side of a round: turns its expected addresses into a query, or into requests. */
 final class AddressSearch {
@@ -25,17 +26,22 @@ final class AddressSearch {
   /** The addresses of about 200 channels. With more, a query omits some channels' next one. */
   private static final int MAX_QUERIED_ADDRESS_COUNT = 5 * Query.MAX_VALUE_COUNT;
 
-  /** A pass over the addresses waits for one new announced entry for this many of them. */
-  private static final int ADDRESSES_PER_NEW_ENTRY = 64;
+  /** Indexing more addresses costs more than hashing them again for each run of pages. */
+  private static final int MAX_INDEXED_ADDRESS_COUNT = 1 << 16;
+
+  /** Such a run has one announced entry for this many addresses. */
+  private static final int ADDRESSES_PER_NEW_ENTRY = 32;
+
+  private static final int BATCH_COUNT = 256;
 
   private final LinkSession session;
   private final NodeParts node;
   private final Role peerRole;
-  private final LongArrayList addresses = new LongArrayList();
-  private final LongArrayList hashes = new LongArrayList();
+  private LongArrayList addresses = new LongArrayList();
   private final BitSet matchedAddresses = new BitSet();
   private int maxTestCount;
   private int testedEntryCount;
+  private @Nullable TestedAddresses tested;
 
   AddressSearch(LinkSession session, Role peerRole) {
     this.session = session;
@@ -55,7 +61,7 @@ final class AddressSearch {
     }
     Announcement announcement = selectAnnouncement(disclosure, expected);
     if (!disclosure.queries()) {
-      expected.clear();
+      expected = new LongArrayList();
     }
     long[] inputs = Arrays.copyOf(expected.buffer, Math.min(maxCount, Query.MAX_VALUE_COUNT));
     long seed = node.random().nextLong();
@@ -80,7 +86,7 @@ final class AddressSearch {
         && session
             .history()
             .tryRequestWholeAnnouncement(node.platform().clock().getMonotonicMillis())) {
-      addresses.add(expected.buffer, 0, expected.size());
+      addresses = expected;
       return Announcement.WHOLE;
     }
     return disclosure.resident() && !disclosure.queries()
@@ -90,19 +96,7 @@ final class AddressSearch {
 
   /** Returns the requests after the latest page: the new matches, and a decoy half the time. */
   List<Request> createRequests(ValueTable table, Page page, AddressPrf salt, boolean withDecoy) {
-    if (maxTestCount == 0) {
-      if (addresses.isEmpty()) {
-        node.endpoint().collectExpectedAddresses(peerRole, addresses);
-      }
-      maxTestCount = addresses.size() + Math.max(MAX_FOLLOWING_TESTS, addresses.size() / 2);
-      node.counters().add(Counter.ANNOUNCEMENTS_TESTED, 1);
-    }
-    if (!page.last()
-        && (table.getSize() - testedEntryCount) * ADDRESSES_PER_NEW_ENTRY < addresses.size()) {
-      return List.of();
-    }
-    testedEntryCount = table.getSize();
-    LongArrayList entries = findMatches(table, salt);
+    LongArrayList entries = findMatches(table, page, salt);
     if (!session.link().isFast()) {
       entries.resize(Math.min(entries.size(), Request.MAX_ENTRY_COUNT - 1));
     }
@@ -116,27 +110,82 @@ final class AddressSearch {
   }
 
   /** Returns the request entry of each new match. */
-  private LongArrayList findMatches(ValueTable table, AddressPrf salt) {
+  private LongArrayList findMatches(ValueTable table, Page page, AddressPrf salt) {
+    if (maxTestCount == 0) {
+      startTests(salt, table.valueBits);
+    }
+    TestedAddresses values = tested;
     LongArrayList entries = new LongArrayList();
     if (table.getSize() > 1L << (table.valueBits - MIN_MARGIN_BITS)) {
       return entries;
     }
-    for (int i = 0; i < addresses.size(); i++) {
-      if (i == hashes.size()) {
-        node.counters().add(Counter.ADDRESS_TESTS, addresses.size() - i);
-        hashes.resize(addresses.size());
-        salt.apply(addresses.buffer, i, addresses.size() - i, hashes.buffer, i);
+    if (values == null) {
+      if (page.last()
+          || (table.getSize() - testedEntryCount) * ADDRESSES_PER_NEW_ENTRY >= addresses.size()) {
+        testedEntryCount = table.getSize();
+        scanAddresses(table, salt, entries);
       }
-      int value = Page.getValue(hashes.buffer[i], table.valueBits);
-      int pageIndex = table.findPage(value);
-      if (pageIndex != ValueTable.ABSENT && !matchedAddresses.get(i)) {
-        matchedAddresses.set(i);
-        entries.add(Request.toEntry(pageIndex, value));
-        if (addresses.size() < maxTestCount) {
-          node.endpoint().collectFollowingAddresses(addresses.get(i), addresses);
-        }
+      return entries;
+    }
+    int pageIndex = table.getPageCount() - 1;
+    values.forEachMatch(
+        page.values(),
+        position -> addMatch(position, pageIndex, values.getValue(position), entries));
+    // An address that follows a match can be on any page so far.
+    for (int position = values.getSize(); position < addresses.size(); position++) {
+      addNewAddresses(values);
+      int foundPage = table.findPage(values.getValue(position));
+      if (foundPage != ValueTable.ABSENT) {
+        addMatch(position, foundPage, values.getValue(position), entries);
       }
     }
     return entries;
+  }
+
+  private void scanAddresses(ValueTable table, AddressPrf salt, LongArrayList entries) {
+    table.indexPages();
+    long[] hashes = new long[BATCH_COUNT];
+    for (int next = 0; next < addresses.size(); ) {
+      int start = next;
+      next = Math.min(start + BATCH_COUNT, addresses.size());
+      salt.apply(addresses.buffer, start, next - start, hashes, 0);
+      table.forEachMatch(
+          hashes,
+          next - start,
+          offset -> {
+            int value = Page.getValue(hashes[offset], table.valueBits);
+            addMatch(start + offset, table.findPage(value), value, entries);
+          });
+    }
+    node.counters().add(Counter.ADDRESS_TESTS, addresses.size());
+  }
+
+  private void startTests(AddressPrf salt, int valueBits) {
+    if (addresses.isEmpty()) {
+      node.endpoint().collectExpectedAddresses(peerRole, addresses);
+    }
+    maxTestCount = addresses.size() + Math.max(MAX_FOLLOWING_TESTS, addresses.size() / 2);
+    node.counters().add(Counter.ANNOUNCEMENTS_TESTED, 1);
+    if (addresses.size() <= MAX_INDEXED_ADDRESS_COUNT) {
+      tested = new TestedAddresses(salt, valueBits, addresses.size());
+      addNewAddresses(tested);
+    }
+  }
+
+  private void addNewAddresses(TestedAddresses values) {
+    if (values.getSize() < addresses.size()) {
+      node.counters().add(Counter.ADDRESS_TESTS, addresses.size() - values.getSize());
+      values.addNew(addresses);
+    }
+  }
+
+  private void addMatch(int position, int pageIndex, int value, LongArrayList entries) {
+    if (!matchedAddresses.get(position)) {
+      matchedAddresses.set(position);
+      entries.add(Request.toEntry(pageIndex, value));
+      if (addresses.size() < maxTestCount) {
+        node.endpoint().collectFollowingAddresses(addresses.get(position), addresses);
+      }
+    }
   }
 }

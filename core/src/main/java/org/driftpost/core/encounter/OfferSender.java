@@ -28,8 +28,8 @@ final class OfferSender {
 
   private static final int MEAN_COPY_BYTES = 150;
 
-  private final LinkSession session;
-  private final int roundNumber;
+  private final AddressPrf salt;
+  private final OfferedEntries entries = new OfferedEntries();
   private final NodeParts node;
   private final HandoffGiver giver;
   private final Forwarding forwarding;
@@ -46,15 +46,18 @@ final class OfferSender {
   /** The positions of the unanswered offer, without its padding. */
   private @Nullable IntArrayList openPositions;
 
+  /** For each open position, its entry and the weight that it offers. */
+  private int[] openEntries = new int[0];
+
   private float[] openWeights = new float[0];
+  private int openEntryCount;
   private boolean padding;
   private int sentOfferCount;
   private int nextOfferCount;
   private long remainingBytes;
 
   OfferSender(LinkSession session, int roundNumber, Forwarding forwarding) {
-    this.session = session;
-    this.roundNumber = roundNumber;
+    salt = session.createSalt(roundNumber, true);
     this.forwarding = forwarding;
     node = session.node();
     giver = session.giver();
@@ -94,29 +97,43 @@ final class OfferSender {
     boolean disclosed = forwarding.disclosure().carriedCopies();
     boolean padded = padding || !disclosed;
     IntArrayList positions = queue.pollOffered(nextOfferCount, padded);
-    int count = padded ? nextOfferCount : positions.size();
-    long[] addresses = new long[count];
-    // As in an announcement, a padding entry is the value of its position.
-    Arrays.setAll(addresses, i -> i);
-    byte[] shares = new byte[count];
-    Arrays.fill(shares, Share.NONE.encode(node.random()));
-    openWeights = new float[count];
     Selection selection = queue.getSelection();
-    for (int i = 0; i < positions.size(); i++) {
-      int position = positions.get(i);
-      int slot = selection.findSlot(position);
-      CopyIndex index = selection.getIndex(position);
-      Share share =
-          slot == CopyIndex.ABSENT || !disclosed ? Share.NONE : forwarding.getShare(index, slot);
-      addresses[i] = selection.getAddresses()[position];
-      shares[i] = share.encode(node.random());
-      openWeights[i] = share.weight();
+    int[] slots = selection.findSlots(positions);
+    int[] candidateValues = Offer.computeValues(salt, selection.getAddresses(positions));
+    int newEntry = entries.getSize();
+    openEntries = entries.findOrAdd(candidateValues);
+    openWeights = new float[positions.size()];
+    openEntryCount = padded ? nextOfferCount : entries.getSize() - newEntry;
+    int[] values = new int[openEntryCount];
+    // Each random byte rounds the share that replaces it.
+    byte[] shares = node.random().nextBytes(openEntryCount);
+    int count = 0;
+    for (int i = 0; i < slots.length; i++) {
+      if (openEntries[i] == newEntry + count) {
+        Share share =
+            slots[i] == CopyIndex.ABSENT || !disclosed
+                ? Share.NONE
+                : forwarding.getShare(selection.getIndex(positions.get(i)), slots[i]);
+        openWeights[i] = share.weight();
+        values[count] = candidateValues[i];
+        shares[count] = share.encode(shares[count]);
+        count++;
+      }
     }
+    addPadding(values, shares, count);
     openPositions = positions;
     padding = false;
+    sentOfferCount++;
     nextOfferCount = Math.min(Offer.MAX_ENTRY_COUNT, 2 * nextOfferCount);
-    AddressPrf salt = session.createOfferSalt(roundNumber, sentOfferCount++, true);
-    return new Offer(Offer.computeValues(salt, addresses), shares).encode();
+    return new Offer(values, shares).encode();
+  }
+
+  /** As in an announcement, a padding entry is the value of its position in the round. */
+  private void addPadding(int[] values, byte[] shares, int start) {
+    long[] positions = new long[values.length - start];
+    Arrays.setAll(positions, i -> (long) sentOfferCount * Offer.MAX_ENTRY_COUNT + start + i);
+    System.arraycopy(Offer.computeValues(salt, positions), 0, values, start, positions.length);
+    Arrays.fill(shares, start, shares.length, Share.NONE.encode(node.random()));
   }
 
   void handleAnswer(ByteBuffer body) {
@@ -125,22 +142,26 @@ final class OfferSender {
       throw new MalformedDataException("answer without an open offer");
     }
     openPositions = null;
-    byte[] answers = Offer.decodeAnswers(body, openWeights.length);
+    int newEntry = entries.getAnsweredCount();
+    entries.addAnswers(Offer.decodeAnswers(body, openEntryCount));
     Selection selection = queue.getSelection();
-    for (int i = 0; i < positions.size(); i++) {
+    int[] slots = selection.findSlots(positions);
+    for (int i = 0; i < slots.length; i++) {
       int position = positions.get(i);
-      if (answers[i] == Offer.WANTED) {
+      byte answer = entries.getAnswer(openEntries[i]);
+      int kind = Offer.getKind(answer);
+      boolean listed = openEntries[i] == newEntry;
+      newEntry += listed ? 1 : 0;
+      if (kind == Offer.WANTED) {
         if (!history.isWithheld(selection.getAddresses()[position])) {
           queue.handleWanted(position);
         }
-      } else if (answers[i] == Offer.VACCINATED) {
+      } else if (kind == Offer.VACCINATED) {
         queue.handleVaccinated(position);
-      } else {
-        int slot = selection.findSlot(position);
-        if (slot != CopyIndex.ABSENT) {
-          boolean atRelay = answers[i] == Offer.HELD_AT_RELAY;
-          forwarding.handlePeerHolds(selection.getIndex(position), slot, openWeights[i], atRelay);
-        }
+      } else if (listed && slots[i] != CopyIndex.ABSENT) {
+        boolean atRelay = kind == Offer.HELD_AT_RELAY;
+        forwarding.handlePeerHolds(
+            selection.getIndex(position), slots[i], openWeights[i], atRelay, Offer.getLead(answer));
       }
     }
     if (queue.needsWholeStore()) {

@@ -7,6 +7,7 @@ import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
+import org.driftpost.core.carry.SaltedLookup;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.RecordBuilder;
@@ -23,7 +24,7 @@ final class VaccineSender {
 
   private final CopyStore copies;
   private final List<Label> labels;
-  private final LinkProperties link;
+  private final RecordBuilder record;
   private final LongHashSet matchedAddresses = new LongHashSet();
   private final LongArrayDeque pendingAddresses = new LongArrayDeque();
   private final long maxCount;
@@ -32,15 +33,15 @@ final class VaccineSender {
       CopyStore copies, List<Label> labels, long payloadBudgetBytes, LinkProperties link) {
     this.copies = copies;
     this.labels = labels;
-    this.link = link;
+    record = new RecordBuilder(RecordKind.VACCINES, link);
     maxCount = payloadBudgetBytes / BUDGET_DIVISOR / Vaccine.BYTES;
   }
 
   /** Queues the vaccines for the offered envelopes, and marks those in {@code answers}. */
-  void addOffered(OfferMatcher matcher, byte[] answers) {
+  void addOffered(SaltedLookup.Matches matches, byte[] answers) {
     for (Label label : labels) {
       CopyIndex index = copies.getVaccines(label);
-      int[] slots = matcher.findSlots(index);
+      int[] slots = matches.getSlots(index);
       for (int i = 0; i < slots.length; i++) {
         if (slots[i] != CopyIndex.ABSENT && addVaccine(index, slots[i])) {
           answers[i] = Offer.VACCINATED;
@@ -54,18 +55,6 @@ final class VaccineSender {
       CopyIndex index = copies.getVaccines(label);
       table.scan(index, forwarding.findTested(index), salt, slot -> addVaccine(index, slot));
     }
-  }
-
-  /** Queues the vaccine of {@code address}, and returns false if there is none that is visible. */
-  boolean tryAddVaccine(long address) {
-    for (Label label : labels) {
-      CopyIndex index = copies.getVaccines(label);
-      int slot = index.find(address);
-      if (slot != CopyIndex.ABSENT && addVaccine(index, slot)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Returns whether links may see the vaccine. */
@@ -83,7 +72,6 @@ final class VaccineSender {
     if (pendingAddresses.isEmpty()) {
       return null;
     }
-    RecordBuilder record = new RecordBuilder(RecordKind.VACCINES, link);
     byte[] item = new byte[CacheItem.VACCINE_BYTES];
     while (!pendingAddresses.isEmpty() && !record.isFull()) {
       if (readVaccine(pendingAddresses.removeFirst(), item)) {

@@ -1,14 +1,14 @@
 package org.driftpost.core.encounter;
 
 import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
-import java.util.function.IntUnaryOperator;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.crypto.AddressPrf;
-import org.driftpost.core.encounter.wire.Page;
+import org.jspecify.annotations.Nullable;
 
 /** The peer's salted hashes: sorted pages, behind a bit filter because nearly all lookups miss. */
 final class ValueTable {
@@ -20,7 +20,11 @@ final class ValueTable {
   private final List<int[]> pages = new ArrayList<>();
   private long[] filter = new long[1];
   private int filterMask;
+  private int filteredPageCount;
   private int size;
+
+  /** The page of each value, or null unless {@link #indexPages} follows the last added page. */
+  private @Nullable IntIntHashMap pagesByValue;
 
   ValueTable(int valueBits) {
     this.valueBits = valueBits;
@@ -30,16 +34,36 @@ final class ValueTable {
   void addPage(int[] values) {
     pages.add(values);
     size += values.length;
-    boolean growing = size * FILTER_BITS_PER_VALUE / 2 > filterMask;
-    if (growing) {
+    pagesByValue = null;
+  }
+
+  /** Prepares for so many lookups that the filter's false positives would each search all pages. */
+  void indexPages() {
+    IntIntHashMap index = new IntIntHashMap(size);
+    for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
+      for (int value : pages.get(pageIndex)) {
+        index.put(value, pageIndex);
+      }
+    }
+    pagesByValue = index;
+  }
+
+  /** Most announcements are never searched, so the filter is built at the first search. */
+  private void updateFilter() {
+    if (size * FILTER_BITS_PER_VALUE / 2 > filterMask) {
       filterMask = Integer.highestOneBit(size) * FILTER_BITS_PER_VALUE - 1;
       filter = new long[filterMask / Long.SIZE + 1];
+      filteredPageCount = 0;
     }
-    for (int[] page : growing ? pages : List.of(values)) {
-      for (int value : page) {
+    for (; filteredPageCount < pages.size(); filteredPageCount++) {
+      for (int value : pages.get(filteredPageCount)) {
         filter[(value & filterMask) >>> 6] |= 1L << value;
       }
     }
+  }
+
+  int getPageCount() {
+    return pages.size();
   }
 
   int getSize() {
@@ -48,6 +72,10 @@ final class ValueTable {
 
   /** Returns the index of the last page that has {@code value}, or {@link #ABSENT}. */
   int findPage(int value) {
+    if (pagesByValue != null) {
+      return pagesByValue.getOrDefault(value, ABSENT);
+    }
+    updateFilter();
     boolean candidate = (filter[(value & filterMask) >>> 6] >>> value & 1) != 0;
     int pageIndex = candidate ? pages.size() - 1 : ABSENT;
     while (pageIndex != ABSENT && Arrays.binarySearch(pages.get(pageIndex), value) < 0) {
@@ -58,31 +86,28 @@ final class ValueTable {
 
   /** Passes each of {@code slots} that matches to {@code handler}, which must move no slot. */
   void scan(CopyIndex index, IntArrayList slots, AddressPrf salt, IntConsumer handler) {
-    scan(index, slots.size(), slots::get, salt, handler);
-  }
-
-  /** The same for every slot of {@code index}. */
-  void scanAll(CopyIndex index, AddressPrf salt, IntConsumer handler) {
-    scan(index, index.getSize(), slot -> slot, salt, handler);
-  }
-
-  private void scan(
-      CopyIndex index,
-      int slotCount,
-      IntUnaryOperator slots,
-      AddressPrf salt,
-      IntConsumer handler) {
     long[] hashes = new long[SCAN_CHUNK];
-    for (int start = 0; size > 0 && start < slotCount; start += SCAN_CHUNK) {
-      int count = Math.min(SCAN_CHUNK, slotCount - start);
+    for (int start = 0; start < slots.size(); start += SCAN_CHUNK) {
+      int count = Math.min(SCAN_CHUNK, slots.size() - start);
       for (int i = 0; i < count; i++) {
-        hashes[i] = index.getAddress(slots.applyAsInt(start + i));
+        hashes[i] = index.getAddress(slots.buffer[start + i]);
       }
       salt.apply(hashes, 0, count, hashes, 0);
-      for (int i = 0; i < count; i++) {
-        if (findPage(Page.getValue(hashes[i], valueBits)) != ABSENT) {
-          handler.accept(slots.applyAsInt(start + i));
-        }
+      int offset = start;
+      forEachMatch(hashes, count, i -> handler.accept(slots.buffer[offset + i]));
+    }
+  }
+
+  /** Passes the index of each of the first {@code count} hashes that matches to {@code handler}. */
+  void forEachMatch(long[] hashes, int count, IntConsumer handler) {
+    updateFilter();
+    long[] bits = filter;
+    int mask = bits.length - 1;
+    int shift = Long.SIZE - valueBits;
+    for (int i = 0; i < count; i++) {
+      int value = (int) (hashes[i] >>> shift);
+      if ((bits[value >>> 6 & mask] >>> value & 1) != 0 && findPage(value) != ABSENT) {
+        handler.accept(i);
       }
     }
   }

@@ -13,8 +13,12 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.text.NetworkTable;
+import org.driftpost.core.text.TextTable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +30,15 @@ public final class NetworkBuilder {
   public static final int MAX_RELAY_COUNT = 10_000;
   public static final int MAX_POPULATION = 1_000_000_000;
 
+  private static final int MAX_TEXT_TABLE_COUNT = 8;
+
   /** Half of a file's limit is for key generations, so that its keys can always be rotated. */
   private static final int MAX_BYTES_BESIDE_KEYS = NetworkFile.MAX_BYTES / 2;
 
   private final byte[] signingKey;
   private final SortedMap<String, Double> settings = new TreeMap<>();
   private final SortedSet<Integer> revokedCertificates = new TreeSet<>();
+  private final List<NetworkTable> textTables = new ArrayList<>();
   private @Nullable NetworkFile previous;
   private @Nullable MergedFile mergedFile;
 
@@ -49,6 +56,11 @@ public final class NetworkBuilder {
   private final List<Zone> zones = new ArrayList<>();
   private final List<RelaySite> relays = new ArrayList<>();
   private final List<Integer> relayZones = new ArrayList<>();
+  private final List<KeyHolder> gatewayHolders = new ArrayList<>();
+
+  /** By holder number. */
+  private final Map<Integer, GatewayKeys.HubEntry> hubs = new LinkedHashMap<>();
+
   private long population;
   private int officeZone = -1;
 
@@ -76,6 +88,8 @@ public final class NetworkBuilder {
     builder.design = previous.getDesign();
     builder.projection = previous.getProjection();
     builder.officeZone = previous.namedOfficeZone;
+    previous.getGatewayKeys().hubs().forEach(hub -> builder.hubs.put(hub.holderNumber(), hub));
+    builder.textTables.addAll(previous.getTextCodec().getNetworkTables());
     builder.settings.putAll(previous.settings);
     builder.revokedCertificates.addAll(previous.revokedCertificates);
     return builder;
@@ -84,11 +98,30 @@ public final class NetworkBuilder {
   /**
    * States that nodes may have {@code file}, which another copy of the operator's directory has
    * signed for {@code holders}. Its serial number must not exceed that of the previous file. The
-   * next file keeps its revocations.
+   * next file keeps its revocations and its text tables.
    */
   public NetworkBuilder setMergedFile(NetworkFile file, List<KeyHolder> holders) {
     mergedFile = new MergedFile(file, holders);
     revokedCertificates.addAll(file.revokedCertificates);
+    file.getGatewayKeys().hubs().forEach(hub -> hubs.putIfAbsent(hub.holderNumber(), hub));
+    textTables.addAll(file.getTextCodec().getNetworkTables());
+    return this;
+  }
+
+  /**
+   * Adds a table that compresses texts, unless the network has it. No later file omits it. Throws
+   * {@link MalformedDataException} if it is damaged or too large.
+   */
+  public NetworkBuilder addTextTable(byte[] encoded) {
+    TextTable.decode(encoded);
+    NetworkTable added = new NetworkTable(encoded, previous == null && textTables.isEmpty());
+    if (textTables.stream().noneMatch(table -> table.getId() == added.getId())) {
+      if (textTables.stream().map(NetworkTable::getId).distinct().count() >= MAX_TEXT_TABLE_COUNT) {
+        throw new RefusedException(
+            "a network has at most " + MAX_TEXT_TABLE_COUNT + " text tables, and removes none");
+      }
+      textTables.add(added);
+    }
     return this;
   }
 
@@ -158,6 +191,36 @@ public final class NetworkBuilder {
     return this;
   }
 
+  /** Lists the public key of {@code courier} as a gateway's, for the zone of its home. */
+  public NetworkBuilder addGatewayKey(KeyHolder courier) {
+    gatewayHolders.add(courier);
+    return this;
+  }
+
+  /** Lists a hub, or changes its address. Later files keep it until its number is revoked. */
+  public NetworkBuilder putHub(String name, String host, int port, int holderNumber) {
+    byte[] key = generateGatewayKey(KeyHolder.createForHub(holderNumber));
+    hubs.put(holderNumber, new GatewayKeys.HubEntry(name, host, port, holderNumber, key));
+    return this;
+  }
+
+  private byte[] generateGatewayKey(KeyHolder holder) {
+    byte[] holderKey = new OperatorSecrets(signingKey).deriveHolderKey(holder);
+    return X25519.generatePublicKey(GatewayKeys.derivePrivateKey(holderKey));
+  }
+
+  private GatewayKeys buildGatewayKeys(ZoneMap zoneMap) {
+    GatewayKeys keys = new GatewayKeys(new ArrayList<>(hubs.values()), new ArrayList<>());
+    keys.hubs().removeIf(hub -> revokedCertificates.contains(hub.holderNumber()));
+    for (KeyHolder holder : gatewayHolders) {
+      if (!revokedCertificates.contains(holder.number())) {
+        int zone = zoneMap.findZone(holder.positions().get(0));
+        keys.gateways().add(new GatewayKeys.GatewayEntry(zone, generateGatewayKey(holder)));
+      }
+    }
+    return keys;
+  }
+
   public NetworkBuilder setDesign(Design newDesign) {
     design = newDesign;
     return this;
@@ -225,6 +288,7 @@ public final class NetworkBuilder {
     ZoneMap zoneMap = buildZoneMap();
     Sections sections = encodeSections();
     zoneMap.encode(sections);
+    buildGatewayKeys(zoneMap).encode(sections);
     checkLength(
         sections.encode(new FieldWriter()).toByteArray().length,
         MAX_BYTES_BESIDE_KEYS,
@@ -313,6 +377,7 @@ public final class NetworkBuilder {
     if (officeZone >= 0) {
       sections.put(Sections.OFFICE_ZONE, new FieldWriter().writeUnsigned(officeZone));
     }
+    TextTableSection.encode(textTables, sections);
     sections.put(Sections.KEYS, new FieldWriter().writeBytes(keySection));
     sections.put(Sections.DESIGN, new FieldWriter().writeUnsigned(design.ordinal()));
     FieldWriter origin = new FieldWriter().writeSigned(projection.latitudeMicrodegrees());

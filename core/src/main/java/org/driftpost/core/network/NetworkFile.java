@@ -20,6 +20,7 @@ import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.text.TextCodec;
 
 /** The operator's signed description of a network. Immutable, and shared between nodes. */
 public final class NetworkFile {
@@ -59,6 +60,8 @@ public final class NetworkFile {
   private final Projection projection;
   private final ZoneMap zoneMap;
   private final KeySchedule keySchedule;
+  private final GatewayKeys gatewayKeys;
+  private final TextCodec textCodec;
   private final double[] settingValues;
   private final Map<Integer, NetworkFile> relayEditions = new ConcurrentHashMap<>();
 
@@ -109,6 +112,8 @@ public final class NetworkFile {
     int latitude = origin.readSigned("latitude", 0, 90_000_000);
     projection = new Projection(latitude, origin.readSigned("longitude", 0, 180_000_000));
     zoneMap = ZoneMap.decode(sections);
+    gatewayKeys = GatewayKeys.decode(sections, zoneMap.getZoneCount());
+    textCodec = new TextCodec(TextTableSection.decode(sections));
     keySchedule =
         new KeySchedule(sections.open(Sections.KEY_SCHEDULE).readAll(KeyGeneration::decode));
     for (FieldReader numbers = sections.open(Sections.REVOCATIONS); numbers.hasRemaining(); ) {
@@ -288,8 +293,17 @@ public final class NetworkFile {
     return zone >= 0 && zone < zoneMap.getZoneCount() ? zoneMap.resolveZone(zone) : -1;
   }
 
+  /** Returns the codec with the built-in tables and this file's. */
+  public TextCodec getTextCodec() {
+    return textCodec;
+  }
+
   public ZoneMap getZoneMap() {
     return zoneMap;
+  }
+
+  public GatewayKeys getGatewayKeys() {
+    return gatewayKeys;
   }
 
   /** Returns the named sites. A file of release 0.1.0 has none. */

@@ -30,8 +30,13 @@ public interface Forwarding {
    */
   Selection selectAnnounced(boolean whole);
 
-  /** Returns the slots to test against a query for {@code zones}, or with none an announcement. */
-  default IntArrayList findTested(CopyIndex index, int... zones) {
+  /** Returns whether a query for {@code zones} gets a matching copy for {@code destination}. */
+  default boolean isQueried(int destination, int[] zones) {
+    return false;
+  }
+
+  /** Returns the slots to test against an announcement. */
+  default IntArrayList findTested(CopyIndex index) {
     return new IntArrayList();
   }
 
@@ -58,7 +63,13 @@ public interface Forwarding {
   }
 
   /** Applies the peer's answer that it already holds the copy, offered with {@code weight}. */
-  default void handlePeerHolds(CopyIndex index, int slot, float weight, boolean atRelay) {}
+  default void handlePeerHolds(
+      CopyIndex index, int slot, float weight, boolean atRelay, int lead) {}
+
+  /** Returns, from 0 to 3, how much nearer to its destination a held envelope has been. */
+  default int getLead(CopyIndex index, int slot) {
+    return 0;
+  }
 
   /** Applies the peer's offer of a held copy. It moves no slot. */
   default void mergeOffer(CopyIndex index, int slot, Share share) {}

@@ -1,6 +1,8 @@
 package org.driftpost.core.policy;
 
 import com.carrotsearch.hppc.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
@@ -10,12 +12,12 @@ import org.driftpost.core.carry.Weight;
 public final class Selection {
   private static final int RANK_BITS = 9;
   private static final int RANK_COUNT = 1 << RANK_BITS;
-  static final int LAST_RANK = RANK_COUNT - 1;
   private static final int PRIVATE_BIT = 1 << CopyIndex.SLOT_BITS;
   private static final int RANK_SHIFT = CopyIndex.SLOT_BITS + 1;
 
-  private final CopyIndex localIndex;
-  private final CopyIndex privateIndex;
+  /** The local index, and the private one. */
+  private final CopyIndex[] indexes;
+
   private final long[] addresses;
 
   /** The label above the slot that the copy had when it was selected. */
@@ -25,20 +27,22 @@ public final class Selection {
   final int[] rankStarts = new int[RANK_COUNT + 1];
 
   private Selection(Builder builder, int size) {
-    localIndex = builder.localIndex;
-    privateIndex = builder.privateIndex;
+    indexes = new CopyIndex[] {builder.localIndex, builder.privateIndex};
     addresses = new long[size];
     keys = new int[size];
     for (int rank = 0; rank < RANK_COUNT; rank++) {
       rankStarts[rank + 1] = Math.min(size, rankStarts[rank] + builder.countsByRank[rank]);
     }
     int[] nextPositions = rankStarts.clone();
-    for (int i = 0; i < builder.keys.size(); i++) {
-      int key = builder.keys.buffer[i];
-      int position = nextPositions[key >>> RANK_SHIFT]++;
-      if (position < size) {
-        keys[position] = key;
-        addresses[position] = getIndex(position).getAddress(key & (PRIVATE_BIT - 1));
+    for (IntArrayList run : builder.keyRuns) {
+      for (int i = 0; i < run.size(); i++) {
+        int key = run.buffer[i];
+        int position = nextPositions[key >>> RANK_SHIFT]++;
+        if (position < size) {
+          keys[position] = key;
+          addresses[position] =
+              indexes[key >>> CopyIndex.SLOT_BITS & 1].getAddress(key & (PRIVATE_BIT - 1));
+        }
       }
     }
   }
@@ -52,6 +56,14 @@ public final class Selection {
     return addresses;
   }
 
+  public long[] getAddresses(IntArrayList positions) {
+    long[] result = new long[positions.size()];
+    for (int i = 0; i < result.length; i++) {
+      result[i] = addresses[positions.buffer[i]];
+    }
+    return result;
+  }
+
   int getRank(int position) {
     return keys[position] >>> RANK_SHIFT;
   }
@@ -61,12 +73,26 @@ public final class Selection {
   }
 
   public CopyIndex getIndex(int position) {
-    return (keys[position] & PRIVATE_BIT) == 0 ? localIndex : privateIndex;
+    return indexes[keys[position] >>> CopyIndex.SLOT_BITS & 1];
   }
 
   /** Returns the copy's slot in its index now, or {@link CopyIndex#ABSENT}. */
   public int findSlot(int position) {
     return getIndex(position).find(addresses[position], keys[position] & (PRIVATE_BIT - 1));
+  }
+
+  /** As {@link #findSlot} for each position. It also prefetches the copies' attributes. */
+  public int[] findSlots(IntArrayList positions) {
+    int[] slots = new int[positions.size()];
+    for (int i = 0; i < slots.length; i++) {
+      slots[i] = findSlot(positions.buffer[i]);
+    }
+    for (int i = 0; i < slots.length; i++) {
+      if (slots[i] != CopyIndex.ABSENT) {
+        getIndex(positions.buffer[i]).prefetchAttributes(slots[i]);
+      }
+    }
+    return slots;
   }
 
   /** Orders candidates with a counting sort. Their slots must not move before {@link #build}. */
@@ -76,7 +102,11 @@ public final class Selection {
 
     private final CopyIndex localIndex;
     private final CopyIndex privateIndex;
-    private final IntArrayList keys = new IntArrayList(1024);
+    private final IntArrayList keys = new IntArrayList(0);
+
+    /** {@link #keys}, and the lists that {@link #addRanked} has taken over. */
+    private final List<IntArrayList> keyRuns = new ArrayList<>(List.of(keys));
+
     private final int[] countsByRank = new int[RANK_COUNT];
 
     Builder(CopyStore copies) {
@@ -116,8 +146,34 @@ public final class Selection {
       keys.add(rank << RANK_SHIFT | (index == localIndex ? 0 : PRIVATE_BIT) | slot);
     }
 
+    /** Returns an element for {@link #addRanked}. The rank -1 rejects the copy. */
+    static int rankSlot(int slot, int rank) {
+      return rank << RANK_SHIFT | slot;
+    }
+
+    /** Adds the results of {@link #rankSlot} with ranks up to 255, and takes over the list. */
+    void addRanked(CopyIndex index, IntArrayList rankedSlots) {
+      int[] buffer = rankedSlots.buffer;
+      int labelBit = index == localIndex ? 0 : PRIVATE_BIT;
+      int count = 0;
+      for (int start = 0; start < rankedSlots.size(); start += Long.SIZE) {
+        long accepted = 0;
+        for (int i = Math.min(rankedSlots.size(), start + Long.SIZE) - 1; i >= start; i--) {
+          accepted = accepted << 1 | ~buffer[i] >>> (Integer.SIZE - 1);
+        }
+        for (; accepted != 0; accepted &= accepted - 1) {
+          int key = buffer[start + Long.numberOfTrailingZeros(accepted)];
+          countsByRank[key >>> RANK_SHIFT]++;
+          buffer[count++] = key | labelBit;
+        }
+      }
+      rankedSlots.elementsCount = count;
+      keyRuns.add(rankedSlots);
+    }
+
     Selection build(int maxCount) {
-      return new Selection(this, Math.min(maxCount, keys.size()));
+      int count = keyRuns.stream().mapToInt(IntArrayList::size).sum();
+      return new Selection(this, Math.min(maxCount, count));
     }
   }
 }

@@ -4,57 +4,87 @@ import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
 
 import java.util.Arrays;
 import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.carry.Weight;
 import org.driftpost.core.routing.RouteTable;
 
 /**
- * The factors of a copy's value in one zone and hour: value = weight x the holder's utility for the
- * destination x the chance of still arriving in time. journal/replication-model.md has the
- * measurements behind the constants.
+ * The part of a copy's value that no holder affects, in one zone and hour: its rarity x its urgency
+ * x the factors for its destination and progress hint. {@link Utilities} has the other part. An
+ * optimizer chose the constants of both: journal/value-function.md.
  */
 final class Valuation {
-  /** The utility of a resident for an envelope of its zone. */
-  static final float LOCAL_UTILITY = 2;
+  /** Rarity is the weight, compressed around {@link #PIVOT_WEIGHT} by these exponents. */
+  private static final float TRANSIT_EXPONENT = 0.77f;
 
-  /** The utility that a phone near a relay adds for an envelope that no relay here has had. */
-  static final float HUB_UTILITY = 0.5f;
+  private static final float LOCAL_EXPONENT = 0.58f;
+  private static final float PIVOT_WEIGHT = 0.125f;
 
-  /** The utility of any phone for any envelope: it meets others, who may be better. */
-  private static final float BASE_UTILITY = 0.1f;
+  /** A copy gains less on a long route, since more can still go wrong. */
+  private static final float COST_EXPONENT = -0.38f;
 
-  /** The utility of a certain move along the cheapest route to the destination. */
-  static final float HEADING_UTILITY = 2;
+  private static final float REFERENCE_COST = 5;
 
-  /** With this long left, an envelope has half its chance. */
-  private static final float HALF_CHANCE_HOURS = 6;
+  /** In a large zone, one more holder is less likely to be the one that meets the recipient. */
+  private static final float LOCAL_POPULATION_EXPONENT = -0.35f;
+
+  private static final float TRANSIT_POPULATION_EXPONENT = 0.2f;
+  private static final float REFERENCE_POPULATION = 200;
+
+  /** The range of the zones on which the exponents were fitted. */
+  private static final int MIN_POPULATION = 100;
+
+  private static final int MAX_POPULATION = 1000;
+
+  /** The factor of a copy whose envelope has been nearer. It falls further with the distance. */
+  private static final float BEHIND_FACTOR = 0.8f;
+
+  private static final double BEHIND_HALVING_HINT_STEPS = 15;
+
+  /** The factor of a copy that no resident of this zone is known to have. */
+  private static final float UNDEPOSITED_FACTOR = 1.5f;
+
+  /** With this long left beyond its route's time, an envelope has half its chance. */
+  private static final float TRANSIT_HALF_CHANCE_HOURS = 8;
+
+  private static final float LOCAL_HALF_CHANCE_HOURS = 3;
+
+  /** The time that a route takes at best. */
+  private static final float HOURS_PER_COST = 1;
 
   /** The header's expiry is this much later than the message's, on average. */
   private static final float EXPIRY_SLACK_HOURS = 2;
 
   private static final int MAX_LIFETIME_HOURS = 76;
-  private static final double AGE_HALF_LIFE_HOURS = 20;
 
-  /** The remaining hours at which the age factor is 1. */
+  /** An old envelope in transit has most likely been carried onward already. */
+  private static final double TRANSIT_HALF_LIFE_HOURS = 26;
+
+  /** An old envelope in its zone has little time left to be fetched, so its value grows. */
+  private static final double LOCAL_HALF_LIFE_HOURS = -60;
+
+  /** The remaining hours at which an age factor is 1. */
   private static final int REFERENCE_HOURS = 50;
 
   private static final float HINT_STEPS_PER_ROOT_COST = 20;
-  private static final float[] TIME_FACTORS = new float[MAX_LIFETIME_HOURS + 1];
-  private static final float[] AGE_FACTORS = new float[MAX_LIFETIME_HOURS + 1];
 
-  static {
-    for (int remaining = 0; remaining <= MAX_LIFETIME_HOURS; remaining++) {
-      float hours = Math.max(remaining / 4f, remaining - EXPIRY_SLACK_HOURS);
-      TIME_FACTORS[remaining] =
-          hours * hours / (hours * hours + HALF_CHANCE_HOURS * HALF_CHANCE_HOURS);
-      AGE_FACTORS[remaining] =
-          (float) StrictMath.pow(2, (remaining - REFERENCE_HOURS) / AGE_HALF_LIFE_HOURS);
-    }
-  }
+  /** By lead, the least number of steps by which a hint is below that of this zone. */
+  private static final int[] LEAD_STEPS = {0, 2, 10, 24};
+
+  // By remaining hours.
+  private static final float[] TRANSIT_CHANCES = computeChances(TRANSIT_HALF_CHANCE_HOURS);
+  private static final float[] LOCAL_CHANCES = computeChances(LOCAL_HALF_CHANCE_HOURS);
+  private static final float[] TRANSIT_AGE_FACTORS = computeAgeFactors(TRANSIT_HALF_LIFE_HOURS);
+  private static final float[] LOCAL_AGE_FACTORS = computeAgeFactors(LOCAL_HALF_LIFE_HOURS);
+
+  /** By the hint here less the copy's, plus {@link CopyIndex#NO_HINT}. */
+  private static final float[] HINT_FACTORS = computeHintFactors();
 
   final int zone;
   final int nowHour;
-  private final RouteTable routes;
+  final RouteTable routes;
   private final float[] costs;
   private final int[] hints;
+  private final float[] destinationFactors;
 
   /** Without a {@code zone}, every envelope counts as one for this zone. */
   Valuation(RouteTable routes, int zone, int nowHour) {
@@ -63,36 +93,51 @@ final class Valuation {
     this.nowHour = nowHour;
     costs = zone == NO_ZONE ? new float[routes.getZoneCount()] : routes.getCosts(zone);
     hints = new int[costs.length];
-    Arrays.setAll(hints, i -> computeHint(costs[i]));
+    destinationFactors = new float[costs.length];
+    int population = zone == NO_ZONE ? MIN_POPULATION : routes.getPopulation(zone);
+    float size =
+        Math.max(MIN_POPULATION, Math.min(MAX_POPULATION, population)) / REFERENCE_POPULATION;
+    for (int destination = 0; destination < costs.length; destination++) {
+      hints[destination] = computeHint(costs[destination]);
+      destinationFactors[destination] =
+          isLocal(destination)
+              ? Weight.raise(size, LOCAL_POPULATION_EXPONENT)
+              : Weight.raise(size, TRANSIT_POPULATION_EXPONENT)
+                  * Weight.raise(costs[destination] / REFERENCE_COST, COST_EXPONENT);
+    }
+  }
+
+  private static float[] computeChances(float halfChanceHours) {
+    float[] chances = new float[MAX_LIFETIME_HOURS + 1];
+    for (int remaining = 0; remaining < chances.length; remaining++) {
+      float hours = Math.max(remaining / 4f, remaining - EXPIRY_SLACK_HOURS);
+      chances[remaining] = hours * hours / (hours * hours + halfChanceHours * halfChanceHours);
+    }
+    return chances;
+  }
+
+  private static float[] computeAgeFactors(double halfLifeHours) {
+    float[] factors = new float[MAX_LIFETIME_HOURS + 1];
+    for (int remaining = 0; remaining < factors.length; remaining++) {
+      factors[remaining] = (float) StrictMath.pow(2, (remaining - REFERENCE_HOURS) / halfLifeHours);
+    }
+    return factors;
+  }
+
+  private static float[] computeHintFactors() {
+    float[] factors = new float[2 * CopyIndex.NO_HINT + 1];
+    Arrays.fill(factors, UNDEPOSITED_FACTOR);
+    factors[CopyIndex.NO_HINT] = 1;
+    for (int steps = 1; steps <= CopyIndex.NO_HINT; steps++) {
+      factors[CopyIndex.NO_HINT + steps] =
+          BEHIND_FACTOR * (float) StrictMath.pow(2, -steps / BEHIND_HALVING_HINT_STEPS);
+    }
+    return factors;
   }
 
   /** Steps widen with the cost, so that one byte resolves both villages and districts. */
   static int computeHint(float cost) {
     return Math.min(CopyIndex.NO_HINT - 1, (int) (HINT_STEPS_PER_ROOT_COST * Math.sqrt(cost)));
-  }
-
-  /** Returns the utility of the node that makes {@code claim}, by destination. */
-  float[] computeUtilities(Claim claim) {
-    float probability = claim.heading().probability();
-    float[] headingCosts = probability == 0 ? costs : getHeadingCosts(claim.heading().zone());
-    // A route's cost is at least 1, which is also that of a gateway's move.
-    float moveCost = probability == 0 ? 1 : Math.max(1, costs[claim.heading().zone()]);
-    float[] utilities = new float[costs.length];
-    for (int destination = 0; destination < costs.length; destination++) {
-      float progress = Math.max(0, costs[destination] - headingCosts[destination]) / moveCost;
-      utilities[destination] =
-          isLocal(destination) && claim.resident()
-              ? LOCAL_UTILITY
-              : BASE_UTILITY + probability * HEADING_UTILITY * Math.min(1, progress);
-    }
-    return utilities;
-  }
-
-  /** A gateway names its own zone, and can take any route from there. */
-  private float[] getHeadingCosts(int headingZone) {
-    return headingZone == zone
-        ? routes.computeCostsAfterOneMove(zone)
-        : routes.getCosts(headingZone);
   }
 
   int getZoneCount() {
@@ -111,13 +156,47 @@ final class Valuation {
     return costs[destination];
   }
 
-  static float getTimeFactor(int remainingHours) {
-    return TIME_FACTORS[Math.max(0, Math.min(MAX_LIFETIME_HOURS, remainingHours))];
+  /** Returns the value of a copy to a node with the utility 1, before {@link #getHintFactor}. */
+  float computeValue(int destination, float weight, int remainingHours) {
+    float rarity = PIVOT_WEIGHT * Weight.raise(weight / PIVOT_WEIGHT, getExponent(destination));
+    return rarity * destinationFactors[destination] * getUrgency(destination, remainingHours);
   }
 
-  /** Ranks an envelope in transit: an old one has most likely been carried onward already. */
+  /** Returns a weight at or below which no copy has {@code value}, at any time or hint. */
+  float findMinWeight(int destination, float value) {
+    float maxAgeFactor =
+        isLocal(destination) ? LOCAL_AGE_FACTORS[0] : TRANSIT_AGE_FACTORS[MAX_LIFETIME_HOURS];
+    float rarity = value / (destinationFactors[destination] * maxAgeFactor * UNDEPOSITED_FACTOR);
+    // Outside this range the bit arithmetic of raise would overflow.
+    float ratio = Math.max(0x1p-40f, Math.min(0x1p40f, rarity / PIVOT_WEIGHT));
+    return PIVOT_WEIGHT * Weight.raise(ratio, 1 / getExponent(destination));
+  }
+
+  private float getExponent(int destination) {
+    return isLocal(destination) ? LOCAL_EXPONENT : TRANSIT_EXPONENT;
+  }
+
+  /** Returns the chance of still arriving in time, times the age factor. */
+  float getUrgency(int destination, int remainingHours) {
+    int hours = clampHours(remainingHours);
+    if (isLocal(destination)) {
+      return LOCAL_CHANCES[hours] * LOCAL_AGE_FACTORS[hours];
+    }
+    // An estimate of the route that is too high must not strand an envelope.
+    int routeHours = Math.min(hours * 3 / 4, (int) (costs[destination] * HOURS_PER_COST));
+    return TRANSIT_CHANCES[hours - routeHours] * TRANSIT_AGE_FACTORS[hours];
+  }
+
+  float getHintFactor(CopyIndex index, int slot) {
+    return HINT_FACTORS[CopyIndex.NO_HINT + hints[index.getZone(slot)] - index.getHint(slot)];
+  }
+
   static float getAgeFactor(int remainingHours) {
-    return AGE_FACTORS[Math.max(0, Math.min(MAX_LIFETIME_HOURS, remainingHours))];
+    return TRANSIT_AGE_FACTORS[clampHours(remainingHours)];
+  }
+
+  private static int clampHours(int hours) {
+    return Math.max(0, Math.min(MAX_LIFETIME_HOURS, hours));
   }
 
   int getRemainingHours(CopyIndex index, int slot) {
@@ -129,8 +208,27 @@ final class Valuation {
     return hints[destination];
   }
 
+  /** Returns whether the envelope has been nearer to its destination than this copy is. */
   boolean isAhead(CopyIndex index, int slot) {
     return index.getHint(slot) < getHintHere(index.getZone(slot));
+  }
+
+  /** Returns the copy's hint in 2 bits, relative to this zone. */
+  int getLead(CopyIndex index, int slot) {
+    int steps = getHintHere(index.getZone(slot)) - index.getHint(slot);
+    int lead = 0;
+    for (int i = 1; i < LEAD_STEPS.length; i++) {
+      lead += steps >= LEAD_STEPS[i] ? 1 : 0;
+    }
+    return lead;
+  }
+
+  /** Applies the {@link #getLead} of another node's copy, so that news of progress spreads back. */
+  void applyLead(CopyIndex index, int slot, int lead) {
+    if (lead > 0) {
+      int hint = Math.max(0, getHintHere(index.getZone(slot)) - LEAD_STEPS[lead]);
+      index.setHint(slot, Math.min(index.getHint(slot), hint));
+    }
   }
 
   /** Records that the envelope has reached this zone's residents or relay. */

@@ -8,6 +8,7 @@ import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.Share;
 import org.driftpost.core.carry.Weight;
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.network.Setting;
 
 /**
@@ -19,6 +20,7 @@ record WeightedForwarding(
     CopyStore copies,
     Disclosure disclosure,
     Valuation valuation,
+    Utilities peerUtilities,
     LinkBudget budget,
     Claim own,
     Claim peer,
@@ -26,6 +28,12 @@ record WeightedForwarding(
     boolean linkClasses,
     long seed)
     implements Forwarding {
+  /** What is new to a station is rarer in its zone than the share says. */
+  private static final float STATION_WEIGHT = 1;
+
+  /** The part of an offered weight that moves to a peer that already holds the envelope. */
+  private static final float MERGED_SHARE = 2 / 3f;
+
   private static final float ANNOUNCEMENT_ENTRY_BYTES = 1.6f;
 
   private static final float QUERY_VALUE_BYTES = 2.2f;
@@ -77,8 +85,15 @@ record WeightedForwarding(
   }
 
   @Override
-  public IntArrayList findTested(CopyIndex index, int... zones) {
-    IntArrayList slots = index.findHeavier(createZoneFilter(zones), LISTED_WINDOW_COUNT, seed);
+  public boolean isQueried(int destination, int[] zones) {
+    return Arrays.stream(zones)
+        .anyMatch(
+            zone -> zone < valuation.getZoneCount() && valuation.resolveZone(zone) == destination);
+  }
+
+  @Override
+  public IntArrayList findTested(CopyIndex index) {
+    IntArrayList slots = index.findHeavier(createZoneFilter(), LISTED_WINDOW_COUNT, seed);
     if (slots.size() <= MAX_TESTED_COUNT) {
       return slots;
     }
@@ -91,15 +106,10 @@ record WeightedForwarding(
     return tested;
   }
 
-  /** Returns the weight codes that every copy for {@code zones}, or else this zone, exceeds. */
-  private int[] createZoneFilter(int... zones) {
+  /** Returns the weight codes that every copy for this zone exceeds. */
+  private int[] createZoneFilter() {
     int[] minWeightCodes = new int[valuation.getZoneCount()];
-    Arrays.setAll(
-        minWeightCodes,
-        zone -> zones.length == 0 && valuation.isLocal(zone) ? -1 : Weight.CODE_LIMIT);
-    Arrays.stream(zones)
-        .filter(zone -> zone < minWeightCodes.length)
-        .forEach(zone -> minWeightCodes[valuation.resolveZone(zone)] = -1);
+    Arrays.setAll(minWeightCodes, zone -> valuation.isLocal(zone) ? -1 : Weight.CODE_LIMIT);
     return minWeightCodes;
   }
 
@@ -135,7 +145,10 @@ record WeightedForwarding(
 
   @Override
   public void handleSent(CopyIndex index, int slot, Share share) {
-    giveWeight(index, slot, share.weight());
+    // A station meets many phones, and keeps its weight for those that take the copy further.
+    float utility = peerUtilities.getUtility(index.getZone(slot)) / Utilities.STATION_UTILITY;
+    boolean station = own.kind() == Claim.Kind.STATION;
+    giveWeight(index, slot, share.weight() * (station ? Math.min(1, utility) : 1));
     index.setBackoff(slot, 0);
     if (!disclosure.carriedCopies()) {
       disclosedAddresses.add(index.getAddress(slot));
@@ -153,12 +166,18 @@ record WeightedForwarding(
   }
 
   @Override
-  public void handlePeerHolds(CopyIndex index, int slot, float weight, boolean atRelay) {
+  public int getLead(CopyIndex index, int slot) {
+    return valuation.getLead(index, slot);
+  }
+
+  @Override
+  public void handlePeerHolds(CopyIndex index, int slot, float weight, boolean atRelay, int lead) {
     if (!disclosure.carriedCopies()) {
       // The peer could otherwise mark an unsent envelope, and recognize it in another zone.
       return;
     }
-    giveWeight(index, slot, weight);
+    giveWeight(index, slot, getMergedWeight(weight));
+    valuation.applyLead(index, slot, lead);
     index.setBackoff(slot, index.getBackoff(slot) + 1);
     if (atRelay) {
       index.setFlag(slot, CopyIndex.AT_RELAY, true);
@@ -168,7 +187,25 @@ record WeightedForwarding(
   private void giveWeight(CopyIndex index, int slot, float givenWeight) {
     float weight = index.getWeight(slot);
     // Another link may have taken weight since the offer.
-    index.setWeight(slot, Math.max(weight - givenWeight, weight / 4));
+    float keptWeight = Math.max(weight - givenWeight, weight / 4);
+    index.setWeight(slot, keptWeight * peerUtilities.getWeightFactor(index.getZone(slot)));
+    markShared(index, slot);
+  }
+
+  /** A station renews what it receives, so merging weights with it would inflate them. */
+  private float getMergedWeight(float offeredWeight) {
+    return hasStation() ? 0 : MERGED_SHARE * offeredWeight;
+  }
+
+  private boolean hasStation() {
+    return own.kind() == Claim.Kind.STATION || peer.kind() == Claim.Kind.STATION;
+  }
+
+  /** Records that both nodes have the envelope. A station serves its zone as a relay does. */
+  private void markShared(CopyIndex index, int slot) {
+    if (hasStation() && disclosure.carriedCopies()) {
+      index.setFlag(slot, CopyIndex.AT_RELAY, true);
+    }
     if (peer.resident() || own.resident()) {
       valuation.markDeposited(index, slot);
     }
@@ -176,26 +213,28 @@ record WeightedForwarding(
 
   @Override
   public void mergeOffer(CopyIndex index, int slot, Share share) {
-    takeShare(index, slot, share);
+    takeShare(index, slot, share, getMergedWeight(share.weight()));
     index.setBackoff(slot, index.getBackoff(slot) + 1);
   }
 
   @Override
   public void handleReceived(CopyIndex index, int slot, Share share, int hint) {
     index.setHint(slot, Math.min(hint, index.getHint(slot)));
-    takeShare(index, slot, share);
+    boolean renewed =
+        own.kind() == Claim.Kind.STATION
+            && !valuation.isAhead(index, slot)
+            && index.getLength(slot) > Envelope.MAX_CONTROL_BYTES;
+    takeShare(index, slot, share, renewed ? STATION_WEIGHT : share.weight());
   }
 
-  private void takeShare(CopyIndex index, int slot, Share share) {
-    index.setWeight(slot, index.getWeight(slot) + share.weight());
+  private void takeShare(CopyIndex index, int slot, Share share, float weight) {
+    index.setWeight(slot, index.getWeight(slot) + weight);
     if (share.urgent()) {
       copies.markUrgent(index, slot);
     }
     if (share.atRelay()) {
       index.setFlag(slot, CopyIndex.AT_RELAY, true);
     }
-    if (peer.resident() || own.resident()) {
-      valuation.markDeposited(index, slot);
-    }
+    markShared(index, slot);
   }
 }

@@ -3,6 +3,7 @@ package org.driftpost.core.policy;
 import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
 
 import com.carrotsearch.hppc.LongHashSet;
+import java.util.List;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
@@ -11,22 +12,15 @@ import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.platform.Platform;
-import org.driftpost.core.routing.Heading;
 import org.driftpost.core.routing.MovementTracker;
 
 /** Weighted replication with vaccines, inside the disclosure rules of the link classes. */
 final class ZonedPolicy implements RoutingPolicy {
-  private static final float MESSAGE_WEIGHT = 5;
-  private static final float CONTROL_WEIGHT = 0.15f;
-
   /** Each label keeps others' counted copies in at most this fraction of the durable store. */
   private static final int COUNTED_DIVISOR = 8;
 
   /** Half an hour by default: the recipient has then left the peer that brought the envelope. */
   private static final int VACCINE_DELAY_DIVISOR = 8;
-
-  /** A node claims to be a gateway for this long after a remote link. */
-  private static final long GATEWAY_MILLIS = 6 * 3_600_000;
 
   private final NetworkFile network;
   private final CopyStore copies;
@@ -41,6 +35,7 @@ final class ZonedPolicy implements RoutingPolicy {
   private final GatewayCustody custody;
   private final Quarantine quarantine;
   private final boolean blindRelay;
+  private final boolean courier;
 
   /** The own envelopes that peers without the zone key have taken during this stay. */
   private final LongHashSet disclosedAddresses = new LongHashSet(0);
@@ -48,7 +43,6 @@ final class ZonedPolicy implements RoutingPolicy {
   private boolean privateTravel;
   private int stayZone;
   private int sweepNumber;
-  private long gatewayEndMillis = Long.MIN_VALUE;
 
   ZonedPolicy(
       NetworkFile network,
@@ -69,17 +63,12 @@ final class ZonedPolicy implements RoutingPolicy {
     linkClasses = !network.areKeysDerived();
     int count = network.getInt(Setting.COUNTED_COPIES);
     int delaySeconds = network.getInt(Setting.PRIVACY_DELAY_SECONDS) / VACCINE_DELAY_DIVISOR;
-    CopyRules.NewCopy message = new CopyRules.NewCopy(count, /* adjusted= */ true, MESSAGE_WEIGHT);
-    CopyRules.NewCopy control = new CopyRules.NewCopy(1, /* adjusted= */ true, CONTROL_WEIGHT);
+    CopyRules.NewCopy message =
+        new CopyRules.NewCopy(count, /* adjusted= */ true, WeightAging.MESSAGE_WEIGHT);
+    CopyRules.NewCopy control =
+        new CopyRules.NewCopy(1, /* adjusted= */ true, WeightAging.CONTROL_WEIGHT);
     rules = new CopyRules(/* caching= */ true, message, control, 2 * count, delaySeconds);
-    custody =
-        new GatewayCustody(
-            copies,
-            movement,
-            network.getZoneMap(),
-            keyring.getHolderNumber(),
-            keyring.isCourier(),
-            platform);
+    custody = new GatewayCustody(copies, movement, keyring, platform.clock());
     cacheBudget =
         new CacheBudget(
             copies,
@@ -90,6 +79,7 @@ final class ZonedPolicy implements RoutingPolicy {
             platform.clock());
     quarantine = new Quarantine(copies, network, platform);
     stayZone = movement.getCurrentZone();
+    courier = keyring.isCourier();
     blindRelay = Policies.isBlindRelay(network, keyring.getRole());
     sweepNumber = copies.getNowHour() / WeightAging.SWEEP_HOURS;
   }
@@ -107,28 +97,22 @@ final class ZonedPolicy implements RoutingPolicy {
   /** Without the zone key, a peer learns nothing but what the proofs have shown. */
   @Override
   public Claim createClaim(LinkProperties link, LinkClass peerClass, boolean enrolled) {
-    return Disclosure.isTrusted(peerClass, link.isGateway())
-        ? createClaim(link)
-        : new Claim(enrolled, Heading.NONE, 0, 0, enrolled ? 1 : 0);
+    return Disclosure.isTrusted(peerClass) ? createClaim(link) : Claim.createWithheld(enrolled);
   }
 
   private Claim createClaim(LinkProperties link) {
-    long nowMillis = platform.clock().getMonotonicMillis();
-    if (link.isGateway()) {
-      gatewayEndMillis = nowMillis + GATEWAY_MILLIS;
-    }
     int throttle = usage.getThrottle(link, LinkClass.RESIDENT);
     boolean storing = !usage.isFlashExhausted() && cacheBudget.hasCacheSpace();
     float admissionValue = storing ? cacheBudget.getAdmissionValue() : 1;
     if (getZone() == NO_ZONE) {
-      return new Claim(!linkClasses, Heading.NONE, admissionValue, throttle, 0);
+      return new Claim(Claim.Kind.PHONE, !linkClasses, List.of(), admissionValue, throttle, 0);
     }
-    // A phone with private travel would erase what its heading attracts.
-    Heading predicted = privateTravel ? Heading.NONE : movement.predictHeading();
-    Heading heading = nowMillis < gatewayEndMillis ? new Heading(getZone(), 1) : predicted;
+    boolean station = custody.isAttractingCopies() || (courier && movement.isStationary());
     return new Claim(
+        station ? Claim.Kind.STATION : Claim.Kind.PHONE,
         movement.isInReceivingZone(),
-        heading,
+        // A phone with private travel would erase what its headings attract.
+        privateTravel ? List.of() : movement.predictHeadings(),
         admissionValue,
         throttle,
         linkClasses ? movement.getRelayAffinity() : 0);
@@ -152,6 +136,7 @@ final class ZonedPolicy implements RoutingPolicy {
         copies,
         disclosure,
         valuation,
+        new Utilities(valuation, peer),
         budget,
         own,
         peer,
@@ -207,10 +192,8 @@ final class ZonedPolicy implements RoutingPolicy {
   }
 
   @Override
-  public boolean hasCacheSpace(int zone) {
-    return zone < network.getZoneMap().getZoneCount()
-        && cacheBudget.hasCacheSpace()
-        && cacheBudget.hasQueueSpace(movement.getRoutes().resolveZone(zone));
+  public boolean reserveArrival(long senderId, int length) {
+    return usage.tryRecordWrite(length) && cacheBudget.reserveArrival(senderId, length);
   }
 
   @Override
@@ -241,7 +224,8 @@ final class ZonedPolicy implements RoutingPolicy {
     eviction.demotePrivateDownTo(getCountedLimitBytes());
     int zone = movement.getCurrentZone();
     if (zone != stayZone && zone != NO_ZONE && stayZone != NO_ZONE) {
-      WeightAging.renewPrivate(copies, movement.getRoutes().getCosts(stayZone), createValuation());
+      float[] costsBefore = movement.getRoutes().getCosts(stayZone);
+      WeightAging.renewPrivate(copies, costsBefore, createValuation());
       // No peer chooses the time of a move, and the visit to the new zone may be short.
       quarantine.releaseCopies();
     }

@@ -74,6 +74,18 @@ public enum RecordType {
         || code == RELAY_CREDENTIAL.code;
   }
 
+  /**
+   * Returns whether other records refer to this one, and no peer can replace it. The {@link Parity}
+   * then covers it from its commit. Packets rewrite a channel's record, so there it covers the
+   * version that {@code isNew}, from which a reset recovers.
+   */
+  static boolean needsParity(int code, boolean isNew) {
+    return code == CONTACT.code
+        || code == GROUP_STATE.code
+        || code == FACT.code
+        || (isNew && (code == DEVICE.code || code == INVITATION.code));
+  }
+
   /** Returns whether the loss of a change to the record must be reported as a rollback. */
   static boolean isProtected(int code) {
     return code != ENVELOPE.code;

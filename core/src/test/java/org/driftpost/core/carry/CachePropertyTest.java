@@ -10,15 +10,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.driftpost.core.envelope.Envelope;
-import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.RemovalReason;
 import org.driftpost.core.platform.NodeListener;
-import org.driftpost.core.platform.Platform;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.SeededRandom;
 import org.driftpost.core.testing.TestNetwork;
-import org.driftpost.core.time.NodeClock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,6 +53,7 @@ class CachePropertyTest {
       } else if (draw < 960) {
         store.flush();
       } else if (draw < 975) {
+        store.markWeightsUnsaved();
         store.saveState(stayId, new byte[0]);
         if (random.nextInt(2) == 0) {
           loadStore();
@@ -161,22 +159,8 @@ class CachePropertyTest {
     return names.isEmpty() ? null : names.get(random.nextInt(names.size()));
   }
 
-  private void loadStore() throws IOException {
-    SharedStorage storage = new SharedStorage(disk);
-    RecordStore records = RecordStore.open(storage, NodeListener.NONE);
-    storage.enforceCapacity(CAPACITY_BYTES);
-    NodeClock clock = new NodeClock(network.clock, records);
-    clock.update();
-    store =
-        new CopyStore(
-            storage,
-            records,
-            clock,
-            network.file.getZoneMap(),
-            new Platform(disk, network.clock, random, NodeListener.NONE),
-            new Counters(),
-            Long.MAX_VALUE);
-    CopyLoader.load(store, stayId, false);
+  private void loadStore() {
+    store = TestStores.load(network, disk, stayId);
   }
 
   /** Also checks every payload. */

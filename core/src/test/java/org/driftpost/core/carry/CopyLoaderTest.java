@@ -3,17 +3,13 @@ package org.driftpost.core.carry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.driftpost.core.envelope.Envelope;
-import org.driftpost.core.model.Counters;
 import org.driftpost.core.platform.NodeListener;
-import org.driftpost.core.platform.Platform;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.TestNetwork;
-import org.driftpost.core.time.NodeClock;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -33,7 +29,7 @@ class CopyLoaderTest {
 
   @Test
   void openingReadsFewPayloadsAndADamagedFileLosesNothing() throws IOException {
-    List<byte[]> envelopes = network.createEnvelopes(30_000, Envelope.SIZE_CLASS_COUNT - 1, 0);
+    List<byte[]> envelopes = network.createEnvelopes(90_000, Envelope.SIZE_CLASS_COUNT - 1, 0);
     envelopes.forEach(this::addCopy);
     store.getCopies(Label.LOCAL).setBackoff(0, 5);
     store.saveState(0, new byte[0]);
@@ -46,11 +42,42 @@ class CopyLoaderTest {
     CopyIndex index = store.getCopies(Label.LOCAL);
     assertThat(index.getBackoff(0)).isEqualTo(5);
     byte[] buffer = new byte[Envelope.MAX_BYTES];
+    readBytes = disk.getReadBytes();
     assertThat(envelopes)
         .allMatch(
             envelope ->
                 store.read(index, index.find(Envelope.getAddress(envelope, 0)), buffer, 0) > 0
                     && Arrays.equals(buffer, envelope));
+    assertThat(disk.getReadBytes() - readBytes).isEqualTo((long) envelopes.size() * buffer.length);
+  }
+
+  @Test
+  void endOfAStayIsSavedWithoutAnEntryForEachCopy() {
+    network.createEnvelopes(2000, 0, 0).forEach(this::addCopy);
+    store.getCopies(Label.LOCAL).setFlag(0, CopyIndex.AT_RELAY, true);
+    store.getCopies(Label.LOCAL).setBackoff(0, 5);
+    long address = store.getCopies(Label.LOCAL).getAddress(0);
+    store.saveState(0, new byte[0]);
+    long writtenBytes = disk.getWrittenBytes();
+
+    store.endStay();
+    addCopy(network.createEnvelope(0, 0));
+    store.saveState(1, new byte[0]);
+
+    assertThat(disk.getWrittenBytes() - writtenBytes).isLessThan(200);
+    CopyStore loaded = TestStores.load(network, disk, 1);
+    CopyIndex index = loaded.getCopies(Label.PRIVATE);
+    assertThat(loaded.getCopies(Label.LOCAL).getSize()).isEqualTo(1);
+    assertThat(index.getSize()).isEqualTo(2000);
+    assertThat(index.hasFlag(index.find(address), CopyIndex.AT_RELAY)).isFalse();
+    assertThat(index.getBackoff(index.find(address))).isZero();
+  }
+
+  @Test
+  void smallCacheHasNoHeaderFiles() {
+    network.createEnvelopes(10_000, Envelope.SIZE_CLASS_COUNT - 1, 0).forEach(this::addCopy);
+
+    assertThat(listHeaderFiles()).isEmpty();
   }
 
   @Test
@@ -65,7 +92,7 @@ class CopyLoaderTest {
 
   @Test
   void payloadThatIsDamagedBehindItsHeaderFileIsNotPassedOn() throws IOException {
-    List<byte[]> envelopes = network.createEnvelopes(5_000, Envelope.SIZE_CLASS_COUNT - 1, 0);
+    List<byte[]> envelopes = network.createEnvelopes(50_000, Envelope.SIZE_CLASS_COUNT - 1, 0);
     envelopes.forEach(this::addCopy);
     store.saveState(0, new byte[0]);
     assertThat(listHeaderFiles()).contains("cache-0000000000.log.headers");
@@ -92,31 +119,6 @@ class CopyLoaderTest {
     assertThat(store.getCopies(Label.LOCAL).getSize()).isEqualTo(copyCount);
   }
 
-  @Test
-  void stateOfRelease020KeepsItsWeightsLabelsAndGarbage() throws IOException {
-    List<byte[]> envelopes = network.createEnvelopes(12, Envelope.SIZE_CLASS_COUNT - 1, 0);
-    envelopes.forEach(envelope -> store.addCached(Label.LOCAL, envelope, 0));
-    store.flush();
-    int segmentBytes = (int) disk.getSize("cache-0000000000.log");
-    ByteBuffer state = ByteBuffer.allocate(100).put((byte) 1).putLong(0).putInt(0);
-    state.putLong(0).putInt(segmentBytes).putInt(2);
-    state.put((byte) 0).putInt(Weight.encode(2) << 16 | 9 << 8);
-    state.put((byte) 0xff).putInt(11 * Envelope.MAX_BYTES / 8);
-    state.putInt(Weight.encode(0.5f) << 16 | 0x80);
-    state.putInt(CacheLog.computeChecksum(state.array(), 0, state.position()));
-    disk.append("cache-state", state.array(), 0, state.position());
-
-    loadStore();
-
-    CopyIndex local = store.getCopies(Label.LOCAL);
-    CopyIndex carried = store.getCopies(Label.PRIVATE);
-    assertThat(local.getSize() + carried.getSize()).isEqualTo(2);
-    assertThat(local.getWeight(local.find(Envelope.getAddress(envelopes.get(0), 0)))).isEqualTo(2);
-    assertThat(local.getHint(0)).isEqualTo(9);
-    assertThat(carried.getWeight(carried.find(Envelope.getAddress(envelopes.get(11), 0))))
-        .isEqualTo(0.5f);
-  }
-
   private void addCopy(byte[] envelope) {
     int slot = store.addCached(Label.LOCAL, envelope, 0);
     assertThat(slot).isNotNegative();
@@ -130,18 +132,6 @@ class CopyLoaderTest {
   }
 
   private void loadStore() {
-    SharedStorage storage = new SharedStorage(disk);
-    RecordStore records = storage.openRecordStore(NodeListener.NONE);
-    NodeClock clock = new NodeClock(network.clock, records);
-    store =
-        new CopyStore(
-            storage,
-            records,
-            clock,
-            network.file.getZoneMap(),
-            new Platform(disk, network.clock, network.random, NodeListener.NONE),
-            new Counters(),
-            Long.MAX_VALUE);
-    CopyLoader.load(store, 0, false);
+    store = TestStores.load(network, disk, 0);
   }
 }

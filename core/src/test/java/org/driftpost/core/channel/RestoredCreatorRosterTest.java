@@ -2,10 +2,13 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Contact.Membership;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which members a creator keeps if its backup predates their addition. */
 class RestoredCreatorRosterTest extends GroupFixture {
@@ -51,6 +54,33 @@ class RestoredCreatorRosterTest extends GroupFixture {
     assertThat(listMemberNames(ben)).containsExactly("alice");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void messageReachesAMemberThatWasAddedOverALostRemoval(boolean isList) {
+    TestEndpoint cai = addContact("cai");
+    createGroup(isList, "ben", "cai");
+    MemoryStorage backup = alice.storage.copy();
+    setMembers("cai");
+    exchangeAll(RECEIPT_HOURS);
+    setMembers("ben", "cai");
+    exchangeAll(RECEIPT_HOURS);
+    setMembers("cai");
+    exchangeAll(RECEIPT_HOURS);
+    restore(alice, backup);
+    setMembers("cai");
+    setMembers("ben", "cai");
+
+    alice.send("group", "for both");
+    for (int round = 0; round < 4; round++) {
+      exchangeAll(RECEIPT_HOURS);
+      acceptGroup(ben);
+    }
+
+    assertThat(listMemberNames(alice)).contains("ben");
+    assertThat(cai.receiveAllTexts()).containsExactly("for both");
+    assertThat(ben.receiveAllTexts()).containsExactly("for both");
+  }
+
   /** Ben is offline for {@code offlineHours} after his header has returned the team to alice. */
   private void restoreCreatorWithOfflineMember(int offlineHours) {
     MemoryStorage backup = alice.storage.copy();
@@ -62,5 +92,28 @@ class RestoredCreatorRosterTest extends GroupFixture {
     alice.confirmContact("group");
     exchangeAll(offlineHours, ben);
     exchangeAll(48);
+  }
+
+  @Test
+  void replacedMemberIsBoundThoughARestoreHasLostAParentForGood() {
+    addContact("eva");
+    TestEndpoint fay = addContact("fay");
+    alice.getMessenger().createGroup("crew", List.of("eva"), false);
+    long crewId = alice.getContact("crew").id();
+    exchangeAll(RECEIPT_HOURS);
+    MemoryStorage backup = alice.storage.copy();
+    alice.getMessenger().setGroupMembers(crewId, List.of("eva", "fay"));
+    alice.takeEnvelopes();
+    alice.getMessenger().setGroupMembers(crewId, List.of("eva"));
+    exchangeAll(1, fay);
+    restore(alice, backup);
+    exchangeAll(2 * RECEIPT_HOURS);
+    alice.getMessenger().setGroupMembers(crewId, List.of("eva", "fay"));
+    exchangeAll(RECEIPT_HOURS);
+
+    TestEndpoint newPhone = replaceDevice("fay");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(newPhone.getMessenger().findContact("crew")).isNotNull();
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.testing.ScriptedPeer;
@@ -37,7 +38,7 @@ class SaltedOfferTest {
                 .toList());
   }
 
-  /** An envelope under both labels is offered twice, mostly in different offers. */
+  /** An envelope under both labels is a candidate twice, mostly for different offers. */
   @Test
   void offersOfOneRoundShareNoEntry() {
     List<byte[]> held = network.createEnvelopes(400, 0, network.getZone(0));
@@ -49,9 +50,41 @@ class SaltedOfferTest {
     List<Offer> offers = network.createPeer(0, 0).visit(phone).offers;
 
     assertThat(offers).hasSizeGreaterThan(1);
-    assertThat(offers.stream().flatMap(offer -> Arrays.stream(offer.values()).distinct().boxed()))
-        .hasSizeGreaterThan(held.size())
+    assertThat(offers.stream().flatMap(offer -> Arrays.stream(offer.values()).boxed()))
+        .hasSizeGreaterThanOrEqualTo(held.size())
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void passOverTheWholeStoreRepeatsNoEntryOfTheSampleAndSendsItsWantedCopies() {
+    List<byte[]> held = network.createEnvelopes(10_000, 0, network.getZone(0));
+    network.createPeer(0, 0).sendCopies(held, 0.5f).visit(phone);
+    phone.restart();
+    for (int round = 0; round < 20; round++) {
+      network.createPeer(0, 0).ignoreOffers().visit(phone);
+    }
+
+    ScriptedPeer peer = network.createPeer(0, 0).visit(phone);
+
+    assertThat(peer.offers.stream().flatMap(offer -> Arrays.stream(offer.values()).boxed()))
+        .hasSize(held.size())
+        .doesNotHaveDuplicates();
+    assertThat(peer.offeredEnvelopes).hasSameSizeAs(held);
+  }
+
+  @Test
+  void queryFindsEveryCopyOfALargeStoreButOnlyInItsZones() {
+    List<byte[]> held = network.createEnvelopes(30_000, 0, network.getZone(0));
+    List<byte[]> otherZone = network.createEnvelopes(5, 0, network.getZone(1));
+    network.createPeer(0, 0).sendCopies(held, 0.001f).sendCopies(otherZone, 0.001f).visit(phone);
+    List<byte[]> expected = IntStream.range(0, 100).mapToObj(i -> held.get(300 * i)).toList();
+
+    ScriptedPeer peer =
+        network.createPeer(0, 0).query(expected).query(otherZone, network.getZone(0)).visit(phone);
+
+    assertThat(TestNetwork.getAddresses(peer.replies))
+        .containsAll(TestNetwork.getAddresses(expected))
+        .doesNotContainAnyElementsOf(TestNetwork.getAddresses(otherZone));
   }
 
   @Test

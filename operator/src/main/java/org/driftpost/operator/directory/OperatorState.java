@@ -24,11 +24,13 @@ import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.network.GatewayKeys;
 import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.network.SiteTree;
 import org.driftpost.core.network.ZoneMap;
+import org.driftpost.core.text.NetworkTable;
 import org.driftpost.host.storage.SecretSource;
 import org.driftpost.operator.plan.RelayLayout;
 import org.driftpost.operator.plan.RelayRow;
@@ -80,9 +82,14 @@ public record OperatorState(
     return network.getSerialNumber() == other.network.getSerialNumber()
         && listRows().equals(other.listRows())
         && office.equals(other.office)
+        && listTextTableIds().equals(other.listTextTableIds())
         && network.getDesign() == other.network.getDesign()
         && Arrays.stream(Setting.values())
             .allMatch(each -> network.get(each) == other.network.get(each));
+  }
+
+  private List<Integer> listTextTableIds() {
+    return network.getTextCodec().getNetworkTables().stream().map(NetworkTable::getId).toList();
   }
 
   /** Returns the time from which relays need each edition; empty if the file has no snapshot. */
@@ -200,6 +207,17 @@ public record OperatorState(
     return issueCode(toCourierHolder(courier));
   }
 
+  /** Only the network file records the hubs. */
+  public Optional<GatewayKeys.HubEntry> findHub(String name) {
+    return network.getGatewayKeys().hubs().stream()
+        .filter(hub -> RelayRow.isSameName(hub.name(), name))
+        .findFirst();
+  }
+
+  public EnrollmentCode issueHubCode(GatewayKeys.HubEntry hub) {
+    return issueCode(KeyHolder.createForHub(hub.holderNumber()));
+  }
+
   EnrollmentCode issueRelayCode(RelayEntry relay) {
     return issueCode(toRelayHolder(relay));
   }
@@ -228,6 +246,7 @@ public record OperatorState(
   /** Returns unused random numbers. A counter would repeat after a restore from an old backup. */
   Iterator<Integer> drawHolderNumbers() {
     Set<Integer> used = collectHolderNumbers();
+    network.getGatewayKeys().hubs().forEach(hub -> used.add(hub.holderNumber()));
     IntStream numbers = new SecureRandom().ints(0, Integer.MAX_VALUE);
     return numbers.filter(number -> !network.isRevoked(number) && used.add(number)).iterator();
   }
@@ -282,7 +301,7 @@ public record OperatorState(
         relay.provision().certificateNumber(), KeyHolder.Kind.RELAY, List.of(getPosition(relay)));
   }
 
-  private KeyHolder toCourierHolder(Courier courier) {
+  KeyHolder toCourierHolder(Courier courier) {
     List<Position> stops = courier.stops().stream().map(s -> getPosition(getRelay(s))).toList();
     return new KeyHolder(courier.holderNumber(), KeyHolder.Kind.COURIER, stops);
   }

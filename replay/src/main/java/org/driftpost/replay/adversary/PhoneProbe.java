@@ -22,7 +22,6 @@ import org.driftpost.core.keys.ZoneKey;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.policy.Claim;
-import org.driftpost.core.routing.Heading;
 import org.driftpost.replay.adversary.ProbeChannel.ProbeLink;
 import org.driftpost.replay.adversary.Visit.Trait;
 
@@ -34,7 +33,7 @@ final class PhoneProbe {
   private static final int MAX_REQUEST_COUNT = 64;
 
   /** A claim that makes the phone offer little, since few copies have this admission value. */
-  private static final Claim FULL_CLAIM = new Claim(false, Heading.NONE, 1, 0, 0);
+  private static final Claim FULL_CLAIM = new Claim(Claim.Kind.PHONE, false, List.of(), 1, 0, 0);
 
   private static final Share COOKIE_SHARE = new Share(Float.MIN_NORMAL, true, false);
 
@@ -57,7 +56,7 @@ final class PhoneProbe {
     try (ProbeLink link = openLink(channel.phone, FULL_CLAIM)) {
       int day = visit.timeSeconds / Itinerary.DAY_SECONDS;
       int[] live = Cookies.listLiveMarkers(day);
-      findHeld(link, 0, Arrays.stream(live).mapToLong(Cookies::getAddress).toArray())
+      findHeld(link, Arrays.stream(live).mapToLong(Cookies::getAddress).toArray())
           .forEach(i -> visit.markersBefore.set(live[i]));
       if (visit.getTrait(Trait.CLAIMS_RESIDENCE) < 0) {
         return false;
@@ -85,14 +84,14 @@ final class PhoneProbe {
 
   /** Counts what the phone offers and announces, and takes the first offer's heaviest copies. */
   void readOffers() {
-    // A gateway names its own zone, and is worth an offer for any destination.
-    Claim claim = new Claim(true, new Heading(recorder.site.zone, 1), 0, 0, 1);
+    // A station is worth an offer for any destination.
+    Claim claim = new Claim(Claim.Kind.STATION, true, List.of(), 0, 0, 1);
     try (ProbeLink link = openLink(channel.phone, claim)) {
       link.outgoing.add(new Query(new int[0], Query.Announcement.BUDGETED, new int[0]).encode());
       List<ByteBuffer> offers = link.exchangeRecords(RecordKind.OFFER);
       for (int number = 0; !offers.isEmpty(); number++) {
         Offer offer = Offer.decode(offers.get(0));
-        recorder.addOffer(offer, Salt.deriveOfferSalt(link.handshakeHash, false, 0, number));
+        recorder.addOffer(offer, Salt.deriveAnnouncementSalt(link.handshakeHash, false, 0));
         link.outgoing.add(answerOffer(offer.shares(), number == 0 ? MAX_REQUEST_COUNT : 0));
         declineBatches(link);
         offers = link.exchangeRecords(RecordKind.OFFER);
@@ -161,24 +160,25 @@ final class PhoneProbe {
       for (int start = 0; start < recent.length; start += Offer.MAX_ENTRY_COUNT) {
         int end = Math.min(recent.length, start + Offer.MAX_ENTRY_COUNT);
         long[] addresses = Arrays.copyOfRange(recent, start, end);
-        findHeld(link, start / Offer.MAX_ENTRY_COUNT, addresses)
-            .forEach(i -> visit.heldTracers.add(addresses[i]));
+        findHeld(link, addresses).forEach(i -> visit.heldTracers.add(addresses[i]));
       }
     }
   }
 
   /** Offers {@code addresses}, and returns the indexes of those that the phone says it holds. */
-  private IntStream findHeld(ProbeLink link, int offerNumber, long[] addresses) {
+  private IntStream findHeld(ProbeLink link, long[] addresses) {
     byte[] shares = new byte[addresses.length];
     Arrays.fill(shares, Share.NONE.encode(random));
-    AddressPrf salt =
-        new AddressPrf(Salt.deriveOfferSalt(link.handshakeHash, true, 0, offerNumber));
+    AddressPrf salt = new AddressPrf(Salt.deriveAnnouncementSalt(link.handshakeHash, true, 0));
     link.outgoing.add(new Offer(Offer.computeValues(salt, addresses), shares).encode());
     List<ByteBuffer> bodies = link.exchangeRecords(RecordKind.OFFER_ANSWER);
     byte[] answers =
         bodies.isEmpty() ? new byte[0] : Offer.decodeAnswers(bodies.get(0), addresses.length);
     return IntStream.range(0, answers.length)
-        .filter(i -> answers[i] == Offer.HELD || answers[i] == Offer.HELD_AT_RELAY);
+        .filter(
+            i ->
+                Offer.getKind(answers[i]) == Offer.HELD
+                    || Offer.getKind(answers[i]) == Offer.HELD_AT_RELAY);
   }
 
   /** The answer "vaccinated" leaves the weights of the other entries as they are. */

@@ -1,18 +1,21 @@
 package org.driftpost.replay.distributed;
 
 import java.nio.ByteBuffer;
-import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.driftpost.replay.checkpoint.ArchiveWriter;
+import org.driftpost.replay.checkpoint.SnapshotStore;
+import org.driftpost.replay.disk.SharedItems;
 import org.driftpost.replay.distributed.Messages.Assignment;
+import org.driftpost.replay.engine.Activity;
 import org.driftpost.replay.engine.ReplayDevice;
-import org.driftpost.replay.engine.Snapshot;
 import org.driftpost.replay.engine.TaskScheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -25,16 +28,12 @@ final class SnapshotTransfers {
   /** A snapshot takes several times its store in buffers, and delays the turns behind it. */
   private static final int MAX_TRANSFER_COUNT = 4;
 
-  /** The attempt ID and the node. */
-  private static final int MOVE_HEADER_BYTES = Long.BYTES + Integer.BYTES;
-
-  /** Another archive starts at this size, so that positions fit an int. */
-  private static final int MAX_ARCHIVE_BYTES = 1 << 30;
-
-  private record OpenArchive(long id, ArchiveEncoder encoder) {}
+  /** The attempt ID, the node, and the length of its critical path. */
+  private static final int MOVE_HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
   private final Assignment assignment;
   private final SnapshotStore store;
+  private final Replicator replicator;
   private final PeerLinks peers;
   private final TaskScheduler scheduler;
 
@@ -43,19 +42,24 @@ final class SnapshotTransfers {
 
   private final ArrayDeque<CompletableFuture<Boolean>> reservations = new ArrayDeque<>();
   private final Map<Integer, Integer> unsavedCountByPeriod = new HashMap<>();
-  private final Map<Integer, OpenArchive> archivesByPeriod = new HashMap<>();
+  private final Map<Integer, ArchiveWriter> writersByPeriod = new HashMap<>();
   private int transferCount;
   private int checkpointPeriod;
 
   SnapshotTransfers(
-      Assignment assignment, SnapshotStore store, PeerLinks peers, TaskScheduler scheduler) {
+      Assignment assignment,
+      SnapshotStore store,
+      Replicator replicator,
+      PeerLinks peers,
+      TaskScheduler scheduler) {
     this.assignment = assignment;
     this.store = store;
+    this.replicator = replicator;
     this.peers = peers;
     this.scheduler = scheduler;
   }
 
-  /** Returns the newest period whose snapshots are all stored and replicated. */
+  /** Returns the newest period whose snapshots are all stored and replicated, or discarded. */
   synchronized int getCheckpointPeriod() {
     return checkpointPeriod;
   }
@@ -80,37 +84,33 @@ final class SnapshotTransfers {
   /** Saves a device that is shut down, if the attempt takes checkpoints. */
   void submitSave(ReplayDevice device, int period) throws InterruptedException {
     if (assignment.checkpoints()) {
-      submitTask(device, this::reserveTransfer, unused -> saveSnapshot(device, period));
+      scheduler.submit(Activity.CHECKPOINT, () -> saveSnapshot(device, period), device.index);
     }
   }
 
   private void saveSnapshot(ReplayDevice device, int period) {
-    byte[] part = encodePart(period, device.index, device.createSnapshot());
-    store.writePart(part, false);
-    int workerCount = assignment.workers().size();
-    // Neighbours in the list of workers are the likeliest to fail together.
-    int replicaWorker = (assignment.workerIndex() + workerCount / 2) % workerCount;
-    CompletableFuture<byte[]> replica =
-        workerCount == 1
-            ? CompletableFuture.completedFuture(Connection.EMPTY)
-            : peers.call(replicaWorker, MessageType.PUT_SNAPSHOT, part);
-    replica.thenRun(this::releaseTransfer).thenRun(() -> countUnsaved(period, -1));
+    SnapshotStore.Part part =
+        getWriter(period, device.disk.getItems())
+            .writeSnapshot(device.index, device::writeSnapshot);
+    if (assignment.workers().size() == 1) {
+      countUnsaved(period, -1);
+    } else {
+      replicator.submit(part, () -> countUnsaved(period, -1));
+    }
   }
 
-  private synchronized byte[] encodePart(int period, int node, Snapshot snapshot) {
-    OpenArchive archive = archivesByPeriod.get(period);
-    if (archive == null || archive.encoder().getSize() > MAX_ARCHIVE_BYTES) {
-      archive = new OpenArchive(new SecureRandom().nextLong(), new ArchiveEncoder());
-      archivesByPeriod.put(period, archive);
-    }
-    int position = archive.encoder().getSize();
-    byte[] record = archive.encoder().encodeRecord(node, snapshot);
-    return SnapshotStore.createPart(assignment.runId(), period, archive.id(), position, record);
+  private synchronized ArchiveWriter getWriter(int period, SharedItems items) {
+    return writersByPeriod.computeIfAbsent(
+        period, unused -> new ArchiveWriter(store, items, assignment.runId(), period));
   }
 
   /** Boots a new device from the checkpoint. */
   void submitRestore(ReplayDevice device) throws InterruptedException {
-    submitTask(device, () -> fetchSnapshot(device.index), device::restore);
+    submitTask(
+        device,
+        Activity.CHECKPOINT,
+        () -> fetchSnapshot(device.index),
+        (task, snapshot) -> device.restore(snapshot));
   }
 
   private CompletableFuture<byte[]> fetchSnapshot(int node) {
@@ -126,28 +126,46 @@ final class SnapshotTransfers {
 
   /** Sends a device that is shut down to {@code worker}. */
   void submitDeparture(ReplayDevice device, int worker) throws InterruptedException {
-    submitTask(device, this::reserveTransfer, unused -> sendNode(device, worker));
+    submitTask(
+        device,
+        Activity.MOVE,
+        this::reserveTransfer,
+        (task, unused) -> sendNode(device, worker, task.getStartPathNanos()));
   }
 
-  private void sendNode(ReplayDevice device, int worker) {
-    byte[] snapshot = device.createSnapshot().bytes();
+  private void sendNode(ReplayDevice device, int worker, long pathNanos) {
+    byte[] snapshot = device.createSnapshot();
     byte[] payload = new byte[MOVE_HEADER_BYTES + snapshot.length];
-    ByteBuffer.wrap(payload).putLong(assignment.attemptId()).putInt(device.index).put(snapshot);
+    ByteBuffer.wrap(payload)
+        .putLong(assignment.attemptId())
+        .putInt(device.index)
+        .putLong(pathNanos)
+        .put(snapshot);
     peers.call(worker, MessageType.MOVE_NODE, payload).thenRun(this::releaseTransfer);
     device.disk.erase();
   }
 
   /** Boots a new device from the snapshot that another worker sends. */
   void submitArrival(ReplayDevice device) throws InterruptedException {
-    submitTask(device, () -> matchMove(device.index), device::restore);
+    submitTask(
+        device,
+        Activity.MOVE,
+        () -> matchMove(device.index),
+        (task, move) -> {
+          task.joinPeer(ByteBuffer.wrap(move).getLong(), 0);
+          device.restore(Arrays.copyOfRange(move, Long.BYTES, move.length));
+        });
   }
 
   /** Adds a task that holds no thread until the future of {@code request} completes. */
   private <T> void submitTask(
-      ReplayDevice device, Supplier<CompletableFuture<T>> request, Consumer<T> action)
+      ReplayDevice device,
+      Activity activity,
+      Supplier<CompletableFuture<T>> request,
+      BiConsumer<TaskScheduler.NodeTask, T> action)
       throws InterruptedException {
     scheduler.submit(
-        new TaskScheduler.NodeTask(true, device.index) {
+        new TaskScheduler.NodeTask(activity, true, device.index) {
           private @Nullable CompletableFuture<T> response;
 
           @Override
@@ -160,7 +178,7 @@ final class SnapshotTransfers {
             T value = response.join();
             // The task may be in the old generation, and would get the snapshot promoted.
             response = null;
-            action.accept(value);
+            action.accept(this, value);
             return true;
           }
         });
@@ -193,7 +211,11 @@ final class SnapshotTransfers {
     int next = Math.max(checkpointPeriod, assignment.period()) + 1;
     for (; unsavedCountByPeriod.remove(next, 0); next++) {
       checkpointPeriod = next;
-      archivesByPeriod.remove(next);
+      ArchiveWriter writer = writersByPeriod.remove(next);
+      if (writer != null) {
+        // This may be a network thread, and there are millions of items.
+        CompletableFuture.runAsync(writer::finish);
+      }
     }
   }
 }

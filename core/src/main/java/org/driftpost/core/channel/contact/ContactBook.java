@@ -30,7 +30,8 @@ public final class ContactBook {
   private final FactStore facts;
   private final PeerLogStore peers;
   private final Function<LongUnaryOperator, ContactViews> viewFactory;
-  private final StoredDirectory directory;
+  private final Recipients recipients = new Recipients();
+  private final Directory directory;
   private final KeyRules keyRules;
   private final Traffic traffic;
   private final Reconcilable reconciler;
@@ -58,7 +59,7 @@ public final class ContactBook {
     EarlyNotices early = new EarlyNotices(store);
     FactSender sender = new FactSender(identity, groups, peers, rules);
     ContactBinder binder =
-        new ContactBinder(store, changes, identity, invitations, contacts, rules);
+        new ContactBinder(store, changes, identity, invitations, contacts, facts, rules, signer);
     HeaderReceiver headers =
         new HeaderReceiver(identity, clock, random, contacts, groups, rules, signer);
     InventoryReceiver inventories =
@@ -94,8 +95,17 @@ public final class ContactBook {
             signer,
             memberContacts);
     directory =
-        new StoredDirectory(
-            identity, clock, devices, invitations, contacts, groups, rules, binder, inventories);
+        new Directory(
+            identity,
+            clock,
+            devices,
+            invitations,
+            contacts,
+            groups,
+            rules,
+            binder,
+            inventories,
+            recipients);
     GroupCommands groupCommands =
         new GroupCommands(
             store,
@@ -117,7 +127,6 @@ public final class ContactBook {
             store,
             changes,
             identity,
-            clock,
             invitations,
             contacts,
             groups,
@@ -127,6 +136,7 @@ public final class ContactBook {
             receiver,
             memberContacts,
             groupReconciler,
+            recipients,
             new LostContacts(store, random, carrier, devices, contacts, keyRules));
     commands =
         new ContactCommands(
@@ -189,18 +199,20 @@ public final class ContactBook {
   }
 
   private void markContact(ContactRecord contact, Set<Long> deviceIds) {
-    getDependents().markContact(contact, deviceIds);
+    startChange().markContact(contact, deviceIds);
   }
 
   private void markGroup(GroupRecord group) {
-    getDependents().markGroup(group);
+    startChange().markGroup(group);
   }
 
   private void markFacts(List<Fact> added) {
-    getDependents().markFacts(added);
+    startChange().markFacts(added);
   }
 
-  private Dependents getDependents() {
+  /** Discards what was computed before a change, whose dependents the caller then marks. */
+  private Dependents startChange() {
+    recipients.discardResults();
     return new Dependents(changes, facts.getIndex(), contacts, groups, peers, ownId);
   }
 }

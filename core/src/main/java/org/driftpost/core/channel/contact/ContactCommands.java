@@ -25,49 +25,20 @@ import org.jspecify.annotations.Nullable;
  * The owner's changes to contacts and groups, as {@code Messenger} describes them. Every method
  * only stages, and a refusal precedes every change.
  */
-public final class ContactCommands {
-  private final ChannelStore store;
-  private final Changes changes;
-  private final Devices devices;
-  private final Invitations invitations;
-  private final Connections connections;
-  private final ContactStore contacts;
-  private final FactStore facts;
-  private final DeviceRules rules;
-  private final GroupSigner signer;
-  private final ContactBinder binder;
-  private final MemberContacts memberContacts;
-  private final StoredDirectory directory;
-  private final GroupCommands groupCommands;
-
-  ContactCommands(
-      ChannelStore store,
-      Changes changes,
-      Devices devices,
-      Invitations invitations,
-      Connections connections,
-      ContactStore contacts,
-      FactStore facts,
-      DeviceRules rules,
-      GroupSigner signer,
-      ContactBinder binder,
-      MemberContacts memberContacts,
-      StoredDirectory directory,
-      GroupCommands groupCommands) {
-    this.store = store;
-    this.changes = changes;
-    this.devices = devices;
-    this.invitations = invitations;
-    this.connections = connections;
-    this.contacts = contacts;
-    this.facts = facts;
-    this.rules = rules;
-    this.signer = signer;
-    this.binder = binder;
-    this.memberContacts = memberContacts;
-    this.directory = directory;
-    this.groupCommands = groupCommands;
-  }
+public record ContactCommands(
+    ChannelStore store,
+    Changes changes,
+    Devices devices,
+    Invitations invitations,
+    Connections connections,
+    ContactStore contacts,
+    FactStore facts,
+    DeviceRules rules,
+    GroupSigner signer,
+    ContactBinder binder,
+    MemberContacts memberContacts,
+    Directory directory,
+    GroupCommands groupCommands) {
 
   /** A repeated {@code idempotencyKey} returns the same URI while that invitation is open. */
   public String createInvitation(String name, @Nullable String idempotencyKey) {
@@ -194,8 +165,7 @@ public final class ContactCommands {
     }
     invitations.requireHandshake();
     contact.name = contacts.selectUnusedName(contact.name.isEmpty() ? "contact" : contact.name);
-    contact.status = Status.ACCEPTED;
-    contact.unblockSerial = contacts.getBlockSerial() + 1;
+    binder.unblock(contact);
     Device device = devices.find(contact.deviceId);
     if (device == null || device.isImported() || device.getHomeZone() == Zones.NONE) {
       binder.inviteAgain(contact);
@@ -217,7 +187,7 @@ public final class ContactCommands {
       throw new RefusedException(
           "contact_blocked", "'" + contact.name + "' is a group, and has no device");
     }
-    invitations.requireHandshake();
+    invitations.requireReplacement();
     // The owner knows better than whoever has named another device so far.
     contact.dismiss(rules.listSuccessors(contact));
     binder.retireDevice(contact);

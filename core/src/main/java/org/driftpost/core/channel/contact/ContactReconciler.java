@@ -10,14 +10,12 @@ import org.driftpost.core.channel.protocol.Reconcilable;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
-import org.driftpost.core.time.NodeClock;
 
 /** The part of the reconciliation that concerns contacts and groups. */
 record ContactReconciler(
     ChannelStore store,
     Changes changes,
     Identity identity,
-    NodeClock clock,
     Invitations invitations,
     ContactStore contacts,
     GroupStore groups,
@@ -27,10 +25,12 @@ record ContactReconciler(
     FactReceiver receiver,
     MemberContacts memberContacts,
     GroupReconciler groupReconciler,
+    Recipients recipients,
     LostContacts lostContacts)
     implements Reconcilable {
   @Override
   public void markAll() {
+    recipients.discardResults();
     contacts.getAll().forEach(contact -> changes.markContact(contact.id));
     groups.getAll().forEach(group -> changes.markGroup(group.id));
     for (PendingInvitation invitation : invitations.list()) {
@@ -103,11 +103,9 @@ record ContactReconciler(
   @Override
   public void handleRestore() {
     lostContacts.recreateAll();
-    long nowSeconds = clock.getNowSeconds();
     for (GroupRecord group : new ArrayList<>(groups.getAll())) {
       store.prepareRewrite();
-      group.catchUpSeconds = nowSeconds;
-      groups.save(group);
+      groupReconciler.handleRestore(group);
     }
   }
 }

@@ -83,7 +83,7 @@ record MemberContacts(
       return;
     }
     ContactRecord pending = null;
-    for (ContactRecord contact : new ArrayList<>(contacts.listByDevice(deviceId))) {
+    for (ContactRecord contact : contacts.listByDevice(deviceId)) {
       pending = contact.isPending() ? contact : pending;
       PendingInvitation rejected = binder.findRejectedInvitation(contact);
       if (rejected != null && listClaims(deviceId).stream().anyMatch(MemberContacts::connects)) {
@@ -187,7 +187,9 @@ record MemberContacts(
         Status status =
             !team.isAccepted() || !member.isComplete()
                 ? Status.UNLISTED
-                : team.isTrusted(deviceId) ? Status.ACCEPTED : Status.INTRODUCED;
+                : team.isTrusted(deviceId) && !rules.isContested(bind)
+                    ? Status.ACCEPTED
+                    : Status.INTRODUCED;
         claims.add(new Claim(bind, status, team));
       }
     }

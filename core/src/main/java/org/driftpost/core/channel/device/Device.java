@@ -12,6 +12,7 @@ import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.SenderState;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.store.RecordType;
+import org.driftpost.core.text.NetworkTable;
 import org.jspecify.annotations.Nullable;
 
 /** Another node, identified by its static key. It knows no contact and no name. */
@@ -39,6 +40,7 @@ public final class Device extends Channel {
   private static final int HAS_REQUEST = 8;
   private static final int REQUEST_DECLINED = 16;
   private static final int HAS_SERIALS = 32;
+  private static final int HAS_TEXT_TABLE = 64;
   private static final int MAX_REMEMBERED_HANDSHAKE_COUNT = 8;
 
   private final byte[] key;
@@ -64,6 +66,7 @@ public final class Device extends Channel {
 
   private long peerIncarnation;
   private long restoreNoticeSeconds;
+  private int textTableId = NetworkTable.NO_ID;
   private @Nullable ReconnectRequest reconnectRequest;
 
   /** The latest handshakes that this node answered, and whose sessions it has ended. */
@@ -130,12 +133,15 @@ public final class Device extends Channel {
     return getSession().rootKey != null;
   }
 
-  /** Returns whether it has taken part in the latest handshake or reset. */
+  /** Returns whether it has taken part in the first handshake, and knows of this incarnation. */
   public boolean isConnected() {
-    Session.State state = getSession().state;
-    return state == Session.State.ANSWERED
-        || state == Session.State.ESTABLISHED
-        || getSession().isResetByImport;
+    Session session = getSession();
+    return switch (session.state) {
+      case ANSWERED, ESTABLISHED -> true;
+      case INITIATED, STALE ->
+          !session.isFirstHandshakePending() && !session.recovery.isUnconfirmed();
+      case NONE, INVITED, SUPERSEDED -> false;
+    };
   }
 
   /** Returns whether it has yet to answer an invitation that this node has accepted. */
@@ -211,6 +217,7 @@ public final class Device extends Channel {
     }
     if (peerIncarnation != getLabel(sender.incarnation())) {
       peerIncarnation = getLabel(sender.incarnation());
+      textTableId = NetworkTable.NO_ID;
       // The owner is not told of a restore from before the first handshake.
       restoreNoticeSeconds = hasStatedIncarnation ? nowSeconds : 0;
     }
@@ -220,8 +227,10 @@ public final class Device extends Channel {
   }
 
   boolean isLaterSession(SenderState sender) {
-    return getLabel(sender.incarnation()) == peerIncarnation
-        && (byte) (sender.sessionSerial() - peerSessionSerial) > 0;
+    long incarnation = peerIncarnation ^ baseIncarnation;
+    return sender.incarnation() == incarnation
+        ? (byte) (sender.sessionSerial() - peerSessionSerial) > 0
+        : sender.incarnation() > incarnation;
   }
 
   /** After a number is taken, the caller calls {@link Devices#saveStream}. */
@@ -232,6 +241,15 @@ public final class Device extends Channel {
   /** After a change, the caller calls {@link Devices#save}. */
   public ReceivedRanges getReceivedRanges() {
     return receivedRanges;
+  }
+
+  /** Returns the latest text table that its present incarnation has stated. */
+  public int getTextTableId() {
+    return textTableId;
+  }
+
+  public void setTextTableId(int id) {
+    textTableId = id;
   }
 
   public Replies getReplies() {
@@ -293,10 +311,14 @@ public final class Device extends Channel {
             | (hasStatedIncarnation ? HAS_STATED_INCARNATION : 0)
             | (hasErasedKeys ? KEYS_ERASED : 0)
             | (sessionSerial != 0 || peerSessionSerial != 0 ? HAS_SERIALS : 0)
+            | (textTableId != NetworkTable.NO_ID ? HAS_TEXT_TABLE : 0)
             | (request != null ? HAS_REQUEST : 0)
             | (request != null && request.isDeclined() ? REQUEST_DECLINED : 0);
     sendStream.encode(output.put((byte) VERSION).put((byte) flags).put(key));
     Fields.putVarints(output, baseIncarnation, peerIncarnation, restoreNoticeSeconds);
+    if ((flags & HAS_TEXT_TABLE) != 0) {
+      output.putInt(textTableId);
+    }
     if ((flags & HAS_SERIALS) != 0) {
       output.put((byte) sessionSerial).put((byte) peerSessionSerial);
     }
@@ -321,6 +343,7 @@ public final class Device extends Channel {
     device.baseIncarnation = Fields.getLongVarint(input);
     device.peerIncarnation = Fields.getLongVarint(input);
     device.restoreNoticeSeconds = Fields.getLongVarint(input);
+    device.textTableId = (flags & HAS_TEXT_TABLE) != 0 ? input.getInt() : NetworkTable.NO_ID;
     if ((flags & HAS_SERIALS) != 0) {
       device.sessionSerial = Fields.getUnsignedByte(input);
       device.peerSessionSerial = Fields.getUnsignedByte(input);

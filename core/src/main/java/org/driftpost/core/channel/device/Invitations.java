@@ -16,40 +16,19 @@ import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** The pending invitations. Every change only stages, and a refusal precedes every change. */
-public final class Invitations {
-  private final Carrier carrier;
-  private final ChannelStore store;
-  private final Channels channels;
-  private final Devices devices;
-  private final Identity identity;
-  private final NodeClock clock;
-  private final RandomSource random;
-  private final ZoneResolver zones;
-  private final Handshaker handshaker;
-  private final int networkId;
-
-  public Invitations(
-      Channels channels,
-      Identity identity,
-      NodeClock clock,
-      RandomSource random,
-      ZoneResolver zones,
-      Carrier carrier,
-      ChannelStore store,
-      Devices devices,
-      Handshaker handshaker,
-      int networkId) {
-    this.channels = channels;
-    this.identity = identity;
-    this.clock = clock;
-    this.random = random;
-    this.zones = zones;
-    this.carrier = carrier;
-    this.store = store;
-    this.devices = devices;
-    this.handshaker = handshaker;
-    this.networkId = networkId;
-  }
+public record Invitations(
+    Channels channels,
+    Identity identity,
+    NodeClock clock,
+    RandomSource random,
+    ZoneResolver zones,
+    Carrier carrier,
+    ChannelStore store,
+    Devices devices,
+    Handshaker handshaker,
+    int networkId) {
+  /** An open invitation's record, and the growth of its contact's. */
+  private static final int REPLACEMENT_BYTES = 768;
 
   public @Nullable PendingInvitation find(long invitationId) {
     return channels.find(invitationId) instanceof PendingInvitation invitation ? invitation : null;
@@ -61,17 +40,26 @@ public final class Invitations {
 
   /** Refuses unless a handshake can start now: it needs a home zone and space. */
   public void requireHandshake() {
+    requireHomeZone();
+    store.requireSpace(0);
+  }
+
+  /** The same for an invitation that replaces a device, whose keys and envelopes free more. */
+  public void requireReplacement() {
+    requireHomeZone();
+    store.requireBytes(REPLACEMENT_BYTES);
+  }
+
+  private void requireHomeZone() {
     if (Zones.getHome(zones.getOwnZones()) == Zones.NONE) {
       throw new RefusedException(
           "zone_unknown",
           "the home zone is unknown, so a contact could not reply; set a position first");
     }
-    store.requireSpace(0);
   }
 
-  /** Returns an open invitation; {@link #findUri} has its text. */
+  /** Returns an open invitation; {@link #findUri} has its text. The caller has required it. */
   public PendingInvitation create(long contactId) {
-    requireHandshake();
     PendingInvitation invitation = createRecord(contactId, PendingInvitation.State.OPEN);
     byte[] secret = random.nextBytes(Fields.KEY_BYTES);
     handshaker.awaitInitiation(

@@ -32,62 +32,31 @@ import org.driftpost.core.channel.wire.KeyShare;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.text.NetworkTable;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
-/** Moves packets between the channels and the items of direct records. Every method only stages. */
-public final class DirectDelivery {
-  private final HandshakeHandler handshakes;
-  final Traffics traffics;
-  private final Carrier carrier;
-  final ChannelStore store;
-  final Channels channels;
-  final NodeClock clock;
-  final RandomSource random;
-  final ZoneResolver zones;
-  final AddressTable addresses;
-  final Dispatcher dispatcher;
-
-  /**
-   * The owners of this node's lists. An owner cannot offer thousands of channels, so each member
-   * offers the owner's, and the owner then offers that member's.
-   */
-  final Supplier<List<Device>> listOwners;
-
-  private final Receiver receiver;
-  private final PacketBuilder packets;
-  private final Receipts receipts;
-
-  public DirectDelivery(
-      ChannelStore store,
-      Channels channels,
-      NodeClock clock,
-      AddressTable addresses,
-      Dispatcher dispatcher,
-      ZoneResolver zones,
-      Receipts receipts,
-      HandshakeHandler handshakes,
-      Traffics traffics,
-      Carrier carrier,
-      Receiver receiver,
-      PacketBuilder packets,
-      RandomSource random,
-      Supplier<List<Device>> listOwners) {
-    this.store = store;
-    this.channels = channels;
-    this.clock = clock;
-    this.addresses = addresses;
-    this.dispatcher = dispatcher;
-    this.zones = zones;
-    this.receipts = receipts;
-    this.handshakes = handshakes;
-    this.traffics = traffics;
-    this.carrier = carrier;
-    this.receiver = receiver;
-    this.packets = packets;
-    this.random = random;
-    this.listOwners = listOwners;
-  }
+/**
+ * Moves packets between the channels and the items of direct records. Every method only stages.
+ *
+ * @param listOwners the owners of this node's lists. An owner cannot offer thousands of channels,
+ *     so each member offers the owner's, and the owner then offers that member's
+ */
+public record DirectDelivery(
+    ChannelStore store,
+    Channels channels,
+    NodeClock clock,
+    AddressTable addresses,
+    Dispatcher dispatcher,
+    ZoneResolver zones,
+    Receipts receipts,
+    HandshakeHandler handshakes,
+    Traffics traffics,
+    Carrier carrier,
+    Receiver receiver,
+    PacketBuilder packets,
+    RandomSource random,
+    Supplier<List<Device>> listOwners) {
 
   /** Returns the answer to an offer of {@code chain}, or null if it exceeds {@code maxBytes}. */
   @Nullable Packet createAnswer(ReceiveChain chain, int maxBytes) {
@@ -175,8 +144,8 @@ public final class DirectDelivery {
     boolean fits =
         putPacket(
             offer,
-            packets.createItemPacket(offer.session().getChannel(), due),
-            dispatcher.findPosition(device, itemId, offer.sessionId(), offer.chainNumber()),
+            packets.createItemPacket(offer.session().getChannel(), due, NetworkTable.NO_ID),
+            dispatcher.sharePosition(device, itemId, offer.sessionId(), offer.chainNumber()),
             output);
     if (fits) {
       due.traffic().handleDeparture(device, itemId, device.getPeerIncarnation());
@@ -236,7 +205,9 @@ public final class DirectDelivery {
       int index = flaggedIndex & ~DirectRecords.HAS_LEFT;
       ByteBuffer item = DirectRecords.getFramed(input);
       Packet packet =
-          item == null ? null : DirectRecords.getPacket(item, current.chain.getDefaultStream());
+          item == null
+              ? null
+              : DirectRecords.getPacket(item, current.chain.getDefaultStream(), packets.codec());
       if (packet == null) {
         break;
       }

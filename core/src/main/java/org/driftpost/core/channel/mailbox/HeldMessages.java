@@ -13,6 +13,7 @@ import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.store.RecordType;
+import org.driftpost.core.text.TextCodec;
 
 /**
  * Messages that have overtaken what makes them valid, such as their author's {@code Bind}. One is
@@ -40,7 +41,7 @@ public final class HeldMessages {
   private void load(ByteBuffer input, int recordId) {
     Fields.getVersion(input, VERSION);
     long deviceId = input.getLong();
-    Packet packet = Packet.decode(input, Fields.getSeconds(input), 0);
+    Packet packet = Packet.decode(input, Fields.getSeconds(input), 0, TextCodec.BUILT_IN);
     if (packet == null || packet.message() == null) {
       throw new MalformedDataException("the held message of record " + recordId + " is malformed");
     }

@@ -3,6 +3,7 @@ package org.driftpost.core.channel.protocol;
 import java.util.Objects;
 import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.KeyUpdater;
 import org.driftpost.core.channel.device.Session;
 import org.driftpost.core.channel.device.ZoneResolver;
 import org.driftpost.core.channel.device.ZoneState;
@@ -11,11 +12,17 @@ import org.driftpost.core.channel.wire.KeyShare;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.text.NetworkTable;
+import org.driftpost.core.text.TextCodec;
 import org.driftpost.core.time.NodeClock;
 
 /** Creates packets, and fills the space that they leave with what the peer should know. */
 public record PacketBuilder(
-    NodeClock clock, ZoneResolver zones, KeyUpdater keyUpdater, Receipts receipts) {
+    NodeClock clock,
+    ZoneResolver zones,
+    KeyUpdater keyUpdater,
+    Receipts receipts,
+    TextCodec codec) {
   /** Returns the default stream of the packets on the channel's send chain. */
   public static long getDefaultStream(Channel channel) {
     Device device = channel.findDevice();
@@ -33,11 +40,17 @@ public record PacketBuilder(
         .withStatus(createStatus(channel));
   }
 
-  /** Returns the packet of an item that {@code channel} carries for its device. */
-  public Packet createItemPacket(Channel channel, DueItem due) {
+  /**
+   * Returns the packet of an item that {@code channel} carries for its device. Beside the tables
+   * that every member of the network has, it may use those up to {@code tableId}.
+   */
+  public Packet createItemPacket(Channel channel, DueItem due, int tableId) {
     Device device = Objects.requireNonNull(channel.findDevice());
     return addHeader(
-        channel, due.traffic().createPacket(device, due.item(), clock.getNowSeconds()));
+        channel,
+        due.traffic()
+            .createPacket(device, due.item(), clock.getNowSeconds())
+            .compressText(codec, tableId));
   }
 
   private static Packet addHeader(Channel channel, Packet packet) {
@@ -92,6 +105,11 @@ public record PacketBuilder(
     if (hasStatus) {
       packet = packet.withStatus(createStatus(channel));
     }
+    if (codec.getStatedId() != NetworkTable.NO_ID
+        && Packet.TEXT_TABLE_OPTION_BYTES <= spareBytes - receiptBytes) {
+      packet = packet.withTextTableId(codec.getStatedId());
+      spareBytes -= Packet.TEXT_TABLE_OPTION_BYTES;
+    }
     if (device != null && hasStatus) {
       device.getReplies().setReplyPending(false);
     }
@@ -100,27 +118,21 @@ public record PacketBuilder(
         : new Receipts.Filled(packet, Packet.NO_IDS);
   }
 
-  /** Returns the size class in which {@code packet} and its options leave. */
-  int selectSizeClass(Channel channel, Packet packet, boolean growsForReceipts) {
-    int sizeClass = Sealer.selectSizeClass(getPreferredBytes(channel, packet, growsForReceipts));
+  /** Returns the size class in which {@code packet} and its options follow {@code earlierBytes}. */
+  int selectSizeClass(Channel channel, int earlierBytes, Packet packet, boolean growsForReceipts) {
+    int preferredBytes = earlierBytes + getPreferredBytes(channel, packet, growsForReceipts);
+    int sizeClass = Sealer.selectSizeClass(packet, preferredBytes);
     if (sizeClass == Envelope.SIZE_CLASS_COUNT - 1
         && packet.kind() == Packet.Kind.MESSAGE
         && !keyUpdater.isShareDue(channel.getSession())) {
       // The step to the largest class costs more than a receipt of its own.
-      int packetBytes = packet.getEncodedBytes(getDefaultStream(channel));
-      return Math.max(sizeClass - 1, Sealer.selectSizeClass(packetBytes));
+      int packetBytes = earlierBytes + packet.getEncodedBytes(getDefaultStream(channel));
+      return Math.max(sizeClass - 1, Sealer.selectSizeClass(packet, packetBytes));
     }
     return sizeClass;
   }
 
-  /** As {@link #fillPacket}, up to the capacity of {@code sizeClass}. */
-  Receipts.Filled fillEnvelope(
-      Channel channel, Packet packet, int sizeClass, boolean withReceipts) {
-    int maxBytes = Envelope.getSizeClassBytes(sizeClass) - Sealer.OVERHEAD_BYTES;
-    return fillPacket(channel, packet, maxBytes, withReceipts);
-  }
-
-  private boolean needsStatus(Channel channel, Packet packet) {
+  boolean needsStatus(Channel channel, Packet packet) {
     ZoneState state = channel.getZones();
     return packet.replyRequested()
         || (channel instanceof Device device && device.getReplies().isReplyPending())

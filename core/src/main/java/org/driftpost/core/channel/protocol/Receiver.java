@@ -3,14 +3,17 @@ package org.driftpost.core.channel.protocol;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Channels;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Handshaker;
+import org.driftpost.core.channel.device.KeyUpdater;
 import org.driftpost.core.channel.device.ReceiveChain;
 import org.driftpost.core.channel.device.ReceiveWindow;
 import org.driftpost.core.channel.device.Session;
@@ -24,6 +27,7 @@ import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.text.NetworkTable;
 import org.driftpost.core.time.NodeClock;
 
 /** Opens envelopes, and passes each authentic packet to its handler. Every method only stages. */
@@ -66,28 +70,28 @@ public record Receiver(
         plaintext == null
             ? Collections.emptyList()
             : Packet.decodeAll(
-                ByteBuffer.wrap(plaintext), expirySeconds, window.chain.getDefaultStream());
+                ByteBuffer.wrap(plaintext),
+                expirySeconds,
+                window.chain.getDefaultStream(),
+                transmitter.packets().codec());
     if (packets.isEmpty() || (packets.size() > 1 && !window.chain.kind.carriesMessages())) {
       return false;
     }
     if (CountMarker.isMarkerIndex(match.index())) {
       return acceptMarker(match, packets.get(0), expirySeconds);
     }
-    boolean isApplied = true;
-    for (int position = 0; position < packets.size(); position++) {
-      Outcome outcome = applyPacket(window, match.index(), packets.get(position));
-      if (outcome == Outcome.DEFERRED) {
-        if (position > 0) {
-          channels.saveIfStored(window.chain.getChannel());
-        }
-        return false;
+    Set<Outcome> outcomes = EnumSet.noneOf(Outcome.class);
+    packets.forEach(packet -> outcomes.add(applyPacket(window, match.index(), packet)));
+    if (outcomes.remove(Outcome.DEFERRED)) {
+      if (!outcomes.isEmpty()) {
+        channels.saveIfStored(window.chain.getChannel());
       }
-      isApplied &= outcome == Outcome.APPLIED;
+      return false;
     }
-    if (isApplied && window.chain.kind.hasVaccines()) {
+    if (outcomes.equals(EnumSet.of(Outcome.APPLIED)) && window.chain.kind.hasVaccines()) {
       carrier.addOwnVaccine(window.createVaccine(match.index()), expirySeconds);
     }
-    finishEnvelope(match, packets.get(0), hash);
+    finishEnvelope(match, packets.get(packets.size() - 1), hash);
     return true;
   }
 
@@ -165,6 +169,9 @@ public record Receiver(
       return Outcome.DEFERRED;
     }
     long incarnation = device.getLabel(chain.getSenderIncarnation());
+    if (packet.textTableId() != NetworkTable.NO_ID && incarnation == device.getPeerIncarnation()) {
+      device.setTextTableId(packet.textTableId());
+    }
     // The sender counts them as sent, also if the packet stays deferred until it expires.
     dispatcher.applyAnswers(device, packet, incarnation);
     Outcome outcome =

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.protocol;
 
+import java.util.List;
 import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.PendingHandshake;
@@ -13,6 +14,7 @@ import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Reset;
 import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.platform.RandomSource;
@@ -65,12 +67,18 @@ public record Transmitter(
     }
     Packet packet = packets.createReceipt(channel);
     boolean withReceipts = policy.sendsReceipts();
-    int sizeClass = packets.selectSizeClass(channel, packet, withReceipts);
-    Receipts.Filled filled = packets.fillEnvelope(channel, packet, sizeClass, withReceipts);
+    // Carriers know an envelope's priority only from its length.
+    int minBytes = priority == Priority.CONTROL ? 0 : Envelope.MAX_CONTROL_BYTES + 1;
+    int sizeClass =
+        Math.max(
+            Envelope.selectSizeClass(minBytes),
+            packets.selectSizeClass(channel, 0, packet, withReceipts));
+    Receipts.Filled filled =
+        packets.fillPacket(channel, packet, Sealer.getCapacityBytes(sizeClass), withReceipts);
     if (channel instanceof Device device) {
       receipts.markSent(device, filled.acknowledgedIds());
     }
-    Sealer.Payload payload = new Sealer.Payload(filled.packet(), sizeClass, 0);
+    Sealer.Payload payload = new Sealer.Payload(List.of(filled.packet()), sizeClass, 0);
     sendReceipts(channel, chain, payload, destinations, priority);
     return true;
   }

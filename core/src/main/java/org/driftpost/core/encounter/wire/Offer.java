@@ -1,7 +1,6 @@
 package org.driftpost.core.encounter.wire;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.driftpost.core.carry.Share;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.model.MalformedDataException;
@@ -14,12 +13,12 @@ public record Offer(int[] values, byte[] shares) {
   public static final int MAX_ENTRY_COUNT = 1024;
   public static final int VALUE_BITS = Integer.SIZE;
 
-  /** Each offer makes its receiver hash the whole store. */
+  /** Bounds the memory and the work of a round. */
   public static final int MAX_COUNT_PER_ROUND = 128;
 
   public static final int ENTRY_BYTES = Integer.BYTES + 1;
 
-  // The answers, 2 bits for each entry.
+  // An answer has 4 bits: one of these kinds, and above it the lead of a held copy.
   public static final int WANTED = 0;
   public static final int HELD = 1;
   public static final int HELD_AT_RELAY = 2;
@@ -27,13 +26,35 @@ public record Offer(int[] values, byte[] shares) {
   /** The peer has a vaccine, which follows. */
   public static final int VACCINATED = 3;
 
-  private static final int ANSWERS_PER_BYTE = 4;
+  private static final int KIND_BITS = 2;
+  private static final int ANSWER_BITS = 4;
+  private static final int ANSWERS_PER_BYTE = Byte.SIZE / ANSWER_BITS;
 
-  /** Returns the value by which the offer with {@code salt} names each of {@code addresses}. */
+  /** {@code lead}, from 0 to 3, says how much nearer to its destination the envelope has been. */
+  public static byte createHeldAnswer(boolean atRelay, int lead) {
+    return (byte) (lead << KIND_BITS | (atRelay ? HELD_AT_RELAY : HELD));
+  }
+
+  public static int getKind(byte answer) {
+    return answer & ((1 << KIND_BITS) - 1);
+  }
+
+  public static int getLead(byte answer) {
+    return answer >> KIND_BITS;
+  }
+
+  /**
+   * Returns the value by which an offer names each of {@code addresses}: the low bits of its hash,
+   * which are independent of the top bits that a query or an announcement with this salt has.
+   */
   public static int[] computeValues(AddressPrf salt, long[] addresses) {
     long[] hashes = new long[addresses.length];
     salt.apply(addresses, 0, addresses.length, hashes, 0);
-    return Arrays.stream(hashes).mapToInt(hash -> Page.getValue(hash, VALUE_BITS)).toArray();
+    int[] values = new int[hashes.length];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = (int) hashes[i];
+    }
+    return values;
   }
 
   public byte[] encode() {
@@ -57,7 +78,8 @@ public record Offer(int[] values, byte[] shares) {
     byte[] record = new byte[1 + (answers.length + ANSWERS_PER_BYTE - 1) / ANSWERS_PER_BYTE];
     record[0] = RecordKind.OFFER_ANSWER;
     for (int i = 0; i < answers.length; i++) {
-      record[1 + i / ANSWERS_PER_BYTE] |= (byte) (answers[i] << (2 * (i % ANSWERS_PER_BYTE)));
+      record[1 + i / ANSWERS_PER_BYTE] |=
+          (byte) (answers[i] << (ANSWER_BITS * (i % ANSWERS_PER_BYTE)));
     }
     return record;
   }
@@ -67,8 +89,8 @@ public record Offer(int[] values, byte[] shares) {
     byte[] answers = new byte[entryCount];
     int packed = 0;
     for (int i = 0; i < entryCount; i++) {
-      packed = i % ANSWERS_PER_BYTE == 0 ? body.get() : packed >> 2;
-      answers[i] = (byte) (packed & 3);
+      packed = i % ANSWERS_PER_BYTE == 0 ? body.get() : packed >> ANSWER_BITS;
+      answers[i] = (byte) (packed & ((1 << ANSWER_BITS) - 1));
     }
     return answers;
   }

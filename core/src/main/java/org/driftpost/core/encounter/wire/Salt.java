@@ -7,16 +7,9 @@ import org.driftpost.core.crypto.Sha256;
 public final class Salt {
   private Salt() {}
 
-  /** Returns the key under which the given side hashes the addresses that it announces. */
+  /** Returns the key under which the given side hashes the addresses that it lists. */
   public static byte[] deriveAnnouncementSalt(byte[] handshakeHash, boolean initiator, int round) {
     return derive(handshakeHash, 'a', initiator, round);
-  }
-
-  /** Each offer has its own salt, since a round may offer an address twice. */
-  public static byte[] deriveOfferSalt(
-      byte[] handshakeHash, boolean initiator, int round, int offerNumber) {
-    return Sha256.hash(
-        derive(handshakeHash, 'o', initiator, round), Pack.intToBigEndian(offerNumber));
   }
 
   public static byte[] deriveDirectSalt(byte[] handshakeHash, boolean initiator, int round) {
