@@ -8,3 +8,77 @@ The same run gives the delivery on the map that the routing model is tuned on.
 
 A second question needs 25 more such machines: which values of the routing model's 65 constants deliver most at today's airtime, over 25 full-size maps of four profiles?
 A model run takes a minute and has a noise of 0.2 points, so a few cores cannot resolve that.
+
+## Method
+
+`highlands` at scale 1, generator seed 1, `--hardware android`: 19.1 million encounters in seven days. Each column is **one run**, on rented AMD EPYC machines of 8 cores and 32 GB,
+whose speeds differ by up to a factor of 2. The two runs had different machines, so their ratio is no benchmark.
+
+- c347a28d had no such report. A temporary probe sampled each thread's state every 10 ms and counted finished encounters by day, beside `/proc/stat`.
+  Its run failed on day 4, because two checkpoints of 22 GB did not fit a disk of 32 GB. It resumed from day 3 without checkpoints; its times are joined at 872 s, and include 52 s of restoring.
+- e2436501 has the `timing` of `report.json`. Its "day" ends with that day's checkpoint, which is copied in the background and so lags.
+
+**The limit** counts what the protocol forces in a mean encounter of this week, at unit costs that were measured for 0.4.0 on a Xeon (2.4 ns is from [offer-matching.md](offer-matching.md)):
+
+| Work, both sides | Count and unit cost | ms |
+|---|---|---|
+| Seal and open frames | 2 x (163 x 0.76 us + 99 kB x 0.75 ns) | 0.40 |
+| One salted pass over each store, which P4 forces | about 2 x 70,000 x 2.4 ns | 0.34 |
+| Read and store envelopes | 2 x 474 x 2 cache misses x 137 ns | 0.26 |
+| X25519 | 4 x 37 us | 0.15 |
+| Offer entries | 3,500 x 38 ns | 0.13 |
+| Channel keys | 47 x 0.9 us | 0.04 |
+| | | **1.3** |
+
+That is 25,000 core-seconds. The store size is estimated from the heap, and the other counts are the report's. The longest chain of dependent encounters took 215 s at e2436501's cost, so it would not bind at the limit.
+
+## The table
+
+| | c347a28d, 20 workers | e2436501, 16 workers |
+|---|---|---|
+| Wall time, without the report | about 3,490 s | 1,432 s |
+| The limit on those cores | 156 s (22 times) | 194 s (7.4 times) |
+| CPU for an encounter | about 24 ms | 8.6 ms |
+| **Half, 90% and all workers had finished, s** | | |
+| Day 1 | 72, 85, 93 | 148, 309, 318 |
+| Day 2 | 229, 284, 319 | 311, 808, 982 |
+| Day 3 | 587, 762, 850 | 515, 1,017, 1,230 |
+| Day 4 | 1,557, 1,952, 2,102 | 797, 1,043, 1,346 |
+| Day 5 | 2,131, 2,434, 2,750 | 1,019, 1,306, 1,346 |
+| Day 6 | 2,737, 2,845, 2,967 | 1,263, 1,308, 1,347 |
+| Day 7 | 3,317, 3,360, 3,383 | 1,395, 1,406, 1,425 |
+| The long tail, from 90% to the last | 23 s | 18 s |
+| The report, on the coordinator alone | 97 s | 99 s |
+| **Share of the threads' time** | days 4 to 7, up to the 90% | the whole run |
+| Computing encounters | 79% | 75% |
+| Computing the rest: sends, restarts, moves, checkpoints | 3.5% | 8.4% |
+| Garbage collection | 2.0%, within the above | 4.5% |
+| Sending; writing to disk | under 2% (263 GB); no I/O wait | 0.9%; 0.9% |
+| Waiting for another worker's turn or node | 14% | 1.0% |
+| Waiting for the coordinator's events | 3.3% | 0.0% |
+| **One encounter: median, 99th percentile** | 12 ms, 207 ms (days 4 to 7) | 3.5 ms, 55 ms |
+| One across two workers, waiting included (1% of all) | | 197 ms, 1,400 ms |
+
+The rest of e2436501's time is the JIT compiler (1.7%), set-up (1.5%), and time in tasks that was not CPU time.
+
+**Why the last were last.** More work, and no fault. At c347a28d a worker's mean encounter took 20 to 52 ms, by how many travellers and towns it had; steal time was under 3% everywhere.
+The placement priced all encounters alike, so the last worker ended day 4 545 s after the median one, and the others then waited for its travellers. Workers overlap days, which is why the final tail is short.
+
+## What it decided
+
+- **The machines were busy, so each got less to do.** We had expected waiting, from 0.4.0's busy share of 62%. In the first four days they were 95% busy.
+- **The cost is in large stores, which small maps lack.** On day 4, 57% of a slow worker's CPU hashed the store once for each offer. One salt for each round removed most of that ([offer-matching.md](offer-matching.md)).
+- **The waiting came from imbalance.** Placing nodes by their measured CPU time left 1%.
+- A guess that was wrong: that 0.5.0's new layer made c347a28d slower than 0.4.0's published 11.8 ms. Its counts of frames, offer bytes and stored envelopes are within 7% of 0.4.0's.
+  Slower machines are the likely cause, but 0.4.0 was not run on these.
+
+## A message's time
+
+The same runs, for the job that the replay stands for. At c347a28d the median message took 24.6 h, and more than a tenth never arrived, so the slowest 1% is infinite.
+Flooding without limits delivers 97.1% within 72 h. Of the 16.2% that were lost, 10.6 points were still in transit, and 5.6 had reached their zone and were not fetched; at e2436501, 8.2 and 5.0.
+Nothing was refused or evicted. [value-function.md](value-function.md) continues from there.
+
+## What stands in the way
+
+At e2436501, 7.4 times the limit, the profile of a worker on day 4 is flat: ranking candidates 17%, the salted pass 12%, the daily reload 12%, reading the simulated disk 8%, frames' ciphers 4%.
+The workers held 102 GB of heap and 83 GB of simulated disk, which is 4.6 MB a phone, so one machine of 128 GB must still spill.
