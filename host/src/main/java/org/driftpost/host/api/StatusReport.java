@@ -70,7 +70,6 @@ final class StatusReport {
     addEnrollmentWarnings(warnings, status);
     String courierRoute = formatCourierRoute(network, status);
     Warning.COURIER_SUGGESTED.addIf(courierRoute != null, warnings, String.valueOf(courierRoute));
-    report.put("suggested_courier_route", courierRoute);
     contactWarnings.addWarnings(node.getMessenger(), warnings);
     report.put("current_village", Villages.formatZone(network, status.currentZone()));
     report.put("home_village", Villages.formatZone(network, status.homeZone()));
@@ -79,6 +78,7 @@ final class StatusReport {
     report.set("settings", JsonViews.describeSettings(node, status));
     Trip trip = status.trip();
     report.set("trip", trip == null ? null : JsonViews.describeTrip(network, trip));
+    report.put("suggested_courier_route", courierRoute);
     report.put("last_encounter", JsonViews.formatOptionalTime(status.lastEncounterSeconds()));
     host.describeLinks(report);
     return report;
