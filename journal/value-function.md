@@ -58,7 +58,7 @@ So a learned function had little to add to a product of a few factors, and we bu
 
 ## The search
 
-`models/scale/optimize.py` is an evolution strategy. Each pair of runs moves every constant up in one run and down in the other, on one map and sample. The score is the share within 72 h,
+`models/scale/optimize.py` is an evolution strategy, and `parameters.json` starts it at today's constants. Each pair of runs moves every constant up in one run and down in the other, on one map and sample. The score is the share within 72 h,
 plus 0.3 of that within 24 h, 0.05 of "other" and 0.04 of the receipts' share, less a price on airtime that holds the mean at its limit. Deliveries near a deadline count in part, which lowers the noise.
 The first search had 65 constants, 25 maps (`highlands`, `survey`, `harvest`, `monsoon`), runs with and without compression and couriers, and 1,530 pairs: 20 minutes on 200 cores.
 
@@ -72,7 +72,47 @@ The first search had 65 constants, 25 maps (`highlands`, `survey`, `harvest`, `m
 The search tripled the trip's utility, lowered the weight's exponent from 1 to 0.8 and 0.6, doubled the cost of an offer's entry, and halved the price. It set the exponent of an envelope's length to 0:
 value per byte gains nothing, probably because long envelopes hold several messages.
 
-ABLATION
+A second search from there, with 638 pairs and ten more terms, gained nothing: 50.7/90.2 and 63.9 on the same four samples. Its terms were factors for a copy's back-off, for a copy that its holder
+brought or wrote, for the hour of a trip, and for how often held copies are offered again. Only the hour had a gradient. So these rules are on a plateau.
+
+## Each rule by itself
+
+Twenty maps that no search had seen: 14 of `highlands`, and two each of `harvest`, `survey` and `monsoon`. Each row changes the built rules in one respect. The standard error within 72 h is 0.05 to 0.08,
+and about 0.2 in the last group. A minute of airtime buys about 0.15 points.
+
+| Without | 24 h | 72 h | Other | Airtime |
+|---|---|---|---|---|
+| Whole trips: a claim names only the next zone | -0.09 | -0.89 | -4.1 | 0 |
+| The second and third heading | +0.04 | -0.14 | -0.4 | 0 |
+| The exponents of the weight | -0.15 | -0.45 | -0.9 | -0.6 |
+| The factors for route cost and zone size | -0.03 | -0.31 | -0.8 | -0.2 |
+| The factors for the progress hint | -0.10 | -0.24 | -1.4 | +0.8 |
+| The loss of weight to a traveller | +0.02 | -0.15 | -1.1 | +0.8 |
+| The boarding cost of small zones | -0.08 | -0.14 | -0.7 | +0.1 |
+| The doubled cost of an offer's entry | -0.01 | -0.13 | -0.5 | +0.5 |
+| The route's time in the deadline | -0.06 | -0.11 | -0.4 | +0.2 |
+| The discount for the holder's own trip | -0.07 | -0.10 | -0.6 | +0.3 |
+| **With, and not built** | | | | |
+| Value per byte | -0.15 | -0.54 | -1.8 | -0.5 |
+| Answers that say whether a held envelope has been nearer | +0.04 | -0.08 | -0.4 | -0.2 |
+| Exact hints in both offers and answers, at no cost in bytes | +0.22 | 0 | +0.1 | -0.5 |
+| Claims with every earlier trip in full | +0.02 | -0.09 | -0.6 | 0 |
+| Route costs from the counts of through trips, in place of the boarding cost | +0.06 | +0.17 | +0.9 | +0.1 |
+| **Bounds and assumptions** | | | | |
+| A phone knows its next trip | +0.21 | +0.62 | +2.5 | -0.4 |
+| Every phone has every key | +1.7 | +3.3 | +13.5 | +0.6 |
+| Links of 60 kB/s | +2.2 | +2.9 | +9.7 | -5.5 |
+| Texts that compress to 0.31 | +2.2 | +2.5 | +8.0 | -3.0 |
+| The same, and 130 couriers | +3.3 | +4.5 | +16.7 | -2.6 |
+| The same, and 20 stationary couriers | +3.7 | +5.4 | +20.4 | -2.6 |
+
+The 14 maps of `highlands` average 50.1/90.1 and 63.4 at 9.8 minutes, and range from 88.1 to 92.1. With texts they average 52.3/92.5 and 71.8, and with couriers too 53.6/94.7 and 81.7.
+
+Progress in answers had seemed to gain 0.3 on one map, and was built before this table took it out again. Through trips had gained 0.8 before the search; the boarding cost
+gets most of that from the populations, so the operator needs to list no timetables. **What remains is keys:** a crew takes nothing out of the far town, and only a courier's code changes that.
+
+**Short messages.** Compression left 3 minutes of airtime unused. A price of 0.3 of the usual turns 52.9/92.1 and 70.2 into 52.9/92.6 and 71.8, at 9.0 minutes in place of 6.9 (four samples).
+So a node scales its prices by the square of its messages' mean length over 165 bytes, which leaves incompressible traffic as it was.
 
 ## Other failures
 
@@ -87,7 +127,7 @@ One run each, so a difference under 0.3 is not established.
 | Relay uploads of 260 kB for couriers | -0.2 | -0.5 |
 | At most 60,000, 40,000 or 25,000 copies on a phone, to save memory | -0.7; -1.8; -3.5 | -3.2; -6.3; -10.7 |
 
-The large stores are those of travellers, so a cap evicts what matters most.
+The large stores are those of travellers, so a cap evicts what matters most. Dropping copies below a value of 0.0003 costs nothing and stores 15% fewer (four samples); it is not built.
 
 ## Movers
 
@@ -103,6 +143,8 @@ The large stores are those of travellers, so a cap evicts what matters most.
 | The same, and a second zone after 3 h beyond the adjoining zones | 75.2 | |
 | The same, and one after any stay of 7 h, as in 0.4.0 | 74.7 | |
 
+On two further maps that weight gains 0.5 and 1.0. On `highlands` it costs 0.15, which the model overstates: it scales down an update's bytes for the sample, but not its offers.
+
 **Why location records gained nothing.** A record changes how the news travels, and the loss is in when it can start and what follows. A phone knows of its move only after the first night. The news then
 needs a day or two to reach a contact, and the re-sent message as long again, within the first 72 h. Even instant knowledge gains only 4 points, because half of the misaddressed messages were written
 before the move. And a mover has no key of a distant zone until it enrolls again, after two nights, so it can fetch nothing there. Forwarding by the old zone has the same round trip, and was not built.
@@ -113,4 +155,11 @@ What would help is for owners to state their trips, and to enroll on arrival.
 A claim names up to three far ends of trips, where it named one next zone. The [threat model](../docs/threat-model.md#what-still-leaks) states that leak.
 The constants were fitted for Bluetooth and 128 MB.
 
-REAL
+## Real nodes
+
+`highlands` 1, seed 1, with `--hardware android`, random bytes and no equipment. One run each.
+
+| Commit | All | Same village | Same district | Other | Airtime |
+|---|---|---|---|---|---|
+| c347a28d: the rules of 0.4.0 | 48.7/83.8 | 97.7 | 90.8 | 42.2 | 9.73 |
+| e2436501: renewal by zone size and whole trips, before the search and bundles | 49.6/86.8 | 97.4 | 93.1 | 53.3 | 9.16 |

@@ -8,7 +8,7 @@ struct ZoneMap {
   vector<short> zone_of_village;
   vector<int> area_of_zone;
   vector<float> populations;
-  Matrix trips, costs, overland_costs;  // trips: a day, in both directions
+  Matrix trips, costs;  // trips: a day, in both directions
   vector<vector<short>> next_hop;
 
   ZoneMap(const Trace& trace, const Settings& settings) {
@@ -19,17 +19,16 @@ struct ZoneMap {
       if (zone_of_village[a] != zone_of_village[b]) trips[zone_of_village[a]][zone_of_village[b]] += village_trips[a][b];
     Matrix edges = trips;
     for (int a = 0; a < zone_count; a++) for (int b = 0; b < zone_count; b++)
-      edges[a][b] = a == b ? 0 : trips[a][b] ? (1 + settings.break_even_trips * powf(trips[a][b] / 10, 1 - settings.trips_exponent) / trips[a][b]) * powf(populations[a] * populations[b] / 40000, -settings.edge_pop_exponent) : 1e4f;
+      edges[a][b] = a == b ? 0 : trips[a][b] ? 1 + powf(settings.break_even_trips / trips[a][b], settings.trips_exponent) : 1e4f;
     compute_routes(edges);
     // Long trips start in large zones, so a small one is further from every distant zone.
-    for (int a = 0; a < zone_count; a++) for (float& cost : costs[a]) cost += settings.board_cost * min(1.f, cost / settings.board_range) * 200 / (100 + populations[a]);
+    for (int a = 0; a < zone_count; a++) for (float& cost : costs[a]) cost += settings.boarding_cost * min(1.f, cost / settings.long_route_cost) / (100 + populations[a]);
   }
 
+ private:
   void compute_routes(const Matrix& edges) {
     costs = edges;
     for (int k = 0; k < zone_count; k++) for (int i = 0; i < zone_count; i++) for (int j = 0; j < zone_count; j++) costs[i][j] = min(costs[i][j], costs[i][k] + costs[k][j]);
-    if (!next_hop.empty()) return;
-    overland_costs = costs;
     next_hop.assign(zone_count, vector<short>(zone_count));
     for (int i = 0; i < zone_count; i++) for (int j = 0; j < zone_count; j++) {
       float best = 1e9;
@@ -38,7 +37,6 @@ struct ZoneMap {
     }
   }
 
- private:
   static Matrix count_trips(const Trace& trace) {
     Matrix counts(trace.relays.size(), vector<float>(trace.relays.size()));
     vector<int> last_village(trace.devices.size(), -1);

@@ -3,6 +3,7 @@ package org.driftpost.core.policy;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.Weight;
+import org.driftpost.core.envelope.Envelope;
 
 /** What each copy is worth to the peer of one round, and whether that exceeds the link's price. */
 final class OfferValuation {
@@ -16,6 +17,12 @@ final class OfferValuation {
 
   /** With fewer visible copies than this the network is lightly loaded, and prices fall. */
   private static final float LOADED_COPY_COUNT = 1000;
+
+  /** The mean length of messages below which prices fall, since the same airtime carries more. */
+  private static final float FULL_PRICE_BYTES = 165;
+
+  private static final float MIN_LENGTH_FACTOR = 0.3f;
+  private static final int LENGTH_SAMPLE_COUNT = 64;
 
   private final WeightedForwarding round;
   private final Valuation valuation;
@@ -38,7 +45,7 @@ final class OfferValuation {
     valuation = round.valuation();
     Claim peer = round.peer();
     LinkBudget budget = round.budget();
-    float price = budget.getPrice() * getLoadFactor();
+    float price = budget.getPrice() * getLoadFactor() * getLengthFactor();
     boolean carrier =
         !peer.resident()
             || peer.kind() == Claim.Kind.STATION
@@ -96,6 +103,24 @@ final class OfferValuation {
 
   private float getPrice(int destination) {
     return valuation.isLocal(destination) ? localPrice : transitPrice;
+  }
+
+  private float getLengthFactor() {
+    int messageCount = 0;
+    int messageBytes = 0;
+    for (Label label : round.disclosure().labels()) {
+      CopyIndex index = round.copies().getCopies(label);
+      for (int slot = 0;
+          slot < index.getSize();
+          slot += 1 + index.getSize() / LENGTH_SAMPLE_COUNT) {
+        if (index.getLength(slot) > Envelope.MAX_CONTROL_BYTES) {
+          messageCount++;
+          messageBytes += index.getLength(slot);
+        }
+      }
+    }
+    float ratio = messageCount == 0 ? 1 : messageBytes / (messageCount * FULL_PRICE_BYTES);
+    return Math.max(MIN_LENGTH_FACTOR, Math.min(1, ratio * ratio));
   }
 
   private float getLoadFactor() {
