@@ -99,3 +99,31 @@ An office with 4,000 unanswered contacts, one list of all, and 210 teams of 19, 
 | Rename a list's member | 1 ms | 0.1 s, since it reconciles the list |
 
 With 12,000 contacts, the teams took 16 s and a start 3.7 s. That start first took 8.6 s: each check of a member's key was an X25519 operation.
+
+## Size
+
+`core/channel` should be smaller than 0.4.0's 24,226 lines, and has 34,169. Without imports, comments and blank lines it has 24,308, against 17,292.
+
+| Part | 0.4.0 | Now | Why |
+|---|---|---|---|
+| `upgrade` | Branches in live code | 3,939 | 2,008 decode four releases' records, and the rest converts them |
+| `mailbox`, `list` | 1,820 | 6,598 | 0.4.0 had its inbox and outbox in `state`, and its lists in `contact` |
+| `contact`, `fact`, `messenger` | 7,510 | 8,670 | Every old rule has a counterpart, and the table above has 20 more |
+| `device`, `state` | 6,934 | 5,411 | |
+| `protocol`, `direct`, `address`, `wire`, `api`, `Endpoint` | 7,962 | 9,551 | The dispatcher, bundles, incarnations, compression |
+
+The limit is out of reach without removing behaviour: deleting all of `contact` and `fact` would not meet it. The proposal's 5,500 lines for the rewritten parts assumed eight merge rules and no exceptions.
+
+| Candidate | Result |
+|---|---|
+| `Directory` beside `StoredDirectory`, `ContactIndex`, a cache of recipients in the mailbox, calls that only passed on | Removed. The fixes in the table above added more lines than that saved |
+| Methods and decoded fields that nothing uses | A search for names with one occurrence found none |
+| One codec for both directions of a record | The three hand-written records have about 130 lines, of which it would save half, and it needs as many itself |
+| `PeerLog` into `FactLog` | No duplicate: one is what a log has, the other what one incarnation of a peer has acknowledged |
+| No provisional facts: an upgraded team waits for its creator's log | It would save about 400 lines. A team whose creator is gone would stop, with its pending messages, and imported lists use them too |
+| One object with all dependencies, in place of constructor parameters | About 170 lines, at the price of hiding what each class uses |
+
+## Adding an issuer
+
+A new issuer needs no new kind of fact. Three places decide whose facts count: `MemberContacts.listClaims` gives a Bind's device a contact and its status, `HeaderReceiver` adds a group as unaccepted,
+and `FactIndex.listHolds` lets any issuer's Retire hold a contact. A creator that is no member omits `bindSelf` in `GroupCommands.createGroup`. `GroupReconciler.signChanges` must then not take its missing Bind for one that a restore has lost.

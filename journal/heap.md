@@ -43,4 +43,4 @@ The limit on others' copies is stored only with a default capacity, so `--storag
 
 ## Contacts
 
-40,000 open invitations take 96 MB of objects, and 73 MB in 0.4.0. Neither fits a heap of 64 MB. Most of the difference is `ContactStore`'s index: three boxed keys for each contact, each with a list.
+40,000 open invitations take 96 MB of objects, and 73 MB in 0.4.0. Neither fits a heap of 64 MB. Most of the difference is `ContactStore`'s index: three boxed keys for each contact, each with a list. [office-cost.md](office-cost.md) has what followed.

@@ -96,3 +96,5 @@ None keeps an expected failure. The README lists what remains of K25, GR112 and 
 | PG47 | `GroupInvitationTest.teamIsTheOnlyQuestionAboutItsMembers` | Written for the new rule | Yes |
 
 **A failed attempt.** I looked for a test of GR95 through `Messenger`. Its seed 31013, a directed history and 2,500 random ones within one second all pass on 4d300bdd too, so none was added.
+
+GR95, GR110 and GR123 have since got directed tests, and GR112, GR139, ST41 and PG46 their fixes. Their files in [bugs/](bugs/) name the tests.

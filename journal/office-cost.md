@@ -1,0 +1,55 @@
+# The cost of 40,000 contacts
+
+## Problem
+
+The rebuilt channel layer made a send to a list, a start and the heap of invitations dearer than in 0.4.0. An office with 40,000 contacts should take 20 ms for an encounter, 5 s to start, and 300 MB.
+
+**Method.** `scripts/run-benchmark office`: 40,000 imported contacts five days old, a list of 4,000, and 100 visitors with one report each, over BLE in virtual time. Times are the office's thread CPU,
+on a 32-core EPYC at a load of 50 to 100, so a time varies by a factor of 2. Allocation and heap are exact. The JVM has the daemon's options.
+
+## Each step by itself
+
+| Step | Cause in the profile | Gain |
+|---|---|---|
+| A hash table in each address list; a removal leaves a tombstone | Each match and each removal scanned or moved millions of addresses: 11% of an encounter | With the next two rows and a bit set for the direct summary: encounter 62 to 41 ms, heap 311 to 247 MB |
+| An idle day has fewer than 16 markers beyond 8,192 channels | Markers were 2.6 of the 3.8 million local addresses | 2.1 million addresses fewer |
+| After a delivery, only new addresses are looked up among the copies | Each scan copied and tested all expected ones | Idle hour: 387 to 222 MB allocated |
+| Addresses stream past the announcement's filter, beyond 65,536 | Indexing 960,000 values took 38% of an encounter | 41 to 21 ms; 34 to 13 MB allocated |
+| The local list omits what the ranking has | Both had each day's first indexes | Heap 237 to 227 MB |
+| Contacts are indexed by primitive maps | Four boxed keys and lists for each | Heap 247 to 235 MB |
+| Recipients are cached until a contact or a fact changes, and a list's send marks only uncovered members | Five passes computed 4,000 standings, and 4,000 reconciliations found nothing due | Send 196 to 21 ms; 83 to 2 MB allocated |
+| Marks without a deadline keep their order, and plain names skip normalization | A start sorted 60,000 marks, then visited the records in random order | Start with 20,000 contacts, in memory and warm: 460 to 280 ms |
+
+**Failed.** Capping the index of addresses at 65,536 buckets, so that it fits a cache, made an encounter 50% slower: announcements are padded, so thousands of lookups each walked a chain of 15.
+
+**Cost.** With 40,000 contacts, a burst of over 8 envelopes whose first 8 and first 3 markers are all lost waits for its re-send. Up to 8,192 channels nothing changes.
+A tombstone wastes one address test until the next ranking.
+
+## Result
+
+Three runs each, the two releases at the same time.
+
+| | 0.4.0 | Now | Goal |
+|---|---|---|---|
+| Encounter, ms | 35, 33, 20 | 21, 15, 33 | 20 |
+| Opening and the first maintenance, s | 4.2, 7.5, 4.5 | 6.8, 4.9, 8.4 | 5 |
+| Send to the list, ms | 26, 19, 9 | 15, 16, 45 | |
+| Live heap, MB | 243, 269, 244 | 216 | |
+| Peak resident memory, MB | 959, 1,047, 1,011 | 802, 781, 823 | 300 |
+
+The third run of the new build met the highest load. In memory and warm, with the builds at the same time:
+
+| | 0.4.0 | Before | Now |
+|---|---|---|---|
+| Send to a list of 4,000; with the departure of its envelopes, ms | 10; 10 | 160; 186 | 10; 32 |
+| Start with 20,000 contacts, ms | 85 | 467 | 280 |
+| 40,000 open invitations; after the first ranking, MB | 84; 174 | 103; 201 | 90; 129 |
+
+## What remains
+
+- **Resident memory misses its goal by far.** The collector commits 625 MB for 216 MB of objects. `-XX:MaxNewSize=64m -XX:MinHeapFreeRatio=20` gave 617 MB in all, and tighter ratios 546 MB with a pause of 0.5 s every dozen encounters, so the options are unchanged.
+  The goal needs about 130 MB of objects. Address lists take about 65 MB, idle windows 46, sessions and devices about 45, and contacts about 25. An idle chain would need no window and no index for each address if a match derived them again.
+- **A start** ranks 3 million addresses, each an AES block and a SHA-256, under 360,000 keys. It is one call, which blocks a phone with 4,000 contacts for a second without the optimizing compiler.
+  The other excess over 0.4.0 is the full reconciliation, which is what makes a missed mark harmless.
+- A list's departure records each member's incarnation, where 0.4.0 set one bit.
+- A channel from an invitation also has a pair chain, with five more windows, which the benchmark's imported channels lack.
