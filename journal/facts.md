@@ -107,7 +107,7 @@ With 12,000 contacts, the teams took 16 s and a start 3.7 s. That start first to
 | Part | 0.4.0 | Now | Why |
 |---|---|---|---|
 | `upgrade` | Branches in live code | 3,939 | 2,008 decode four releases' records, and the rest converts them |
-| `mailbox`, `list` | 1,820 | 6,598 | 0.4.0 had its inbox and outbox in `state`, and its lists in `contact` |
+| `mailbox`, `list` | 1,820 | 6,598 | 0.4.0 had their entries in `state`, and its lists in `contact` |
 | `contact`, `fact`, `messenger` | 7,510 | 8,670 | Every old rule has a counterpart, and the table above has 20 more |
 | `device`, `state` | 6,934 | 5,411 | |
 | `protocol`, `direct`, `address`, `wire`, `api`, `Endpoint` | 7,962 | 9,551 | The dispatcher, bundles, incarnations, compression |

@@ -30,6 +30,31 @@ class LateInvitationTest extends GroupFixture {
     assertThat(listMemberNames(cai)).containsExactly("alice", "Ben Oti");
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void replacementInvitationRenamesATeamsContactThatIsConnecting(
+      boolean knowsNewPhone, boolean isCarried) {
+    createGroup(false, "ben", "cai");
+    String invitation = cai.getMessenger().replaceContact("ben");
+    TestEndpoint newPhone = replaceDevice("ben");
+    TestEndpoint.exchangeDirectly(alice, newPhone);
+    acceptGroup(newPhone);
+    if (knowsNewPhone) {
+      TestEndpoint.exchangeDirectly(alice, cai);
+    }
+    clock.advanceSeconds(1);
+    newPhone.getMessenger().acceptInvitation("Cai Wen", invitation);
+    if (isCarried) {
+      cai.fetch(newPhone.takeEnvelopes());
+    }
+    for (int meeting = 0; meeting < 3; meeting++) {
+      clock.advanceSeconds(1);
+      TestEndpoint.exchangeDirectly(newPhone, cai);
+    }
+
+    assertThat(listMemberNames(newPhone)).containsExactly("alice", "Cai Wen");
+  }
+
   @Test
   void factAboutAnotherInvitationDoesNotAnswerAWithdrawnOne() {
     startTeamHandshakes();

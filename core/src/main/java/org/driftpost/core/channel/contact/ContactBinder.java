@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.device.Invitations;
 import org.driftpost.core.channel.device.PendingHandshake;
 import org.driftpost.core.channel.device.PendingInvitation;
@@ -29,6 +30,7 @@ record ContactBinder(
     ChannelStore store,
     Changes changes,
     Identity identity,
+    Devices devices,
     Invitations invitations,
     ContactStore contacts,
     FactStore facts,
@@ -77,15 +79,7 @@ record ContactBinder(
             && (invitation.isFromBackup() || rules.isExcludedSince(contact, device.getId()))) {
           askAboutClaimant(contact, invitation, device.getId());
         } else {
-          boolean wasKnown =
-              !contacts.listUsers(device.getId()).isEmpty()
-                  || !rules.facts().listLogs(device.getId()).isEmpty();
-          boolean isInviter =
-              invitation.getSession().findHandshake(ReceiveChain.Kind.INVITATION) == null;
-          ContactRecord bound = finishInvitation(contact, invitation.getId(), device.getId());
-          if (wasKnown && isInviter) {
-            stateUse(bound, device);
-          }
+          finishInvitation(contact, invitation.getId(), device.getId());
         }
         return;
       }
@@ -108,16 +102,21 @@ record ContactBinder(
   }
 
   /**
-   * A device that knew this node before may replace the invitation's session by a pair handshake,
-   * which loses the reply. A fact reaches it on any session.
+   * A pair handshake that replaces an invitation's session may have lost its reply. The use is then
+   * stated by a fact, which arrives on any session. Saves.
    */
-  private void stateUse(ContactRecord contact, Device device) {
-    Session.UsedInvitation used = device.getSession().getUsedInvitation();
-    FactIssuer issuer = signer.createIssuer(device.getId());
-    if (used != null && store.reserveSpace(FactStore.RECORD_BYTES)) {
-      Profile profile = new Profile(device.getKey(), Zones.NONE, 0, used.sessionId(), "");
+  void stateAbandonedUse(ContactRecord contact) {
+    Device device = contact.usedHandshakeId == 0 ? null : devices.find(contact.deviceId);
+    if (device != null
+        && contact.isAccepted()
+        && device.hasAbandonedSession(contact.usedHandshakeId)) {
+      store.requireSpace(FactStore.RECORD_BYTES);
+      FactIssuer issuer = signer.createIssuer(device.getId());
+      Profile profile = new Profile(device.getKey(), Zones.NONE, 0, contact.usedHandshakeId, "");
       issuer.bind(contact.getSubject(), device.getId(), position -> profile);
       facts.add(issuer.getIssued());
+      contact.usedHandshakeId = 0;
+      contacts.save(contact);
     }
   }
 
@@ -143,8 +142,8 @@ record ContactBinder(
         contact, contact.namesByInvitationId.keySet().iterator().next(), contact.claimantId);
   }
 
-  /** Binds the device that has used or answered the invitation, saves, and returns its contact. */
-  private ContactRecord finishInvitation(ContactRecord contact, long invitationId, long deviceId) {
+  /** Binds the device that has used or answered the invitation, and saves. */
+  private void finishInvitation(ContactRecord contact, long invitationId, long deviceId) {
     String name = contact.namesByInvitationId.remove(invitationId);
     removeInvitation(invitationId);
     contact.idempotencyKeyHash = 0;
@@ -165,8 +164,10 @@ record ContactBinder(
     if (namesake == null || namesake.equals(primary) || primary.aliasIds.contains(namesake.id)) {
       renameKeepingName(primary, nextName);
     }
+    Device device = devices.find(deviceId);
+    Session.UsedInvitation used = device == null ? null : device.getSession().getUsedInvitation();
+    primary.usedHandshakeId = used == null ? 0 : used.sessionId();
     contacts.save(primary);
-    return primary;
   }
 
   /**

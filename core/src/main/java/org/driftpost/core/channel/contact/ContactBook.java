@@ -59,7 +59,8 @@ public final class ContactBook {
     EarlyNotices early = new EarlyNotices(store);
     FactSender sender = new FactSender(identity, groups, peers, rules);
     ContactBinder binder =
-        new ContactBinder(store, changes, identity, invitations, contacts, facts, rules, signer);
+        new ContactBinder(
+            store, changes, identity, devices, invitations, contacts, facts, rules, signer);
     HeaderReceiver headers =
         new HeaderReceiver(identity, clock, random, contacts, groups, rules, signer);
     InventoryReceiver inventories =

@@ -68,6 +68,7 @@ record ContactReconciler(
       return;
     }
 
+    binder.stateAbandonedUse(contact);
     memberContacts.reconcileDevice(contact.deviceId);
     memberContacts.reconcileIntroductions(contact.deviceId);
     if (rules.isBlockedItself(contact.deviceId)) {

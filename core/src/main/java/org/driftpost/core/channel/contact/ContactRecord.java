@@ -59,6 +59,9 @@ final class ContactRecord {
    */
   long claimantId;
 
+  /** The handshake by which its device has used the latest invitation; 0 once a fact states it. */
+  long usedHandshakeId;
+
   /** The Bind from which it has its device; null after an invitation. */
   @Nullable Fact origin;
 
@@ -140,7 +143,7 @@ final class ContactRecord {
     output.put((byte) VERSION).putLong(id).put((byte) status.ordinal());
     Fields.putString(output, name);
     output.putLong(deviceId).putLong(introducerId);
-    Fields.putVarints(output, claimantId, invitationSerial);
+    Fields.putVarints(output, claimantId, usedHandshakeId, invitationSerial);
     Fields.putVarints(output, blockSerial, unblockSerial, blockIncarnation, formerNames.size());
     formerNames.forEach(formerName -> Fields.putString(output, formerName));
     List.of(aliasIds, subjects, formerDeviceIds, dismissedFactIds, namesByInvitationId.keySet())
@@ -159,6 +162,7 @@ final class ContactRecord {
     contact.deviceId = input.getLong();
     contact.introducerId = input.getLong();
     contact.claimantId = Fields.getLongVarint(input);
+    contact.usedHandshakeId = Fields.getLongVarint(input);
     contact.invitationSerial = Fields.getVarint(input);
     contact.blockSerial = Fields.getVarint(input);
     contact.unblockSerial = Fields.getVarint(input);
