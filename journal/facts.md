@@ -84,7 +84,7 @@ Each proof gives two histories in which the node has the same state and gets the
 
 `ContactConvergenceTest` runs 40 seeds. Of 600, 24 failed. In 10 a declined introduction lost its name, and in 12 a held contact shared its device with another: both are the rules, and the checker now expects them.
 It also counts a message that reaches a held contact's device as a violation. Two were [GR171](bugs/GR171.md).
-One of 600 still fails, seed 45: after a restore, a hold ends by a fact, and the device then has two usable contacts, both of the owner's own invitations. Merging them is wrong while a passed-on phone's second Retire is in transit.
+One of 600 still failed, with random draws that have since changed: after a restore, a hold ends by a fact, and the device then has two usable contacts, both of the owner's own invitations. Merging them is wrong while a passed-on phone's second Retire is in transit.
 
 ## Speed
 
