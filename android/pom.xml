@@ -25,6 +25,20 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <!-- Only orders the build: a test starts its jar as a hub. -->
+    <dependency>
+      <groupId>org.driftpost</groupId>
+      <artifactId>driftpost-cli</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <dependency>
       <groupId>org.robolectric</groupId>
       <artifactId>robolectric</artifactId>

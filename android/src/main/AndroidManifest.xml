@@ -9,7 +9,7 @@
   <uses-permission android:name="android.permission.BLUETOOTH_ADVERTISE"/>
   <uses-permission android:name="android.permission.BLUETOOTH_CONNECT"/>
 
-  <!-- Android requires INTERNET for any socket. The only one is UDP, on a relay's Wi-Fi. -->
+  <!-- Android requires INTERNET for any socket. They are UDP on a relay's Wi-Fi, and a gateway's TCP. -->
   <uses-permission android:name="android.permission.INTERNET"/>
   <uses-permission android:name="android.permission.ACCESS_NETWORK_STATE"/>
   <uses-permission android:name="android.permission.ACCESS_WIFI_STATE"/>

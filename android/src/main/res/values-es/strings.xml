@@ -68,6 +68,9 @@
   <string name="lock_unavailable">Primero configure un bloqueo de pantalla en los ajustes de Android.</string>
   <string name="preview_title">Texto en las notificaciones</string>
   <string name="preview_text">Muestra el remitente y el mensaje a quien vea su pantalla. No tiene efecto si Driftpost tiene bloqueo.</string>
+  <string name="gateway_title">Ser la pasarela de este pueblo</string>
+  <string name="gateway_text">Cuando tiene internet, este teléfono pasa mensajes cifrados de otras personas desde y hacia pueblos lejanos. Eso gasta sus datos y su batería. El servidor de su organización y su red móvil ven la dirección de internet del teléfono, y cuándo y cuánto envía. Las otras pasarelas ven qué mensajes cifrados vienen de él.</string>
+  <string name="gateway_cap">Hasta %d MB al día</string>
   <string name="wifi_title">Usar el wifi de los repetidores</string>
   <string name="wifi_text">Los repetidores podrán reconocer este teléfono y seguirlo de pueblo en pueblo.</string>
   <string name="wifi_failed">Android no cambió la red «Driftpost». Conéctese u olvídela en los ajustes de wifi.</string>

@@ -68,6 +68,9 @@
   <string name="lock_unavailable">First set a screen lock in Android\'s settings.</string>
   <string name="preview_title">Text in notifications</string>
   <string name="preview_text">Shows the sender and the message to anyone who sees your screen. It has no effect while Driftpost has a lock.</string>
+  <string name="gateway_title">Be this village\'s gateway</string>
+  <string name="gateway_text">While it has internet, this phone passes other people\'s encrypted messages to and from distant villages. That uses your data and battery. Your organization\'s server and your mobile network see the phone\'s internet address, and when and how much it sends. The other gateways see which encrypted messages come from it.</string>
+  <string name="gateway_cap">Up to %d MB a day</string>
   <string name="wifi_title">Use relays\' Wi-Fi</string>
   <string name="wifi_text">Relays can then recognize this phone and follow it from village to village.</string>
   <string name="wifi_failed">Android did not change the network “Driftpost”. Join it or forget it in the Wi-Fi settings.</string>

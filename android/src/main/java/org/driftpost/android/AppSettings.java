@@ -3,6 +3,7 @@ package org.driftpost.android;
 import android.content.Context;
 import android.content.SharedPreferences;
 import android.content.res.Configuration;
+import java.util.List;
 import java.util.Locale;
 
 /** The owner's choices for this phone. They are stored unencrypted, and hold nothing private. */
@@ -17,10 +18,20 @@ public final class AppSettings {
      * Joins relays' access points, which is offered only before Android 10, as the only link. It is
      * off because Wi-Fi shows an address that lasts (journal/android-radios.md).
      */
-    RELAY_WIFI
+    RELAY_WIFI,
+
+    /**
+     * Connects a gateway's phone to the hubs. It is off until the owner consents, since it uses
+     * mobile data, and shows the phone's address (journal/gateway-hubs.md).
+     */
+    GATEWAY
   }
 
+  /** The daily caps that a gateway's owner can choose. The first is the default. */
+  public static final List<Integer> GATEWAY_MEGABYTES = List.of(5, 20, 100);
+
   private static final String LANGUAGE = "LANGUAGE";
+  private static final String GATEWAY_CAP = "GATEWAY_MEGABYTES";
 
   private final SharedPreferences preferences;
 
@@ -34,6 +45,14 @@ public final class AppSettings {
 
   public void setFlag(Flag flag, boolean value) {
     preferences.edit().putBoolean(flag.name(), value).apply();
+  }
+
+  public int getGatewayMegabytes() {
+    return preferences.getInt(GATEWAY_CAP, GATEWAY_MEGABYTES.get(0));
+  }
+
+  public void setGatewayMegabytes(int megabytes) {
+    preferences.edit().putInt(GATEWAY_CAP, megabytes).apply();
   }
 
   /** Returns the chosen language tag, or "" for the phone's own language. */

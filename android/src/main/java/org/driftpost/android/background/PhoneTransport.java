@@ -53,6 +53,7 @@ final class PhoneTransport implements Transport {
     if (ble != null) {
       transports.add(ble);
     }
+    transports.add(new UplinkTransport(context, app, loop, sleep::wakeUp));
     app.positionTracker = position;
     relayWifi.start();
   }

@@ -54,6 +54,10 @@ public final class NodeController {
     return log;
   }
 
+  public Path getDirectory() {
+    return directory;
+  }
+
   public boolean hasNode() {
     return DataDirectory.findPrivate(directory) != null;
   }

@@ -6,9 +6,13 @@ import android.view.View;
 import android.widget.Button;
 import android.widget.EditText;
 import android.widget.LinearLayout;
+import android.widget.RadioButton;
+import android.widget.RadioGroup;
 import android.widget.Switch;
 import android.widget.TextView;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.driftpost.android.R;
 
 /** Replaces an activity's content with a scrolling column, and appends views to it. */
@@ -61,6 +65,19 @@ final class ScreenLayout {
     view.setChecked(checked);
     view.setOnCheckedChangeListener((button, value) -> listener.accept(value));
     return view;
+  }
+
+  /** Adds a radio button for each of {@code values}, whose text is the format {@code textId}. */
+  void addChoice(int textId, List<Integer> values, int checkedValue, IntConsumer listener) {
+    RadioGroup group = addView(new RadioGroup(activity));
+    for (int value : values) {
+      RadioButton button = new RadioButton(activity);
+      button.setText(activity.getString(textId, value));
+      button.setMinHeight(Math.round(48 * activity.getResources().getDisplayMetrics().density));
+      group.addView(button);
+      button.setChecked(value == checkedValue);
+      button.setOnClickListener(view -> listener.accept(value));
+    }
   }
 
   EditText addPasswordField(int hintId) {

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class SettingsActivity extends LockableActivity {
   private static final int CODE_FILE_REQUEST = 1;
 
+  /** Whether the network file lists this phone as a gateway, once the node has answered. */
+  private boolean isGateway;
+
   static void addWifiSwitch(BaseActivity activity, ScreenLayout layout) {
     AppSettings settings = activity.app.settings;
     layout.addSwitch(
@@ -37,6 +40,20 @@ public final class SettingsActivity extends LockableActivity {
   @Override
   protected void onResume() {
     super.onResume();
+    showSettings();
+    awaitResult(
+        app.controller.submit(
+            node -> node.getLoop().call(() -> node.getLoop().getNode().isListedGatewayOrHub())),
+        listed -> {
+          if (listed != isGateway) {
+            isGateway = listed;
+            showSettings();
+          }
+        },
+        failure -> {});
+  }
+
+  private void showSettings() {
     AppSettings settings = app.settings;
     ScreenLayout layout = new ScreenLayout(this, R.string.settings_title);
     if (!Requirement.listWarningCodes(this, settings).isEmpty()) {
@@ -58,6 +75,10 @@ public final class SettingsActivity extends LockableActivity {
     if (RelayWifi.isSupported()) {
       addWifiSwitch(this, layout);
     }
+    // A revoked gateway's owner can still withdraw the consent.
+    if (isGateway || settings.isSet(Flag.GATEWAY)) {
+      addGatewaySettings(layout);
+    }
 
     layout.addButton(R.string.share_app, () -> shareApp(ApkProvider.Format.APK));
     layout.addButton(R.string.share_zip, () -> shareApp(ApkProvider.Format.ZIP));
@@ -67,6 +88,26 @@ public final class SettingsActivity extends LockableActivity {
         () -> tryStartForResult(PickedFiles.createOpenIntent(), CODE_FILE_REQUEST));
     layout.addButton(R.string.wipe_open, () -> openScreen(WipeActivity.class));
     layout.addParagraph(R.string.wipe_hint);
+  }
+
+  private void addGatewaySettings(ScreenLayout layout) {
+    AppSettings settings = app.settings;
+    layout.addSwitch(
+        R.string.gateway_title,
+        settings.isSet(Flag.GATEWAY),
+        enabled -> {
+          settings.setFlag(Flag.GATEWAY, enabled);
+          NodeService.startIfEnrolled(this);
+        });
+    layout.addParagraph(R.string.gateway_text);
+    layout.addChoice(
+        R.string.gateway_cap,
+        AppSettings.GATEWAY_MEGABYTES,
+        settings.getGatewayMegabytes(),
+        megabytes -> {
+          settings.setGatewayMegabytes(megabytes);
+          NodeService.startIfEnrolled(this);
+        });
   }
 
   private void setPrivacyFlag(Flag flag, boolean value) {

@@ -65,6 +65,7 @@ public final class GatewayTransport implements Transport {
   private @Nullable FileStorage queueStorage;
   private @Nullable NetworkFile dialedNetwork;
   private long checkedCommitCount;
+  private boolean online = true;
 
   /** Call it on the loop's thread, or before the loop starts. */
   public GatewayTransport(EventLoop loop, GatewaySettings settings, Path dataDirectory)
@@ -122,6 +123,17 @@ public final class GatewayTransport implements Transport {
   /** Returns whether the node is a gateway, or a hub of the network file. */
   public boolean isAdmitted() {
     return gateway != null && (gateway.hasUplink() || gateway.findOwnHubEntry() != null);
+  }
+
+  /**
+   * Tells whether the host has a network. Without one nothing is dialed, and with a new one every
+   * hub is dialed at once. Either way the open connections end, since their address is gone.
+   */
+  public void handleNetworkChange(boolean hasNetwork) {
+    online = hasNetwork;
+    dialers.values().forEach(HubDialer::close);
+    dialers.clear();
+    dialedNetwork = null;
   }
 
   /** Returns null unless the node is a hub. */
@@ -233,7 +245,7 @@ public final class GatewayTransport implements Transport {
   }
 
   private long dialHubs(Gateway open, NetworkFile network, long nowMillis) throws IOException {
-    if (!open.hasUplink()) {
+    if (!online || !open.hasUplink()) {
       return Long.MAX_VALUE;
     }
     if (network != dialedNetwork) {

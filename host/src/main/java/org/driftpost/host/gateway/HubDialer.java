@@ -96,7 +96,7 @@ final class HubDialer {
     return socket == null && !lookup.isRunning() ? retryMillis : Long.MAX_VALUE;
   }
 
-  /** Ends the connection to a hub that the network file no longer has at this address. */
+  /** Ends the connection, whose socket the transport then closes. */
   void close() {
     if (socket != null) {
       socket.connection.close();
