@@ -1,9 +1,17 @@
 package org.driftpost.cli.benchmark;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -13,6 +21,7 @@ import java.util.stream.IntStream;
 import org.driftpost.cli.benchmark.GatewayCluster.RunningGateway;
 import org.driftpost.cli.benchmark.ShapingProxy.Shape;
 import org.driftpost.cli.node.TestNode;
+import org.driftpost.core.crypto.ChaChaPoly;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.NodeListener;
 
@@ -26,6 +35,9 @@ public final class HubBenchmark {
   private static final int PHASE_SECONDS = 45;
   private static final long FAULT_START_MILLIS = 5000;
   private static final long FAULT_MILLIS = 35_000;
+
+  private static final int COPIES_PACKET_BYTES = 1130;
+  private static final int OUTCOMES_PACKET_BYTES = 106;
 
   private final Path directory;
   private final int firstPort;
@@ -193,14 +205,45 @@ public final class HubBenchmark {
       double seconds = copies.awaitArrivals();
       double totalCount = (double) gatewayCount * copyCount;
       System.out.printf(
-          "%.0f copies in %.1f s: %.0f a second, %.0f for each CPU second of the hub, in %d packets%n",
+          "%.0f copies in %.1f s: %.0f a second, %.0f for each CPU second of the hub, in %d packets; %d dropped%n",
           totalCount,
           seconds,
           totalCount / seconds,
           totalCount / (sumCpuSeconds(cluster) - startSeconds),
-          cluster.hubs.get(0).getGauge("hub_delivered_packets"));
+          cluster.hubs.get(0).getGauge("hub_delivered_packets"),
+          cluster.hubs.get(0).getGauge("hub_dropped_packets"));
       printMemory(cluster);
     }
+    measureRoofline();
+  }
+
+  /** Times what a hub must do for a packet of eight copies and for their outcomes, by itself. */
+  private void measureRoofline() throws IOException {
+    int count = 200_000;
+    byte[] key = new byte[32];
+    byte[] buffer = new byte[COPIES_PACKET_BYTES];
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long startNanos = threads.getCurrentThreadCpuTime();
+    for (int i = 0; i < 2 * count; i++) {
+      int length = i % 2 == 0 ? COPIES_PACKET_BYTES : OUTCOMES_PACKET_BYTES;
+      // Opening costs as much as sealing.
+      ChaChaPoly.seal(key, 2L * i, key, buffer, length);
+      ChaChaPoly.seal(key, 2L * i + 1, key, buffer, length);
+    }
+    long cipherNanos = threads.getCurrentThreadCpuTime() - startNanos;
+    try (FileChannel file = FileChannel.open(directory.resolve("roofline"), CREATE, READ, WRITE)) {
+      for (int i = 0; i < 2 * count; i++) {
+        int length = i % 2 == 0 ? COPIES_PACKET_BYTES : OUTCOMES_PACKET_BYTES;
+        file.write(ByteBuffer.wrap(buffer, 0, length));
+        file.read(ByteBuffer.wrap(buffer, 0, length), file.position() - length);
+      }
+    }
+    long totalNanos = threads.getCurrentThreadCpuTime() - startNanos;
+    System.out.printf(
+        "roofline in copies for each CPU second: cipher %.0f, disk %.0f, both %.0f%n",
+        8e9 * count / cipherNanos,
+        8e9 * count / (totalNanos - cipherNanos),
+        8e9 * count / totalNanos);
   }
 
   /** Both gateways' links have {@code shape}. */

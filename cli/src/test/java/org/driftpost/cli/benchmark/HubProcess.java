@@ -26,6 +26,8 @@ final class HubProcess implements Closeable {
 
   void start() throws Exception {
     ProcessBuilder builder = new ProcessBuilder("java", "-XX:+UseSerialGC", "-Xms16m", "-Xmx96m");
+    builder.command().add("-XX:CICompilerCount=2");
+    builder.environment().put("MALLOC_ARENA_MAX", "1");
     builder.command().addAll(List.of("-cp", System.getProperty("java.class.path")));
     builder.command().addAll(List.of(Main.class.getName(), "hub", codeFile.toString()));
     builder.command().addAll(List.of("--exit-with-stdin", "--data-dir=" + node.directory()));

@@ -2,7 +2,6 @@ package org.driftpost.core.gateway;
 
 import com.carrotsearch.hppc.IntArrayDeque;
 import com.carrotsearch.hppc.LongArrayDeque;
-import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongLongHashMap;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -36,6 +35,11 @@ final class PeerQueue {
   private static final int MAX_DOUBLING_COUNT = 8;
   private static final long MIN_PAUSE_MILLIS = 5000;
   private static final long REJECTED_RETRY_MILLIS = 3_600_000;
+
+  /** A reset costs its sender one packet and this gateway a backlog, so they are rationed. */
+  private static final long RESET_INTERVAL_MILLIS = 3_600_000;
+
+  private static final long RESET_BURST_MILLIS = 3 * RESET_INTERVAL_MILLIS;
 
   // The values of retryMillisByAddress that are no times.
   private static final long IN_FLIGHT = Long.MAX_VALUE - 1;
@@ -87,7 +91,9 @@ final class PeerQueue {
   /** The hubs that have dropped a packet for this peer since the last answered probe. */
   private final Set<Long> droppingHubIds = new HashSet<>();
 
-  private final LongHashSet resetInstanceIds = new LongHashSet(0);
+  private long resetInstanceId;
+  private boolean resetPending;
+  private long nextResetMillis = Long.MIN_VALUE;
 
   PeerQueue(Member member, Credentials credentials, Clock clock, RandomSource random) {
     this.member = member;
@@ -131,11 +137,21 @@ final class PeerQueue {
     retryMillisByAddress.put(address, ACKNOWLEDGED);
   }
 
-  /** Forgets the peer's acknowledgments, unless that has been done for its {@code instanceId}. */
-  boolean tryReset(long instanceId) {
-    if (!resetInstanceIds.add(instanceId)) {
+  /** Notes that the peer has lost its copies. The same notice comes through each hub. */
+  void handleReset(long instanceId) {
+    resetPending |= instanceId != resetInstanceId;
+    resetInstanceId = instanceId;
+  }
+
+  /** Forgets the peer's acknowledgments if a reset is due, and returns whether it was. */
+  boolean tryApplyReset() {
+    long nowMillis = clock.getMonotonicMillis();
+    if (!resetPending || nowMillis < nextResetMillis) {
       return false;
     }
+    resetPending = false;
+    nextResetMillis =
+        Math.max(nextResetMillis, nowMillis - RESET_BURST_MILLIS) + RESET_INTERVAL_MILLIS;
     retryMillisByAddress.removeAll((long address, long state) -> state == ACKNOWLEDGED);
     return true;
   }

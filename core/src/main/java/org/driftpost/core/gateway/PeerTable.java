@@ -73,15 +73,17 @@ final class PeerTable {
     targets = null;
   }
 
-  void addMember(Member member) {
+  /** Returns the new peer, or null if {@code member} is known or is this gateway. */
+  @Nullable PeerQueue addMember(Member member) {
     PeerQueue known = peersById.get(member.getId());
-    if (member.getId() != gateway.credentials.id
-        && (known == null || known.member.zone() != member.zone())) {
-      peersById.put(
-          member.getId(),
-          new PeerQueue(member, gateway.credentials, gateway.clock, gateway.random));
-      targets = null;
+    if (member.getId() == gateway.credentials.id
+        || (known != null && known.member.zone() == member.zone())) {
+      return null;
     }
+    PeerQueue added = new PeerQueue(member, gateway.credentials, gateway.clock, gateway.random);
+    peersById.put(member.getId(), added);
+    targets = null;
+    return added;
   }
 
   /** Notes which peers are off. Call it only while this gateway has had what waited for it. */
@@ -108,6 +110,7 @@ final class PeerTable {
     int siblingZone = gateway.credentials.usesSharedKey() ? gateway.credentials.zone : NO_ZONE;
     boolean hasSibling = false;
     for (PeerQueue peer : peersById.values()) {
+      applyResetIfDue(peer);
       boolean isSibling = siblingZone != NO_ZONE && peer.member.zone() == siblingZone;
       hasSibling |= isSibling;
       peer.startScan(
@@ -147,10 +150,10 @@ final class PeerTable {
     }
   }
 
-  /** Takes the copies that {@code peer} has acknowledged into custody again. */
-  void resumeCustody(PeerQueue peer) {
-    if (peer.member.zone() == gateway.credentials.zone) {
-      // The copies for this zone include the arrivals, and this gateway passes them all on itself.
+  /** Takes the copies that {@code peer} has acknowledged into custody again, after its reset. */
+  void applyResetIfDue(PeerQueue peer) {
+    // The copies for this zone include the arrivals, and this gateway passes them all on itself.
+    if (!peer.tryApplyReset() || peer.member.zone() == gateway.credentials.zone) {
       return;
     }
     for (Label label : Label.VALUES) {

@@ -43,6 +43,9 @@ final class Uplink {
    */
   private static final long BURST_MILLIS = 30 * 60_000;
 
+  /** The body is built when it leaves, so that one sync covers all the copies that have arrived. */
+  private record Reply(PeerQueue peer, byte kind, long number, Supplier<byte[]> body) {}
+
   private final Gateway gateway;
   private final PeerTable peers;
   private final long sendIntervalMillis;
@@ -106,7 +109,7 @@ final class Uplink {
       // The hub may have lost packets, and the probes behind them.
       peers.getPeers().forEach(PeerQueue::resetProbeTimer);
       if (gateway.getNowMillis() < resetEndMillis) {
-        resetPeersByHub.put(hubId, new LinkedHashSet<>(peers.getPeers()));
+        session.resetPeers.addAll(peers.getPeers());
       }
     }
     sessionsByHub.put(hubId, session);
@@ -224,14 +227,15 @@ final class Uplink {
     /** When the hub has delivered what waited for this gateway, or has had a timeout for that. */
     long caughtUpMillis;
 
-    /** Built when they leave, so that one sync covers all the copies that have arrived. */
-    private final ArrayDeque<Supplier<byte[]>> replies = new ArrayDeque<>();
+    private final ArrayDeque<Reply> replies = new ArrayDeque<>();
+    private final Set<PeerQueue> resetPeers;
 
     private long lastPacketMillis = Long.MIN_VALUE;
 
     HubSession(GatewayConnection connection, long hubId) {
       this.connection = connection;
       this.hubId = hubId;
+      resetPeers = resetPeersByHub.computeIfAbsent(hubId, id -> new LinkedHashSet<>());
       caughtUpMillis = gateway.getNowMillis() + connection.getTimeoutMillis();
     }
 
@@ -241,11 +245,7 @@ final class Uplink {
         caughtUpMillis = Long.MIN_VALUE;
         scanDue = true;
       } else if (kind == Frame.MEMBER && gateway.credentials.usesSharedKey()) {
-        int zone = gateway.credentials.readZone(body);
-        if (peers.getPeers().size() < Hub.MAX_UNLISTED_COUNT) {
-          peers.addMember(new Credentials.Member(body.readBytes(X25519.KEY_BYTES), zone));
-          handleReload();
-        }
+        handleMember(gateway.credentials.readZone(body), body.readBytes(X25519.KEY_BYTES));
       } else if (kind == Frame.DROPPED || kind == Frame.PACKET) {
         PeerQueue peer = peers.findPeer(Frame.readFixedLong(body));
         if (peer != null && kind == Frame.DROPPED) {
@@ -254,6 +254,21 @@ final class Uplink {
           lastPacketMillis = gateway.getNowMillis();
           handleSealedPacket(peer, body.readRemaining());
         }
+      }
+    }
+
+    private void handleMember(int zone, byte[] publicKey) {
+      PeerQueue added =
+          peers.getPeers().size() < Hub.MAX_UNLISTED_COUNT
+              ? peers.addMember(new Credentials.Member(publicKey, zone))
+              : null;
+      if (added != null) {
+        if (gateway.getNowMillis() < resetEndMillis) {
+          resetPeersByHub.values().forEach(each -> each.add(added));
+        }
+        // The peer may replace one whose zone has changed.
+        waitingPeers.clear();
+        scanDue = true;
       }
     }
 
@@ -283,16 +298,15 @@ final class Uplink {
           pendingCountChanged = true;
         }
         case PacketCipher.RESET -> {
-          if (peer.tryReset(number)) {
-            peers.resumeCustody(peer);
-            scanDue = true;
-          }
+          peer.handleReset(number);
+          // At once, so that the outcomes which follow stay valid.
+          peers.applyResetIfDue(peer);
+          scanDue = true;
         }
         case PacketCipher.PROBE ->
             replies.add(
-                () ->
-                    peer.getCipher()
-                        .sealPacket(PacketCipher.PROBE_REPLY, number, encodeDeliveringHubs()));
+                new Reply(
+                    peer, PacketCipher.PROBE_REPLY, number, Uplink.this::encodeDeliveringHubs));
         case PacketCipher.PROBE_REPLY -> {
           List<Long> deliveringIds = body.readAll(Frame::readFixedLong);
           scanDue |=
@@ -309,19 +323,31 @@ final class Uplink {
     private void handleCopies(PeerQueue peer, long number, byte[] body) {
       Map<Long, Outcome> outcomes =
           CopyPackets.storeCopies(gateway.node, gateway.getCustody(), peer.id, body);
-      outcomes.keySet().forEach(peer::markAcknowledged);
+      if (peer.member.zone() == gateway.credentials.zone) {
+        // A gateway of this zone would otherwise get its own copies back.
+        outcomes.keySet().forEach(peer::markAcknowledged);
+      }
       replies.add(
-          () ->
-              peer.getCipher()
-                  .sealPacket(
-                      PacketCipher.OUTCOMES,
-                      number,
-                      CopyPackets.encodeOutcomes(gateway.node, outcomes)));
+          new Reply(
+              peer,
+              PacketCipher.OUTCOMES,
+              number,
+              () -> CopyPackets.encodeOutcomes(gateway.node, outcomes)));
     }
 
     @Override
     public @Nullable Frame pollReply() {
-      return replies.isEmpty() ? null : new Frame(replies.remove().get());
+      Reply reply = replies.peek();
+      if (reply == null) {
+        return null;
+      }
+      // A reset that followed an outcome would void it.
+      if (resetPeers.contains(reply.peer())) {
+        return createResetFrame(reply.peer());
+      }
+      replies.remove();
+      return new Frame(
+          reply.peer().getCipher().sealPacket(reply.kind(), reply.number(), reply.body().get()));
     }
 
     @Override
@@ -341,15 +367,12 @@ final class Uplink {
           waitingPeers.add(peer);
         }
       }
-      return frame != null ? frame : pollReset();
+      return frame != null || resetPeers.isEmpty()
+          ? frame
+          : createResetFrame(resetPeers.iterator().next());
     }
 
-    private @Nullable Frame pollReset() {
-      Set<PeerQueue> resetPeers = resetPeersByHub.get(hubId);
-      if (resetPeers == null || resetPeers.isEmpty()) {
-        return null;
-      }
-      PeerQueue peer = resetPeers.iterator().next();
+    private Frame createResetFrame(PeerQueue peer) {
       resetPeers.remove(peer);
       return new Frame(
           peer.getCipher().sealPacket(PacketCipher.RESET, gateway.instanceId, new byte[0]),

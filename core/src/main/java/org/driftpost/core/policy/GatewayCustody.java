@@ -5,6 +5,7 @@ import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.Clock;
@@ -18,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  * journal/gateway-custody.md has the alternatives.
  */
 public final class GatewayCustody {
-  /** The weight of a copy that leaves the gateways here, and has not been nearer. */
+  /** The weight of a message that leaves the gateways here, and has not been nearer. */
   private static final float RENEWED_WEIGHT = 1;
 
-  /** The weight of any other copy that has crossed: phones here add little to its chances. */
+  /** The weight of a receipt, and of a copy to whose chances the phones here add little. */
   private static final float TRANSIT_WEIGHT = 0.1f;
 
   /** An arrival stays protected until about two visitors have taken it. */
@@ -98,7 +99,7 @@ public final class GatewayCustody {
 
   /** Returns whether this gateway has acknowledged the copy, and few phones have had it since. */
   boolean isAwaitingPickup(CopyIndex index, int slot) {
-    return index.isAcknowledged(slot) && index.getWeight(slot) >= MIN_PROTECTED_WEIGHT;
+    return isArrival(index, slot) && index.getWeight(slot) >= MIN_PROTECTED_WEIGHT;
   }
 
   /** Returns whether the store has a copy for this exit that another gateway knows to be here. */
@@ -106,12 +107,16 @@ public final class GatewayCustody {
     for (Label label : Label.VALUES) {
       CopyIndex index = copies.getCopies(label);
       for (int slot = 0; slot < index.getSize(); slot++) {
-        if (index.isAcknowledged(slot) && getExits().isExitHere(index.getZone(slot))) {
+        if (isArrival(index, slot)) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  private boolean isArrival(CopyIndex index, int slot) {
+    return index.isAcknowledged(slot) && getExits().isExitHere(index.getZone(slot));
   }
 
   /** Returns whether eviction must spare the copy. */
@@ -137,8 +142,9 @@ public final class GatewayCustody {
     }
     index.setHint(slot, Math.min(hint, index.getHint(slot)));
     boolean renewed =
-        getOwnZone() == NO_ZONE
-            || index.getHint(slot) >= computeHint(getOwnZone(), index.getZone(slot));
+        index.getLength(slot) > Envelope.MAX_CONTROL_BYTES
+            && (getOwnZone() == NO_ZONE
+                || index.getHint(slot) >= computeHint(getOwnZone(), index.getZone(slot)));
     index.setWeight(
         slot, Math.max(index.getWeight(slot), renewed ? RENEWED_WEIGHT : TRANSIT_WEIGHT));
     index.setAcknowledged(slot, true);

@@ -205,6 +205,11 @@ class AdmissionTest extends GatewayFixture {
     assertThat(listener.listAddresses()).isEmpty();
     assertThat(strangerStream.ends.get(1).getFailure()).isEqualTo(Failure.PEER_UNTRUSTED);
 
+    hosts.remove(last.start());
+    last = addUnlistedGateway(oldFile, 5, SHARED_KEY);
+    connect(last, listener);
+    assertArrival(last, addresses, 1);
+
     NetworkBuilder update = NetworkBuilder.startUpdate(TestEnrollment.SIGNING_KEY, oldFile);
     IntStream.of(0, 2, 5).forEach(site -> update.addGatewayKey(createHolder(site, site)));
     first.device.node.updateNetwork(update.build());
@@ -237,7 +242,13 @@ class AdmissionTest extends GatewayFixture {
 
   private Host addUnlistedGateway(NetworkFile file, int site, byte[] sharedKey) {
     TestDevice device =
-        new TestDevice(file, Role.PHONE, STORAGE_BYTES, network.clock, site, NodeListener.NONE);
+        new TestDevice(
+            file,
+            Role.PHONE,
+            STORAGE_BYTES,
+            network.clock,
+            network.random.nextLong(),
+            NodeListener.NONE);
     device.node.enroll(TestEnrollment.createAuthority(file).issueCode(createHolder(site, site)));
     device.moveTo(site);
     return useSharedKey(new Host(device, site), sharedKey);

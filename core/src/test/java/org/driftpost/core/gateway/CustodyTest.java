@@ -150,6 +150,35 @@ class CustodyTest extends GatewayFixture {
   }
 
   @Test
+  void peerThatKeepsReportingAnEmptyDiskGetsItsBacklogOnlyAFewTimesAnHour() {
+    List<byte[]> envelopes = createEnvelopes(200, DESTINATION_SITE);
+    depositCopies(source, envelopes);
+    Stream stream = connect(source, hub);
+
+    for (int restart = 0; restart < 10; restart++) {
+      hosts.remove(destination.start());
+      destination = addGateway(DESTINATION_SITE, STORAGE_BYTES);
+      connect(destination, hub);
+      runFor(60);
+    }
+
+    assertThat(stream.dialerBytes.size()).isLessThan(7 * 200 * envelopes.get(0).length);
+    assertArrival(destination, TestNetwork.getAddresses(envelopes), HOUR_SECONDS);
+  }
+
+  @Test
+  void newGatewaysWithBacklogsForEachOtherSendEachCopyOnce() {
+    List<byte[]> envelopes = createEnvelopes(2000, DESTINATION_SITE);
+    depositCopies(source, envelopes);
+    depositCopies(destination, 2000, SOURCE_SITE);
+
+    Stream stream = connectBoth();
+    runFor(60);
+
+    assertThat(stream.dialerBytes.size()).isLessThan(2600 * envelopes.get(0).length);
+  }
+
+  @Test
   void restartOfEitherGatewayRepeatsNoAcknowledgedCopy() {
     depositCopies(source, 500, DESTINATION_SITE);
     connectBoth();
