@@ -3,6 +3,9 @@ package org.driftpost.core.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.driftpost.core.encounter.wire.Offer;
+import org.driftpost.core.network.RelaySite;
+import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.routing.Heading;
 import org.driftpost.core.routing.RouteTable;
 import org.driftpost.core.testing.TestDevice;
@@ -30,15 +33,17 @@ class TripValueTest {
 
   @Test
   void longTripIsWorthMoreForDistantZonesAndAsMuchForThoseOnItsWay() {
-    float[] shortTrip = computeUtilities(3);
-    float[] longTrip = computeUtilities(7);
-    float[] noTrip = valuation.computeUtilities(Claim.RESIDENT);
+    Utilities shortTrip = computeUtilities(3);
+    Utilities longTrip = computeUtilities(7);
+    Utilities noTrip = new Utilities(valuation, Claim.RESIDENT);
 
-    assertThat(longTrip[network.getZone(9)]).isGreaterThan(2 * shortTrip[network.getZone(9)]);
-    assertThat(longTrip[network.getZone(3)])
-        .isEqualTo(shortTrip[network.getZone(3)])
-        .isGreaterThan(noTrip[network.getZone(3)]);
-    assertThat(longTrip[network.getZone(0)]).isEqualTo(noTrip[network.getZone(0)]);
+    assertThat(longTrip.getUtility(network.getZone(9)))
+        .isGreaterThan(2 * shortTrip.getUtility(network.getZone(9)));
+    assertThat(longTrip.getUtility(network.getZone(3)))
+        .isEqualTo(shortTrip.getUtility(network.getZone(3)))
+        .isGreaterThan(noTrip.getUtility(network.getZone(3)));
+    assertThat(longTrip.getUtility(network.getZone(0)))
+        .isEqualTo(noTrip.getUtility(network.getZone(0)));
   }
 
   @Test
@@ -55,9 +60,55 @@ class TripValueTest {
     assertThat(readClaim(phone).kind()).isEqualTo(Claim.Kind.STATION);
   }
 
-  private float[] computeUtilities(int farSite) {
+  @Test
+  void newsThatAnEnvelopeHasBeenNearerSpreadsThroughAnswers() {
+    TestDevice resident = network.addPhone(2);
+    List<byte[]> envelopes = network.createEnvelopes(1, 6, network.getZone(7));
+    network.createPeer(2, 2).sendCopies(envelopes, 1).visit(resident);
+    assertThat(readLead(resident, envelopes)).isZero();
+
+    network.createPeer(2, 2).answerOffers(Offer.createHeldAnswer(false, 2)).visit(resident);
+
+    assertThat(readLead(resident, envelopes)).isEqualTo(2);
+  }
+
+  @Test
+  void routeFromASmallZoneCostsMoreThanTheSameRouteFromALargeOne() {
+    ZoneMap map =
+        TestNetwork.createBuilder(1)
+            .addRelay(new RelaySite("town", TestNetwork.getPosition(1), 2000))
+            .addRoute(0, 1, 50)
+            .build()
+            .getZoneMap();
+    int village = map.findZone(TestNetwork.getPosition(0));
+    int town = map.findZone(TestNetwork.getPosition(1));
+    RouteTable routes = RouteTable.getShared(map);
+
+    assertThat(routes.getCosts(village)[town]).isGreaterThan(routes.getCosts(town)[village]);
+  }
+
+  /** The offer selection skips every copy at or below this weight without computing its value. */
+  @Test
+  void noCopyAtTheMinimumWeightExceedsTheValue() {
+    for (int zone = 0; zone < valuation.getZoneCount(); zone++) {
+      for (float value = 1e-6f; value < 100; value *= 3) {
+        float weight = valuation.findMinWeight(zone, value);
+        for (int hours = 0; hours < 100; hours++) {
+          assertThat(valuation.computeValue(zone, weight, hours)).isLessThan(value);
+        }
+      }
+    }
+  }
+
+  private int readLead(TestDevice phone, List<byte[]> envelopes) {
+    int answer =
+        network.createPeer(2, 2).ignoreOffers().probe(envelopes).visit(phone).answers.get(0);
+    return Offer.getLead((byte) answer);
+  }
+
+  private Utilities computeUtilities(int farSite) {
     List<Heading> headings = List.of(new Heading(network.getZone(farSite), 1));
-    return valuation.computeUtilities(new Claim(Claim.Kind.PHONE, true, headings, 0, 0, 0));
+    return new Utilities(valuation, new Claim(Claim.Kind.PHONE, true, headings, 0, 0, 0));
   }
 
   private Claim readClaim(TestDevice phone) {
