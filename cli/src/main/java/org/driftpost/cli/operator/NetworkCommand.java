@@ -152,10 +152,17 @@ public final class NetworkCommand extends OperatorSupport {
           List<String> names)
       throws IOException {
     Set<String> revokedNames = new LinkedHashSet<>();
+    AtomicBoolean onlyHubs = new AtomicBoolean();
     if (signer.signUpdate(
-        true, update -> names.forEach(name -> revokedNames.add(update.revokeCode(name))))) {
+        true,
+        update -> {
+          names.forEach(name -> revokedNames.add(update.revokeCode(name)));
+          onlyHubs.set(update.revokesOnlyHubs());
+        })) {
       printFormatted(
-          "Revoked %s. Phones enrolled there need a new code from 'network enroll' before the switch.",
+          onlyHubs.get()
+              ? "Revoked %s. Each gateway refuses it once it has the update."
+              : "Revoked %s. Phones enrolled there need a new code from 'network enroll' before the switch.",
           String.join("; ", revokedNames));
     }
   }

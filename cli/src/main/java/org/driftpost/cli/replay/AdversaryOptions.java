@@ -20,9 +20,9 @@ final class AdversaryOptions {
 
   @Option(
       names = "--adversary-keys",
-      paramLabel = "relay|one_phone|every_zone",
+      paramLabel = "relay|one_phone|stations|every_zone",
       description =
-          "The relays' keys: their own (default), also one village's enrollment code, or also"
+          "The relays' keys: their own (default), also one village's enrollment code, also the gateways' and stationary couriers' codes, or also"
               + " every zone's.")
   private @Nullable AdversaryKeys keys;
 

@@ -101,7 +101,7 @@ class GatewayTest {
 
       runCommand("network", "revoke", "--network-dir", network, "--yes", "uplink-East");
       west.run("network", "install", network + "/network.dpn");
-      waitUntil("the refusal", () -> getGauge(east, "gateway_connections") == 0);
+      waitUntil("the refusal", () -> east.run("status").contains("hubs refuse this gateway"));
       assertThat(getGauge(server, "hub_gateways")).isOne();
     }
   }

@@ -42,6 +42,9 @@ record Frame(byte[] bytes, Consumer<Boolean> outcomeListener) {
   /** The sender closes the connection once both ends have answered and confirmed all frames. */
   static final byte FINISH = 11;
 
+  /** From a hub: another instance has connected with the receiver's key. The connection ends. */
+  static final byte REPLACED = 12;
+
   Frame(byte[] bytes) {
     this(bytes, confirmed -> {});
   }

@@ -25,11 +25,16 @@ public final class GatewayConnection {
     REFUSED,
     /** Another connection has the same two keys. */
     DUPLICATE,
+    /** Another device has connected to the hub with this node's code. */
+    REPLACED,
     TIMEOUT
   }
 
   /** Covers connecting and the handshake at a round trip of 12 s, with one lost packet. */
   private static final long SETUP_TIMEOUT_MILLIS = 60_000;
+
+  /** A dialer's hello follows its TCP handshake at once. */
+  private static final long HELLO_TIMEOUT_MILLIS = 20_000;
 
   /** Below the usual timeout of a mobile network's NAT, at 0.2 MB a day. */
   private static final long KEEPALIVE_MILLIS = 180_000;
@@ -178,6 +183,13 @@ public final class GatewayConnection {
     close();
   }
 
+  /** Ends the connection with a last frame of {@code kind}. */
+  void failWithNotice(byte kind, Failure cause) {
+    queueFrame(Frame.start(kind));
+    failure = cause;
+    endSession();
+  }
+
   /** Returns the peer's key and zone. Only for an established connection, as the next method. */
   Credentials.Member getMember() {
     return Objects.requireNonNull(peer).member();
@@ -218,6 +230,9 @@ public final class GatewayConnection {
   private long getDeadlineMillis() {
     if (closed) {
       return Long.MAX_VALUE;
+    }
+    if (!dialer && peer == null) {
+      return startMillis + HELLO_TIMEOUT_MILLIS;
     }
     if (!isEstablished()) {
       // Only the upload of a network file to the peer may take longer, and a download resumes.
@@ -278,9 +293,7 @@ public final class GatewayConnection {
         startSessionIfReady();
       }
     } else if (trustsPeer || !peer.files().isPeerNewer()) {
-      queueFrame(Frame.start(Frame.UNTRUSTED));
-      failure = Failure.PEER_UNTRUSTED;
-      endSession();
+      failWithNotice(Frame.UNTRUSTED, Failure.PEER_UNTRUSTED);
     }
   }
 
@@ -309,6 +322,7 @@ public final class GatewayConnection {
       }
       case Frame.FINISH -> peerFinishing = true;
       case Frame.UNTRUSTED -> fail(Failure.REFUSED);
+      case Frame.REPLACED -> fail(Failure.REPLACED);
       case Frame.FILE_OFFER -> files.handleOffer(body);
       case Frame.FILE_PART -> files.handlePart(body);
       case Frame.FILE_REQUEST -> {

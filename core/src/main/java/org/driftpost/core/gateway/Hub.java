@@ -43,7 +43,11 @@ final class Hub {
   Session startSession(GatewayConnection connection) {
     Member member = connection.getMember();
     HubSession previous = sessionsById.get(member.getId());
-    if (previous != null) {
+    if (previous != null
+        && previous.connection.getPeerInstanceId() != connection.getPeerInstanceId()) {
+      // After a restart nobody reads this. A gateway that does shares its code with another.
+      previous.connection.failWithNotice(Frame.REPLACED, GatewayConnection.Failure.DUPLICATE);
+    } else if (previous != null) {
       previous.connection.fail(GatewayConnection.Failure.DUPLICATE);
     }
     HubSession session = new HubSession(connection, member.getId());

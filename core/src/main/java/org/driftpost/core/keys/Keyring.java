@@ -238,7 +238,7 @@ public final class Keyring {
   EnrollmentStatus getStatus(long nowSeconds, Map<Long, CodeState> issuedCodes) {
     KeySchedule schedule = network.getKeySchedule();
     int generation = schedule.isEmpty() ? 0 : schedule.getCurrentGeneration(nowSeconds).number();
-    Village village = home == null ? null : network.getZoneMap().findVillage(home);
+    Village village = home == null || isHub() ? null : network.getZoneMap().findVillage(home);
     return new EnrollmentStatus(
         getState(nowSeconds),
         isCourier(),

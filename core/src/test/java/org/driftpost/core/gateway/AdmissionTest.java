@@ -55,6 +55,17 @@ class AdmissionTest extends GatewayFixture {
   }
 
   @Test
+  void gatewayLearnsThatAnotherDeviceHasItsCode() {
+    Stream first = connect(source, hub);
+    runFor(1);
+
+    connect(addGateway(SOURCE_SITE, STORAGE_BYTES), hub);
+    runFor(1);
+
+    assertThat(first.ends.get(0).getFailure()).isEqualTo(Failure.REPLACED);
+  }
+
+  @Test
   void revocationSpreadsFromOneGatewayAndEndsTheRevokedOne() {
     Host other = addGateway(2, STORAGE_BYTES);
     connect(other, hub);

@@ -45,6 +45,9 @@ public final class GatewayTransport implements Transport {
   /** Enough for every gateway to redial at once. Each takes about 6 kB. */
   private static final int MAX_UNESTABLISHED_COUNT = 512;
 
+  /** Exceeds the longest delay between two attempts. */
+  private static final long FAILURE_REPORT_MILLIS = 20 * 60_000;
+
   private static final int READ_BYTES = 32 * 1024;
 
   private final EventLoop loop;
@@ -66,6 +69,8 @@ public final class GatewayTransport implements Transport {
   private @Nullable NetworkFile dialedNetwork;
   private long checkedCommitCount;
   private boolean online = true;
+  private long refusedMillis = Long.MIN_VALUE;
+  private long replacedMillis = Long.MIN_VALUE;
 
   /** Call it on the loop's thread, or before the loop starts. */
   public GatewayTransport(EventLoop loop, GatewaySettings settings, Path dataDirectory)
@@ -176,6 +181,9 @@ public final class GatewayTransport implements Transport {
       gauges.put("gateway_connections", (long) countEstablished());
       gauges.put("gateway_bytes_today", budget.getUsedBytes());
       gauges.put("gateway_paused", budget.isExhausted() ? 1L : 0L);
+      long sinceMillis = loop.getClock().getMonotonicMillis() - FAILURE_REPORT_MILLIS;
+      gauges.put("gateway_refused", refusedMillis > sinceMillis && countEstablished() == 0 ? 1L : 0L);
+      gauges.put("gateway_code_shared", replacedMillis > sinceMillis ? 1L : 0L);
     }
     return gauges;
   }
@@ -333,7 +341,11 @@ public final class GatewayTransport implements Transport {
     } else if (failure == GatewayConnection.Failure.PEER_UNTRUSTED) {
       loop.getLog()
           .logWarning(peer + " is not in the network file, or did not prove the gateway key");
+    } else if (failure == GatewayConnection.Failure.REPLACED) {
+      replacedMillis = loop.getClock().getMonotonicMillis();
+      loop.getLog().logWarning("another device uses this gateway's code, and takes its copies");
     } else if (failure == GatewayConnection.Failure.REFUSED) {
+      refusedMillis = socket.dialed ? loop.getClock().getMonotonicMillis() : refusedMillis;
       loop.getLog()
           .logWarning(
               peer + " has refused this node: its code is revoked, or its key file differs");

@@ -32,6 +32,8 @@ public final class NetworkUpdate {
   /** The longest time until nodes switch to new keys, unless the operator gives another. */
   public static final Duration DEFAULT_OVERLAP = Duration.ofDays(14);
 
+  private static final int MAX_HOST_NAME_LENGTH = 253;
+
   private final OperatorState previous;
 
   /** Null unless this update also follows a file of another copy of the directory. */
@@ -240,6 +242,11 @@ public final class NetworkUpdate {
         || state.findCourier(name).isPresent()) {
       throw new RefusedException(
           "a hub needs a name that no relay or courier has, but has '" + name + "'");
+    }
+    if (host.length() > MAX_HOST_NAME_LENGTH) {
+      throw new RefusedException(
+          "a host name has at most %s characters, but this has %s"
+              .formatted(MAX_HOST_NAME_LENGTH, host.length()));
     }
     int number =
         state.findHub(name).map(GatewayKeys.HubEntry::holderNumber).orElseGet(holderNumbers::next);

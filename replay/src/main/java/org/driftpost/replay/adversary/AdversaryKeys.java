@@ -28,6 +28,8 @@ public enum AdversaryKeys {
   RELAY,
   /** The enrollment code of the largest village. */
   ONE_PHONE,
+  /** The codes of all gateways and stationary couriers. */
+  STATIONS,
   /** The worker key and the key of every zone. */
   EVERY_ZONE;
 
@@ -51,13 +53,29 @@ public enum AdversaryKeys {
     }
   }
 
+  /** In a replay, a station has the keys of its own zone and of the adjoining ones. */
+  private static int[] listStationZones(Scenario scenario, ZoneMap zones) {
+    int[] stations = scenario.listNodes(node -> scenario.getNode(node).isStationaryCourier());
+    if (stations.length == 0) {
+      throw new RefusedException(
+          "--adversary-keys stations needs --gateway-count or --stationary-couriers");
+    }
+    return IntStream.of(stations)
+        .map(node -> zones.findZone(scenario.getHome(node)))
+        .flatMap(zone -> IntStream.concat(IntStream.of(zone), IntStream.of(zones.getNeighbors(zone))))
+        .distinct()
+        .toArray();
+  }
+
   private EnrollmentCode issueCode(Scenario scenario, NetworkFile network) {
     KeyAuthority authority = ScenarioNetwork.createKeyAuthority(network);
     ZoneMap zones = network.getZoneMap();
-    if (this == EVERY_ZONE) {
+    if (this != ONE_PHONE) {
       return authority.issueCourierCode(
-          NetworkBuilder.MAX_RELAY_COUNT + scenario.getNodeCount(),
-          IntStream.range(0, zones.getZoneCount()).toArray());
+          ScenarioNetwork.getHolderNumber(scenario.getNodeCount()),
+          this == EVERY_ZONE
+              ? IntStream.range(0, zones.getZoneCount()).toArray()
+              : listStationZones(scenario, zones));
     }
     int[] phoneCounts = scenario.countPhonesByRelay();
     int largestRelay =
