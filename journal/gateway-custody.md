@@ -1,5 +1,7 @@
 # Custody between gateways
 
+[Hubs](gateway-hubs.md) have since replaced the offers, the routes and the forwarding. The derived queue, the stored bit, the order and the quota remain.
+
 **Problem.** Gateway links ran the round of two phones, which is built to send a good part of a store cheaply. Two tests at scale showed messages that never crossed, with every link up.
 
 - A hub with 13 peers and 30,000 copies kept 56 to 59 of 132 new messages. A round examined 8,192 slots and the recent copies, and every link's rounds aged the recent ones.

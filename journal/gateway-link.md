@@ -1,5 +1,7 @@
 # The gateway link
 
+This is the link up to release 0.4.0. [Hubs](gateway-hubs.md) have replaced it, except for the hourly cap.
+
 **Problem.** A link between zones is exempt from the check that stops relays from tunnelling frames, so the host must know that its peer
 is a gateway. The network key cannot show that, since every relay has it.
 

@@ -82,7 +82,8 @@ final class StatusReport {
     report.put("last_encounter", JsonViews.formatOptionalTime(status.lastEncounterSeconds()));
     host.describeLinks(report);
     Warning.GATEWAY_REFUSED.addIf(report.at("/links/gateway_refused").asInt() > 0, warnings);
-    Warning.GATEWAY_CODE_SHARED.addIf(report.at("/links/gateway_code_shared").asInt() > 0, warnings);
+    Warning.GATEWAY_CODE_SHARED.addIf(
+        report.at("/links/gateway_code_shared").asInt() > 0, warnings);
     return report;
   }
 

@@ -182,7 +182,8 @@ public final class GatewayTransport implements Transport {
       gauges.put("gateway_bytes_today", budget.getUsedBytes());
       gauges.put("gateway_paused", budget.isExhausted() ? 1L : 0L);
       long sinceMillis = loop.getClock().getMonotonicMillis() - FAILURE_REPORT_MILLIS;
-      gauges.put("gateway_refused", refusedMillis > sinceMillis && countEstablished() == 0 ? 1L : 0L);
+      gauges.put(
+          "gateway_refused", refusedMillis > sinceMillis && countEstablished() == 0 ? 1L : 0L);
       gauges.put("gateway_code_shared", replacedMillis > sinceMillis ? 1L : 0L);
     }
     return gauges;

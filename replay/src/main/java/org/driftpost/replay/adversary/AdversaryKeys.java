@@ -10,7 +10,6 @@ import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.model.Role;
-import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.platform.NodeListener;
@@ -62,7 +61,8 @@ public enum AdversaryKeys {
     }
     return IntStream.of(stations)
         .map(node -> zones.findZone(scenario.getHome(node)))
-        .flatMap(zone -> IntStream.concat(IntStream.of(zone), IntStream.of(zones.getNeighbors(zone))))
+        .flatMap(
+            zone -> IntStream.concat(IntStream.of(zone), IntStream.of(zones.getNeighbors(zone))))
         .distinct()
         .toArray();
   }

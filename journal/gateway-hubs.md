@@ -1,0 +1,73 @@
+# Hubs
+
+**Problem.** Gateways ran encounters with each other, and forwarded for those behind NAT. A hub was a gateway, so it saw every address; all gateways shared one key; a busy link moved about 1 GB a day in empty rounds;
+and after a hub's death the slowest message waited 282 s with a second hub running, because routes aged by minutes. [Custody](gateway-custody.md) had fixed the stranded copies, and its queues, order and stored bit stay.
+
+The options below were rejected by reasoning, unless they have a number.
+
+## What a hub is
+
+| Option | Why not |
+|---|---|
+| Encounters between the two gateways, tunnelled through the hub | Both must be online together, and phones are not |
+| A program of its own | The daemon already has the store for the network file, the configuration, the service and the metrics |
+| A node with a relay's code, and a queue of opaque packets for each recipient | Chosen. A gateway that listens runs the same class, and reaches it through a pipe in memory |
+
+**The hub syncs nothing.** The origin keeps each copy until the exit has synced it, so a hub's disk only saves time, and bounds its memory. A restart changes its instance ID, and the senders then probe.
+Files are deleted every 2 s, not when they empty, so that a busy queue reuses its last one. Memory has 8 bytes for each packet, by sender, so that senders take turns.
+
+## How a sender finds out that a hub has failed
+
+| Option | Why not |
+|---|---|
+| Repeat through the other hub after 10 s | A recipient that is off, or that drains an hour's backlog at 2,400 bit/s, gets everything twice or more |
+| The hub reports who is connected | It needs a roster of 300 at each dial, which is 6 s at 2,400 bit/s, and it does not cover a hub that loses or drops packets |
+| A probe through every hub, answered by the recipient | Chosen. One rule covers a dead, paused, cut, full or emptied hub, a lost outcome and a recipient's crash. It costs 9 probes of 53 bytes for each hub and sender while a gateway is off for a day |
+
+The reply lists the hubs from which its sender is receiving *packets*. Any bytes would not do: a hub that confirms the recipient's own frames can still have dropped this sender's.
+A late reply says nothing of other hubs, because a gateway that has just come online reaches one hub first; so it counts only when it is prompt, or the second in a row.
+
+## Smaller decisions
+
+- **No offers.** An envelope has about 100 bytes and an offer 8, but an offer costs a second trip through the hub, which is hours between two phones. So an envelope that reaches two gateways crosses twice.
+- **Outcomes name addresses,** not packet numbers: a phone is often restarted before the outcome returns.
+- **Packets have about 1 kB.** With 16 kB a sender on a fast link would block a recipient whose slow link lasts 20 s. The price is 8 copies for each pair of cipher calls.
+- **Static keys seal a packet.** A handshake between two gateways needs both online. So a stolen gateway opens recorded packets, and shows their addresses; the envelopes stay sealed.
+- **Noise IX with the network key as its pre-shared key.** A `--gateway-peer` has no known key, which rules out IK, and a stranger fails at one tag check, before any key agreement.
+- **A file is taken from a peer that the hub does not know,** since it is signed. Otherwise the first gateway, whose code is newer than the hub's, could never connect.
+- **The shared key admits nobody once the file lists keys.** Accepting either would let a thief make a new identity, and `network revoke` would end nothing.
+- **A gateway that is off still gets its copies,** beside the next nearest. That needs no probe for its return, and it delivers directly if it returns in time. The 6 h are a guess.
+- **The app's switch is off by default,** because it spends the owner's data and shows the phone's address.
+
+## The three losses of the earlier custody
+
+| Loss | Cause | Fix |
+|---|---|---|
+| A power loss in a compaction | The file was deleted before its items were synced elsewhere | The cache appends, syncs and then deletes |
+| 30 of 2,050 when the origin was killed just after a visit | They were in the write buffer, and the link had acknowledged them | A copy in custody is synced before its record is acknowledged |
+| 4,246 of a burst of 5,000 into 1 MB | The exit acknowledged, and evicted for the next arrivals | An arrival is protected until phones have taken it; a full exit refuses |
+
+The simulator found a fourth: an exit that loses its cache files after acknowledging. Voiding acknowledgments at every restart would cost about 0.8 MB each time, and phones restart daily.
+So a gateway sends a reset only if it starts with no arrival at all. The loss of some files, and an old disk image, are left to the authors' resends.
+
+## Wrong guesses
+
+- **A first window of 4 kB** stalled for good on links that broke after 3 kB: 120 of 400 copies. Each end's confirmations waited behind its own data, so the hub repeated a growing pile of outcomes. It now starts at one packet.
+- **Resets had the lowest priority.** They then followed the outcomes of the same instance and voided them: 801,693 packets for 1.92 million copies, against 481,936 once a reset precedes any outcome. Only the saturation case showed it.
+- **The proof used the shared key as an HMAC key,** which pads with zeros, so 16 and 32 zero bytes were one key. It is now a length-prefixed input.
+- **A heap of 96 MB** left a hub at 249 to 296 MB resident, of which the JVM had committed 127. The rest was malloc's arenas; with one arena and two compiler threads the saturation case fell from 265 to 171 MB.
+- **Two devices with one code** displaced each other in silence, and each acknowledged a part of the copies. An independent test found it. The hub now tells the displaced instance, which only a running one can read.
+
+## Placement
+
+`network plan` and the replay use the model's greedy k-median, with two changes that an operator's data forces: a site's visits are its workers plus its zone's trips, where the model counts encounters,
+and the cost without a gateway is the map's mean route cost, where the model has 60. Neither was compared with the model's placement.
+
+In a replay each gateway dials one hub every 10 minutes, with the real bytes. A connection that stayed open would tie all workers to one virtual time.
+
+## Measurements
+
+[The manual](../docs/gateways.md#measurements) has the results of `scripts/run-benchmark hub`. An independent test on real daemons got 3,769 of 3,769 messages once, the slowest after 12 s, with one or both hubs paused, killed or wiped, and with origin and exit killed.
+
+The hub's roofline is two cipher calls, a write and a read for a packet of 8 copies and for its outcomes: 414,000 copies for each CPU second by the JDK's ChaCha20-Poly1305, 1,030,000 by the page cache, and 295,000 by both.
+The hub reaches 39% of that, its warm-up included. The rest was not profiled, since the region needs 3.5 copies a second.
