@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.driftpost.cli.Main;
 import org.driftpost.cli.node.InvitationSession;
 import org.driftpost.cli.node.NodeSession;
