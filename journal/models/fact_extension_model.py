@@ -50,9 +50,11 @@ def get_status(disk, options):
     may_follow_lost_leave = any(
         bind.index in head.parents & disk.leaves and bind.stream < head.stream
         for head in list_heads(facts, RULE)
+        if head.kind == RETIRE
         for bind in facts
     )
-    return "awaiting" if awaits_device(facts, RULE) and not may_follow_lost_leave else "out"
+    has_left = any(head.index in disk.leaves for head in list_heads(facts, RULE))
+    return "awaiting" if awaits_device(facts, RULE) and not may_follow_lost_leave and not has_left else "out"
 
 
 def sign_fact(world, kind, device):
@@ -95,9 +97,10 @@ def reconcile_member(world, options, is_caught_up):
         return reconcile_member(sign_fact(world, RETIRE, active), options, is_caught_up)
     is_complete = all(fact.parents <= {other.index for other in facts} for fact in facts)
     is_complete |= all(head.stream == world.stream > 0 for head in list_heads(facts, RULE))
-    needs_bind = status == "awaiting" or (status != "active" and "repeat" in options and is_added_since_restore(world))
+    is_repeated = status != "active" and "repeat" in options and is_added_since_restore(world)
+    needs_bind = is_repeated or (status == "awaiting" and is_complete)
     awaits_leave = not is_caught_up and status == "awaiting" and any(fact.kind == BIND for fact in disk.facts)
-    if needs_bind and is_complete and not awaits_leave and not list_retirements(facts, disk.device, RULE):
+    if needs_bind and not awaits_leave and not list_retirements(facts, disk.device, RULE):
         return sign_fact(world, BIND, disk.device)
     if facts and all(fact.stream == PROVISIONAL for fact in facts) and is_caught_up:
         return sign_fact(world, BIND, active) if status == "active" else sign_fact(world, REMOVE, None)

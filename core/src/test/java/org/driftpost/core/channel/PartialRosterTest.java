@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,6 +33,26 @@ class PartialRosterTest extends GroupFixture {
     exchangeAll(RECEIPT_HOURS);
 
     assertThat(cai.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void factsThatABlockHasDiscardedBeforeTheirHeaderAreSentAgain() {
+    TestEndpoint ben = addContact("ben");
+    addContact("cai");
+    exchangeAll(RECEIPT_HOURS);
+    alice.getMessenger().createGroup("group", List.of("ben", "cai"), false);
+    List<byte[]> envelopes = alice.takeEnvelopes();
+    ben.fetch(envelopes.subList(1, envelopes.size()));
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(ben.getMessenger().findContact("group")).isNull();
+
+    long aliceId = ben.getContact("alice").id();
+    ben.getMessenger().removeContact("alice");
+    ben.getMessenger().unblockContact(aliceId);
+    exchangeAll(2 * RECEIPT_HOURS);
+    acceptGroup(ben);
+
+    assertThat(listMemberNames(ben)).containsExactlyInAnyOrder("alice", "cai");
   }
 
   @ParameterizedTest

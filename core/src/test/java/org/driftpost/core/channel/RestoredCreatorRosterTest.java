@@ -81,6 +81,48 @@ class RestoredCreatorRosterTest extends GroupFixture {
     assertThat(ben.receiveAllTexts()).containsExactly("for both");
   }
 
+  @Test
+  void memberFollowsItsDeviceWhenTheLostDiskHasReplacedItToo() {
+    TestEndpoint cai = addContact("cai");
+    createGroup(false, "ben", "cai");
+    MemoryStorage backup = alice.storage.copy();
+    TestEndpoint next = replaceDevice("cai");
+    exchangeAll(RECEIPT_HOURS, cai);
+    inFlight.clear();
+
+    restore(alice, backup);
+    String invitation = alice.getMessenger().replaceContact("cai");
+    exchangeAll(RECEIPT_HOURS, cai, next);
+    next.getMessenger().acceptInvitation("alice again", invitation);
+    for (int round = 0; round < 3; round++) {
+      exchangeAll(RECEIPT_HOURS, cai);
+      acceptGroup(next);
+    }
+
+    assertThat(listMemberNames(alice)).containsExactlyInAnyOrder("ben", "cai");
+    alice.send("group", "for the next device");
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(next.receiveAllTexts()).containsExactly("for the next device");
+    assertThat(cai.receiveAllTexts()).isEmpty();
+  }
+
+  @Test
+  void additionWinsOverALostRemovalWhoseParentNoNodeHas() {
+    TestEndpoint cai = addContact("cai");
+    createGroup(true, "cai");
+    MemoryStorage backup = alice.storage.copy();
+    setMembers("ben", "cai");
+    setMembers("cai");
+    exchangeAll(RECEIPT_HOURS, ben);
+    inFlight.clear();
+
+    restore(alice, backup);
+    setMembers("ben", "cai");
+    exchangeAll(3 * RECEIPT_HOURS);
+
+    assertThat(listMemberNames(alice)).containsExactlyInAnyOrder("ben", "cai");
+  }
+
   /** Ben is offline for {@code offlineHours} after his header has returned the team to alice. */
   private void restoreCreatorWithOfflineMember(int offlineHours) {
     MemoryStorage backup = alice.storage.copy();

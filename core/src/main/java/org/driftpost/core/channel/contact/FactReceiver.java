@@ -78,8 +78,17 @@ record FactReceiver(
         this::release);
   }
 
+  /** The sender counts them as delivered, so after an unblock this node asks for them. */
   void discardEarlyNotices(long senderId) {
-    early.release(notice -> notice.senderId() == senderId, notice -> true);
+    Device sender = devices.find(senderId);
+    early.release(
+        notice -> notice.senderId() == senderId,
+        notice -> {
+          if (sender != null) {
+            inventories.requestGroup(sender, getLogId(notice));
+          }
+          return true;
+        });
   }
 
   private boolean release(Notice notice) {

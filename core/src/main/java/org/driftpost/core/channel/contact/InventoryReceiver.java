@@ -59,10 +59,7 @@ record InventoryReceiver(
   void compare(Device author, int shortId, int digest) {
     List<GroupRecord> candidates = groups.listByShortId(shortId);
     if (candidates.isEmpty()) {
-      LogId unknown = new LogId(FactSender.UNKNOWN_ISSUER_ID, shortId);
-      if (peers.listLogs(author.getId()).size() < MAX_LOGS_PER_DEVICE) {
-        request(author, unknown);
-      }
+      requestUnknown(author, new LogId(FactSender.UNKNOWN_ISSUER_ID, shortId));
     }
     long nowSeconds = clock.getNowSeconds();
     for (GroupRecord group : candidates) {
@@ -84,6 +81,18 @@ record InventoryReceiver(
         groups.save(group);
         request(author, group.logId);
       }
+    }
+  }
+
+  /** Asks for the header and the facts of a group that {@code creator} may have. */
+  void requestGroup(Device creator, long id) {
+    requestUnknown(creator, new LogId(FactSender.UNKNOWN_ISSUER_ID, (int) id));
+    requestUnknown(creator, new LogId(creator.getId(), id));
+  }
+
+  private void requestUnknown(Device device, LogId logId) {
+    if (peers.listLogs(device.getId()).size() < MAX_LOGS_PER_DEVICE) {
+      request(device, logId);
     }
   }
 

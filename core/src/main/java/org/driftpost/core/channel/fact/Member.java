@@ -80,10 +80,9 @@ public final class Member {
     if (heads.isEmpty()) {
       return Status.OUT;
     }
-    if (heads.stream().allMatch(Fact::isRetire)) {
-      return heads.stream().anyMatch(this::mayFollowLostLeave)
-          ? Status.OUT
-          : Status.AWAITING_DEVICE;
+    if (heads.stream().anyMatch(Fact::isRetire)) {
+      // A Bind beside a Retire disputes only the device, which the creator then binds anew.
+      return heads.stream().anyMatch(this::endsMembership) ? Status.OUT : Status.AWAITING_DEVICE;
     }
     long deviceId = heads.get(0).getDeviceId();
     if (isRetired(deviceId)
@@ -92,6 +91,12 @@ public final class Member {
       return Status.OUT;
     }
     return heads.stream().anyMatch(this::hasLeave) ? Status.LEFT : Status.ACTIVE;
+  }
+
+  private boolean endsMembership(Fact head) {
+    return head.isRetire()
+        ? mayFollowLostLeave(head)
+        : head.getKind() == Kind.REMOVE || hasLeave(head);
   }
 
   /** Otherwise the issuer has not known of the Leave, which may then be a thief's. */

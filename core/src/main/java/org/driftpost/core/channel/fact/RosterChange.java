@@ -27,20 +27,20 @@ public enum RosterChange {
    * the owner's addition in the present {@code incarnation} with an end from before that restore.
    */
   public static RosterChange select(Member member, ContactState contact, long incarnation) {
-    boolean canBind =
+    if (member.getStatus() == Member.Status.ACTIVE) {
+      return contact == ContactState.REPLACED
+          ? RETIRE
+          : contact == ContactState.DISPUTED ? SUSPEND : NONE;
+    }
+    // A repeated addition binds the device that the owner has just bound, so it needs no parent.
+    boolean binds =
         contact == ContactState.CONNECTED
-            && member.getStatus() != Member.Status.ACTIVE
-            && (member.isComplete()
-                || member.getHeads().stream()
-                    .allMatch(head -> isSignedSinceRestore(head, incarnation)));
-    return switch (member.getStatus()) {
-      case ACTIVE ->
-          contact == ContactState.REPLACED
-              ? RETIRE
-              : contact == ContactState.DISPUTED ? SUSPEND : NONE;
-      case AWAITING_DEVICE -> canBind ? BIND : NONE;
-      case LEFT, OUT -> canBind && isAddedSinceRestore(member, incarnation) ? BIND : NONE;
-    };
+            && (isAddedSinceRestore(member, incarnation)
+                || (member.getStatus() == Member.Status.AWAITING_DEVICE
+                    && (member.isComplete()
+                        || member.getHeads().stream()
+                            .allMatch(head -> isSignedSinceRestore(head, incarnation)))));
+    return binds ? BIND : NONE;
   }
 
   /**
