@@ -45,6 +45,8 @@ upgrade. Each row removes one part; "test" means that only a directed test cover
 | A log retires a device's earlier users | A team that never had the former user shows the next one under that name (GR112) | Test: `InactiveMemberDeviceTest` |
 | A contact is exempt by any Bind of its subject, not only its first | A phone returns to its first user, and the second one's Retire holds that contact | Test: `InactiveMemberDeviceTest` |
 | A member that this incarnation has retired is bound also if a parent is missing | Add, remove, restore, add, replace. No node has the first Bind, so the new phone never joins. 2 of about 300 seeds of `TeamConvergenceTest`; both models still hold | Test: `RestoredCreatorRosterTest` |
+| A member whose heads are Retire and Bind facts awaits a device | Replace, connect, restore, replace, receive the lost Bind: the member is out, although no disk has removed it. The control is `device_fact_model.py 8 retire_conflicts`; neither rule has a violation | 15,430 owner's decisions, against 14,248 |
+| A repeated addition needs no parent | Add, remove, restore, add, receive only the Remove: the addition is never repeated. It binds the device that the owner has just bound, and a Retire in transit stays in force | Test: `RestoredCreatorRosterTest` |
 | A new fact's position exceeds every known one | A slow clock draws a lower incarnation, and a lost Remove then seems to follow a later Bind | Test: `MergeRulePropertyTest` |
 
 The repeated addition has a cost, in 117 states: a Leave that crosses it does not cover it, and the member is asked again. Its first version was wrong twice, and the model showed both: a list's

@@ -12,7 +12,7 @@ Each was traced with a build that prints every sealed and opened packet.
 
 I first wanted to decide 8003167 by the facts alone: a leave does not cover a Bind that follows an own Leave. But an owner who restores an older backup and then leaves has the same facts, and means that Bind.
 
-The merge rules are unchanged, and the models have no catch-up and no pair handshake.
+These change no merge rule, and the models have no catch-up and no pair handshake.
 
 ## Found by further seeds
 
@@ -23,5 +23,10 @@ The merge rules are unchanged, and the models have no catch-up and no pair hands
 | `contact replace` was refused in a store of 32,000 bytes with 1,751 to 2,603 free, four times in 100,000 seeds. It left space for receipts, like a send | A replacement may use that space, since the old device's keys and envelopes free more | `QuotaTest.deviceIsReplacedInAStoreTooFullForANewContact` |
 | A vaccine ended a week's silence only in memory, so a restart showed `unanswered` again until the next packet | It is saved if the wait had lasted half a week. The daily tasks save a shorter one in time | `VaccineTest.vaccineEndsALongSilenceAlsoAfterARestart` |
 | The checker missed a restore after damage in the same second as an earlier restore | It compares incarnations | |
+| A restored creator retired a member's device, which its lost disk had retired and replaced already. The heads were a Retire and a Bind, so the member was out, in 2 of about 60,000 conversations | [Merge rule 3](../facts.md): such a member awaits a device | `RestoredCreatorRosterTest.memberFollowsItsDeviceWhenTheLostDiskHasReplacedItToo` |
+| A restored list's owner added a member, and a witness returned a lost Remove whose parent no node had. The addition was never repeated | Merge rule 8: a repeated addition needs no parent | `RestoredCreatorRosterTest.additionWinsOverALostRemovalWhoseParentNoNodeHas` |
+| Facts overtook their header and were acknowledged, and a block then discarded them. After the unblock the team had no members | A node asks for what it has discarded | `PartialRosterTest.factsThatABlockHasDiscardedBeforeTheirHeaderAreSentAgain` |
+| Carriers gave a node its contact's two-day-old handshakes again after each restart, and each counted as a delay. The re-send of a list's message then came too late for a member whose full store took no copies | An envelope at a reusable address gives only the first sample | `PairHandshakeTest.oldHandshakeThatArrivesAgainDoesNotDelayAResend` |
+| A clock ran fast for 9 days, and its lead was confirmed in parts. A correction could take back only three days' worth, so the node distrusted the right time | Confirmed jumps add up in the revocable time. Downtime still does not | `NodeClockTest.correctionOfADriftThatWasConfirmedInPartsIsAccepted` |
 | A loss query ended with its oldest message, but stayed due, and its younger messages got no new query until the device was next marked | An ended query marks its device | `RestoreReportTest.queryIsRenewedWhenItsOldestMessageCanNoLongerBeResent` |
 | A full reconciliation did work that a full store had postponed by 10 minutes, once space was free | `checkReconciled` counts that work as pending, which it is | |

@@ -216,12 +216,15 @@ public final class NodeClock {
   private void updateConfirmation(long elapsedMillis, boolean afterGap) {
     leads.limitTo(wallMillis - confirmedMillis);
     long pendingMillis = leads.getTotalMillis();
+    long downtimeMillis = leads.getDowntimeMillis();
     long newlyConfirmedMillis = leads.takeConfirmedMillis(elapsedMillis);
-    if (newlyConfirmedMillis > 0) {
-      confirmedMillis += newlyConfirmedMillis;
-      // A wrong date that was set in several steps is confirmed in as many.
-      revocableMillis = Math.max(revocableMillis, pendingMillis);
-    }
+    confirmedMillis += newlyConfirmedMillis;
+    // Each jump while the node ran is an error, and errors add up. Downtime is mostly real, but a
+    // wrong date that was set over several starts is confirmed in as many steps.
+    revocableMillis =
+        leads.getDowntimeMillis() == downtimeMillis
+            ? revocableMillis + newlyConfirmedMillis
+            : Math.max(revocableMillis, pendingMillis);
     long addedMillis = wallMillis - confirmedMillis - leads.getTotalMillis();
     if (addedMillis > JITTER_MILLIS) {
       leads.addLead(addedMillis, afterGap);

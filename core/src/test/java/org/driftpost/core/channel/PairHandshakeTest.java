@@ -176,6 +176,26 @@ class PairHandshakeTest extends GroupFixture {
     assertThat(ben.getContact("alice").state()).isEqualTo(Contact.State.ESTABLISHED);
   }
 
+  @Test
+  void oldHandshakeThatArrivesAgainDoesNotDelayAResend() {
+    blockAndUnblock(ben);
+    List<byte[]> handshakes = ben.takeEnvelopes();
+    alice.fetch(handshakes);
+    exchangePromptly();
+    clock.advanceSeconds(2 * DAY_SECONDS);
+    exchangePromptly();
+    for (int restart = 0; restart < 4; restart++) {
+      alice.restart();
+      alice.fetch(handshakes);
+    }
+    alice.send("ben", "lost once");
+    alice.takeEnvelopes();
+
+    TestEndpoint.exchangeEnvelopes(alice, ben, 2 * RECEIPT_HOURS + 24);
+
+    assertThat(ben.receiveTexts()).containsExactly("lost once");
+  }
+
   private void blockAndUnblock(TestEndpoint endpoint) {
     clock.advanceSeconds(60);
     Contact contact = endpoint.getMessenger().listContacts().get(0);

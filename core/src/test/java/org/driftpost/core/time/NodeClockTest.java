@@ -211,6 +211,17 @@ class NodeClockTest {
     assertThat(clock.getConfirmedSeconds()).isEqualTo(START_SECONDS + HOUR_SECONDS - 1);
   }
 
+  @Test
+  void correctionOfADriftThatWasConfirmedInPartsIsAccepted() {
+    int hourCount = 10 * 24;
+    for (int hour = 0; hour < hourCount; hour++) {
+      host.advanceSeconds(HOUR_SECONDS);
+      setWallSeconds(host.getWallMillis() / 1000 + HOUR_SECONDS / 10);
+    }
+    setWallSeconds(START_SECONDS + hourCount * HOUR_SECONDS);
+    assertThat(clock.isTrusted()).isTrue();
+  }
+
   private void setWallSeconds(long wallSeconds) {
     host.setWallMillis(wallSeconds * 1000);
     clock.update();

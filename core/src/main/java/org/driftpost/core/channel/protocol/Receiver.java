@@ -107,8 +107,11 @@ public record Receiver(
     if (window.chain.kind.carriesMessages()) {
       zoneUpdater.handleEnvelope(channel, AddressSpace.getZone(window.space), packet);
     }
-    long delaySeconds = Math.max(1, clock.getNowSeconds() - packet.sealedSeconds());
-    channel.addDelaySample((int) Math.min(Envelope.MAX_REMAINING_SECONDS, delaySeconds));
+    // An envelope at a reusable address arrives again after each restart, for days.
+    if (!window.isReusable() || channel.getDelaySeconds() == 0) {
+      long delaySeconds = Math.max(1, clock.getNowSeconds() - packet.sealedSeconds());
+      channel.addDelaySample((int) Math.min(Envelope.MAX_REMAINING_SECONDS, delaySeconds));
+    }
     channels.saveIfStored(channel);
   }
 
