@@ -21,7 +21,7 @@ A person key was rejected: a replacement means a lost or stolen phone, so the ne
 
 ## Rules that proved wrong or missing
 
-`models/fact_extension_model.py 8` adds leaves, blocks, lists, provisional facts and two creators. The built rules have no violation in 38,042 states, 47,935 for a list and 249,021 after an
+`models/fact_extension_model.py 8` adds leaves, blocks, lists, provisional facts and two creators. The built rules have no violation in 38,776 states, 48,829 for a list and 252,789 after an
 upgrade. Each row removes one part; "test" means that only a directed test covers it.
 
 | Part | Counterexample without it | States |
@@ -30,7 +30,7 @@ upgrade. Each row removes one part; "test" means that only a directed test cover
 | One Leave among the heads ends a membership; the draft needed all | Add, restore, add again, leave the first Bind. The simulator's seed 307 found it first, with a Bind that rule 8 had signed | 386 |
 | An addition since a restore is repeated over a lost end | Add, remove, restore, add: the member is silently out. I first accepted that as the cost of never resolving a conflict; seed 3038 showed an owner's last command undone | 912 |
 | A block remembers its incarnation | Add, restore a backup without the team, block, unblock | 313 |
-| After a restore, a block signs a Remove also for a member that is out | Add, remove, restore, add, block during the conflict, unblock | 14 |
+| After a restore, a block signs a Remove also for a member that is out | Add, remove, restore, add, block during the conflict, unblock | 14, while a Retire beside a Bind was a conflict |
 | A list's owner ends a Bind that returns | The removed member returns its Bind, and withholds its Remove | 441 |
 | A list's first 8 members keep its Remove facts | A member that was removed before it had a device tells nobody | Test: `ListTest` |
 | Rule 5 counts the creator's own Retire in another log | A creator that has left reports a stolen phone, and the team goes on writing to it | Test: `ExclusionTest` |
@@ -46,10 +46,11 @@ upgrade. Each row removes one part; "test" means that only a directed test cover
 | A contact is exempt by any Bind of its subject, not only its first | A phone returns to its first user, and the second one's Retire holds that contact | Test: `InactiveMemberDeviceTest` |
 | A member that this incarnation has retired is bound also if a parent is missing | Add, remove, restore, add, replace. No node has the first Bind, so the new phone never joins. 2 of about 300 seeds of `TeamConvergenceTest`; both models still hold | Test: `RestoredCreatorRosterTest` |
 | A member whose heads are Retire and Bind facts awaits a device | Replace, connect, restore, replace, receive the lost Bind: the member is out, although no disk has removed it. The control is `device_fact_model.py 8 retire_conflicts`; neither rule has a violation | 15,430 owner's decisions, against 14,248 |
+| A Bind that follows a Retire is no addition | My first version of the previous row: the reconciler's Bind over a Retire and a Bind counted as the owner's command, and was repeated over a lost Remove or Leave | 345 after an upgrade |
 | A repeated addition needs no parent | Add, remove, restore, add, receive only the Remove: the addition is never repeated. It binds the device that the owner has just bound, and a Retire in transit stays in force | Test: `RestoredCreatorRosterTest` |
 | A new fact's position exceeds every known one | A slow clock draws a lower incarnation, and a lost Remove then seems to follow a later Bind | Test: `MergeRulePropertyTest` |
 
-The repeated addition has a cost, in 117 states: a Leave that crosses it does not cover it, and the member is asked again. Its first version was wrong twice, and the model showed both: a list's
+The repeated addition has a cost, in 172 states: a Leave that crosses it does not cover it, and the member is asked again. Its first version was wrong twice, and the model showed both: a list's
 owner removed the member when the lost Bind returned, and an addition over two conflicting Bind facts did not count as a command.
 
 A list's new device sees no Bind of the earlier one, so after the owner's restore an earlier Remove or Retire looked like a second head, and the member showed `removed`.

@@ -71,11 +71,12 @@ def is_added_since_restore(world):
     own = sorted(fact for fact in disk.facts if fact.stream == world.stream > 0)
     removals = {fact.index for fact in disk.facts if fact.kind == REMOVE}
     binds = {fact.index for fact in disk.facts if fact.kind == BIND}
+    retirements = {fact.index for fact in disk.facts if fact.kind == RETIRE}
     is_migrated = any(fact.stream == PROVISIONAL for fact in disk.facts)
     return (
         any(
             fact.kind != REMOVE and (fact.parents & removals or not (fact.parents or is_migrated))
-            or fact.kind == BIND and fact.parents & binds
+            or fact.kind == BIND and fact.parents & binds and not fact.parents & retirements
             for fact in own
         )
         and own[-1].kind == BIND

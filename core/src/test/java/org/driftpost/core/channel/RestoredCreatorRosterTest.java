@@ -108,7 +108,7 @@ class RestoredCreatorRosterTest extends GroupFixture {
 
   @Test
   void additionWinsOverALostRemovalWhoseParentNoNodeHas() {
-    TestEndpoint cai = addContact("cai");
+    addContact("cai");
     createGroup(true, "cai");
     MemoryStorage backup = alice.storage.copy();
     setMembers("ben", "cai");

@@ -66,17 +66,25 @@ public enum RosterChange {
             == Generations.getRandomBits(incarnation);
   }
 
-  /** The reconciler's facts continue a present member, so only a command signs any other. */
+  /**
+   * The reconciler's facts continue a present member, so only a command signs any other. A Bind
+   * that follows a Retire is the reconciler's, whichever Bind was concurrent with that Retire.
+   */
   private static boolean startsMembership(Member member, Fact fact) {
+    if (fact.getKind() == Fact.Kind.REMOVE) {
+      return false;
+    }
     List<Fact> parents = member.select(fact::hasParent);
-    return fact.getKind() != Fact.Kind.REMOVE
-        && (parents.isEmpty()
-            ? !member.getFacts().get(0).isProvisional()
-            : parents.stream()
-                .anyMatch(
-                    parent ->
-                        parent.getKind() == Fact.Kind.REMOVE
-                            || (parent.getKind() == Fact.Kind.BIND
-                                && fact.getKind() == Fact.Kind.BIND)));
+    if (parents.isEmpty()) {
+      return !member.getFacts().get(0).isProvisional();
+    }
+    return containsKind(parents, Fact.Kind.REMOVE)
+        || (fact.getKind() == Fact.Kind.BIND
+            && containsKind(parents, Fact.Kind.BIND)
+            && parents.stream().noneMatch(Fact::isRetire));
+  }
+
+  private static boolean containsKind(List<Fact> facts, Fact.Kind kind) {
+    return facts.stream().anyMatch(fact -> fact.getKind() == kind);
   }
 }
