@@ -56,6 +56,7 @@ class ExpectedEntryCountTest extends GroupFixture {
 
   @Test
   void messageIsDeliveredAfterARestoredCreatorHasDroppedTheInventory() {
+    alice.disableBundles();
     createGroup(false, "cai", "dawa");
     MemoryStorage backup = alice.storage.copy();
     setMembers("ben", "cai", "dawa");
@@ -109,6 +110,7 @@ class ExpectedEntryCountTest extends GroupFixture {
   }
 
   private void createTeamWithLostEntries(int... descendingIndexes) {
+    alice.disableBundles();
     exchangeAll(RECEIPT_HOURS);
     inFlight.clear();
     alice.getMessenger().createGroup("group", List.of("ben", "cai", "dawa"), false);
