@@ -39,6 +39,16 @@ when the early ones have nothing left. An encounter cost 11.6 to 19.5 ms, by wor
 | Replicate a checkpoint from the disk, in the background | No node waits for a checkpoint |
 | Write references instead of expanding and hashing each envelope | `highlands` 0.02: 20 s of CPU for the checkpoint of day 3 before, 3.1 s for the larger one of day 4 after |
 
+Together, at e2436501, 16 workers were 95% busy, and waited for each other for 1% ([where-the-time-goes.md](where-the-time-goes.md)).
+
+**A mistake in that commit:** saving a node was no longer an urgent task. Villages that met nobody on another worker then ran only when their worker was idle, so day 2's checkpoint was complete at 982 s
+instead of about 310, four were open at once, and two filled a disk and were skipped. Saves are urgent again. The 95% may owe a little to that freedom.
+
+## The report
+
+At full size the report took 99 s on one thread, after a run of 1,432 s. Where each phone was, and the flooding bound, each read the whole trace, and depend on nothing else.
+They now run beside the replay (`ScenarioAnalysis`). REPORT_FIGURE
+
 ## A full disk
 
 At full size a checkpoint took 5.5 MB a phone, twice with the replica. The fourth filled the 32 GB disks, and the next attempt ran into the same error.

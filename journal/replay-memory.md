@@ -114,5 +114,15 @@ A checkpoint of day 4 now takes 0.98 MB a phone. One of day 5 took 1.8 MB before
 - **G1 for a tight heap.** The indexes are rebuilt daily and grow by copying, so about 6 MB for each phone and day reach the old generation. I expected G1 to free
   such regions without moving the rest. With 1.45 GB live in 2 GB, 34 hours of `highlands` 0.02 took 701 s of CPU against the parallel collector's 611. Its pauses were
   shorter (26 s against 38), but concurrent marking took 13% of the profile. The parallel collector took 10% in all, with 25 full collections.
+- **Prefetching items in a bulk read, and pages of 8,192 items.** In a test of the disk alone with 2.5 million items, the variants' runs overlapped: 91 to 227 ns an item without, and 127 to 200 with.
+- **Promoting at the first collection** (`-XX:MaxTenuringThreshold=0 -XX:-UseAdaptiveSizePolicy`, no survivor space). In one concurrent pair the pauses fell from 22 to 17 s, and the CPU time from 394 to 386 s.
+  It needs a fixed heap, so only workers could use it, and was not tried at full size, where pauses take 4.5%.
 - **Encrypting frames in place** was not built. Ciphers and links allocate 10% of an encounter's 2.3 MB, and young collections take 3 to 5% of the time, so it could gain about half a percent.
   The ciphers' 6% are in BoringSSL and its JNI calls.
+
+### What stands in the way of one machine
+
+At full size (e2436501) the workers held 102 GB of heap and 83 GB of disks, against about 140 and 220 GB at c347a28d, which are extrapolated from one worker's heap on day 4 and the checkpoint of day 3.
+The heap is 90% arrays of the copy indexes, and cannot spill. So 128 GB would leave nothing for the collector and the cache files' references, which are read at random.
+By calculation, over half of the disks is the state log, at 7 to 14 bytes a copy against 4 for its reference. Both follow the number of copies that a phone holds, so
+holding fewer worthless copies, or smaller index entries, is the remaining lever; the simulator's own share is small.

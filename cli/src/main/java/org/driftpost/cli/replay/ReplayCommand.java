@@ -1,5 +1,6 @@
 package org.driftpost.cli.replay;
 
+import org.driftpost.replay.report.ScenarioAnalysis;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -100,8 +101,9 @@ public final class ReplayCommand implements Callable<Integer> {
     Scenario scenario = loadScenario(scenarioDirectory, "scenario");
     RunSettings settings = createSettings(scenario, seed);
     Map<String, Object> fields = createReportFields(overrides, settings);
+    ScenarioAnalysis analysis = new ScenarioAnalysis(scenario);
     ReplayResult result = runReplay(scenario, settings, fields);
-    String summary = ReportWriter.write(scenario, result, fields, outputDirectory);
+    String summary = ReportWriter.write(analysis, result, fields, outputDirectory);
     spec.commandLine().getOut().println(summary.stripTrailing());
     return result.getViolationCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
   }

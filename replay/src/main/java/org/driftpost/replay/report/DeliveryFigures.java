@@ -21,7 +21,7 @@ final class DeliveryFigures {
   private final Scenario scenario;
   private final EnvelopeTrace trace = new EnvelopeTrace();
   private final BitSet urgentRows = new BitSet();
-  private final FloodingBound flooding;
+  private final ScenarioAnalysis analysis;
   private final FloodingBound urgentFlooding;
   private final DelayDistribution.ByRange ranges = new DelayDistribution.ByRange();
   private final Map<Integer, DelayDistribution> areas = new TreeMap<>();
@@ -36,22 +36,21 @@ final class DeliveryFigures {
   private long refusedCount;
   private long undeliveredCount;
 
-  DeliveryFigures(Scenario scenario, ReplayResult result) {
-    this.scenario = scenario;
+  DeliveryFigures(ScenarioAnalysis analysis, ReplayResult result) {
+    this.analysis = analysis;
+ scenario = analysis.scenario;
     for (NodeLog log : result.logs) {
       trace.addLog(log);
       log.get(NodeLog.Table.URGENT).stream().forEach(row -> urgentRows.set((int) row));
     }
-    flooding = new FloodingBound(scenario);
     urgentFlooding = new FloodingBound(scenario);
-    whereabouts = new Whereabouts(scenario);
+    whereabouts = analysis.getWhereabouts();
   }
 
   /** Adds a measured message, with its {@link ReplayResult#getOutcome}. */
   void add(MessageRow message, int outcome) {
     int delaySeconds = outcome < 0 ? -1 : outcome - message.timeSeconds();
     offeredCount++;
-    flooding.add(message);
     if (urgentRows.get(message.index())) {
       urgentFlooding.add(message);
       urgentDelays.add(delaySeconds);
@@ -107,7 +106,7 @@ final class DeliveryFigures {
       groups.set(ReportWriter.toKey(entry.getKey()), group);
     }
     addFailures(report.putObject("failures"));
-    ObjectNode bound = flooding.compute().set("urgent", urgentFlooding.compute().get("all"));
+    ObjectNode bound = analysis.getFloodingBound().set("urgent", urgentFlooding.compute().get("all"));
     report.set("flooding_bound", bound);
   }
 

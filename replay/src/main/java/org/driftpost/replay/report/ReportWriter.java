@@ -31,12 +31,12 @@ public final class ReportWriter {
    *     values are anything that Jackson serializes
    */
   public static String write(
-      Scenario scenario, ReplayResult result, Map<String, ?> extraFields, Path outputDirectory)
+      ScenarioAnalysis analysis, ReplayResult result, Map<String, ?> extraFields, Path outputDirectory)
       throws IOException {
     Files.createDirectories(outputDirectory);
     ObjectNode report;
     try (Writer deliveries = Files.newBufferedWriter(outputDirectory.resolve("deliveries.csv"))) {
-      report = createReport(scenario, result, extraFields, deliveries);
+      report = createReport(analysis, result, extraFields, deliveries);
     }
     writeFiles(report, HtmlReport.render(report), outputDirectory);
     return TextSummary.format(report);
@@ -44,7 +44,7 @@ public final class ReportWriter {
 
   /** Returns the content of report.json. */
   public static ObjectNode createReport(Scenario scenario, ReplayResult result) throws IOException {
-    return createReport(scenario, result, Map.of(), Writer.nullWriter());
+    return createReport(new ScenarioAnalysis(scenario), result, Map.of(), Writer.nullWriter());
   }
 
   public static void writeFiles(JsonNode report, String html, Path outputDirectory)
@@ -56,10 +56,11 @@ public final class ReportWriter {
   }
 
   private static ObjectNode createReport(
-      Scenario scenario, ReplayResult result, Map<String, ?> extraFields, Writer output)
+      ScenarioAnalysis analysis, ReplayResult result, Map<String, ?> extraFields, Writer output)
       throws IOException {
     long startNanos = System.nanoTime();
-    DeliveryFigures delivery = new DeliveryFigures(scenario, result);
+Scenario scenario = analysis.scenario;
+    DeliveryFigures delivery = new DeliveryFigures(analysis, result);
     try (RowReader<MessageRow> messages = scenario.openMessages()) {
       output.write("message,status,delivered_s\n");
       for (MessageRow message; (message = messages.read()) != null; ) {
