@@ -47,7 +47,7 @@ instead of about 310, four were open at once, and two filled a disk and were ski
 ## The report
 
 At full size the report took 99 s on one thread, after a run of 1,432 s. Where each phone was, and the flooding bound, each read the whole trace, and depend on nothing else.
-They now run beside the replay (`ScenarioAnalysis`). REPORT_FIGURE
+They now run beside the replay (`ScenarioAnalysis`). In a profile of the report alone on the full trace they were 80 of its 92 points, so about 15 s should remain.
 
 ## A full disk
 

@@ -1,6 +1,5 @@
 package org.driftpost.cli.replay;
 
-import org.driftpost.replay.report.ScenarioAnalysis;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +23,7 @@ import org.driftpost.replay.engine.ReplayRange;
 import org.driftpost.replay.engine.ReplayResult;
 import org.driftpost.replay.engine.RunSettings;
 import org.driftpost.replay.report.ReportWriter;
+import org.driftpost.replay.report.ScenarioAnalysis;
 import org.driftpost.replay.scenario.Scenario;
 import org.driftpost.replay.scenario.ScenarioNetwork;
 import org.jspecify.annotations.Nullable;

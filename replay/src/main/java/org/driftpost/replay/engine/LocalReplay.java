@@ -1,5 +1,6 @@
 package org.driftpost.replay.engine;
 
+import java.nio.file.Files;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -49,6 +50,10 @@ public record LocalReplay(
     NativeCrypto.install();
     long startNanos = System.nanoTime();
     long startCpuNanos = JvmMeters.getProcessCpuNanos();
+    if (range.saveDirectory() != null) {
+      // An unusable path must fail before the run, not after it.
+      Files.createDirectories(range.saveDirectory());
+    }
     List<NodeSpec> nodes = NodeSpec.listAll(scenario, settings);
     int stopSeconds = Math.min(range.stopSeconds(), settings.durationSeconds());
     try (ScenarioEvents events = new ScenarioEvents(scenario, settings);

@@ -38,7 +38,7 @@ final class DeliveryFigures {
 
   DeliveryFigures(ScenarioAnalysis analysis, ReplayResult result) {
     this.analysis = analysis;
- scenario = analysis.scenario;
+    scenario = analysis.scenario;
     for (NodeLog log : result.logs) {
       trace.addLog(log);
       log.get(NodeLog.Table.URGENT).stream().forEach(row -> urgentRows.set((int) row));
@@ -106,7 +106,8 @@ final class DeliveryFigures {
       groups.set(ReportWriter.toKey(entry.getKey()), group);
     }
     addFailures(report.putObject("failures"));
-    ObjectNode bound = analysis.getFloodingBound().set("urgent", urgentFlooding.compute().get("all"));
+    ObjectNode bound =
+        analysis.getFloodingBound().set("urgent", urgentFlooding.compute().get("all"));
     report.set("flooding_bound", bound);
   }
 

@@ -31,7 +31,10 @@ public final class ReportWriter {
    *     values are anything that Jackson serializes
    */
   public static String write(
-      ScenarioAnalysis analysis, ReplayResult result, Map<String, ?> extraFields, Path outputDirectory)
+      ScenarioAnalysis analysis,
+      ReplayResult result,
+      Map<String, ?> extraFields,
+      Path outputDirectory)
       throws IOException {
     Files.createDirectories(outputDirectory);
     ObjectNode report;
@@ -59,7 +62,7 @@ public final class ReportWriter {
       ScenarioAnalysis analysis, ReplayResult result, Map<String, ?> extraFields, Writer output)
       throws IOException {
     long startNanos = System.nanoTime();
-Scenario scenario = analysis.scenario;
+    Scenario scenario = analysis.scenario;
     DeliveryFigures delivery = new DeliveryFigures(analysis, result);
     try (RowReader<MessageRow> messages = scenario.openMessages()) {
       output.write("message,status,delivered_s\n");

@@ -72,7 +72,8 @@ class ReportWriterTest {
     sender.get(Table.ENVELOPE_REMOVED).add(7, NodeLog.pack(RemovalReason.EVICTED.ordinal(), 600));
 
     Path output = directory.resolve("report");
-    assertThat(ReportWriter.write(new ScenarioAnalysis(scenario), result, Map.of("seed", 3), output))
+    assertThat(
+            ReportWriter.write(new ScenarioAnalysis(scenario), result, Map.of("seed", 3), output))
         .contains("Promise violations: 1");
 
     assertThat(Files.readAllLines(output.resolve("deliveries.csv")))
@@ -128,7 +129,8 @@ class ReportWriterTest {
     result.setOutcome(0, 900);
     result.setOutcome(2, 900);
 
-    ReportWriter.write(new ScenarioAnalysis(scenario), result, Map.of(), directory.resolve("report"));
+    ReportWriter.write(
+        new ScenarioAnalysis(scenario), result, Map.of(), directory.resolve("report"));
 
     assertThat(directory.resolve("report/report.html"))
         .content()
