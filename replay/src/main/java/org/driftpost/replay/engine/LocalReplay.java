@@ -1,9 +1,9 @@
 package org.driftpost.replay.engine;
 
-import java.nio.file.Files;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executors;
