@@ -55,6 +55,17 @@ class AdmissionTest extends GatewayFixture {
   }
 
   @Test
+  void gatewayLearnsThatAnotherDeviceHasItsCode() {
+    Stream first = connect(source, hub);
+    runFor(1);
+
+    connect(addGateway(SOURCE_SITE, STORAGE_BYTES), hub);
+    runFor(1);
+
+    assertThat(first.ends.get(0).getFailure()).isEqualTo(Failure.REPLACED);
+  }
+
+  @Test
   void revocationSpreadsFromOneGatewayAndEndsTheRevokedOne() {
     Host other = addGateway(2, STORAGE_BYTES);
     connect(other, hub);
@@ -205,6 +216,11 @@ class AdmissionTest extends GatewayFixture {
     assertThat(listener.listAddresses()).isEmpty();
     assertThat(strangerStream.ends.get(1).getFailure()).isEqualTo(Failure.PEER_UNTRUSTED);
 
+    hosts.remove(last.start());
+    last = addUnlistedGateway(oldFile, 5, SHARED_KEY);
+    connect(last, listener);
+    assertArrival(last, addresses, 1);
+
     NetworkBuilder update = NetworkBuilder.startUpdate(TestEnrollment.SIGNING_KEY, oldFile);
     IntStream.of(0, 2, 5).forEach(site -> update.addGatewayKey(createHolder(site, site)));
     first.device.node.updateNetwork(update.build());
@@ -237,7 +253,13 @@ class AdmissionTest extends GatewayFixture {
 
   private Host addUnlistedGateway(NetworkFile file, int site, byte[] sharedKey) {
     TestDevice device =
-        new TestDevice(file, Role.PHONE, STORAGE_BYTES, network.clock, site, NodeListener.NONE);
+        new TestDevice(
+            file,
+            Role.PHONE,
+            STORAGE_BYTES,
+            network.clock,
+            network.random.nextLong(),
+            NodeListener.NONE);
     device.node.enroll(TestEnrollment.createAuthority(file).issueCode(createHolder(site, site)));
     device.moveTo(site);
     return useSharedKey(new Host(device, site), sharedKey);
