@@ -21,7 +21,7 @@ A person key was rejected: a replacement means a lost or stolen phone, so the ne
 
 ## Rules that proved wrong or missing
 
-`models/fact_extension_model.py 8` adds leaves, blocks, lists, provisional facts and two creators. The built rules have no violation in 38,042 states, 47,935 for a list and 249,021 after an
+`models/fact_extension_model.py 8` adds leaves, blocks, lists, provisional facts and two creators. The built rules have no violation in 38,776 states, 48,829 for a list and 252,789 after an
 upgrade. Each row removes one part; "test" means that only a directed test covers it.
 
 | Part | Counterexample without it | States |
@@ -30,7 +30,7 @@ upgrade. Each row removes one part; "test" means that only a directed test cover
 | One Leave among the heads ends a membership; the draft needed all | Add, restore, add again, leave the first Bind. The simulator's seed 307 found it first, with a Bind that rule 8 had signed | 386 |
 | An addition since a restore is repeated over a lost end | Add, remove, restore, add: the member is silently out. I first accepted that as the cost of never resolving a conflict; seed 3038 showed an owner's last command undone | 912 |
 | A block remembers its incarnation | Add, restore a backup without the team, block, unblock | 313 |
-| After a restore, a block signs a Remove also for a member that is out | Add, remove, restore, add, block during the conflict, unblock | 14 |
+| After a restore, a block signs a Remove also for a member that is out | Add, remove, restore, add, block during the conflict, unblock | 14, while a Retire beside a Bind was a conflict |
 | A list's owner ends a Bind that returns | The removed member returns its Bind, and withholds its Remove | 441 |
 | A list's first 8 members keep its Remove facts | A member that was removed before it had a device tells nobody | Test: `ListTest` |
 | Rule 5 counts the creator's own Retire in another log | A creator that has left reports a stolen phone, and the team goes on writing to it | Test: `ExclusionTest` |
@@ -45,9 +45,12 @@ upgrade. Each row removes one part; "test" means that only a directed test cover
 | A log retires a device's earlier users | A team that never had the former user shows the next one under that name (GR112) | Test: `InactiveMemberDeviceTest` |
 | A contact is exempt by any Bind of its subject, not only its first | A phone returns to its first user, and the second one's Retire holds that contact | Test: `InactiveMemberDeviceTest` |
 | A member that this incarnation has retired is bound also if a parent is missing | Add, remove, restore, add, replace. No node has the first Bind, so the new phone never joins. 2 of about 300 seeds of `TeamConvergenceTest`; both models still hold | Test: `RestoredCreatorRosterTest` |
+| A member whose heads are Retire and Bind facts awaits a device | Replace, connect, restore, replace, receive the lost Bind: the member is out, although no disk has removed it. The control is `device_fact_model.py 8 retire_conflicts`; neither rule has a violation | 15,430 owner's decisions, against 14,248 |
+| A Bind that follows a Retire is no addition | My first version of the previous row: the reconciler's Bind over a Retire and a Bind counted as the owner's command, and was repeated over a lost Remove or Leave | 345 after an upgrade |
+| A repeated addition needs no parent | Add, remove, restore, add, receive only the Remove: the addition is never repeated. It binds the device that the owner has just bound, and a Retire in transit stays in force | Test: `RestoredCreatorRosterTest` |
 | A new fact's position exceeds every known one | A slow clock draws a lower incarnation, and a lost Remove then seems to follow a later Bind | Test: `MergeRulePropertyTest` |
 
-The repeated addition has a cost, in 117 states: a Leave that crosses it does not cover it, and the member is asked again. Its first version was wrong twice, and the model showed both: a list's
+The repeated addition has a cost, in 172 states: a Leave that crosses it does not cover it, and the member is asked again. Its first version was wrong twice, and the model showed both: a list's
 owner removed the member when the lost Bind returned, and an addition over two conflicting Bind facts did not count as a command.
 
 A list's new device sees no Bind of the earlier one, so after the owner's restore an earlier Remove or Retire looked like a second head, and the member showed `removed`.
@@ -84,7 +87,7 @@ Each proof gives two histories in which the node has the same state and gets the
 
 `ContactConvergenceTest` runs 40 seeds. Of 600, 24 failed. In 10 a declined introduction lost its name, and in 12 a held contact shared its device with another: both are the rules, and the checker now expects them.
 It also counts a message that reaches a held contact's device as a violation. Two were [GR171](bugs/GR171.md).
-One of 600 still fails, seed 45: after a restore, a hold ends by a fact, and the device then has two usable contacts, both of the owner's own invitations. Merging them is wrong while a passed-on phone's second Retire is in transit.
+One of 600 still failed, with random draws that have since changed: after a restore, a hold ends by a fact, and the device then has two usable contacts, both of the owner's own invitations. Merging them is wrong while a passed-on phone's second Retire is in transit.
 
 ## Speed
 
@@ -99,3 +102,31 @@ An office with 4,000 unanswered contacts, one list of all, and 210 teams of 19, 
 | Rename a list's member | 1 ms | 0.1 s, since it reconciles the list |
 
 With 12,000 contacts, the teams took 16 s and a start 3.7 s. That start first took 8.6 s: each check of a member's key was an X25519 operation.
+
+## Size
+
+`core/channel` should be smaller than 0.4.0's 24,226 lines, and has 34,169. Without imports, comments and blank lines it has 24,308, against 17,292.
+
+| Part | 0.4.0 | Now | Why |
+|---|---|---|---|
+| `upgrade` | Branches in live code | 3,939 | 2,008 decode four releases' records, and the rest converts them |
+| `mailbox`, `list` | 1,820 | 6,598 | 0.4.0 had their entries in `state`, and its lists in `contact` |
+| `contact`, `fact`, `messenger` | 7,510 | 8,670 | Every old rule has a counterpart, and the table above has 20 more |
+| `device`, `state` | 6,934 | 5,411 | |
+| `protocol`, `direct`, `address`, `wire`, `api`, `Endpoint` | 7,962 | 9,551 | The dispatcher, bundles, incarnations, compression |
+
+The limit is out of reach without removing behaviour: deleting all of `contact` and `fact` would not meet it. The proposal's 5,500 lines for the rewritten parts assumed eight merge rules and no exceptions.
+
+| Candidate | Result |
+|---|---|
+| `Directory` beside `StoredDirectory`, `ContactIndex`, a cache of recipients in the mailbox, calls that only passed on | Removed. The fixes in the table above added more lines than that saved |
+| Methods and decoded fields that nothing uses | A search for names with one occurrence found none |
+| One codec for both directions of a record | The three hand-written records have about 130 lines, of which it would save half, and it needs as many itself |
+| `PeerLog` into `FactLog` | No duplicate: one is what a log has, the other what one incarnation of a peer has acknowledged |
+| No provisional facts: an upgraded team waits for its creator's log | It would save about 400 lines. A team whose creator is gone would stop, with its pending messages, and imported lists use them too |
+| One object with all dependencies, in place of constructor parameters | About 170 lines, at the price of hiding what each class uses |
+
+## Adding an issuer
+
+A new issuer needs no new kind of fact. Three places decide whose facts count: `MemberContacts.listClaims` gives a Bind's device a contact and its status, `HeaderReceiver` adds a group as unaccepted,
+and `FactIndex.listHolds` lets any issuer's Retire hold a contact. A creator that is no member omits `bindSelf` in `GroupCommands.createGroup`. `GroupReconciler.signChanges` must then not take its missing Bind for one that a restore has lost.
