@@ -28,5 +28,8 @@ These change no merge rule, and the models have no catch-up and no pair handshak
 | Facts overtook their header and were acknowledged, and a block then discarded them. After the unblock the team had no members | A node asks for what it has discarded | `PartialRosterTest.factsThatABlockHasDiscardedBeforeTheirHeaderAreSentAgain` |
 | Carriers gave a node its contact's two-day-old handshakes again after each restart, and each counted as a delay. The re-send of a list's message then came too late for a member whose full store took no copies | An envelope at a reusable address gives only the first sample | `PairHandshakeTest.oldHandshakeThatArrivesAgainDoesNotDelayAResend` |
 | A clock ran fast for 9 days, and its lead was confirmed in parts. A correction could take back only three days' worth, so the node distrusted the right time | Confirmed jumps add up in the revocable time. Downtime still does not | `NodeClockTest.correctionOfADriftThatWasConfirmedInPartsIsAccepted` |
+| A restored creator wrote to its team and then added a member, whom the lost disk had added and who had left. That member got the earlier message | A creator's head is exact also during its catch-up, so a later addition interrupts the membership | `RestoredCreatorRosterTest.additionAfterALostMembershipDoesNotGetAnEarlierMessage` |
+| A member acknowledged an inventory request, and a lost disk's late reset then discarded its due reply. The restored owner's messages waited for 72 h | A device's new incarnation inherits a due inventory | `RestoredCreatorRosterTest.inventoryRequestIsAnsweredAfterALostDisksLateReset` |
+| Both devices moved during a pair handshake. Each repetition of message 1 was answered to the zone of the first | A later repetition updates the zones | `PairHandshakeTest.answerFollowsAnInitiatorThatHasMovedSinceItsFirstAttempt` |
 | A loss query ended with its oldest message, but stayed due, and its younger messages got no new query until the device was next marked | An ended query marks its device | `RestoreReportTest.queryIsRenewedWhenItsOldestMessageCanNoLongerBeResent` |
 | A full reconciliation did work that a full store had postponed by 10 minutes, once space was free | `checkReconciled` counts that work as pending, which it is | |

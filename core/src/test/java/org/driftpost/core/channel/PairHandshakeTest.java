@@ -2,6 +2,7 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.envelope.Envelope;
@@ -86,6 +87,35 @@ class PairHandshakeTest extends GroupFixture {
     exchangeAll(24);
 
     assertEstablished();
+  }
+
+  @Test
+  void answerFollowsAnInitiatorThatHasMovedSinceItsFirstAttempt() {
+    exchangeAll(1);
+    blockAndUnblock(alice);
+    List<byte[]> firstAttempt = alice.takeEnvelopes();
+    int handshakeLength = firstAttempt.get(0).length;
+    ben.fetch(firstAttempt);
+    ben.takeEnvelopes();
+
+    alice.homeZone = 2;
+    List<byte[]> handshakes = new ArrayList<>();
+    for (int hour = 0; hour < 72 && handshakes.isEmpty(); hour++) {
+      clock.advanceSeconds(HOUR_SECONDS);
+      handshakes.addAll(alice.takeEnvelopes());
+      // Her zone updates, which are shorter, are lost.
+      handshakes.removeIf(
+          envelope ->
+              envelope.length < handshakeLength || Envelope.getZone(envelope, 0) != ben.homeZone);
+    }
+    ben.takeEnvelopes();
+    ben.fetch(handshakes);
+    clock.advanceSeconds(HOUR_SECONDS);
+
+    assertThat(handshakes).isNotEmpty();
+    assertThat(ben.takeEnvelopes())
+        .extracting(envelope -> Envelope.getZone(envelope, 0))
+        .contains(alice.homeZone);
   }
 
   @Test

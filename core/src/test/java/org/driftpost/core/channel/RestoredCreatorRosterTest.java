@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Contact.Membership;
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +83,61 @@ class RestoredCreatorRosterTest extends GroupFixture {
   }
 
   @Test
+  void additionAfterALostMembershipDoesNotGetAnEarlierMessage() {
+    TestEndpoint cai = addContact("cai");
+    createGroup(false, "ben", "cai");
+    setMembers("ben");
+    exchangeAll(RECEIPT_HOURS);
+    MemoryStorage backup = alice.storage.copy();
+    setMembers("ben", "cai");
+    exchangeAll(RECEIPT_HOURS);
+    acceptGroup(cai);
+    restore(alice, backup);
+    cai.getMessenger().leaveGroup(cai.getContact("group").id());
+
+    alice.send("group", "before the addition");
+    setMembers("ben", "cai");
+    for (int round = 0; round < 4; round++) {
+      exchangeAll(RECEIPT_HOURS);
+      acceptGroup(cai);
+    }
+
+    assertThat(listMemberNames(alice)).containsExactlyInAnyOrder("ben", "cai");
+    assertThat(ben.receiveAllTexts()).containsExactly("before the addition");
+    assertThat(cai.receiveAllTexts()).isEmpty();
+  }
+
+  @Test
+  void inventoryRequestIsAnsweredAfterALostDisksLateReset() {
+    createGroup(true, "ben");
+    MemoryStorage backup = alice.storage.copy();
+    // The lost disk's clock is ahead, so its reset is the later one.
+    clock.advanceSeconds(600);
+    alice.restore(backup);
+    List<byte[]> lateEnvelopes = alice.takeEnvelopes();
+    clock.advanceSeconds(-300);
+    alice.restore(backup);
+    ben.fetch(alice.takeEnvelopes());
+    // Alice gets ben's handshake and a receipt for her request, but not his reply.
+    List<byte[]> answers = ben.takeEnvelopes();
+    alice.fetch(answers.subList(0, 1));
+    for (int hour = 0; hour < 30; hour++) {
+      clock.advanceSeconds(HOUR_SECONDS);
+      ben.fetch(alice.takeEnvelopes());
+      alice.fetch(
+          ben.takeEnvelopes().stream()
+              .filter(envelope -> envelope.length <= Envelope.MAX_CONTROL_BYTES)
+              .toList());
+    }
+    ben.fetch(lateEnvelopes);
+
+    alice.send("group", "after the catch-up");
+    exchangeAll(24);
+
+    assertThat(ben.receiveAllTexts()).containsExactly("after the catch-up");
+  }
+
+  @Test
   void memberFollowsItsDeviceWhenTheLostDiskHasReplacedItToo() {
     TestEndpoint cai = addContact("cai");
     createGroup(false, "ben", "cai");
@@ -133,7 +189,7 @@ class RestoredCreatorRosterTest extends GroupFixture {
     }
     alice.confirmContact("group");
     exchangeAll(offlineHours, ben);
-    exchangeAll(48);
+    exchangeAll(24);
   }
 
   @Test

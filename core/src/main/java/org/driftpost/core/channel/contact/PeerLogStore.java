@@ -36,12 +36,20 @@ final class PeerLogStore {
     return deviceIdsByLog.getOrDefault(logId, Collections.emptySet());
   }
 
-  /** Returns the record of the device's present incarnation; a new one has nothing. */
+  /**
+   * Returns the record of the device's present incarnation. A new one has nothing, but inherits a
+   * due inventory: after a lost disk's late reset, the device that has asked gets a new label.
+   */
   PeerLog get(Device device, LogId logId) {
     Entry entry = getEntries(device.getId()).get(logId);
-    return entry != null && entry.peer().peerIncarnation == device.getPeerIncarnation()
-        ? entry.peer()
-        : new PeerLog(device.getId(), logId, device.getPeerIncarnation());
+    if (entry != null && entry.peer().peerIncarnation == device.getPeerIncarnation()) {
+      return entry.peer();
+    }
+    PeerLog peer = new PeerLog(device.getId(), logId, device.getPeerIncarnation());
+    if (entry != null) {
+      peer.dueInventory = entry.peer().dueInventory;
+    }
+    return peer;
   }
 
   /** Stages the record, or on a full store only keeps it in memory. */

@@ -109,9 +109,22 @@ final class Recipients {
     if (!isPresent) {
       return Standing.GONE;
     }
-    return !head.wasCatchingUp() && member.isInterruptedAfter(head.log().position())
-        ? Standing.MISSED
-        : standing;
+    return isInterrupted(roster, head, member) ? Standing.MISSED : standing;
+  }
+
+  /**
+   * A restored member's head can be below facts that precede the message. A creator's cannot, but
+   * its later Bind may only repeat an addition that precedes the message.
+   */
+  private static boolean isInterrupted(Roster roster, GroupHead head, Member member) {
+    return member.isInterruptedAfter(head.log().position())
+        && (!head.wasCatchingUp()
+            || (roster.isOwned() && !isAddedSinceRestore(head, member.restrictTo(head.log()))));
+  }
+
+  private static boolean isAddedSinceRestore(GroupHead head, @Nullable Member past) {
+    return past != null
+        && RosterChange.isAddedSinceRestore(past, Position.getIncarnation(head.log().position()));
   }
 
   private static boolean wasPresent(Roster roster, GroupHead head, Member member) {
@@ -121,10 +134,7 @@ final class Recipients {
     }
     Member past = member.restrictTo(head.log());
     // A lost disk's end has a position below the head, but the owner's addition overrides it.
-    return past != null
-        && (past.isPresent()
-            || RosterChange.isAddedSinceRestore(
-                past, Position.getIncarnation(head.log().position())));
+    return (past != null && past.isPresent()) || isAddedSinceRestore(head, past);
   }
 
   /** Two clocks only suggest a resend here, and decide no delivery. */

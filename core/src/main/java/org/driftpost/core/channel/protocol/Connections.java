@@ -222,6 +222,11 @@ public record Connections(
                 && !isProbe
                 && handshaker.isLaterSession(device, packet));
     if (reply != null && reply.sessionId == sessionId) {
+      if (!isStale && senderZones != device.getZones().getPeer()) {
+        // A device that has moved since its first attempt may have no other way to tell that.
+        device.getZones().acceptPeerZones(senderZones, packet.sealedSeconds());
+        channels.markStatus(device);
+      }
       handshaker.queueHandshake(session, reply);
     } else if (isStale || (own == null && isSettledHandshake(device, packet, sessionId))) {
       if (own != null && packet.sealedSeconds() == staleSeconds) {
