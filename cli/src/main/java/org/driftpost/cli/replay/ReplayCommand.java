@@ -23,6 +23,7 @@ import org.driftpost.replay.engine.ReplayRange;
 import org.driftpost.replay.engine.ReplayResult;
 import org.driftpost.replay.engine.RunSettings;
 import org.driftpost.replay.report.ReportWriter;
+import org.driftpost.replay.report.ScenarioAnalysis;
 import org.driftpost.replay.scenario.Scenario;
 import org.driftpost.replay.scenario.ScenarioNetwork;
 import org.jspecify.annotations.Nullable;
@@ -100,8 +101,9 @@ public final class ReplayCommand implements Callable<Integer> {
     Scenario scenario = loadScenario(scenarioDirectory, "scenario");
     RunSettings settings = createSettings(scenario, seed);
     Map<String, Object> fields = createReportFields(overrides, settings);
+    ScenarioAnalysis analysis = new ScenarioAnalysis(scenario);
     ReplayResult result = runReplay(scenario, settings, fields);
-    String summary = ReportWriter.write(scenario, result, fields, outputDirectory);
+    String summary = ReportWriter.write(analysis, result, fields, outputDirectory);
     spec.commandLine().getOut().println(summary.stripTrailing());
     return result.getViolationCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
   }
