@@ -22,9 +22,10 @@ class DeclinedCopyTest {
 
   @BeforeEach
   void fillCarrier() {
+    // These bring the price to its full level, and are too light for any offer.
     network
         .createPeer(0, 0)
-        .sendCopies(network.createEnvelopes(1000, 6, network.getZone(0)), 0.00001f)
+        .sendCopies(network.createEnvelopes(1000, 6, network.getZone(0)), 1e-7f)
         .sendCopies(List.of(envelope), 1)
         .visit(carrier);
   }
