@@ -56,6 +56,7 @@ So a gateway sends a reset only if it starts with no arrival at all. The loss of
 - **Resets had the lowest priority.** They then followed the outcomes of the same instance and voided them: 801,693 packets for 1.92 million copies, against 481,936 once a reset precedes any outcome. Only the saturation case showed it.
 - **The proof used the shared key as an HMAC key,** which pads with zeros, so 16 and 32 zero bytes were one key. It is now a length-prefixed input.
 - **A heap of 96 MB** left a hub at 249 to 296 MB resident, of which the JVM had committed 127. The rest was malloc's arenas; with one arena and two compiler threads the saturation case fell from 265 to 171 MB.
+- **A full disk** stopped all forwarding, in silence, since every packet went through a file. Packets for connected gateways now fall back to 8 MB of the heap.
 - **Two devices with one code** displaced each other in silence, and each acknowledged a part of the copies. An independent test found it. The hub now tells the displaced instance, which only a running one can read.
 
 ## Placement

@@ -93,6 +93,10 @@ final class Hub {
     gauges.put("hub_dropped_packets", droppedCount);
   }
 
+  private void scheduleSweep() {
+    sweepMillis = Math.min(sweepMillis, gateway.getNowMillis() + SWEEP_MILLIS);
+  }
+
   private boolean isMember(long id) {
     Credentials credentials = gateway.credentials;
     return (credentials.usesSharedKey() ? unlistedMembers : credentials.getListedGateways())
@@ -124,8 +128,11 @@ final class Hub {
       if (packet.length < Siv.OVERHEAD_BYTES) {
         throw body.createError("a packet has only " + packet.length + " bytes");
       }
-      if (!isMember(recipientId) || !queues.tryAppend(id, recipientId, packet)) {
+      if (!isMember(recipientId)
+          || !queues.tryAppend(id, recipientId, packet, sessionsById.containsKey(recipientId))) {
         droppedCount++;
+        // The next sweep lets a disk that has failed be tried again.
+        scheduleSweep();
         if (droppedRecipientIds.size() < MAX_DROPPED_COUNT) {
           droppedRecipientIds.add(recipientId);
         }
@@ -161,7 +168,7 @@ final class Hub {
     private void handleOutcome(HubQueues.Packet packet, boolean delivered) {
       queues.handleOutcome(packet, delivered);
       deliveredCount += delivered ? 1 : 0;
-      sweepMillis = Math.min(sweepMillis, gateway.getNowMillis() + SWEEP_MILLIS);
+      scheduleSweep();
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.bouncycastle.util.Arrays;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.Storage;
@@ -44,6 +45,9 @@ final class HubQueues {
   /** One sender's packets for one recipient may take this fraction of the free space. */
   private static final int FLOW_DIVISOR = 8;
 
+  /** What the packets for connected gateways may take of the heap while the disk is full. */
+  private static final int MAX_MEMORY_BYTES = 8_000_000;
+
   private static final int MAX_AGE_HOURS = Envelope.MAX_REMAINING_SECONDS / 3600 + 1;
 
   /** A packet that has left its queue, and stays on disk until {@link #handleOutcome}. */
@@ -59,8 +63,12 @@ final class HubQueues {
     /** Set for a file of an earlier run and after an error, since its end may be torn. */
     boolean sealed;
 
-    Segment(String name) {
+    /** The entries, if the disk could not take them; otherwise null. */
+    byte @Nullable [] memory;
+
+    Segment(String name, int hour) {
       this.name = name;
+      lastHour = hour;
     }
   }
 
@@ -84,6 +92,7 @@ final class HubQueues {
   private final Map<Long, Queue> queuesByRecipient = new HashMap<>();
   private final LongLongHashMap chargedBytesBySender = new LongLongHashMap();
   private long diskBytes;
+  private long memoryBytes;
   private long packetCount;
 
   HubQueues(Storage storage, long capacityBytes, Clock clock) throws IOException {
@@ -123,26 +132,54 @@ final class HubQueues {
     return queuesByRecipient.values().stream().filter(queue -> !queue.flows.isEmpty()).count();
   }
 
-  /** Stores a packet, or returns false if the sender is over its share or the disk fails. */
-  boolean tryAppend(long senderId, long recipientId, byte[] packet) {
+  /**
+   * Stores a packet, or returns false if the sender is over its share or the disk fails. With
+   * {@code mayUseMemory}, the heap takes the place of a disk that fails.
+   */
+  boolean tryAppend(long senderId, long recipientId, byte[] packet, boolean mayUseMemory) {
     Queue queue = getQueue(recipientId);
     if (!hasSpace(senderId, queue.flows.get(senderId), getChargedBytes(packet.length))) {
       return false;
     }
-    Map.Entry<Integer, Segment> last = queue.segments.lastEntry();
-    boolean reusable =
-        last != null && !last.getValue().sealed && last.getValue().size < SEGMENT_BYTES;
-    int number = reusable ? last.getKey() : queue.nextSegmentNumber;
-    Segment segment = reusable ? last.getValue() : addSegment(number, recipientId);
     ByteBuffer entry = ByteBuffer.allocate(HEADER_BYTES + packet.length);
     entry.putLong(senderId).putInt(getNowHour()).putChar((char) packet.length).put(packet);
+    Segment segment = getWritableSegment(queue, recipientId);
+    if (segment.memory == null && !tryWrite(segment, entry.array())) {
+      segment = getWritableSegment(queue, recipientId);
+      segment.memory = new byte[0];
+    }
+    if (segment.memory != null && !(mayUseMemory && tryKeepInMemory(segment, entry.array()))) {
+      // The next packet tries the disk again.
+      segment.sealed = true;
+      return false;
+    }
+    indexPacket(queue, queue.segments.lastKey(), senderId, getNowHour(), packet.length);
+    return true;
+  }
+
+  private Segment getWritableSegment(Queue queue, long recipientId) {
+    Map.Entry<Integer, Segment> last = queue.segments.lastEntry();
+    return last != null && !last.getValue().sealed && last.getValue().size < SEGMENT_BYTES
+        ? last.getValue()
+        : addSegment(queue.nextSegmentNumber, recipientId);
+  }
+
+  private boolean tryWrite(Segment segment, byte[] entry) {
     try {
-      storage.append(segment.name, entry.array(), 0, entry.capacity());
+      storage.append(segment.name, entry, 0, entry.length);
+      return true;
     } catch (IOException e) {
       segment.sealed = true;
       return false;
     }
-    indexPacket(queue, number, senderId, getNowHour(), packet.length);
+  }
+
+  private boolean tryKeepInMemory(Segment segment, byte[] entry) {
+    if (memoryBytes + entry.length > MAX_MEMORY_BYTES) {
+      return false;
+    }
+    segment.memory = Arrays.concatenate(segment.memory, entry);
+    memoryBytes += entry.length;
     return true;
   }
 
@@ -164,7 +201,11 @@ final class HubQueues {
       Segment segment = Objects.requireNonNull(queue.segments.get(getSegmentNumber(location)));
       byte[] bytes = new byte[getLength(location)];
       try {
-        storage.read(segment.name, getOffset(location), bytes, 0, bytes.length);
+        if (segment.memory == null) {
+          storage.read(segment.name, getOffset(location), bytes, 0, bytes.length);
+        } else {
+          System.arraycopy(segment.memory, getOffset(location), bytes, 0, bytes.length);
+        }
         return new Packet(senderId, recipientId, segment, location, bytes);
       } catch (IOException e) {
         segment.liveCount--;
@@ -206,6 +247,7 @@ final class HubQueues {
 
   private void deleteFile(Segment segment) {
     diskBytes -= segment.chargedBytes;
+    memoryBytes -= segment.memory == null ? 0 : segment.memory.length;
     try {
       storage.delete(segment.name);
     } catch (IOException ignored) {
@@ -261,7 +303,7 @@ final class HubQueues {
   }
 
   private Segment addSegment(int number, long recipientId) {
-    Segment segment = new Segment(PREFIX + recipientId + "-" + number);
+    Segment segment = new Segment(PREFIX + recipientId + "-" + number, getNowHour());
     Queue queue = getQueue(recipientId);
     queue.segments.put(number, segment);
     queue.nextSegmentNumber = number + 1;

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bouncycastle.util.Pack;
+import org.driftpost.core.platform.ForwardingStorage;
+import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -106,7 +108,7 @@ class HubFailureTest extends GatewayFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void otherHubTakesOverFromOneWhoseDiskIsFull(int hubIndex) {
+  void otherHubTakesOverFromOneWhoseQueuesAreFull(int hubIndex) {
     List<Host> hubs = List.of(hub, addHub(FIRST_HUB_NUMBER + 1));
     hubs.get(hubIndex).queueBytes = 0;
     hubs.get(hubIndex).start();
@@ -114,6 +116,28 @@ class HubFailureTest extends GatewayFixture {
     hubs.forEach(each -> connect(destination, each));
 
     assertArrival(destination, depositCopies(source, 100, DESTINATION_SITE), 22);
+  }
+
+  @Test
+  void onlyHubWhoseDiskIsFullServesTheConnectedGateways() throws IOException {
+    hub.queues = null;
+    hub.start()
+        .gateway
+        .startHub(
+            new ForwardingStorage(new MemoryStorage()) {
+              @Override
+              public void append(String name, byte[] source, int offset, int length)
+                  throws IOException {
+                throw new IOException("No space left on device");
+              }
+            },
+            hub.queueBytes);
+    connectBoth();
+
+    assertArrival(destination, depositCopies(source, 2000, DESTINATION_SITE), 5);
+    runFor(5);
+    assertThat(hub.getGauge("hub_queue_age_hours")).isZero();
+    assertThat(hub.getGauge("hub_queue_bytes")).isZero();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.driftpost.host.gateway;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -9,7 +11,6 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.channels.UnsupportedAddressTypeException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,10 +26,10 @@ import org.driftpost.core.gateway.GatewayConnection;
 import org.driftpost.core.network.GatewayKeys;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.host.loop.EventLoop;
+import org.driftpost.host.loop.StateFiles;
 import org.driftpost.host.loop.Transport;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.FileStorage;
-import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.host.storage.SecureRandomSource;
 import org.driftpost.host.udp.SocketAddresses;
 import org.jspecify.annotations.Nullable;
@@ -90,16 +91,21 @@ public final class GatewayTransport implements Transport {
     openGatewayIfNeeded(loop.getNode());
   }
 
-  /** Only the shared key admits this one. Peers know a gateway by it, so it outlasts a restart. */
+  /**
+   * Returns the key for a node without a courier's code, which only the shared key admits. Peers
+   * know a gateway by it, so it is stored if the disk has space.
+   */
   private byte[] loadFallbackKey() throws IOException {
-    Path file = dataDirectory.resolve(IDENTITY_NAME);
-    byte[] key = settings.sharedKey() == null ? new byte[0] : PrivateFiles.readIfIntact(file);
-    if (key.length != IDENTITY_BYTES) {
-      key = new SecureRandomSource().nextBytes(IDENTITY_BYTES);
-      if (settings.sharedKey() != null) {
-        PrivateFiles.replaceFile(file, key);
-      }
+    byte[] key = new SecureRandomSource().nextBytes(IDENTITY_BYTES);
+    if (settings.sharedKey() == null || loop.getNode().getStatus().enrollment().courier()) {
+      return key;
     }
+    Path file = dataDirectory.resolve(IDENTITY_NAME);
+    String stored = StateFiles.readText(file);
+    if (stored.length() == IDENTITY_BYTES) {
+      return stored.getBytes(ISO_8859_1);
+    }
+    StateFiles.tryWrite(file, new String(key, ISO_8859_1), loop.getLog());
     return key;
   }
 
@@ -112,9 +118,8 @@ public final class GatewayTransport implements Transport {
     GatewayKeys.HubEntry hub = opened.findOwnHubEntry();
     InetSocketAddress address = settings.listenAddress();
     if (address != null || hub != null) {
-      Path directory = dataDirectory.resolve(DataDirectory.HUB_QUEUE_NAME);
-      Files.createDirectories(directory);
-      queueStorage = new FileStorage(directory);
+      queueStorage =
+          new QueueStorage(dataDirectory.resolve(DataDirectory.HUB_QUEUE_NAME), loop.getLog());
       opened.startHub(queueStorage, settings.queueBytes());
       listener =
           openListener(
