@@ -10,6 +10,7 @@ import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which members a creator keeps if its backup predates their addition. */
 class RestoredCreatorRosterTest extends GroupFixture {
@@ -135,6 +136,50 @@ class RestoredCreatorRosterTest extends GroupFixture {
     exchangeAll(24);
 
     assertThat(ben.receiveAllTexts()).containsExactly("after the catch-up");
+  }
+
+  @Test
+  void newDeviceIsBoundAfterTheTimeoutIfNoMemberAnswers() {
+    TestEndpoint next = replaceDeviceAfterARestore();
+
+    exchangeAll(73, ben);
+
+    assertThat(next.getMessenger().findContact("group")).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "GR156: only the offline member may know of a leave that the backup lacks",
+      withExceptions = AssertionError.class)
+  void newDeviceIsBoundWithoutAnAnswerOfAnotherMember() {
+    TestEndpoint next = replaceDeviceAfterARestore();
+
+    exchangeAll(RECEIPT_HOURS, ben);
+
+    assertThat(next.getMessenger().findContact("group")).isNotNull();
+  }
+
+  @Test
+  void newDeviceIsBoundAtOnceIfTheOwnerAddsTheMemberAgain() {
+    TestEndpoint next = replaceDeviceAfterARestore();
+    exchangeAll(3, ben);
+
+    setMembers("ben");
+    setMembers("ben", "cai");
+    exchangeAll(RECEIPT_HOURS, ben);
+
+    assertThat(next.getMessenger().findContact("group")).isNotNull();
+  }
+
+  /** Returns cai's next device. Ben is the only member that can answer the restored alice. */
+  private TestEndpoint replaceDeviceAfterARestore() {
+    TestEndpoint cai = addContact("cai");
+    createGroup(false, "ben", "cai");
+    endpoints.remove(cai);
+    restore(alice, alice.storage.copy());
+    TestEndpoint next = createEndpoint();
+    next.getMessenger().acceptInvitation("alice", alice.getMessenger().replaceContact("cai"));
+    return next;
   }
 
   @Test
