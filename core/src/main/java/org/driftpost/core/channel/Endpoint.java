@@ -221,7 +221,7 @@ public final class Endpoint {
             handshaker,
             invitations,
             dispatcher);
-    markers = new MarkerSender(policy, store, sealer, channels, clock, zones);
+    markers = new MarkerSender(policy, store, sealer, transmissions, channels, clock, zones);
 
     contacts =
         new ContactBook(

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.wire.CountMarker;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.crypto.Ed25519;
@@ -95,6 +96,17 @@ class AddressWindowTest extends GroupFixture {
     bob.carry(alice.meetCarrier());
 
     assertThat(bob.receiveTexts()).hasSize(10);
+  }
+
+  @Test
+  void restartRepeatsNoMarkerOfAnEarlierDayWhoseMessagesAreAcknowledged() {
+    sendBurst("bob", 20, TTL_SECONDS);
+    bob.carry(alice.meetCarrier());
+    exchangeAll(24);
+    assertThat(alice.getOutboxStates()).containsOnly(SentMessage.State.DELIVERED);
+    alice.restart();
+
+    assertThat(alice.meetCarrier()).isEmpty();
   }
 
   @ParameterizedTest

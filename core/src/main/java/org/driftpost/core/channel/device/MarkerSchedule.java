@@ -40,6 +40,10 @@ public final class MarkerSchedule {
             || Math.abs(nowSeconds - sealedSeconds) >= INTERVAL_SECONDS);
   }
 
+  public boolean hasSealedMarker() {
+    return sealedCount > 0;
+  }
+
   /** Returns the index of a new marker that states {@code usedCount}. */
   public int takeIndex(int usedCount, long nowSeconds) {
     statedCount = usedCount;

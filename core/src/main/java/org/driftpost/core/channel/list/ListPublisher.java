@@ -374,6 +374,7 @@ public record ListPublisher(
         key.chain(),
         new MarkerSender.Target(
             space -> zones.getDestinations(listHolderDevices(list)),
+            space -> false,
             () -> list.saveKey(key),
             key.signatureKey()));
   }

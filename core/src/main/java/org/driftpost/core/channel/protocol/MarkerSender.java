@@ -1,8 +1,10 @@
 package org.driftpost.core.channel.protocol;
 
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Channels;
+import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.MarkerSchedule;
 import org.driftpost.core.channel.device.SendChain;
 import org.driftpost.core.channel.device.ZoneResolver;
@@ -26,6 +28,7 @@ public record MarkerSender(
     AddressingPolicy policy,
     ChannelStore store,
     Sealer sealer,
+    Transmissions transmissions,
     Channels channels,
     NodeClock clock,
     ZoneResolver zones) {
@@ -33,11 +36,15 @@ public record MarkerSender(
    * What the owner of a chain knows about its markers.
    *
    * @param destinations the zones of a space's markers
+   * @param isSettled whether the recipient needs nothing more from a space
    * @param saver stages the chain, which has taken a marker's index
    * @param signatureKey the private key that signs those of a {@link SharedChannel}
    */
   public record Target(
-      IntFunction<int[]> destinations, Runnable saver, byte @Nullable [] signatureKey) {}
+      IntFunction<int[]> destinations,
+      IntPredicate isSettled,
+      Runnable saver,
+      byte @Nullable [] signatureKey) {}
 
   /** Stages the channels' markers that are due. Cheap if none has sealed anything since. */
   public void sendDueMarkers() {
@@ -52,6 +59,7 @@ public record MarkerSender(
                 policy.routesByZone()
                     ? new int[] {AddressSpace.getZone(space)}
                     : zones.getDestinations(channel),
+            space -> isSettled(channel, space),
             () -> channels.save(channel),
             null);
     boolean isCurrent = true;
@@ -59,6 +67,16 @@ public record MarkerSender(
       isCurrent &= channels.isOpen(channel) && sendMarkers(chain, target);
     }
     return isCurrent;
+  }
+
+  /** Each restart would otherwise repeat the markers of the last three days. */
+  private boolean isSettled(Channel channel, int space) {
+    Device device = channel.findDevice();
+    return device != null
+        && AddressSpace.getEpoch(space) < Epochs.getEpoch(clock.getNowSeconds())
+        && transmissions.getAll(device).stream()
+            .flatMap(transmission -> transmission.addresses.stream())
+            .noneMatch(address -> address.space() == space);
   }
 
   /** Returns whether all of the chain's markers are current. */
@@ -70,6 +88,9 @@ public record MarkerSender(
       if (usedCount > CountMarker.MIN_LOOKAHEAD_COUNT) {
         MarkerSchedule schedule = chain.getMarkerSchedule(space);
         if (schedule.isDue(usedCount, AddressSpace.getEpoch(space), nowSeconds)) {
+          if (schedule.hasSealedMarker() && target.isSettled().test(space)) {
+            continue;
+          }
           sendMarker(chain, space, target);
         }
         isCurrent &= schedule.isCurrent(usedCount);
