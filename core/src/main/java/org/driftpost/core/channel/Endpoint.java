@@ -131,7 +131,7 @@ public final class Endpoint {
     KeyUpdater keyUpdater = new KeyUpdater(handshaker, channels, identity, clock, random);
     packets = new PacketBuilder(clock, zones, keyUpdater, receipts, network.getTextCodec());
     Sealer sealer = new Sealer(store, channels, clock, random, zones, carrier);
-    Transmissions transmissions = new Transmissions(store, channels, carrier);
+    Transmissions transmissions = new Transmissions(store, channels, carrier, clock);
     BundleSealer bundles =
         new BundleSealer(policy, sealer, packets, transmissions, listener, counters);
     ItemSender sender =

@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
@@ -19,6 +21,7 @@ import org.driftpost.core.testing.IncompressibleText;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several items in one envelope. */
@@ -100,6 +103,24 @@ class BundleTest extends EndpointPairFixture {
     assertThat(bob.fetch(envelopes)).isEqualTo(1);
     assertThat(bob.receiveTexts()).containsExactly("long");
     assertThat(bob.vaccines).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void directDeliveryVaccinatesNoEnvelopeWithAnItemThatHasExpired(boolean restarts) {
+    alice.getMessenger().send("bob", "short".getBytes(UTF_8), 5 * HOUR_SECONDS, null);
+    alice.getMessenger().send("bob", "long".getBytes(UTF_8), 6 * HOUR_SECONDS, null);
+    long address = Envelope.getAddress(alice.takeEnvelopes().get(0), 0);
+    clock.advanceSeconds(5 * HOUR_SECONDS + 1);
+    alice.runDueTasks();
+    if (restarts) {
+      alice.restart();
+    }
+    TestEndpoint.exchangeDirectly(alice, bob);
+
+    assertThat(bob.receiveTexts()).containsExactly("long");
+    assertThat(Stream.concat(alice.vaccines.stream(), bob.vaccines.stream()))
+        .noneMatch(vaccine -> Vaccine.computeAddress(vaccine, 0) == address);
   }
 
   @Test
@@ -211,6 +232,44 @@ class BundleTest extends EndpointPairFixture {
     assertThat(bob.deliveredIds)
         .containsExactlyInAnyOrderElementsOf(
             ids.stream().filter(id -> getState(id) != CANCELLED).toList());
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void vaccineProvesEveryItemWhateverTheirLifetimes(int seed) {
+    Random random = new Random(seed);
+    int[] ttlsSeconds = {20, 600, HOUR_SECONDS, TTL_SECONDS, 14 * DAY_SECONDS};
+    int[] pausesSeconds = {30, 700, HOUR_SECONDS, 35 * HOUR_SECONDS, TTL_SECONDS - 600};
+    List<Long> ids = new ArrayList<>();
+    for (int step = 0; step < 120; step++) {
+      switch (random.nextInt(14)) {
+        case 0, 1 -> alice.meetCarrier();
+        case 2 -> bob.carry(alice.meetCarrier());
+        case 3 -> alice.fetch(bob.meetCarrier());
+        case 4 -> alice.restart();
+        case 5 -> TestEndpoint.exchangeDirectly(alice, bob, random.nextInt(20));
+        case 6, 7 -> clock.advanceSeconds(pausesSeconds[random.nextInt(pausesSeconds.length)]);
+        case 8 -> {
+          if (!ids.isEmpty()
+              && alice.getMessenger().findSentMessage(ids.get(ids.size() - 1)) != null) {
+            alice.getMessenger().deleteMessage(ids.remove(ids.size() - 1));
+          }
+        }
+        default -> {
+          int ttlSeconds = ttlsSeconds[random.nextInt(ttlsSeconds.length)];
+          alice.runDueTasks();
+          ids.add(alice.getMessenger().send("bob", new byte[1], ttlSeconds, null));
+        }
+      }
+      Stream.concat(alice.vaccines.stream(), bob.vaccines.stream())
+          .map(vaccine -> Vaccine.computeAddress(vaccine, 0))
+          .map(address -> alice.messageIdsByAddress.getOrDefault(address, Set.of()))
+          .forEach(vaccinatedIds -> assertThat(vaccinatedIds).isSubsetOf(bob.deliveredIds));
+    }
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, 1500);
   }
 
   private SentMessage.State getState(long id) {

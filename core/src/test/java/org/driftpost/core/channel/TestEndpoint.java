@@ -51,6 +51,7 @@ final class TestEndpoint implements Carrier, NodeListener {
 
   final List<Priority> priorities = new ArrayList<>();
   final List<byte[]> vaccines = new ArrayList<>();
+  final Map<Long, Set<Long>> messageIdsByAddress = new HashMap<>();
   final List<Long> deliveredIds = new ArrayList<>();
   MemoryStorage storage = new MemoryStorage();
   boolean diskFull;
@@ -361,6 +362,11 @@ final class TestEndpoint implements Carrier, NodeListener {
   @Override
   public int getTripZone() {
     return tripZone;
+  }
+
+  @Override
+  public void onEnvelopeCreated(long messageId, long address, int destinationZone) {
+    messageIdsByAddress.computeIfAbsent(address, unused -> new HashSet<>()).add(messageId);
   }
 
   @Override

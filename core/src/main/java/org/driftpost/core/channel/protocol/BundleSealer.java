@@ -109,6 +109,7 @@ public final class BundleSealer {
     }
     boolean keepsAddresses = keepsAddresses(chain, bundle);
     bundle.envelopes.forEach(slot -> transmissions.discardUnsentEnvelope(slot.address()));
+    bundle.entries.forEach(this::removeEndedEnvelopes);
     bundle.entries.forEach(entry -> startTransmission(channel, chain, entry));
     if (bundle.destinations.length > 0) {
       sendEnvelopes(channel, chain, bundle, keepsAddresses);
@@ -119,6 +120,16 @@ public final class BundleSealer {
       }
     }
     return true;
+  }
+
+  /** A re-send of the ended period may still be live, and must remain withdrawable. */
+  private void removeEndedEnvelopes(Entry entry) {
+    Transmission transmission = entry.transmission();
+    if (entry.reason() == Reason.ENVELOPE_ENDED
+        && transmission.getEnvelopeEndSeconds() <= clock.getNowSeconds()) {
+      transmissions.withdrawEnvelopes(transmission);
+      transmissions.forgetEnvelopes(transmission);
+    }
   }
 
   private void startTransmission(Channel channel, SendChain chain, Entry entry) {
@@ -135,11 +146,7 @@ public final class BundleSealer {
     if (reason == Reason.REPLACEMENT) {
       return;
     }
-    counters.add(Counter.MESSAGES_RESENT, transmission.addresses.isEmpty() ? 0 : 1);
-    // A re-send of the ended period may still be live, and must remain withdrawable.
-    if (reason == Reason.ENVELOPE_ENDED && transmission.getEnvelopeEndSeconds() <= nowSeconds) {
-      transmissions.forgetEnvelopes(transmission);
-    }
+    counters.add(Counter.MESSAGES_RESENT, transmission.hasLeft ? 1 : 0);
     transmission.periodStartSeconds =
         reason == Reason.TIMEOUT || reason == Reason.MOVE
             ? Math.min(transmission.periodStartSeconds, nowSeconds)

@@ -95,10 +95,6 @@ public record Dispatcher(
 
   private void remove(Transmission transmission) {
     boolean freesShare = transmission.usesShare() && transmission.recordId >= 0;
-    if (transmission.hasLeft && transmission.getEndSeconds() <= clock.getWallSeconds()) {
-      // An ended packet has no effect, so the others need no new envelope.
-      transmissions.forgetSharedEnvelopes(transmission);
-    }
     transmissions.remove(transmission);
     // Its acknowledgments may now have to leave alone, and its channel may have become idle.
     Channel channel = transmission.device.getSendingChannel();
@@ -190,12 +186,11 @@ public record Dispatcher(
     if (traffics.findDue(transmission.device, transmission.item.id()) != null) {
       return;
     }
+    long endSeconds = transmission.getEnvelopeEndSeconds();
     if (vaccinates) {
       transmissions.forgetSharedEnvelopes(transmission);
     }
-    long endSeconds = transmission.getEnvelopeEndSeconds();
-    // Close to its end, an envelope may hold another item that has ended without a receipt.
-    if (vaccinates && endSeconds - Sealer.MAX_END_SPREAD_SECONDS > clock.getNowSeconds()) {
+    if (vaccinates && endSeconds > clock.getNowSeconds()) {
       for (Sealer.Address address : transmission.addresses) {
         if (address.computeValue() != vaccinatedAddress) {
           carrier.addOwnVaccine(

@@ -21,6 +21,9 @@ final class Transmission {
   /** The length of a record with envelopes to two zones. */
   static final int TYPICAL_BYTES = 84;
 
+  /** No chain has this number. */
+  static final int NO_CHAIN = Integer.MAX_VALUE;
+
   private static final int VERSION = 1;
 
   // The flags of the record's state word.
@@ -80,6 +83,12 @@ final class Transmission {
   /** Returns when its latest envelope becomes useless. */
   long getEnvelopeEndSeconds() {
     return Math.min(item.endSeconds(), sealedSeconds + Envelope.MAX_TTL_SECONDS);
+  }
+
+  /** Returns whether a new envelope would add little to the copies of its latest one. */
+  boolean isEnvelopeEnding(long nowSeconds) {
+    return getEnvelopeEndSeconds() - nowSeconds
+        <= Math.min(Sealer.MAX_END_SPREAD_SECONDS, nowSeconds - sealedSeconds);
   }
 
   /** Returns when the first envelope of its present period ends, if the item lasts that long. */

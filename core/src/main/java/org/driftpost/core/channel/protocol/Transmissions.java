@@ -18,6 +18,7 @@ import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.store.RecordType;
+import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** The transmissions of all devices, their records, and their envelopes at the carrier. */
@@ -49,6 +50,7 @@ public final class Transmissions {
 
   private final ChannelStore store;
   private final Carrier carrier;
+  private final NodeClock clock;
   private final Map<Long, Queue> queues = new LinkedHashMap<>(0);
 
   /** The transmissions that each envelope holds. Never iterated. */
@@ -58,7 +60,8 @@ public final class Transmissions {
   private int sharedCount;
   private long changeCount;
 
-  public Transmissions(ChannelStore store, Channels channels, Carrier carrier) {
+  public Transmissions(ChannelStore store, Channels channels, Carrier carrier, NodeClock clock) {
+    this.clock = clock;
     this.store = store;
     this.carrier = carrier;
     store.forEach(
@@ -81,16 +84,20 @@ public final class Transmissions {
    * item is then sealed again.
    */
   private void reloadEnvelopes(Transmission transmission) {
+    List<Sealer.Address> missing = new ArrayList<>(0);
     for (Sealer.Address address : transmission.addresses) {
       long value = address.computeValue();
-      List<Transmission> members = listByAddress(value);
-      members.add(transmission);
-      byAddress.put(value, members);
-      if (!carrier.reloadOwnEnvelope(value, transmission.getPriority())
-          && transmission.isLatest(address)) {
-        transmission.sessionId = 0;
+      if (carrier.reloadOwnEnvelope(value, transmission.getPriority())) {
+        List<Transmission> members = listByAddress(value);
+        members.add(transmission);
+        byAddress.put(value, members);
+      } else {
+        missing.add(address);
+        transmission.sessionId = transmission.isLatest(address) ? 0 : transmission.sessionId;
       }
     }
+    // Another item may have withdrawn it, and may not have had its effect.
+    transmission.addresses.removeAll(missing);
   }
 
   /** Stages the removal of the records whose device has been lost. */
@@ -201,19 +208,26 @@ public final class Transmissions {
     transmission.sessionId = 0;
   }
 
-  /** The other items that depend on the envelope are sealed again, at a fresh address. */
+  /**
+   * The other items forget the envelope, since their receipts do not prove that all of it has had
+   * its effect. Those that depend on it are sealed again, at a fresh address.
+   */
   private void withdrawEnvelope(Transmission transmission, Sealer.Address address) {
     long value = address.computeValue();
+    boolean isUnsent = carrier.holdsUnsentEnvelope(value);
     carrier.removeOwnEnvelope(value);
     for (Transmission other : listByAddress(value)) {
       if (other.equals(transmission)) {
         continue;
       }
-      if (other.sessionId != 0 && other.isLatest(address)) {
+      if (other.sessionId != 0
+          && other.isLatest(address)
+          && (isUnsent || !other.isEnvelopeEnding(clock.getNowSeconds()))) {
         other.sessionId = 0;
         Objects.requireNonNull(findQueue(other.device)).added.add(other);
       }
-      // Its receipt does not prove that the whole envelope has had its effect.
+      // A direct delivery must not name an earlier envelope as the latest.
+      other.chainNumber = other.isLatest(address) ? Transmission.NO_CHAIN : other.chainNumber;
       forgetEnvelope(other, address);
     }
   }
@@ -223,7 +237,7 @@ public final class Transmissions {
     new ArrayList<>(transmission.addresses).forEach(each -> forgetEnvelope(transmission, each));
   }
 
-  /** Leaves to the other items those envelopes that also hold one. */
+  /** Leaves those envelopes of an acknowledged item that hold others to them. */
   void forgetSharedEnvelopes(Transmission transmission) {
     for (Sealer.Address address : new ArrayList<>(transmission.addresses)) {
       if (isShared(address)) {
