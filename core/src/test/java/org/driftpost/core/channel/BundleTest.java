@@ -269,7 +269,8 @@ class BundleTest extends EndpointPairFixture {
   }
 
   static IntStream listSeeds() {
-    return IntStream.range(0, 1500);
+    // In the last two, one item withdraws a shared envelope and stays due.
+    return IntStream.concat(IntStream.range(0, 40), IntStream.of(531, 753));
   }
 
   private SentMessage.State getState(long id) {

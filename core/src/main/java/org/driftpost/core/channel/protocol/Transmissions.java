@@ -204,23 +204,24 @@ public final class Transmissions {
 
   /** Stages that this node gives away no further copy, and seals the item again when it can. */
   void withdrawEnvelopes(Transmission transmission) {
-    transmission.addresses.forEach(address -> withdrawEnvelope(transmission, address));
+    new ArrayList<>(transmission.addresses).forEach(each -> withdrawEnvelope(transmission, each));
     transmission.sessionId = 0;
   }
 
   /**
-   * The other items forget the envelope, since their receipts do not prove that all of it has had
-   * its effect. Those that depend on it are sealed again, at a fresh address.
+   * All items forget a shared envelope, since no receipt of theirs proves that all of it has had
+   * its effect. The others that depend on it are sealed again, at a fresh address.
    */
   private void withdrawEnvelope(Transmission transmission, Sealer.Address address) {
     long value = address.computeValue();
     boolean isUnsent = carrier.holdsUnsentEnvelope(value);
     carrier.removeOwnEnvelope(value);
+    if (!isShared(address)) {
+      return;
+    }
     for (Transmission other : listByAddress(value)) {
-      if (other.equals(transmission)) {
-        continue;
-      }
-      if (other.sessionId != 0
+      if (!other.equals(transmission)
+          && other.sessionId != 0
           && other.isLatest(address)
           && (isUnsent || !other.isEnvelopeEnding(clock.getNowSeconds()))) {
         other.sessionId = 0;
