@@ -120,10 +120,25 @@ class ChannelTest(DaemonTestCase):
 
     def test_daemon_states_the_count_of_a_burst_in_a_marker(self):
         self.connect_by_envelopes()
+        # Messages that end over an hour apart share no envelope.
         for number in range(9):
-            self.send_text(f"report {number}")
+            self.send_text(f"report {number}", ttl_seconds=7200 * (number + 1))
         marker = self.take_packet(self.session.receive_chain, indexes=[FIRST_MARKER_INDEX])
         self.assertEqual((marker.kind, marker.body), (HANDSHAKE, encode_integer(9, 4)))
+
+    def test_daemon_bundles_and_compresses_a_burst(self):
+        self.connect_by_envelopes()
+        texts = ["We need water. PLEASE come today!", "Necesitamos agua y comida", "q#Z~"]
+        message_ids = [self.send_text(text) for text in texts]
+        chain = self.session.receive_chain
+        self.take_packet(chain, lambda packet: packet.kind == MESSAGE)
+        [(envelope, packets)] = [
+            (each, packets) for each in self.taken_envelopes if len(packets := chain.open_envelope(each)) > 1
+        ]
+        self.assertEqual([packet.body.decode() for packet in packets], texts)
+        stream = self.session.peer_stream
+        self.assertEqual([packet.compute_message_id(stream) for packet in packets], message_ids)
+        self.assertLess(len(envelope), 29 + sum(4 + len(text) for text in texts))
 
     def test_responder_decrypts_an_early_message_and_acknowledges_it(self):
         invitation = self.invite_daemon()

@@ -228,22 +228,23 @@ public final class MailboxCommands {
       MessageListing listing =
           MessageListing.open(new ApiRequest(route, parameters), page -> execute(route, page));
       do {
-        List<JsonNode> pages = new ArrayList<>(List.of(listing.readPage()));
         // A reader of the output may block for any time, and must not keep the node locked.
-        while (getClient().isLocal() && listing.hasNextPage()) {
-          pages.add(listing.readPage());
-        }
+        // A line takes a small part of the memory of its parsed message.
+        List<String> lines = new ArrayList<>();
+        do {
+          listing.readPage().forEach(message -> addLines(message, lines));
+        } while (getClient().isLocal() && listing.hasNextPage());
         getClient().releaseNode();
-        pages.forEach(page -> page.forEach(this::printMessage));
+        lines.forEach(this::printLine);
       } while (listing.hasNextPage() && !getCommandLine().getOut().checkError());
     }
 
-    private void printMessage(JsonNode message) {
+    private void addLines(JsonNode message, List<String> lines) {
       String gap = OutputLines.formatGapBefore(message);
       if (gap != null && !json) {
-        printLine(gap);
+        lines.add(gap);
       }
-      printLine(json ? message.toString() : OutputLines.formatMessage(message));
+      lines.add(json ? message.toString() : OutputLines.formatMessage(message));
     }
   }
 }
