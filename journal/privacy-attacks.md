@@ -269,3 +269,18 @@ beyond timing, which was wrong.
 
 The Wilson interval of `sender_recipient` is far too narrow. The attack mostly names one phone per zone, so a
 run has tens of independent guesses, not thousands. Four runs with nearly the same request rule gave 0.0069 to 0.0107.
+
+## After headings, bundles and compression
+
+The threat model's three runs, repeated at 9232128d with real texts. They ran on three rented machines, since each takes about 2 core-hours. One run each, and every pair of intervals overlaps.
+
+| Keys | Metric | 0.4.0's commits | 9232128d |
+|---|---|---|---|
+| `relay` | `active_tracking` | 0.164 | 0.155 |
+| | `sender_recipient` | 0.019 | 0.014 |
+| `one_phone` | `active_tracking` outside its zones; in all | 0.164; 0.330 | 0.157; 0.383 |
+| `every_zone` | `active_tracking` | 0.738 | 0.779 |
+| | With private travel: `active_tracking`; `targeted_tracking` | 0.344; 0.655 | 0.410; 0.733 |
+
+Nothing moved where the relays lack the zone's key. Where they have it, all four tracking figures rose by 0.04 to 0.08. Headings would explain the first two, but private travel claims none,
+so that rise has another cause or is noise. It was not isolated. The `baseline` control was not repeated; the `every_zone` controls are reached (`targeted_tracking` 0.886).

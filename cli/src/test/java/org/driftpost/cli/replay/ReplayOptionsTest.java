@@ -69,7 +69,10 @@ class ReplayOptionsTest {
           "--local-workers",
           "--token-file",
           "--worker-timeout",
-          "--no-checkpoints");
+          "--no-checkpoints",
+          "--stop-hours",
+          "--save-checkpoint",
+          "--resume");
 
   @TempDir static Path scenario;
   @TempDir static Path output;
