@@ -148,7 +148,13 @@ On two further maps that weight gains 0.5 and 1.0. On `highlands` it costs 0.15,
 **Why location records gained nothing.** A record changes how the news travels, and the loss is in when it can start and what follows. A phone knows of its move only after the first night. The news then
 needs a day or two to reach a contact, and the re-sent message as long again, within the first 72 h. Even instant knowledge gains only 4 points, because half of the misaddressed messages were written
 before the move. And a mover has no key of a distant zone until it enrolls again, after two nights, so it can fetch nothing there. Forwarding by the old zone has the same round trip, and was not built.
-What would help is for owners to state their trips, and to enroll on arrival.
+With the fitted rules, two samples of this map give 42.8/80.4 with texts, at 10.7 minutes. What would help further is for owners to state their trips, and to enroll on arrival.
+
+## Couriers
+
+The replay had ranked phones by the distance between their nearest sites, which favours a phone between two sites. It now counts visits to zones whose key a phone lacks.
+A real phone suggests a courier's code after 10 such visits, to zones that it has entered at least three times. After a week on two maps, 121 and 124 of 40,000 phones do.
+Of those, 101 and 94 are among the replay's 130, and 101 and 110 have crossed a district border at least four times.
 
 ## Costs
 
@@ -163,3 +169,6 @@ The constants were fitted for Bluetooth and 128 MB.
 |---|---|---|---|---|---|
 | c347a28d: the rules of 0.4.0 | 48.7/83.8 | 97.7 | 90.8 | 42.2 | 9.73 |
 | e2436501: renewal by zone size and whole trips, before the search and bundles | 49.6/86.8 | 97.4 | 93.1 | 53.3 | 9.16 |
+
+The constants also hold on the scenario's own hardware, a packet radio and 2 to 32 MB. On `highlands` 0.02, which has one district, c347a28d gives 65.8/96.4 at 19.4 minutes of radio,
+and the fitted rules 66.6/97.2 at 15.2. The stations' rules have been measured only in the model.
