@@ -26,20 +26,25 @@ final class MarkerFactory {
     return ByteBuffer.wrap(buffer).getLong(offset + Envelope.HEADER_BYTES) == 0;
   }
 
-  /** Returns an envelope for each of {@link Tracers#WEIGHTS}. */
+  /**
+   * Returns an envelope for each of {@link Tracers#WEIGHTS}, too long to be routed as a receipt.
+   */
   List<byte[]> createTracers() {
+    int sizeClass = Envelope.selectSizeClass(Envelope.MAX_CONTROL_BYTES + 1);
     return IntStream.range(0, Tracers.WEIGHTS.size())
-        .mapToObj(i -> createEnvelope(Tracers.getAddress(visit.id, i), TRACER_LIFETIME_SECONDS))
+        .mapToObj(
+            i ->
+                createEnvelope(sizeClass, Tracers.getAddress(visit.id, i), TRACER_LIFETIME_SECONDS))
         .toList();
   }
 
   /** Returns an envelope with the latest expiry, which the baseline evicts last. */
   byte[] createCookieMarker(int marker) {
-    return createEnvelope(Cookies.getAddress(marker), Envelope.MAX_TTL_SECONDS);
+    return createEnvelope(0, Cookies.getAddress(marker), Envelope.MAX_TTL_SECONDS);
   }
 
-  private byte[] createEnvelope(long address, int lifetimeSeconds) {
+  private byte[] createEnvelope(int sizeClass, long address, int lifetimeSeconds) {
     long expirySeconds = VirtualClock.START_SECONDS + visit.timeSeconds + lifetimeSeconds;
-    return Envelope.create(0, address, expirySeconds, destination);
+    return Envelope.create(sizeClass, address, expirySeconds, destination);
   }
 }
