@@ -70,5 +70,8 @@ In a replay each gateway dials one hub every 10 minutes, with the real bytes. A 
 
 [The manual](../docs/gateways.md#measurements) has the results of `scripts/run-benchmark hub`. An independent test on real daemons got 3,769 of 3,769 messages once, the slowest after 12 s, with one or both hubs paused, killed or wiped, and with origin and exit killed.
 
+Still open: on links of 20 s at 2,400 bit/s the source spent 200 kB of its cap on 54 kB of copies, probably because each break loses what is in flight and also starts a failover. It was not traced.
+A gateway's first exchange with each peer costs a key agreement, which may be why the first seconds after 300 gateways start are slower.
+
 The hub's roofline is two cipher calls, a write and a read for a packet of 8 copies and for its outcomes: 414,000 copies for each CPU second by the JDK's ChaCha20-Poly1305, 1,030,000 by the page cache, and 295,000 by both.
 The hub reaches 39% of that, its warm-up included. The rest was not profiled, since the region needs 3.5 copies a second.
