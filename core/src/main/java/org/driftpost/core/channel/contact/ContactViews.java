@@ -78,6 +78,7 @@ public record ContactViews(
       if (contact == null || contact.isPending() || member.findFirstBind(rules.ownId()) != null) {
         continue;
       }
+      int firstIndex = changes.size();
       Membership previous = Membership.REMOVED;
       for (Fact fact : member.getFacts()) {
         Membership next =
@@ -87,8 +88,10 @@ public record ContactViews(
               case REMOVE -> Membership.REMOVED;
               default -> previous;
             };
-        if ((next == Membership.ACTIVE) != (previous == Membership.ACTIVE)
-            && followsAddition(fact, own)) {
+        if (!followsAddition(fact, own)) {
+          // A Leave has no time, but this fact follows it and precedes this node's addition.
+          changes.subList(firstIndex, changes.size()).clear();
+        } else if ((next == Membership.ACTIVE) != (previous == Membership.ACTIVE)) {
           changes.add(
               new MemberChange(contact.id, getName(contact), next, facts.getArrivalSeconds(fact)));
         }
