@@ -18,6 +18,7 @@ Bytes count once for each copy that a node stores; `harnesses/census` prints the
 
 | | Envelopes that left | Mean copy, bytes | All copies, MB | BLE, minutes a day | Flash, MB a day | Delivered, 24 h / 72 h |
 |---|---|---|---|---|---|---|
+| Random bytes | 263,000 | 140 | 8,845 | 5.66 | 4.45 | 68.4 / 98.1 |
 | Random bytes, bundles | 202,000 | 173 | 8,243 | 5.24 | 3.96 | 68.6 / 98.2 |
 | Texts | 261,000 | 79 | 5,191 | 4.61 | 4.77 | 69.2 / 98.4 |
 | Texts, bundles | 164,000 | 103 | 4,180 | 3.91 | 2.99 | 69.4 / 98.5 |
@@ -44,6 +45,18 @@ in 19 of 100,000 simulated runs. The item had expired, so nothing was lost, but 
 Now only an acknowledged item leaves an envelope to the others; any other end makes all of them forget it. `BundleTest.vaccineProvesEveryItemWhateverTheirLifetimes` then found a second path in 2 of 1,500 seeds:
 an item that withdrew a shared envelope, and stayed due, kept its address.
 
+## Privacy
+
+The attacks of the [threat model](../docs/threat-model.md#repeating-the-measurements), at 9232128d with texts and bundles, against the figures before. That commit also has new routing, so neither change is measured by itself.
+
+| Keys | `sender_recipient` | `active_tracking` |
+|---|---|---|
+| `relay` | 0.014, from 0.019 | 0.155, from 0.164 |
+| `one_phone`, outside its zones | 0.014, from 0.024 | 0.157, from 0.164 |
+| `every_zone` | 0.211, from 0.203 | 0.779, from 0.738 |
+
+No attack uses an envelope's length. Whoever sees that also sees its address, which identifies it better.
+
 ## The remaining bytes
 
 With texts and bundles, a mean copy has 103 bytes and 1.53 packets:
@@ -57,7 +70,8 @@ With texts and bundles, a mean copy has 103 bytes and 1.53 packets:
 | Packet fields | 7.0 | | Zone updates and searches | 1.0% |
 | Padding | 4.5 | | Lists | 0.3% |
 
-Markers were the largest part that carried nothing. Each restart repeated those of the last three days; it now skips a past day whose items are all answered.
+Markers were the largest part that carried nothing. Each restart repeated those of the last three days; it now skips a past day whose items are all answered. That left 9,551 of 11,515 markers, in a build with later routing too.
+I had guessed that restarts caused half of them.
 A marker is padded from 45 to 63 bytes, so that carriers do not route it as a receipt: it matters most between districts.
 The tag stays at 16 bytes ([envelope-layout.md](envelope-layout.md)).
 

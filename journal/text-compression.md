@@ -66,6 +66,8 @@ One core of a loaded server, for the English lines of 88 bytes:
 | `-XX:TieredStopAtLevel=1` | 32 ms of CPU | 0.22 ms | 0.15 ms |
 | `-Xint`, as a bound for a slow phone | 107 ms | 11 ms | 9 ms |
 
+In a batch of 20,000 to one contact, with the first of these options, a send takes 0.35 ms of CPU with compression and bundles, and took 0.10 ms without.
+
 The tables are 413 kB of the jar. A text in ASCII loads 8 of them, about 1 MB of heap, once in a process; an operator's table belongs to the shared `NetworkFile`.
 Coding a text under every table would cost 22 trials. An estimate from 40 bytes picks one, or two if they are close. Bytes that are no text skip the coder, which had been 3% of a replay of random bytes.
 
