@@ -139,3 +139,28 @@ The cache leaves one segment free for that. If the durable log has taken that sp
 | A pool for each round's selection | It is 9% of the allocation, and rounds have no common end at which to return it |
 
 What is left follows the number of offered entries and of stored copies, which routing decides. In a round's first sample, old copies that were found held three times in a row are 41% of the entries, and 1% of them are wanted. They are offered for their weights.
+
+### Timed against 0.4.0
+
+4d300bdd and 26bfcc65 ran alternately, three times each without a warm-up, on an otherwise idle virtual machine: 32 AMD EPYC cores of a shared host, 128 GiB, OpenJDK 17.0.15. Both read the files that 0.4.0 generated:
+
+    ./driftpost scenario generate --profile PROFILE --scale 0.05 --seed 7 --out map
+    /usr/bin/time -f %M ./driftpost replay map --seed 7 --hardware android --out results
+
+**The scenarios were shortened from 7 days.** `scenario.toml` had `measure_from_s = 86400`, `measure_to_s = 172800`, and a `duration_s` of the days below.
+The runs therefore end before the scored messages' TTL of 72 h, and omit the later days with full stores. The whole week was not timed.
+
+| Scenario | Commit | `timing.cpu_s` of each run | Median | Median `wall_s` | Within 24 h; by the end, % | Mean airtime, s a day | Median peak resident memory, GiB |
+|---|---|---|---|---|---|---|---|
+| `highlands`, 4 days | 4d300bdd | 5,699; 5,099; 4,670 | 5,099 | 164 | 64.91; 91.30 | 383 | 22.8 |
+| | 26bfcc65 | 2,513; 2,364; 2,288 | 2,364 | 78 | 66.37; 93.34 | 386 | 18.5 |
+| `survey`, 3 days | 4d300bdd | 4,656; 4,342; 4,206 | 4,342 | 140 | 55.39; 70.53 | 427 | 23.3 |
+| | 26bfcc65 | 2,346; 2,036; 1,784 | 2,036 | 67 | 57.06; 73.18 | 408 | 19.2 |
+
+| Scenario | Ratio of the CPU medians | Ratio in each pair | Floor | Goal |
+|---|---|---|---|---|
+| `highlands`, 4 days | 0.46 | 0.44; 0.46; 0.49 | 0.5: met | 0.25: **missed** |
+| `survey`, 3 days | 0.47 | 0.50; 0.47; 0.42 | 0.4: **missed** | 0.2: **missed** |
+
+Delivery is higher in every row, and each commit's three runs wrote the same `deliveries.csv`. One commit's CPU times differ by up to 31%, which is more than the margin to the floor of `highlands`.
+These maps have no messages between areas, so they do not show the cost of the full-size map's travellers.
