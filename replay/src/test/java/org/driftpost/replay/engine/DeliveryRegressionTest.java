@@ -34,9 +34,9 @@ class DeliveryRegressionTest {
       Map.of(
           "/delivery/all/within_24h", 0.65,
           "/delivery/same_village/within_ttl", 1.0,
-          "/delivery/same_area/within_ttl", 0.92,
-          "/delivery/other_area/within_ttl", 0.76);
-  private static final double EXPECTED_RADIO_SECONDS = 454;
+          "/delivery/same_area/within_ttl", 0.95,
+          "/delivery/other_area/within_ttl", 0.81);
+  private static final double EXPECTED_RADIO_SECONDS = 448;
 
   /** One run's share has a standard deviation of up to 0.028, so the figures are means. */
   private static final int SEED_COUNT = 3;
