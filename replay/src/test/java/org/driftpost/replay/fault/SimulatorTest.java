@@ -11,6 +11,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulatorTest {
   /**
@@ -57,6 +58,18 @@ class SimulatorTest {
     assertThat(getResult(kind).failures().entrySet())
         .map(failure -> Simulator.describeFailure(failure.getKey(), failure.getValue()))
         .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "GR157", withExceptions = AssertionError.class)
+  void openSeedsBreakNoPromise() throws InterruptedException {
+    List<Long> failedSeeds = new ArrayList<>();
+    for (long seed : new long[] {33001026, 33023042, 33035068, 33035738, 33042305, 33056937}) {
+      Simulator.runSeeds(
+          seed, seed, ALL_KINDS, 1, null, (failedSeed, failure) -> failedSeeds.add(failedSeed));
+    }
+
+    assertThat(failedSeeds).isEmpty();
   }
 
   @Test
