@@ -14,7 +14,7 @@ on a 32-core EPYC at a load of 50 to 100, so a time varies by a factor of 2. All
 | A hash table in each address list; a removal leaves a tombstone | Each match and each removal scanned or moved millions of addresses: 11% of an encounter | With the next two rows and a bit set for the direct summary: encounter 62 to 41 ms, heap 311 to 247 MB |
 | An idle day has fewer than 16 markers beyond 8,192 channels | Markers were 2.6 of the 3.8 million local addresses | 2.1 million addresses fewer |
 | After a delivery, only new addresses are looked up among the copies | Each scan copied and tested all expected ones | Idle hour: 387 to 222 MB allocated |
-| Addresses stream past the announcement's filter, beyond 65,536 | Indexing 960,000 values took 38% of an encounter | 41 to 21 ms; 34 to 13 MB allocated |
+| Addresses stream past the announcement's filter, beyond 65,536 | Indexing 960,000 values took 38% of an encounter | 41 to 21 ms; 34 to 13 MB allocated. Reverted: see below |
 | The local list omits what the ranking has | Both had each day's first indexes | Heap 237 to 227 MB |
 | Contacts are indexed by primitive maps | Four boxed keys and lists for each | Heap 247 to 235 MB |
 | Recipients are cached until a contact or a fact changes, and a list's send marks only uncovered members | Five passes computed 4,000 standings, and 4,000 reconciliations found nothing due | Send 196 to 21 ms; 83 to 2 MB allocated |
@@ -27,7 +27,7 @@ A tombstone wastes one address test until the next ranking.
 
 ## Result
 
-Three runs each, the two releases at the same time.
+Three runs each, the two releases at the same time. The encounter's row predates the revert below.
 
 | | 0.4.0 | Now | Goal |
 |---|---|---|---|
@@ -45,8 +45,30 @@ The third run of the new build met the highest load. In memory and warm, with th
 | Start with 20,000 contacts, ms | 85 | 467 | 280 |
 | 40,000 open invitations; after the first ranking, MB | 84; 174 | 103; 201 | 90; 129 |
 
+## Reverted: streaming the addresses
+
+Beyond 65,536 addresses, a node hashed all of them again for each run of announcement pages, and indexed all pages again. The office's benchmark hid that: its visitors announce so little that one pass is enough.
+With 4,000 contacts and a full peer, the passes were 47% of the profile. They also delayed the requests to the end of a run. Now every node hashes each address once for an announcement, into one index.
+
+One run each, at a load of 50 to 85. The phone is `JAVA_OPTS=-XX:TieredStopAtLevel=1 scripts/run-benchmark phone 4000`.
+
+| | Streaming | Index |
+|---|---|---|
+| Phone: repeated encounter, ms; MB allocated | 773; 39 | 174; 11 |
+| Phone: encounters 5 to 24, ms | 539 | 224 |
+| Address tests with 4,000 contacts: empty carrier; 30,000 copies | 576,000; 960,141 | Under 100,000 each |
+| Office: encounters 41 to 100, ms; MB allocated | 24; 13 | 75; 22 |
+| Office: live heap; peak resident memory, MB | 216; 681 | 216; 676 |
+| Of 600 messages among 60,000 copies, fetched after 2, 4, 6, 8 and 10 s of BLE, with 40,000 contacts | 6, 6, 402, 402, 600 | 150, 264, 402, 543, 600 |
+
+The index has spare capacity for the addresses that follow a match. By itself that cut the office's allocation from 34 to 22 MB, and saved no time: the run without it took 65 ms.
+
+**Cost.** The office's encounter with a nearly empty visitor takes about three times as long. Two options would keep the shorter time, and were not built.
+Runs that double in length bound the passes, but a short visit loses up to half of the pages that it received. Streaming only short announcements keeps two code paths.
+
 ## What remains
 
+- **An encounter misses its goal of 20 ms,** because it indexes 960,000 addresses.
 - **Resident memory misses its goal by far.** The collector commits 625 MB for 216 MB of objects. `-XX:MaxNewSize=64m -XX:MinHeapFreeRatio=20` gave 617 MB in all, and tighter ratios 546 MB with a pause of 0.5 s every dozen encounters, so the options are unchanged.
   The goal needs about 130 MB of objects. Address lists take about 65 MB, idle windows 46, sessions and devices about 45, and contacts about 25. An idle chain would need no window and no index for each address if a match derived them again.
 - **A start** ranks 3 million addresses, each an AES block and a SHA-256, under 360,000 keys. It is one call, which blocks a phone with 4,000 contacts for a second without the optimizing compiler.

@@ -26,21 +26,12 @@ final class AddressSearch {
   /** The addresses of about 200 channels. With more, a query omits some channels' next one. */
   private static final int MAX_QUERIED_ADDRESS_COUNT = 5 * Query.MAX_VALUE_COUNT;
 
-  /** Indexing more addresses costs more than hashing them again for each run of pages. */
-  private static final int MAX_INDEXED_ADDRESS_COUNT = 1 << 16;
-
-  /** Such a run has one announced entry for this many addresses. */
-  private static final int ADDRESSES_PER_NEW_ENTRY = 32;
-
-  private static final int BATCH_COUNT = 256;
-
   private final LinkSession session;
   private final NodeParts node;
   private final Role peerRole;
   private LongArrayList addresses = new LongArrayList();
   private final BitSet matchedAddresses = new BitSet();
   private int maxTestCount;
-  private int testedEntryCount;
   private @Nullable TestedAddresses tested;
 
   AddressSearch(LinkSession session, Role peerRole) {
@@ -111,65 +102,34 @@ final class AddressSearch {
 
   /** Returns the request entry of each new match. */
   private LongArrayList findMatches(ValueTable table, Page page, AddressPrf salt) {
-    if (maxTestCount == 0) {
-      startTests(salt, table.valueBits);
-    }
-    TestedAddresses values = tested;
+    TestedAddresses values = tested == null ? createTestedAddresses(salt, table.valueBits) : tested;
+    tested = values;
     LongArrayList entries = new LongArrayList();
     if (table.getSize() > 1L << (table.valueBits - MIN_MARGIN_BITS)) {
       return entries;
     }
-    if (values == null) {
-      if (page.last()
-          || (table.getSize() - testedEntryCount) * ADDRESSES_PER_NEW_ENTRY >= addresses.size()) {
-        testedEntryCount = table.getSize();
-        scanAddresses(table, salt, entries);
-      }
-      return entries;
-    }
     int pageIndex = table.getPageCount() - 1;
-    values.forEachMatch(
-        page.values(),
-        position -> addMatch(position, pageIndex, values.getValue(position), entries));
+    values.forEachMatch(page.values(), position -> addMatch(position, pageIndex, values, entries));
     // An address that follows a match can be on any page so far.
     for (int position = values.getSize(); position < addresses.size(); position++) {
       addNewAddresses(values);
       int foundPage = table.findPage(values.getValue(position));
       if (foundPage != ValueTable.ABSENT) {
-        addMatch(position, foundPage, values.getValue(position), entries);
+        addMatch(position, foundPage, values, entries);
       }
     }
     return entries;
   }
 
-  private void scanAddresses(ValueTable table, AddressPrf salt, LongArrayList entries) {
-    table.indexPages();
-    long[] hashes = new long[BATCH_COUNT];
-    for (int next = 0; next < addresses.size(); ) {
-      int start = next;
-      next = Math.min(start + BATCH_COUNT, addresses.size());
-      salt.apply(addresses.buffer, start, next - start, hashes, 0);
-      table.forEachMatch(
-          hashes,
-          next - start,
-          offset -> {
-            int value = Page.getValue(hashes[offset], table.valueBits);
-            addMatch(start + offset, table.findPage(value), value, entries);
-          });
-    }
-    node.counters().add(Counter.ADDRESS_TESTS, addresses.size());
-  }
-
-  private void startTests(AddressPrf salt, int valueBits) {
+  private TestedAddresses createTestedAddresses(AddressPrf salt, int valueBits) {
     if (addresses.isEmpty()) {
       node.endpoint().collectExpectedAddresses(peerRole, addresses);
     }
     maxTestCount = addresses.size() + Math.max(MAX_FOLLOWING_TESTS, addresses.size() / 2);
     node.counters().add(Counter.ANNOUNCEMENTS_TESTED, 1);
-    if (addresses.size() <= MAX_INDEXED_ADDRESS_COUNT) {
-      tested = new TestedAddresses(salt, valueBits, addresses.size());
-      addNewAddresses(tested);
-    }
+    TestedAddresses values = new TestedAddresses(salt, valueBits, addresses.size());
+    addNewAddresses(values);
+    return values;
   }
 
   private void addNewAddresses(TestedAddresses values) {
@@ -179,10 +139,11 @@ final class AddressSearch {
     }
   }
 
-  private void addMatch(int position, int pageIndex, int value, LongArrayList entries) {
+  private void addMatch(
+      int position, int pageIndex, TestedAddresses values, LongArrayList entries) {
     if (!matchedAddresses.get(position)) {
       matchedAddresses.set(position);
-      entries.add(Request.toEntry(pageIndex, value));
+      entries.add(Request.toEntry(pageIndex, values.getValue(position)));
       if (addresses.size() < maxTestCount) {
         node.endpoint().collectFollowingAddresses(addresses.get(position), addresses);
       }

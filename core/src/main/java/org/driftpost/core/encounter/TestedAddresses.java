@@ -14,6 +14,9 @@ final class TestedAddresses {
   private static final int MIN_BUCKET_COUNT = 1024;
   private static final int BATCH_COUNT = 256;
 
+  /** Without it, the first address that follows a match would copy both lists. */
+  private static final int SPARE_CAPACITY = 256;
+
   private final AddressPrf salt;
   private final int valueBits;
   private final IntArrayList values;
@@ -27,8 +30,8 @@ final class TestedAddresses {
     this.salt = salt;
     this.valueBits = valueBits;
     heads = new int[Integer.highestOneBit(Math.max(MIN_BUCKET_COUNT, expectedCount))];
-    values = new IntArrayList(expectedCount);
-    links = new IntArrayList(expectedCount);
+    values = new IntArrayList(expectedCount + SPARE_CAPACITY);
+    links = new IntArrayList(expectedCount + SPARE_CAPACITY);
   }
 
   int getSize() {

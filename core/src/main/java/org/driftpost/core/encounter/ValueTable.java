@@ -1,14 +1,12 @@
 package org.driftpost.core.encounter;
 
 import com.carrotsearch.hppc.IntArrayList;
-import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.crypto.AddressPrf;
-import org.jspecify.annotations.Nullable;
 
 /** The peer's salted hashes: sorted pages, behind a bit filter because nearly all lookups miss. */
 final class ValueTable {
@@ -23,9 +21,6 @@ final class ValueTable {
   private int filteredPageCount;
   private int size;
 
-  /** The page of each value, or null unless {@link #indexPages} follows the last added page. */
-  private @Nullable IntIntHashMap pagesByValue;
-
   ValueTable(int valueBits) {
     this.valueBits = valueBits;
   }
@@ -34,18 +29,6 @@ final class ValueTable {
   void addPage(int[] values) {
     pages.add(values);
     size += values.length;
-    pagesByValue = null;
-  }
-
-  /** Prepares for so many lookups that the filter's false positives would each search all pages. */
-  void indexPages() {
-    IntIntHashMap index = new IntIntHashMap(size);
-    for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
-      for (int value : pages.get(pageIndex)) {
-        index.put(value, pageIndex);
-      }
-    }
-    pagesByValue = index;
   }
 
   /** Most announcements are never searched, so the filter is built at the first search. */
@@ -72,9 +55,6 @@ final class ValueTable {
 
   /** Returns the index of the last page that has {@code value}, or {@link #ABSENT}. */
   int findPage(int value) {
-    if (pagesByValue != null) {
-      return pagesByValue.getOrDefault(value, ABSENT);
-    }
     updateFilter();
     boolean candidate = (filter[(value & filterMask) >>> 6] >>> value & 1) != 0;
     int pageIndex = candidate ? pages.size() - 1 : ABSENT;

@@ -49,6 +49,20 @@ class ManyContactsTest {
   }
 
   @Test
+  void officeHashesEachExpectedAddressOncePerAnnouncement() {
+    connectContacts(4000, 0, 0);
+    long emptyCarrierTestCount = countAddressTestsInVisit(addLargePhone());
+    List<byte[]> envelopes = network.createEnvelopes(30_000, 0, network.getZone(0));
+    network.createPeer(0, 0).ignoreOffers().sendCopies(envelopes, LIGHT_WEIGHT).visit(carrier);
+
+    long fullCarrierTestCount = countAddressTestsInVisit(carrier);
+
+    // Each channel has 24 expected addresses, and each false match adds a few following ones.
+    assertThat(List.of(emptyCarrierTestCount, fullCarrierTestCount))
+        .allSatisfy(testCount -> assertThat(testCount).isBetween(4000 * 24L, 4000 * 25L));
+  }
+
+  @Test
   void linkThatStaysUpRepeatsTheWholeAnnouncementOnlyRarely() {
     connectContacts(400, 0, 0);
     List<byte[]> envelopes = network.createEnvelopes(30_000, 0, network.getZone(0));
@@ -86,6 +100,12 @@ class ManyContactsTest {
     ScriptedPeer worker = network.createPeer(FAR_SITE, 0).visit(office);
 
     assertThat(worker.queries.get(0).announcement()).isEqualTo(Query.Announcement.NONE);
+  }
+
+  private long countAddressTestsInVisit(TestDevice visitor) {
+    long initialCount = office.node.getCounters().get(Counter.ADDRESS_TESTS);
+    new TestLink(office, visitor, BLE).runFor(30, true).close();
+    return office.node.getCounters().get(Counter.ADDRESS_TESTS) - initialCount;
   }
 
   /** Returns the messages of authors that are spread evenly among the office's contacts. */
