@@ -61,7 +61,7 @@ One run each, at a load of 50 to 85. The phone is `JAVA_OPTS=-XX:TieredStopAtLev
 | Office: live heap; peak resident memory, MB | 216; 681 | 216; 676 |
 | Of 600 messages among 60,000 copies, fetched after 2, 4, 6, 8 and 10 s of BLE, with 40,000 contacts | 6, 6, 402, 402, 600 | 150, 264, 402, 543, 600 |
 
-The index has spare capacity for the addresses that follow a match. By itself that cut the office's allocation from 34 to 22 MB, and saved no time: the run without it took 65 ms.
+The index has spare capacity for the addresses that follow a match. By itself that cut the office's allocation from 34 to 22 MB, and saved no time: the run without it took 65 ms. The phone was measured without it.
 
 **Cost.** The office's encounter with a nearly empty visitor takes about three times as long. Two options would keep the shorter time, and were not built.
 Runs that double in length bound the passes, but a short visit loses up to half of the pages that it received. Streaming only short announcements keeps two code paths.
