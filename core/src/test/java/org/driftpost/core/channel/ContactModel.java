@@ -116,15 +116,20 @@ final class ContactModel {
     devicesByContactId.keySet().removeIf(id -> resolveId(id) == 0);
     devicesByContactId.forEach(
         (id, device) ->
-            assertThat(findConfirmedDevice(id))
+            assertThat(endpoint.getInternals().findBoundDevice(id))
                 .as("%s keeps the device of a contact", label)
                 .isIn(0L, device));
     List<Long> devices = new ArrayList<>();
     for (Contact contact : listPeople()) {
-      long device = findConfirmedDevice(contact.id());
+      long device = endpoint.getInternals().findBoundDevice(contact.id());
       if (device != 0) {
-        devices.add(device);
         devicesByContactId.put(contact.id(), device);
+      }
+      if (endpoint.getInternals().isHeld(contact.id())) {
+        // A held contact gets no probe, so a hold without a problem would pass unnoticed.
+        assertThat(contact.problem()).as("%s shows the hold of %s", label, contact.name()).isNotNull();
+      } else if (device != 0) {
+        devices.add(device);
       }
     }
     assertThat(devices).as("%s has one contact for each device", label).doesNotHaveDuplicates();

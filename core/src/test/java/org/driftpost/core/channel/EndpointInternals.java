@@ -51,9 +51,18 @@ record EndpointInternals(Endpoint endpoint) {
 
   /** Returns the ID of the device that gets the contact's private messages, or 0. */
   long findConfirmedDevice(long contactId) {
+    return isHeld(contactId) ? 0 : findBoundDevice(contactId);
+  }
+
+  boolean isHeld(long contactId) {
+    long resolvedId = endpoint.directory.resolveAlias(contactId);
+    return endpoint.directory.getRoute(resolvedId) == Directory.Route.HELD;
+  }
+
+  /** Like {@link #findConfirmedDevice}, but also returns the device of a held contact. */
+  long findBoundDevice(long contactId) {
     long resolvedId = endpoint.directory.resolveAlias(contactId);
     return endpoint.directory.isRemoved(resolvedId)
-            || endpoint.directory.getRoute(resolvedId) == Directory.Route.HELD
             || endpoint.getMessenger().findContact(resolvedId).state() == Contact.State.INTRODUCED
         ? 0
         : endpoint.directory.getDeviceId(resolvedId);

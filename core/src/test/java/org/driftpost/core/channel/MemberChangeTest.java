@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The additions and ends that a team's conversation shows. */
 class MemberChangeTest extends GroupFixture {
@@ -31,6 +32,44 @@ class MemberChangeTest extends GroupFixture {
     assertThat(describeChanges(alice)).containsExactly("cai LEFT", "dawa ACTIVE", "dawa REMOVED");
     assertThat(describeChanges(ben)).isEqualTo(describeChanges(alice));
     assertThat(listChanges(ben).get(1).seconds()).isEqualTo(additionSeconds - HOUR_SECONDS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "GR173: a Leave from before the own addition is listed, and the next Bind is not",
+      withExceptions = AssertionError.class)
+  void activeMemberIsNotShownAsHavingLeft() {
+    createGroup(false, "ben", "cai");
+    cai.getMessenger().leaveGroup(cai.getContact("group").id());
+    exchangeAll(2);
+
+    setMembers("ben", "cai", "dawa");
+    exchangeAll(2);
+    acceptGroup(cai);
+    acceptGroup(dawa);
+    exchangeAll(2);
+
+    assertThat(describeChanges(dawa)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "GR173: only the changes since the latest own addition are listed",
+      withExceptions = AssertionError.class)
+  void memberThatIsAddedAgainKeepsItsEarlierChanges() {
+    createGroup(false, "ben", "cai");
+    setMembers("ben", "cai", "dawa");
+    exchangeAll(2);
+    setMembers("cai", "dawa");
+    exchangeAll(2);
+    List<String> earlierChanges = describeChanges(ben);
+
+    setMembers("ben", "cai", "dawa");
+    exchangeAll(2);
+    acceptGroup(ben);
+    exchangeAll(2);
+
+    assertThat(describeChanges(ben)).isEqualTo(earlierChanges);
   }
 
   @Test
