@@ -127,7 +127,9 @@ final class ContactModel {
       }
       if (endpoint.getInternals().isHeld(contact.id())) {
         // A held contact gets no probe, so a hold without a problem would pass unnoticed.
-        assertThat(contact.problem()).as("%s shows the hold of %s", label, contact.name()).isNotNull();
+        assertThat(contact.problem())
+            .as("%s shows the hold of %s", label, contact.name())
+            .isNotNull();
       } else if (device != 0) {
         devices.add(device);
       }

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Villages in rows of five, between which there is at most a poor route. */
 class GatewayPlannerTest {
@@ -41,6 +42,28 @@ class GatewayPlannerTest {
 
     assertThat(selectSites(1).get(0).site().index()).isGreaterThanOrEqualTo(ROW_LENGTH);
     assertThat(selectSites(100)).hasSize(2 * ROW_LENGTH - 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "OP77: the planner counts a gap between villages as a route",
+      withExceptions = AssertionError.class)
+  void gatewayDoesNotCountWorkersBeyondAGap() {
+    int[] workerCounts = {240, 140, 140, 140};
+    for (int index = 0; index < workerCounts.length; index++) {
+      Position position = new Position(index * 10_000, 0);
+      builder.addRelay(new RelaySite("village" + index, position, workerCounts[index]));
+      sites.add(new GatewayPlanner.Site(index, index, workerCounts[index]));
+    }
+    builder.addRoute(0, 1, 4);
+    builder.addRoute(1, 2, 2);
+    // RelayLayout joins the parts of a map by a route without trips.
+    builder.addRoute(2, 3, 0);
+
+    assertThat(selectSites(4))
+        .filteredOn(choice -> choice.site().index() == 2)
+        .extracting(GatewayPlanner.Choice::workerCount)
+        .containsExactly(140L);
   }
 
   @Test
