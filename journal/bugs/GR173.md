@@ -1,4 +1,4 @@
-# GR173: a team's conversation can show an active member as having left (open)
+# GR173: a team's conversation can show an active member as having left (fixed)
 
 **Found by.** A test of the chat page on real daemons, at 39c3e17c. No message is affected, and `group members` is right.
 
@@ -8,4 +8,7 @@
 So a new member also sees each earlier leave of its contacts, dated at its own addition.
 The cutoff is the node's latest Bind, so a member that is added again loses the lines of its earlier membership, whose messages it keeps.
 
-**Tests.** `MemberChangeTest.activeMemberIsNotShownAsHavingLeft` and `memberThatIsAddedAgainKeepsItsEarlierChanges` are expected to fail.
+**Fix.** A fact that precedes the node's addition removes that member's earlier lines, and the cutoff is the node's first Bind.
+A contact that left before the addition and never returned is still shown as having left, at the time of the addition: true, but not new.
+
+**Tests.** `MemberChangeTest.activeMemberIsNotShownAsHavingLeft` and `memberThatIsAddedAgainKeepsItsEarlierChanges`.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The additions and ends that a team's conversation shows. */
 class MemberChangeTest extends GroupFixture {
@@ -35,9 +34,6 @@ class MemberChangeTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "GR173: a Leave from before the own addition is listed, and the next Bind is not",
-      withExceptions = AssertionError.class)
   void activeMemberIsNotShownAsHavingLeft() {
     createGroup(false, "ben", "cai");
     cai.getMessenger().leaveGroup(cai.getContact("group").id());
@@ -53,9 +49,6 @@ class MemberChangeTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "GR173: only the changes since the latest own addition are listed",
-      withExceptions = AssertionError.class)
   void memberThatIsAddedAgainKeepsItsEarlierChanges() {
     createGroup(false, "ben", "cai");
     setMembers("ben", "cai", "dawa");

@@ -69,7 +69,8 @@ public record ContactViews(
     List<MemberChange> changes = new ArrayList<>();
     GroupRecord group = groups.find(groupId);
     Roster roster = group == null || group.isList ? null : Roster.of(group, rules);
-    Fact own = roster == null ? null : roster.findLatestOwnBind();
+    Member ownMember = roster == null ? null : roster.findMember(rules.ownId());
+    Fact own = ownMember == null ? null : ownMember.findFirstBind(rules.ownId());
     if (roster == null || own == null) {
       return changes;
     }
