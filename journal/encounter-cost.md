@@ -156,11 +156,14 @@ The runs therefore end before the scored messages' TTL of 72 h, and omit the lat
 | | 26bfcc65 | 2,513; 2,364; 2,288 | 2,364 | 78 | 66.37; 93.34 | 386 | 18.5 |
 | `survey`, 3 days | 4d300bdd | 4,656; 4,342; 4,206 | 4,342 | 140 | 55.39; 70.53 | 427 | 23.3 |
 | | 26bfcc65 | 2,346; 2,036; 1,784 | 2,036 | 67 | 57.06; 73.18 | 408 | 19.2 |
+| `survey`, 4 days | 4d300bdd | 8,833; 7,428; 6,512 | 7,428 | 238 | 55.39; 89.09 | 491 | 28.8 |
+| | 26bfcc65 | 3,466; 2,768; 2,786 | 2,786 | 92 | 57.06; 91.20 | 471 | 22.5 |
 
 | Scenario | Ratio of the CPU medians | Ratio in each pair | Floor | Goal |
 |---|---|---|---|---|
 | `highlands`, 4 days | 0.46 | 0.44; 0.46; 0.49 | 0.5: met | 0.25: **missed** |
 | `survey`, 3 days | 0.47 | 0.50; 0.47; 0.42 | 0.4: **missed** | 0.2: **missed** |
+| `survey`, 4 days | 0.38 | 0.39; 0.37; 0.43 | 0.4: met, but not in the third pair | 0.2: **missed** |
 
-Delivery is higher in every row, and each commit's three runs wrote the same `deliveries.csv`. One commit's CPU times differ by up to 31%, which is more than the margin to the floor of `highlands`.
+Delivery is higher in every row, and each commit's three runs wrote the same `deliveries.csv`. One commit's CPU times differ by up to 36%, which is more than the margin to either floor.
 These maps have no messages between areas, so they do not show the cost of the full-size map's travellers.
