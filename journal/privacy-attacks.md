@@ -284,3 +284,7 @@ The threat model's three runs, repeated at 9232128d with real texts. They ran on
 
 Nothing moved where the relays lack the zone's key. Where they have it, all four tracking figures rose by 0.04 to 0.08. Headings would explain the first two, but private travel claims none,
 so that rise has another cause or is noise. It was not isolated. The `baseline` control was not repeated; the `every_zone` controls are reached (`targeted_tracking` 0.886).
+
+**Repeated at 0e5f67b9.** Those runs' tracers had 45 bytes, which carriers now route as receipts, so they got 63. That moved `marker_tracing` by at most 0.02 (`every_zone`: 0.638 to 0.626).
+With private travel the two figures became 0.387 and 0.562, so their rise was within the noise between runs. The threat model has these runs.
+An independent run at scale 0.05 (one district, six zones, 89ff26ca, `one_phone`) gave `marker_tracing` 0.96 against 0.60 outside the code's zones. Elimination among so few zones may explain it; its control with the earlier routing was not finished.

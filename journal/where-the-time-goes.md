@@ -72,6 +72,23 @@ The placement priced all encounters alike, so the last worker ended day 4 545 s 
 - A guess that was wrong: that 0.5.0's new layer made c347a28d slower than 0.4.0's published 11.8 ms. Its counts of frames, offer bytes and stored envelopes are within 7% of 0.4.0's.
   Slower machines are the likely cause, but 0.4.0 was not run on these.
 
+## After the fitted routing, and with gateways
+
+One run each at 31109351, on 14 workers without checkpoints; the limit on them is 222 s. The second has real texts, 130 couriers and 20 gateways.
+
+| | The same inputs | With gateways |
+|---|---|---|
+| Wall time; its multiple of the limit | 1,579 s; 7.1 | 2,793 s; 12.6 |
+| CPU for an encounter: mean, median, 99th percentile | 7.9, 3.2, 53 ms | 9.3, 3.5, 73 ms |
+| Half, 90% and all workers had finished day 4, s | 822, 1,073, 1,079 | 1,311, 1,311, 1,311 |
+| The same for day 7 | 1,557, 1,569, 1,569 | 2,787, 2,787, 2,787 |
+| Busy, with garbage collection and sending | 93% | 61% |
+| Waiting for other workers | 5.6% | 39% |
+| The longest chain of dependent tasks | 197 s | 1,254 s |
+
+**With gateways the workers wait, so their coordination must change.** All of them finish each day within seconds of each other, and the longest chain is six times longer.
+The likely cause is the one simulated hub: every gateway dials it every 10 minutes, which joins all districts that often. It was not isolated. The gateways' own code took about 1% of the CPU, or less, on most workers.
+
 ## A message's time
 
 The same runs, for the job that the replay stands for. At c347a28d the median message took 24.6 h, and more than a tenth never arrived, so the slowest 1% is infinite.
