@@ -26,13 +26,25 @@ class NoiseHandshakeTest {
 
   private final RandomSource random = new Random(1)::nextLong;
 
+  /** The transcripts are from {@code scripts/create-noise-vectors}. */
   @ParameterizedTest
   @EnumSource(Pattern.class)
+  void matchesTheTranscriptOfDissononce(Pattern pattern) throws IOException {
+    assertMatchesVector(pattern, Path.of("src/test/resources/dissononce-vectors.json"));
+  }
+
+  /** The selection of public vectors has none for IXpsk0. */
+  @ParameterizedTest
+  @EnumSource(names = {"NN", "NN_PSK0", "IK", "IK_PSK1", "IK_PSK2"})
   void matchesTheCacophonyVector(Pattern pattern) throws IOException {
     assumeTrue(Files.exists(VECTORS), VECTORS + " is absent");
+    assertMatchesVector(pattern, VECTORS);
+  }
+
+  private static void assertMatchesVector(Pattern pattern, Path vectorFile) throws IOException {
     JsonNode vector =
         new ObjectMapper()
-            .readTree(VECTORS.toFile())
+            .readTree(vectorFile.toFile())
             .get("vectors")
             .valueStream()
             .filter(node -> node.get("protocol_name").asText().equals(pattern.getProtocolName()))
