@@ -234,7 +234,8 @@ public final class Endpoint {
             invitations,
             connections,
             zones,
-            carrier);
+            carrier,
+            network);
     directory = contacts.getDirectory();
     Mailbox mailbox =
         new Mailbox(
@@ -335,6 +336,7 @@ public final class Endpoint {
             directory,
             contacts.getCommands(),
             contacts.getCommands().groupCommands(),
+            contacts.getStaff(),
             contacts.createViews(mailbox.getConversations()::countMissing),
             mailbox,
             lists);

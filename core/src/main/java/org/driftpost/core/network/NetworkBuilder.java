@@ -61,6 +61,7 @@ public final class NetworkBuilder {
   /** By holder number. */
   private final Map<Integer, GatewayKeys.HubEntry> hubs = new LinkedHashMap<>();
 
+  private OfficeKeys offices = new OfficeKeys(List.of());
   private long population;
   private int officeZone = -1;
 
@@ -88,6 +89,7 @@ public final class NetworkBuilder {
     builder.design = previous.getDesign();
     builder.projection = previous.getProjection();
     builder.officeZone = previous.namedOfficeZone;
+    builder.offices = previous.getOfficeKeys();
     previous.getGatewayKeys().hubs().forEach(hub -> builder.hubs.put(hub.holderNumber(), hub));
     builder.textTables.addAll(previous.getTextCodec().getNetworkTables());
     builder.settings.putAll(previous.settings);
@@ -104,6 +106,7 @@ public final class NetworkBuilder {
     mergedFile = new MergedFile(file, holders);
     revokedCertificates.addAll(file.revokedCertificates);
     file.getGatewayKeys().hubs().forEach(hub -> hubs.putIfAbsent(hub.holderNumber(), hub));
+    file.getOfficeKeys().offices().forEach(this::putOffice);
     textTables.addAll(file.getTextCodec().getNetworkTables());
     return this;
   }
@@ -201,6 +204,12 @@ public final class NetworkBuilder {
   public NetworkBuilder putHub(String name, String host, int port, int holderNumber) {
     byte[] key = generateGatewayKey(KeyHolder.createForHub(holderNumber));
     hubs.put(holderNumber, new GatewayKeys.HubEntry(name, host, port, holderNumber, key));
+    return this;
+  }
+
+  /** Lists, renames or revokes an office. No later file undoes a revocation. */
+  public NetworkBuilder putOffice(OfficeKeys.OfficeEntry office) {
+    offices = offices.put(office);
     return this;
   }
 
@@ -378,6 +387,7 @@ public final class NetworkBuilder {
       sections.put(Sections.OFFICE_ZONE, new FieldWriter().writeUnsigned(officeZone));
     }
     TextTableSection.encode(textTables, sections);
+    offices.encode(sections);
     sections.put(Sections.KEYS, new FieldWriter().writeBytes(keySection));
     sections.put(Sections.DESIGN, new FieldWriter().writeUnsigned(design.ordinal()));
     FieldWriter origin = new FieldWriter().writeSigned(projection.latitudeMicrodegrees());

@@ -61,6 +61,7 @@ public final class NetworkFile {
   private final ZoneMap zoneMap;
   private final KeySchedule keySchedule;
   private final GatewayKeys gatewayKeys;
+  private final OfficeKeys officeKeys;
   private final TextCodec textCodec;
   private final double[] settingValues;
   private final Map<Integer, NetworkFile> relayEditions = new ConcurrentHashMap<>();
@@ -113,6 +114,7 @@ public final class NetworkFile {
     projection = new Projection(latitude, origin.readSigned("longitude", 0, 180_000_000));
     zoneMap = ZoneMap.decode(sections);
     gatewayKeys = GatewayKeys.decode(sections, zoneMap.getZoneCount());
+    officeKeys = OfficeKeys.decode(sections);
     textCodec = new TextCodec(TextTableSection.decode(sections));
     keySchedule =
         new KeySchedule(sections.open(Sections.KEY_SCHEDULE).readAll(KeyGeneration::decode));
@@ -304,6 +306,10 @@ public final class NetworkFile {
 
   public GatewayKeys getGatewayKeys() {
     return gatewayKeys;
+  }
+
+  public OfficeKeys getOfficeKeys() {
+    return officeKeys;
   }
 
   /** Returns the named sites. A file of release 0.1.0 has none. */

@@ -23,6 +23,7 @@ final class Sections {
   static final int MOVED_HOMES = 13;
   static final int OPERATOR_RECORD = 14;
   static final int TEXT_TABLES = 15;
+  static final int OFFICES = 16;
   static final int HUBS = 17;
   static final int GATEWAY_KEYS = 18;
   static final int OFFICE_ZONE = 32;
@@ -67,6 +68,7 @@ final class Sections {
   Sections copyUnknown() {
     Sections unknown = new Sections();
     unknown.contents.putAll(contents.tailMap(OPERATOR_RECORD + 1));
+    unknown.contents.remove(OFFICES);
     unknown.contents.remove(HUBS);
     unknown.contents.remove(GATEWAY_KEYS);
     unknown.contents.remove(OFFICE_ZONE);

@@ -54,7 +54,8 @@ public enum RecordType {
   GROUP_STATE(49),
   FACT(50),
   PEER_LOG(51),
-  EARLY_NOTICE(52);
+  EARLY_NOTICE(52),
+  OFFICE(55);
 
   final int code;
 

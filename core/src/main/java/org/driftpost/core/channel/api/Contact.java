@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param hasInvitation whether its invitation is unanswered, and can be shown again
  * @param hasReplacedDevice whether there is a replacement to report to other contacts
  * @param group null unless it is a group
+ * @param staffId at an office, the ID in the worker's row; otherwise null
+ * @param isOffice whether the owner has accepted a card of it
  */
 public record Contact(
     long id,
@@ -30,15 +32,22 @@ public record Contact(
     long missingCount,
     boolean hasInvitation,
     boolean hasReplacedDevice,
-    @Nullable Group group) {
+    @Nullable Group group,
+    @Nullable String staffId,
+    boolean isOffice) {
   /**
    * Marks a contact as a team or an announcement list.
    *
    * @param owned whether this node created it
    * @param memberIds the contacts that a message goes to; at a list's member, only the creator
+   * @param sheetName at an office, its name in the staff sheet, which a list's parts share; or null
    */
   public record Group(
-      boolean announceOnly, boolean owned, List<Long> memberIds, Membership membership) {}
+      boolean announceOnly,
+      boolean owned,
+      List<Long> memberIds,
+      Membership membership,
+      @Nullable String sheetName) {}
 
   /**
    * Another member's addition to a team, or its end.
@@ -92,6 +101,14 @@ public record Contact(
     RECONNECT_REQUESTED,
 
     /** The contact has not answered for a week. */
-    UNANSWERED
+    UNANSWERED,
+    /** The office that introduced it has removed it from the staff. Declining keeps the contact. */
+    DEPARTED,
+    /** It is a revoked office, or a group of one. Nothing passes any more. */
+    OFFICE_REVOKED,
+    /**
+     * A revoked office has introduced it. Messages wait for a confirmation, or for another office.
+     */
+    INTRODUCER_REVOKED
   }
 }

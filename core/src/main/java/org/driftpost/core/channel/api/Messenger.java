@@ -54,6 +54,16 @@ public interface Messenger {
   long acceptInvitation(String name, String uri);
 
   /**
+   * Returns null unless the invitation is a card. {@link #acceptInvitation} then also accepts the
+   * office's teams, lists and introductions in advance, and takes the empty name for the office's
+   * own.
+   */
+  @Nullable Card inspectCard(String uri);
+
+  /** Returns the staff that this node manages. */
+  Office getOffice();
+
+  /**
    * Adds a channel whose handshake took place elsewhere and gave both sides {@code secret}. Both
    * sides must call it on the same UTC day.
    */

@@ -1,6 +1,7 @@
 package org.driftpost.core.channel.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message in the inbox. Times are Unix seconds.
@@ -15,6 +16,7 @@ import java.util.List;
  *     from}
  * @param firstId the same in every arrival of the message, also after a restore
  * @param possibleDuplicate whether the disk that a restore replaced may have handed it out
+ * @param staffId at an office, the ID in the sender's row; otherwise null
  */
 public record ReceivedMessage(
     long id,
@@ -32,7 +34,8 @@ public record ReceivedMessage(
     String author,
     long firstId,
     boolean possibleDuplicate,
-    boolean urgent) {
+    boolean urgent,
+    @Nullable String staffId) {
   /** Returns {@code messages} with each contact's in the order of writing, at their indexes. */
   public static List<ReceivedMessage> sortByWriting(List<ReceivedMessage> messages) {
     return WritingOrder.sortWithinContacts(

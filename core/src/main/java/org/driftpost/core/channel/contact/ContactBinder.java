@@ -76,7 +76,9 @@ record ContactBinder(
       if (device != null
           && (invitation.getState() == State.SUCCEEDED || isUseStated(invitation, device))) {
         if (contact.deviceId == 0
-            && (invitation.isFromBackup() || rules.isExcludedSince(contact, device.getId()))) {
+            && (invitation.isFromBackup()
+                || rules.isExcludedSince(contact, device.getId())
+                || rules.isOtherWorkersDevice(contact, device.getId()))) {
           askAboutClaimant(contact, invitation, device.getId());
         } else {
           finishInvitation(contact, invitation.getId(), device.getId());
@@ -248,7 +250,7 @@ record ContactBinder(
     contact.namesByInvitationId.put(invitation.getId(), "");
     contact.invitationSerial = Math.max(contact.invitationSerial, contacts.getBlockSerial());
     contacts.save(contact);
-    return Objects.requireNonNull(invitations.findUri(invitation));
+    return Objects.requireNonNull(findUri(contact, invitation));
   }
 
   /** Replaces the contact's invitations by an open one, and saves. */
@@ -278,7 +280,13 @@ record ContactBinder(
   /** Returns the URI of the contact's open invitation, or null. */
   @Nullable String findUri(ContactRecord contact) {
     PendingInvitation open = findInvitation(contact, State.OPEN);
-    return open == null ? null : invitations.findUri(open);
+    return open == null ? null : findUri(contact, open);
+  }
+
+  /** A worker's invitation is a card. */
+  private @Nullable String findUri(ContactRecord contact, PendingInvitation open) {
+    return invitations.findUri(
+        open, contact.staffEntry == null ? "" : rules.offices().getName(rules.ownId()));
   }
 
   /** The names that programs may still use go on finding the contact. */
@@ -304,7 +312,11 @@ record ContactBinder(
     primary.invitationSerial = Math.max(primary.invitationSerial, duplicate.invitationSerial);
     primary.aliasIds.add(duplicate.id);
     primary.aliasIds.addAll(duplicate.aliasIds);
-    primary.subjects.addAll(duplicate.subjects);
+    boolean takesRow = primary.staffEntry == null && duplicate.staffEntry != null;
+    primary.staffEntry = takesRow ? duplicate.staffEntry : primary.staffEntry;
+    primary.subjects.addAll(takesRow ? 0 : primary.subjects.size(), duplicate.subjects);
+    primary.officeDeviceId =
+        primary.officeDeviceId != 0 ? primary.officeDeviceId : duplicate.officeDeviceId;
     primary.dismissedFactIds.addAll(duplicate.dismissedFactIds);
     primary.formerNames.addAll(duplicate.formerNames);
     if (duplicate.isListed()) {

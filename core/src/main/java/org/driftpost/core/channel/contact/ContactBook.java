@@ -36,6 +36,7 @@ public final class ContactBook {
   private final Traffic traffic;
   private final Reconcilable reconciler;
   private final ContactCommands commands;
+  private final StaffCommands staff;
 
   public ContactBook(
       ChannelStore store,
@@ -47,14 +48,16 @@ public final class ContactBook {
       Invitations invitations,
       Connections connections,
       ZoneResolver zones,
-      Carrier carrier) {
+      Carrier carrier,
+      NetworkFile network) {
     this.changes = changes;
     ownId = Device.computeId(identity.getPublicKey());
     contacts = new ContactStore(store, changes, this::markContact);
     groups = new GroupStore(store, this::markGroup);
     facts = new FactStore(store, clock::getWallSeconds, this::markFacts);
     peers = new PeerLogStore(store);
-    DeviceRules rules = new DeviceRules(facts.getIndex(), contacts, ownId);
+    DeviceRules rules = new DeviceRules(facts.getIndex(), contacts, new Offices(network), ownId);
+    OfficeState office = new OfficeState(store, identity, rules);
     GroupSigner signer = new GroupSigner(identity, clock, zones, devices, rules);
     EarlyNotices early = new EarlyNotices(store);
     FactSender sender = new FactSender(identity, groups, peers, rules);
@@ -94,7 +97,8 @@ public final class ContactBook {
             peers,
             rules,
             signer,
-            memberContacts);
+            memberContacts,
+            office);
     directory =
         new Directory(
             identity,
@@ -106,7 +110,8 @@ public final class ContactBook {
             rules,
             binder,
             inventories,
-            recipients);
+            recipients,
+            office);
     GroupCommands groupCommands =
         new GroupCommands(
             store,
@@ -123,6 +128,36 @@ public final class ContactBook {
             directory);
     keyRules = new KeyRules(identity, devices, groups, rules, binder);
     traffic = new FactTraffic(sender, inventories, receiver);
+    commands =
+        new ContactCommands(
+            store,
+            changes,
+            devices,
+            invitations,
+            connections,
+            contacts,
+            facts,
+            rules,
+            signer,
+            binder,
+            memberContacts,
+            directory,
+            groupCommands,
+            office);
+    StaffGroups staffGroups = new StaffGroups(store, changes, random, groups, facts, signer);
+    staff =
+        new StaffCommands(
+            store,
+            changes,
+            identity,
+            devices,
+            invitations,
+            contacts,
+            rules,
+            binder,
+            commands,
+            office,
+            staffGroups);
     reconciler =
         new ContactReconciler(
             store,
@@ -138,22 +173,16 @@ public final class ContactBook {
             memberContacts,
             groupReconciler,
             recipients,
-            new LostContacts(store, random, carrier, devices, contacts, keyRules));
-    commands =
-        new ContactCommands(
-            store,
-            changes,
-            devices,
-            invitations,
-            connections,
-            contacts,
-            facts,
-            rules,
-            signer,
-            binder,
-            memberContacts,
-            directory,
-            groupCommands);
+            new LostContacts(store, random, carrier, devices, contacts, keyRules),
+            new OfficeFollower(store, contacts, rules, groups, commands),
+            new StaffReconciler(
+                office,
+                rules,
+                groups,
+                commands,
+                staffGroups,
+                new StaffIntroductions(store, contacts, groups, facts, rules, signer)));
+
     viewFactory =
         missingCounter ->
             new ContactViews(
@@ -178,6 +207,10 @@ public final class ContactBook {
 
   public Reconcilable getReconcilable() {
     return reconciler;
+  }
+
+  public StaffCommands getStaff() {
+    return staff;
   }
 
   public ContactCommands getCommands() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
+import org.driftpost.core.channel.api.Card;
 import org.driftpost.core.channel.contact.ContactRecord.Status;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Devices;
@@ -38,7 +39,8 @@ public record ContactCommands(
     ContactBinder binder,
     MemberContacts memberContacts,
     Directory directory,
-    GroupCommands groupCommands) {
+    GroupCommands groupCommands,
+    OfficeState office) {
 
   /** A repeated {@code idempotencyKey} returns the same URI while that invitation is open. */
   public String createInvitation(String name, @Nullable String idempotencyKey) {
@@ -57,10 +59,45 @@ public record ContactCommands(
     return binder.invite(contact);
   }
 
+  /** Returns null unless {@code uri} is a card. Refuses that of a revoked office. */
+  public @Nullable Card inspectCard(String uri) {
+    long deviceId = Device.computeId(Invitation.parse(uri).staticKey());
+    String statedName = Invitation.parseOfficeName(uri);
+    Offices offices = rules.offices();
+    if (offices.isRevoked(deviceId)) {
+      throw new RefusedException(
+          "office_revoked",
+          "the operator has revoked the office '"
+              + offices.getName(deviceId)
+              + "'; ask for a new card");
+    }
+    return statedName.isEmpty()
+        ? null
+        : new Card(
+            offices.isListed(deviceId)
+                ? offices.getName(deviceId)
+                : HeaderReceiver.toValidName(statedName, "office"),
+            offices.isAuthorized(deviceId));
+  }
+
+  /** A card names its contact, unless the owner has. */
+  private String selectInviterName(String typedName, @Nullable Card card, long deviceId) {
+    if (card == null || !typedName.isEmpty()) {
+      return typedName;
+    }
+    ContactRecord known = rules.findContact(deviceId);
+    return known != null && known.isListed() && known.deviceId == deviceId
+        ? known.name
+        : contacts.selectUnusedName(card.officeName());
+  }
+
   /** Returns the ID of the new contact, or of the one that has the inviter's device. */
-  public long acceptInvitation(String typedName, Invitation invitation) {
+  public long acceptInvitation(String optionalName, String uri) {
+    Invitation invitation = Invitation.parse(uri);
     invitations.check(invitation);
     long deviceId = Device.computeId(invitation.staticKey());
+    Card card = inspectCard(uri);
+    String typedName = selectInviterName(optionalName, card, deviceId);
     ContactRecord known = findInviter(typedName, deviceId);
     Device device = devices.find(deviceId);
     ContactRecord holder = known != null ? known : rules.findContact(deviceId);
@@ -88,6 +125,7 @@ public record ContactCommands(
     }
     contact.namesByInvitationId.put(
         invitations.accept(contact.id, invitation).getId(), name.equals(contact.name) ? "" : name);
+    contact.officeDeviceId = card != null ? deviceId : contact.officeDeviceId;
     contacts.releaseFormerName(name, contact);
     contacts.save(contact);
     return contact.id;
@@ -137,8 +175,12 @@ public record ContactCommands(
     }
   }
 
-  private void remove(ContactRecord contact) {
+  void remove(ContactRecord contact) {
     store.reserveSpaceForDeletion();
+    if (contact.staffEntry != null) {
+      // The facts of a departure retire the phone, which may then pass to another worker.
+      binder.retireDevice(contact);
+    }
     // The holder of a used invitation has never had a channel to the inviter's device.
     if (binder.findRejectedInvitation(contact) != null) {
       contact.deviceId = 0;
@@ -240,6 +282,10 @@ public record ContactCommands(
 
   private FactIssuer createIssuer(ContactRecord recipient) {
     directory.checkPrivate(recipient);
+    if (recipient.staffEntry != null && !office.isActive()) {
+      throw Refusals.createNotWritable(
+          recipient, "this office issues nothing before the next staff sync");
+    }
     if (directory.getRoute(recipient.id) == Directory.Route.HELD) {
       throw Refusals.createNotWritable(recipient, "its replacement awaits a decision");
     }
@@ -261,10 +307,22 @@ public record ContactCommands(
 
     Fact bind = findAcceptableBind(contact);
     Device device = devices.find(contact.deviceId);
-    if (contact.claimantId != 0) {
+    if (rules.isOtherWorkersDevice(
+        contact,
+        bind == null || contact.claimantId != 0 ? contact.claimantId : bind.getDeviceId())) {
+      throw Refusals.create(
+          "contact_blocked",
+          contact,
+          "cannot have the phone of another worker; decline it, or first replace that worker's phone");
+    } else if (contact.claimantId != 0) {
       binder.confirmClaimant(contact);
     } else if (bind != null) {
       acceptBind(contact, bind);
+    } else if (isHeldByRevocationOnly(contact)) {
+      contact.dismiss(rules.listOriginHolds(contact));
+      contacts.save(contact);
+    } else if (rules.offices().isRevoked(contact.deviceId)) {
+      throw createRevokedRefusal(contact);
     } else if (rules.isHeld(contact)) {
       throw new RefusedException(
           "nothing_pending",
@@ -286,6 +344,26 @@ public record ContactCommands(
                 ? memberContacts.findIntroduction(contact)
                 : rules.findOffer(contact);
     return bind != null && MemberContacts.isConnectable(bind) ? bind : null;
+  }
+
+  private boolean isHeldByRevocationOnly(ContactRecord contact) {
+    List<Fact> holds = rules.listHolds(contact);
+    return !holds.isEmpty() && holds.equals(rules.listOriginHolds(contact));
+  }
+
+  private static RefusedException createRevokedRefusal(ContactRecord contact) {
+    return Refusals.create(
+        "office_revoked",
+        contact,
+        "is, or comes from, an office that the operator has revoked; remove the contact if it is not needed");
+  }
+
+  /** As the owner's acceptance of an offer, for the reconciler. */
+  void acceptIfConnectable(ContactRecord contact, Fact offer) {
+    if (MemberContacts.isConnectable(offer)) {
+      store.commitIfStagingIsFull();
+      acceptBind(contact, offer);
+    }
   }
 
   private void acceptBind(ContactRecord contact, Fact bind) {
@@ -313,10 +391,12 @@ public record ContactCommands(
     store.requireSpace(0);
 
     Device device = devices.find(contact.deviceId);
-    if (isUnknownClaimant(contact)) {
+    if (isHeldByRevocationOnly(contact) || rules.offices().isRevoked(contact.deviceId)) {
+      throw createRevokedRefusal(contact);
+    } else if (isUnknownClaimant(contact) && contact.staffEntry == null) {
       remove(contact);
     } else if (contact.claimantId != 0) {
-      // That device is another contact's, or is blocked, so this one awaits its next device.
+      // That device is another contact's or is blocked, or this is a worker, who needs a new card.
       binder.inviteAgain(contact);
     } else if (contact.isPending()
         || (binder.findRejectedInvitation(contact) != null

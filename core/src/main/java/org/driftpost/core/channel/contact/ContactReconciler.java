@@ -26,7 +26,9 @@ record ContactReconciler(
     MemberContacts memberContacts,
     GroupReconciler groupReconciler,
     Recipients recipients,
-    LostContacts lostContacts)
+    LostContacts lostContacts,
+    OfficeFollower follower,
+    StaffReconciler staff)
     implements Reconcilable {
   @Override
   public void markAll() {
@@ -54,6 +56,8 @@ record ContactReconciler(
     if (contact.id != contactId) {
       changes.markContact(contact.id);
     }
+    follower.reconcileContact(contact);
+    staff.reconcileContact(contact);
     for (PendingInvitation invitation : binder.listInvitations(contact)) {
       Device device = invitation.findDevice();
       changes.markDevice(device == null ? 0 : device.getId());
@@ -83,6 +87,8 @@ record ContactReconciler(
     GroupRecord group = groups.find(groupId);
     if (group != null) {
       receiver.releaseEarlyNotices(group);
+      follower.reconcileGroup(group);
+      staff.reconcileGroup(group);
       groupReconciler.reconcile(group);
     }
   }

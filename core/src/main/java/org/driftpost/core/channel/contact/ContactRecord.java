@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.channel.fact.Binding;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.wire.Fields;
@@ -87,6 +88,12 @@ final class ContactRecord {
   /** This node's incarnation at the latest block. */
   long blockIncarnation;
 
+  /** The device whose card the owner has accepted for this contact, or 0. */
+  long officeDeviceId;
+
+  /** At an office, the worker's row. It stays after a departure. */
+  @Nullable StaffEntry staffEntry;
+
   ContactRecord(long id, Status status, String name) {
     this.id = id;
     this.status = status;
@@ -113,6 +120,15 @@ final class ContactRecord {
   /** Returns the node's count of decisions after the latest about this contact. */
   int getLatestSerial() {
     return Math.max(invitationSerial, isBlocked() ? blockSerial : unblockSerial);
+  }
+
+  boolean hasAcceptedCard() {
+    return isAccepted() && deviceId != 0 && officeDeviceId == deviceId;
+  }
+
+  /** Returns the row of a worker who has not departed, or null. */
+  @Nullable StaffEntry findPresentEntry() {
+    return isAccepted() ? staffEntry : null;
   }
 
   long getSubject() {
@@ -149,7 +165,9 @@ final class ContactRecord {
     List.of(aliasIds, subjects, formerDeviceIds, dismissedFactIds, namesByInvitationId.keySet())
         .forEach(ids -> Ids.encode(output, ids));
     namesByInvitationId.values().forEach(nextName -> Fields.putString(output, nextName));
-    Fields.putVarints(output, idempotencyKeyHash);
+    List<String> row = staffEntry == null ? List.of() : staffEntry.toFields();
+    Fields.putVarints(output, idempotencyKeyHash, officeDeviceId, row.size());
+    row.forEach(field -> Fields.putString(output, field));
     if (origin != null) {
       origin.encodeStored(output);
     }
@@ -177,6 +195,12 @@ final class ContactRecord {
       contact.namesByInvitationId.put(invitationId, Fields.getString(input));
     }
     contact.idempotencyKeyHash = Fields.getLongVarint(input);
+    contact.officeDeviceId = Fields.getLongVarint(input);
+    List<String> row = new ArrayList<>(0);
+    for (int count = Fields.getVarint(input); count > 0; count--) {
+      row.add(Fields.getString(input));
+    }
+    contact.staffEntry = row.isEmpty() ? null : StaffEntry.fromFields(row);
     contact.origin = input.hasRemaining() ? Fact.decodeStored(input) : null;
     return contact;
   }

@@ -13,10 +13,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.driftpost.core.channel.api.ContactNames;
+import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Fields;
@@ -38,7 +40,9 @@ final class ContactStore {
     CLAIMANT,
     NAME,
     FORMER_NAME,
-    INVITED_NAME
+    INVITED_NAME,
+    STAFF_ID,
+    SUPERVISOR_ID
   }
 
   /** A contact's record, and the ordinal and the value of each field that it had when saved. */
@@ -88,6 +92,25 @@ final class ContactStore {
 
   @Nullable ContactRecord findBySubject(long subject) {
     return findFirst(Field.SUBJECT, subject);
+  }
+
+  /** Finds a worker who has not departed. */
+  @Nullable ContactRecord findByStaffId(String staffId) {
+    return findFirst(Field.STAFF_ID, hashName(staffId));
+  }
+
+  List<ContactRecord> listBySupervisor(String staffId) {
+    return list(Field.SUPERVISOR_ID, hashName(staffId));
+  }
+
+  /** Returns the state word of a saved contact's record, which holds {@link ReceiptDelays}. */
+  long getState(ContactRecord contact) {
+    Entry entry = entries.get(contact);
+    return entry == null ? 0 : store.records.getState(entry.recordId());
+  }
+
+  void setState(ContactRecord contact, long state) {
+    store.records.setState(Objects.requireNonNull(entries.get(contact)).recordId(), state);
   }
 
   /** Finds a listed contact by its present name. */
@@ -216,7 +239,11 @@ final class ContactStore {
     Entry previous = entries.get(contact);
     byte[] body = Fields.encode(contact::encode);
     int recordId =
-        store.put(previous == null ? -1 : previous.recordId(), RecordType.CONTACT, body, 0);
+        store.put(
+            previous == null ? -1 : previous.recordId(),
+            RecordType.CONTACT,
+            body,
+            getState(contact));
     Set<Long> deviceIds = unindex(contact);
     index(contact, recordId);
     deviceIds.addAll(contact.listDeviceIds());
@@ -295,6 +322,13 @@ final class ContactStore {
         if (!name.isEmpty()) {
           keys.add(Field.INVITED_NAME.ordinal(), hashName(name));
         }
+      }
+    }
+    StaffEntry entry = contact.findPresentEntry();
+    if (entry != null) {
+      keys.add(Field.STAFF_ID.ordinal(), hashName(entry.id()));
+      if (!entry.supervisorId().isEmpty()) {
+        keys.add(Field.SUPERVISOR_ID.ordinal(), hashName(entry.supervisorId()));
       }
     }
     return keys.toArray();

@@ -220,7 +220,9 @@ public record ContactViews(
         isRemoved ? 0 : missingCounter.applyAsLong(contact.id),
         contact.deviceId == 0 && contact.claimantId == 0 && !contact.namesByInvitationId.isEmpty(),
         !isRemoved && !contact.formerDeviceIds.isEmpty(),
-        roster == null ? null : describeGroup(roster));
+        roster == null ? null : describeGroup(roster),
+        contact.staffEntry == null ? null : contact.staffEntry.id(),
+        contact.hasAcceptedCard());
   }
 
   private static String getName(@Nullable ContactRecord contact) {
@@ -249,9 +251,7 @@ public record ContactViews(
       return Problem.RECONNECT_REQUESTED;
     }
     if (rules.isHeld(contact)) {
-      return rules.findOffer(contact) == null
-          ? Problem.REPLACEMENT_REPORTED
-          : Problem.REPLACEMENT_OFFERED;
+      return getHoldProblem(contact);
     }
     if (device == null || contact.isPending() || isIntroducedAgain(contact)) {
       return null;
@@ -266,7 +266,25 @@ public record ContactViews(
     return device.isSilent(clock.getEstimatedSeconds()) ? Problem.UNANSWERED : null;
   }
 
+  private Problem getHoldProblem(ContactRecord contact) {
+    if (rules.offices().isRevoked(contact.deviceId)) {
+      return Problem.OFFICE_REVOKED;
+    }
+    if (rules.findOffer(contact) != null) {
+      return Problem.REPLACEMENT_OFFERED;
+    }
+    if (rules.hasDeparted(contact)) {
+      return Problem.DEPARTED;
+    }
+    return rules.listHolds(contact).stream().anyMatch(Fact::isRetire)
+        ? Problem.REPLACEMENT_REPORTED
+        : Problem.INTRODUCER_REVOKED;
+  }
+
   private @Nullable Problem findProblem(Roster roster) {
+    if (roster.isRevoked()) {
+      return Problem.OFFICE_REVOKED;
+    }
     long sinceSeconds = roster.group().provisionalSeconds;
     return sinceSeconds != 0
             && roster.getMembership() == Membership.ACTIVE
@@ -291,7 +309,9 @@ public record ContactViews(
     Membership membership = roster.getMembership();
     List<ContactRecord> members = new ArrayList<>();
     long creatorId = roster.getCreatorId();
-    if (!roster.isOwned() && (roster.group().isList || roster.findMember(creatorId) == null)) {
+    if (!roster.isOwned()
+        && (roster.group().isList
+            || (!roster.group().isManaged && roster.findMember(creatorId) == null))) {
       members.add(rules.findContact(creatorId));
     }
     if (roster.isOwned() || !roster.group().isList) {
@@ -309,6 +329,10 @@ public record ContactViews(
       }
     }
     return new Contact.Group(
-        roster.group().isList, roster.isOwned(), new ArrayList<>(memberIds), membership);
+        roster.group().isList,
+        roster.isOwned(),
+        new ArrayList<>(memberIds),
+        membership,
+        roster.group().sheetName.isEmpty() ? null : roster.group().sheetName);
   }
 }

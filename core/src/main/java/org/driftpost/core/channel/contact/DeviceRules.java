@@ -14,10 +14,67 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ownId this node's device ID
  */
-record DeviceRules(FactIndex facts, ContactStore contacts, long ownId) {
-  /** Returns the retirements that hold the contact. */
+record DeviceRules(FactIndex facts, ContactStore contacts, Offices offices, long ownId) {
+  /** Returns the retirements that hold the contact, and then its {@link #listOriginHolds}. */
   List<Fact> listHolds(ContactRecord contact) {
-    return facts.listHolds(contact.getBinding());
+    List<Fact> holds = facts.listHolds(contact.getBinding());
+    holds.removeIf(retire -> !appliesTo(contact, retire));
+    holds.addAll(listOriginHolds(contact));
+    return holds;
+  }
+
+  /** Returns the contact's Bind if its office is revoked, until the owner keeps the contact. */
+  List<Fact> listOriginHolds(ContactRecord contact) {
+    Fact origin = contact.origin;
+    return origin != null
+            && offices.isRevoked(origin.getLog().issuerId())
+            && origin.getDeviceId() == contact.deviceId
+            && !contact.getBinding().isDismissed(origin)
+        ? List.of(origin)
+        : List.of();
+  }
+
+  /** Rule 10: an office speaks only of those it has introduced, and nobody speaks of the office. */
+  private boolean appliesTo(ContactRecord contact, Fact fact) {
+    if (contact.hasAcceptedCard() && offices.isAuthorized(contact.deviceId)) {
+      return false;
+    }
+    long issuerId = fact.getLog().issuerId();
+    return issuerId == ownId
+        || !claimsOfficeRole(issuerId)
+        || (contact.origin != null && contact.origin.getLog().issuerId() == issuerId);
+  }
+
+  private boolean claimsOfficeRole(long deviceId) {
+    return offices.isListed(deviceId) || hasAcceptedCard(deviceId);
+  }
+
+  private boolean hasAcceptedCard(long deviceId) {
+    return contacts.listByDevice(deviceId).stream().anyMatch(ContactRecord::hasAcceptedCard);
+  }
+
+  /** Returns whether the device's groups and introductions need no answer of the owner. */
+  boolean isOffice(long deviceId) {
+    return offices.isAuthorized(deviceId) && hasAcceptedCard(deviceId);
+  }
+
+  /** Returns whether the office that introduced the contact has removed it from the staff. */
+  boolean hasDeparted(ContactRecord contact) {
+    return contact.origin != null
+        && listHolds(contact).stream()
+            .anyMatch(
+                hold ->
+                    hold.isRetire()
+                        && !hold.isSigned()
+                        && claimsOfficeRole(hold.getLog().issuerId())
+                        && facts.getMember(hold).getStatus() == Member.Status.OUT);
+  }
+
+  /** Returns whether binding the device to {@code contact} would merge two of an office's rows. */
+  boolean isOtherWorkersDevice(ContactRecord contact, long deviceId) {
+    return contact.staffEntry != null
+        && contacts.listByDevice(deviceId).stream()
+            .anyMatch(other -> !other.equals(contact) && other.findPresentEntry() != null);
   }
 
   /** Returns the Bind facts that name another device for the contact, whoever has issued them. */
@@ -33,7 +90,7 @@ record DeviceRules(FactIndex facts, ContactStore contacts, long ownId) {
         successors.add(bind);
       }
     }
-    successors.removeIf(bind -> bind.getDeviceId() == ownId);
+    successors.removeIf(bind -> bind.getDeviceId() == ownId || !appliesTo(contact, bind));
     return successors;
   }
 
@@ -41,7 +98,10 @@ record DeviceRules(FactIndex facts, ContactStore contacts, long ownId) {
   @Nullable Fact findOffer(ContactRecord contact) {
     List<Fact> offers = contact.isAccepted() ? listSuccessors(contact) : new ArrayList<>(0);
     offers.removeIf(
-        bind -> isRetired(bind.getLog().issuerId()) || isBlockedItself(bind.getDeviceId()));
+        bind ->
+            isRetired(bind.getLog().issuerId())
+                || offices.isRevoked(bind.getLog().issuerId())
+                || isBlockedItself(bind.getDeviceId()));
     return offers.isEmpty()
             || offers.stream().anyMatch(bind -> bind.getDeviceId() != offers.get(0).getDeviceId())
         ? null
@@ -50,7 +110,9 @@ record DeviceRules(FactIndex facts, ContactStore contacts, long ownId) {
 
   /** Returns whether its private messages wait for the owner's decision. */
   boolean isHeld(ContactRecord contact) {
-    return !listHolds(contact).isEmpty() || findOffer(contact) != null;
+    return !listHolds(contact).isEmpty()
+        || findOffer(contact) != null
+        || offices.isRevoked(contact.deviceId);
   }
 
   /**

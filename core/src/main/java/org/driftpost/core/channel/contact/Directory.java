@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.driftpost.core.channel.api.Contact.Membership;
+import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.channel.contact.Directory.Admission.Verdict;
 import org.driftpost.core.channel.contact.Directory.Recipient.Standing;
 import org.driftpost.core.channel.device.Device;
@@ -33,7 +34,8 @@ public record Directory(
     DeviceRules rules,
     ContactBinder binder,
     InventoryReceiver inventories,
-    Recipients recipients) {
+    Recipients recipients,
+    OfficeState office) {
   /** The kinds of conversation. */
   public enum Kind {
     PRIVATE,
@@ -128,6 +130,34 @@ public record Directory(
     return contact == null ? "" : contact.name;
   }
 
+  /** At an office, returns the ID in the contact's row, also after a departure; or null. */
+  public @Nullable String findStaffId(long conversationId) {
+    ContactRecord contact = contacts.find(conversationId);
+    return contact == null || contact.staffEntry == null ? null : contact.staffEntry.id();
+  }
+
+  /** At an office, returns the row of the present worker that can be written to there, or null. */
+  public @Nullable StaffEntry findStaff(long deviceId) {
+    ContactRecord contact = rules.findUsableContact(deviceId);
+    return contact == null ? null : contact.staffEntry;
+  }
+
+  /** Returns whether the owner has accepted the device's card, and the network file allows it. */
+  public boolean isOffice(long deviceId) {
+    return rules.isOffice(deviceId);
+  }
+
+  /** Stages how long the first receipt of a message took, if the device is a worker's. */
+  public void recordReceipt(long deviceId, long writtenSeconds) {
+    for (ContactRecord contact : contacts.listByDevice(deviceId)) {
+      if (contact.staffEntry != null) {
+        contacts.setState(
+            contact,
+            ReceiptDelays.add(contacts.getState(contact), clock.getNowSeconds() - writtenSeconds));
+      }
+    }
+  }
+
   public Kind getKind(long conversationId) {
     GroupRecord group = groups.find(conversationId);
     return group == null ? Kind.PRIVATE : group.isList ? Kind.LIST : Kind.TEAM;
@@ -166,7 +196,9 @@ public record Directory(
   private Route getRoute(Roster roster) {
     GroupRecord group = roster.group();
     Fact own = roster.findLatestOwnBind();
-    if (group.isCatchingUp() && group.acceptedLeaveCount != GroupRecord.NOT_ACCEPTED) {
+    if (!roster.isRevoked()
+        && (group.isCatchingUp() || office.isPaused(roster))
+        && group.acceptedLeaveCount != GroupRecord.NOT_ACCEPTED) {
       // An addition may follow each end that has returned so far.
       return Route.AWAITING_FACTS;
     }
@@ -206,6 +238,12 @@ public record Directory(
   }
 
   private @Nullable String findObstacle(Roster roster) {
+    if (roster.isRevoked()) {
+      return "the operator has revoked its office";
+    }
+    if (roster.isOwnStaffGroup() && !roster.group().isList) {
+      return "an office is no member of its teams; write to a list";
+    }
     Membership membership = roster.getMembership();
     if (membership != Membership.ACTIVE) {
       return membership == Membership.LEFT
@@ -234,6 +272,12 @@ public record Directory(
     }
     if (contact.isPending()) {
       throw Refusals.createNotWritable(contact, "accept its introduction first");
+    }
+    if (rules.hasDeparted(contact)) {
+      throw Refusals.createNotWritable(contact, "the office has removed it from the staff");
+    }
+    if (rules.offices().isRevoked(contact.deviceId)) {
+      throw Refusals.createNotWritable(contact, "the operator has revoked this office");
     }
     Route route = getRoute(contact.id);
     if (route == Route.SUPERSEDED) {

@@ -41,6 +41,9 @@ record FactReceiver(
   /** The most facts that one device can add by introductions, reports and unaccepted groups. */
   static final int MAX_UNREQUESTED_FACTS = 2048;
 
+  /** The same for the owner's office, which introduces each of a supervisor's workers. */
+  static final int MAX_OFFICE_FACTS = 16_384;
+
   /** Twice what a creator signs, since a restore can add those of a lost disk, and each a Leave. */
   private static final int MAX_TEAM_FACTS = 3072;
 
@@ -153,7 +156,7 @@ record FactReceiver(
       return;
     }
     long count = countUnrequestedFacts(device.getId());
-    if (count < MAX_UNREQUESTED_FACTS
+    if (count < (rules.isOffice(device.getId()) ? MAX_OFFICE_FACTS : MAX_UNREQUESTED_FACTS)
         || (fact.isRetire()
             && count < 2 * MAX_UNREQUESTED_FACTS
             && rules.findContact(fact.getDeviceId()) != null)) {
@@ -176,7 +179,7 @@ record FactReceiver(
     Roster roster = Roster.of(group, rules);
     FactLog log = roster.log();
     Fact fact = Fact.decode(roster.getCreatorId(), getPayload(notice), true);
-    if (fact == null) {
+    if (fact == null || roster.isRevoked()) {
       return true;
     }
     if (fact.getKind() == Fact.Kind.LEAVE && fact.isProvisional()) {
@@ -220,6 +223,7 @@ record FactReceiver(
     List<Fact> added = new ArrayList<>(List.of(fact));
     if (group.isList
         && roster.isOwned()
+        && !group.isManaged
         && fact.getKind() == Fact.Kind.BIND
         && (previous == null
             || !(previous.isPresent()

@@ -262,6 +262,7 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
         group.isList,
         roster.isOwned(),
         isDenied,
+        group.isManaged,
         group.tag,
         group.signatureKey,
         roster.isOwned() ? new byte[0] : group.creatorKey,
@@ -306,7 +307,7 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
         PeerLog peer = peers.get(device, id);
         for (Fact fact : rules.facts().getLog(id).getFacts()) {
           if (!peer.acknowledged.contains(fact)
-              && (fact.isRetire() || recipientId == device.getId())
+              && (fact.getKind() != Fact.Kind.BIND || recipientId == device.getId())
               && isCurrent(fact)) {
             due.add(createFactNotice(NoticeCodes.CONTACT_FACT, fact, fact.isRetire(), peer));
           }
@@ -322,7 +323,7 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
     boolean isInUse = user != null && user.subjects.contains(fact.getSubject());
     return fact.isRetire()
         ? !isInUse && member.getRetirements().contains(fact)
-        : isInUse && member.getHeads().contains(fact);
+        : (isInUse || fact.getKind() == Fact.Kind.REMOVE) && member.getHeads().contains(fact);
   }
 
   private static DueNotice createFactNotice(

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import org.driftpost.core.channel.api.Contact.Membership;
 import org.driftpost.core.channel.api.ContactNames;
+import org.driftpost.core.channel.api.Office;
 import org.driftpost.core.channel.contact.ContactRecord.Status;
 import org.driftpost.core.channel.device.Invitations;
 import org.driftpost.core.channel.fact.Fact;
@@ -45,10 +46,6 @@ public record GroupCommands(
     GroupSigner signer,
     GroupReconciler groupReconciler,
     Directory directory) {
-  /** Each pair of a team has a channel, and each message goes to every member by itself. */
-  private static final int MAX_TEAM_MEMBERS = 64;
-
-  private static final int MAX_LIST_MEMBERS = 4000;
 
   /** Beyond these numbers of facts, a group takes no further member. */
   private static final int MAX_TEAM_FACTS = 768;
@@ -74,17 +71,11 @@ public record GroupCommands(
   public long createGroup(String name, List<String> memberNames, boolean isList) {
     ContactRecord label = createContact(name);
     checkName(name);
-    int tag = random.nextInt(Integer.MAX_VALUE);
-    byte[] signatureKey = signer.derivePublicKey(tag);
-    byte[] ownKey = identity.getPublicKey();
-    LogId logId = new LogId(rules.ownId(), GroupSigner.computeGroupId(signatureKey, ownKey));
-    GroupRecord group = new GroupRecord(label.id, logId, isList);
-    group.tag = tag;
-    group.signatureKey = signatureKey;
+    GroupRecord group = signer.createGroup(label.id, random.nextInt(Integer.MAX_VALUE), isList);
     FactIssuer issuer = signer.createIssuer(group);
     if (!isList) {
       invitations.requireHandshake();
-      group.creatorKey = ownKey;
+
       signer.bindSelf(issuer, group, rules.ownId());
     }
     signDifference(group, issuer, memberNames);
@@ -137,6 +128,9 @@ public record GroupCommands(
           "contact_blocked",
           "'" + label.name + "' is not a group that this node created and is in");
     }
+    if (roster.isOwnStaffGroup()) {
+      throw createManagedRefusal(label);
+    }
     FactIssuer issuer = signer.createIssuer(roster.group());
     signDifference(roster.group(), issuer, memberNames);
     // A removal must be possible in a full store, because its subject reads on until then.
@@ -171,13 +165,17 @@ public record GroupCommands(
         signer.bind(issuer, group, subject, contact);
       }
     }
-    int maxFactCount = group.isList ? MAX_LIST_FACTS : MAX_TEAM_FACTS;
+    int maxFactCount = getMaxFactCount(group);
     if (!added.isEmpty() && issuer.getFactCount() > maxFactCount) {
       throw new RefusedException(
           "a group of this kind takes no member after "
               + maxFactCount
               + " additions, removals and replacements; create a new one");
     }
+  }
+
+  static int getMaxFactCount(GroupRecord group) {
+    return group.isList ? MAX_LIST_FACTS : MAX_TEAM_FACTS;
   }
 
   private void checkMembers(GroupRecord group, Set<ContactRecord> named, Set<ContactRecord> added) {
@@ -204,7 +202,7 @@ public record GroupCommands(
                 + " bytes, which may be all that a team's members see; rename the new member");
       }
     }
-    int limit = group.isList ? MAX_LIST_MEMBERS : MAX_TEAM_MEMBERS;
+    int limit = group.isList ? Office.MAX_LIST_MEMBERS : Office.MAX_TEAM_MEMBERS;
     if (named.isEmpty() || named.size() > limit) {
       throw new RefusedException(
           "a group of this kind has 1 to " + limit + " members, not " + named.size());
@@ -227,7 +225,7 @@ public record GroupCommands(
           .filter(GroupRecord::isCatchingUp)
           .forEach(affected::add);
     }
-    affected.remove(null);
+    affected.removeIf(group -> group == null || group.isManaged);
     try {
       for (GroupRecord group : affected) {
         store.commitIfStagingIsFull();
@@ -252,7 +250,7 @@ public record GroupCommands(
   public void leaveGroup(long groupId) {
     ContactRecord label = contacts.get(groupId);
     GroupRecord group = groups.find(label.id);
-    if (group == null || (group.isList && Roster.of(group, rules).isOwned())) {
+    if (group == null || ((group.isList || group.isManaged) && Roster.of(group, rules).isOwned())) {
       throw new RefusedException(
           "contact_blocked", "'" + label.name + "' is not a team, or a list of another node");
     }
@@ -272,6 +270,11 @@ public record GroupCommands(
   boolean tryRemove(ContactRecord label) {
     GroupRecord group = groups.find(label.id);
     if (group != null) {
+      Roster roster = Roster.of(group, rules);
+      if (roster.isOwnStaffGroup()
+          && roster.log().getMembers().stream().anyMatch(Member::isPresent)) {
+        throw createManagedRefusal(label);
+      }
       store.reserveSpaceForDeletion();
       group.acceptedLeaveCount = GroupRecord.NOT_ACCEPTED;
       endMembership(group);
@@ -342,5 +345,12 @@ public record GroupCommands(
               + GroupHeader.MAX_NAME_BYTES / 3
               + " letters of an Indic script");
     }
+  }
+
+  private static RefusedException createManagedRefusal(ContactRecord label) {
+    return Refusals.create(
+        "contact_blocked",
+        label,
+        "has the members that the staff sheet gives it; change the sheet, and sync it");
   }
 }

@@ -19,6 +19,7 @@ record GroupHeader(
     boolean isList,
     boolean isFromCreator,
     boolean isDenied,
+    boolean isManaged,
     int tag,
     byte[] signatureKey,
     byte[] creatorKey,
@@ -30,6 +31,7 @@ record GroupHeader(
   private static final int LIST = 1;
   private static final int FROM_CREATOR = 2;
   private static final int DENIED = 4;
+  private static final int MANAGED = 8;
 
   /** Omits the active members, and cuts the creator's name, if they do not fit. */
   byte[] encode() {
@@ -41,7 +43,11 @@ record GroupHeader(
   }
 
   private byte[] encode(LogSummary encodedSummary, String encodedCreatorName) {
-    int flags = (isList ? LIST : 0) | (isFromCreator ? FROM_CREATOR : 0) | (isDenied ? DENIED : 0);
+    int flags =
+        (isList ? LIST : 0)
+            | (isFromCreator ? FROM_CREATOR : 0)
+            | (isDenied ? DENIED : 0)
+            | (isManaged ? MANAGED : 0);
     return Fields.encode(
         output -> {
           output.put((byte) NoticeCodes.HEADER).putLong(logId).put((byte) flags);
@@ -61,6 +67,7 @@ record GroupHeader(
         (flags & LIST) != 0,
         (flags & FROM_CREATOR) != 0,
         (flags & DENIED) != 0,
+        (flags & MANAGED) != 0,
         input.getInt(),
         Fields.getBytes(input, Ed25519.KEY_BYTES),
         Fields.getVariable(input),

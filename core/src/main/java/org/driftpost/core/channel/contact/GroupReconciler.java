@@ -32,7 +32,8 @@ record GroupReconciler(
     PeerLogStore peers,
     DeviceRules rules,
     GroupSigner signer,
-    MemberContacts memberContacts) {
+    MemberContacts memberContacts,
+    OfficeState office) {
   /** Leaves 64 members a Retire and a Remove each, within a team's 1,024 facts. */
   private static final int MAX_TEAM_FACTS_FOR_BIND = 896;
 
@@ -41,7 +42,7 @@ record GroupReconciler(
 
   void reconcile(GroupRecord group) {
     finishCatchUp(getRoster(group));
-    if (getRoster(group).isOwned()) {
+    if (getRoster(group).isOwned() && !office.isPaused(getRoster(group))) {
       signChanges(getRoster(group));
     }
     issueLeaves(getRoster(group));
@@ -149,7 +150,8 @@ record GroupReconciler(
     // A lost disk may have signed them already, and changed them since.
     boolean signsAnew = hasUnsignedMember(roster) && !group.isCatchingUp();
     for (Member member : roster.log().getMembers()) {
-      ContactRecord contact = findContact(member);
+      ContactRecord contact =
+          group.isManaged ? contacts.findBySubject(member.getSubject()) : findContact(member);
       if (isInCharge && member.isPresent() && isDropped(group, member, contact)) {
         issuer.remove(member.getSubject());
         continue;
@@ -161,6 +163,7 @@ record GroupReconciler(
       }
     }
     if (!group.isList
+        && !group.isManaged
         && !group.isCatchingUp()
         && !roster.isOffered()
         && roster.listOwnMembers().isEmpty()) {

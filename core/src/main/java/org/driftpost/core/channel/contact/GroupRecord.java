@@ -24,12 +24,22 @@ final class GroupRecord {
   private static final int DENIED = 4;
   private static final int HAS_SUMMARY = 8;
   private static final int UNTRUSTED = 16;
+  private static final int MANAGED = 32;
 
   /** The ID of its conversation. */
   final long id;
 
   final LogId logId;
   final boolean isList;
+
+  /** Whether an office derives it from its staff sheet. The office is no member of such a team. */
+  boolean isManaged;
+
+  /** At that office, the name in the sheet; empty for a group that only a member has returned. */
+  String sheetName = "";
+
+  /** Numbers the groups with one {@link #sheetName}, from 1. */
+  int partNumber;
 
   /** From which the creator derives its private key. */
   int tag;
@@ -112,6 +122,7 @@ final class GroupRecord {
         (isList ? LIST : 0)
             | (isLeaving ? LEAVING : 0)
             | (isDenied ? DENIED : 0)
+            | (isManaged ? MANAGED : 0)
             | (summary != null ? HAS_SUMMARY : 0)
             | (trustedDeviceIds != null ? UNTRUSTED : 0);
     output.put((byte) VERSION).put((byte) flags).putLong(id);
@@ -129,6 +140,10 @@ final class GroupRecord {
     }
     if (trustedDeviceIds != null) {
       Ids.encode(output, trustedDeviceIds);
+    }
+    if (isManaged) {
+      Fields.putString(output, sheetName);
+      Fields.putVarint(output, partNumber);
     }
   }
 
@@ -156,6 +171,11 @@ final class GroupRecord {
     group.summary = (flags & HAS_SUMMARY) != 0 ? LogSummary.decode(input) : null;
     group.trustedDeviceIds =
         (flags & UNTRUSTED) != 0 ? new LinkedHashSet<>(Ids.decode(input)) : null;
+    group.isManaged = (flags & MANAGED) != 0;
+    if (group.isManaged) {
+      group.sheetName = Fields.getString(input);
+      group.partNumber = Fields.getVarint(input);
+    }
     return group;
   }
 }

@@ -43,6 +43,17 @@ record GroupSigner(
     return Ed25519.generatePublicKey(derivePrivateKey(identity.getPrivateKey(), tag));
   }
 
+  /** Returns a group of this node, which exists once it is saved. */
+  GroupRecord createGroup(long id, int tag, boolean isList) {
+    byte[] signatureKey = derivePublicKey(tag);
+    LogId logId = new LogId(rules.ownId(), computeGroupId(signatureKey, identity.getPublicKey()));
+    GroupRecord group = new GroupRecord(id, logId, isList);
+    group.tag = tag;
+    group.signatureKey = signatureKey;
+    group.creatorKey = isList ? new byte[0] : identity.getPublicKey();
+    return group;
+  }
+
   byte[] getPrivateKey(GroupRecord group) {
     return group.importedPrivateKey.length > 0
         ? group.importedPrivateKey

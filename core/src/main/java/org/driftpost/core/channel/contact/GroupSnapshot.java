@@ -5,6 +5,7 @@ import java.util.Map;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.NodeListener;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ public record GroupSnapshot(boolean isCatchingUp, Map<String, Boolean> presenceB
             new FactStore(store, () -> 0, added -> {}).getIndex(),
             new ContactStore(
                 store, new Changes(() -> 0, NodeListener.NONE), (contact, deviceIds) -> {}),
+            new Offices(NetworkFile.getAdHoc()),
             group.logId.issuerId());
     Map<String, Boolean> presenceByName = new HashMap<>();
     for (Member member : Roster.of(group, rules).log().getMembers()) {

@@ -86,6 +86,9 @@ record HeaderReceiver(
     group.creatorKey = header.isList() ? new byte[0] : creatorKey;
     group.creatorName = header.isFromCreator() ? "" : toValidName(header.creatorName(), "");
     group.sourceDeviceId = introducer.deviceId;
+    group.isManaged = header.isManaged();
+    // An office's sheet decides about its lost groups, and not its owner.
+    group.acceptedLeaveCount = isOwned && group.isManaged ? 0 : GroupRecord.NOT_ACCEPTED;
     group.summary = isOwned ? null : header.summary();
     group.isDenied = header.isFromCreator() && header.isDenied();
     // A lost list stays lost: its members have yet to learn that.

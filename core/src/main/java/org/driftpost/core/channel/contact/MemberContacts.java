@@ -181,8 +181,12 @@ record MemberContacts(
       GroupRecord group = groups.find(member.getLog());
       Roster team = group == null || group.isList ? null : Roster.of(group, rules);
       if (group == null && rules.findUsableContact(member.getLog().issuerId()) != null) {
-        claims.add(new Claim(bind, Status.INTRODUCED, null));
-      } else if (team != null && team.getMembership() == Membership.ACTIVE && team.isPeer(member)) {
+        boolean isAccepted = rules.isOffice(member.getLog().issuerId()) && !rules.isContested(bind);
+        claims.add(new Claim(bind, isAccepted ? Status.ACCEPTED : Status.INTRODUCED, null));
+      } else if (team != null
+          && !team.isOwnStaffGroup()
+          && team.getMembership() == Membership.ACTIVE
+          && team.isPeer(member)) {
         // A missing parent may show that the device is only another contact's next one.
         Status status =
             !team.isAccepted() || !member.isComplete()
@@ -210,7 +214,11 @@ record MemberContacts(
     if (pending == null && !isConnectable(bind)) {
       return;
     }
-    addDevice(bind, connects(claim) ? team : null);
+    if (connects(claim)) {
+      addAcceptedDevice(bind);
+    } else {
+      addDevice(bind, null);
+    }
     ContactRecord contact =
         pending != null ? pending : new ContactRecord(random.nextLong() | 1, Status.UNLISTED, "");
     if (!contact.isListed()) {

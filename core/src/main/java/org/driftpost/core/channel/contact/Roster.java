@@ -34,8 +34,18 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
     return getCreatorId() == rules.ownId();
   }
 
+  /** Returns whether this node is the office whose sheet decides the members. */
+  boolean isOwnStaffGroup() {
+    return group.isManaged && isOwned();
+  }
+
   long getCreatorId() {
     return group.logId.issuerId();
+  }
+
+  /** Returns whether its creator is a revoked office, which ends every membership. */
+  boolean isRevoked() {
+    return rules.offices().isRevoked(getCreatorId());
   }
 
   /** Returns whether the owner has removed the group, and it has not been offered again. */
@@ -74,6 +84,7 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
     List<Fact> binds = new ArrayList<>(1);
     for (Member member : listOwnMembers()) {
       if (member.getStatus() == Status.ACTIVE
+          && !isRevoked()
           && (group.isList || member.isActiveOn(rules.ownId()))
           && !(member.isProvisional() && group.isDenied)) {
         binds.addAll(member.getHeads());
@@ -116,7 +127,7 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
     }
     Fact latest = findLatestOwnBind();
     if (latest == null) {
-      return group.isDenied ? Membership.REMOVED : Membership.ACTIVE;
+      return group.isDenied || isRevoked() ? Membership.REMOVED : Membership.ACTIVE;
     }
     if (!listOwnBinds().isEmpty()) {
       return Membership.ACTIVE;
@@ -129,6 +140,9 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
 
   /** Returns whether the creator has ended this node's membership, also after it has left. */
   boolean isExcluded() {
+    if (isRevoked()) {
+      return true;
+    }
     Fact latest = findLatestOwnBind();
     if (latest == null || (latest.isProvisional() && group.isDenied)) {
       return group.isDenied;
@@ -146,7 +160,7 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
   /** Returns whether the owner has yet to answer an invitation. */
   boolean isOffered() {
     return group.acceptedLeaveCount == GroupRecord.NOT_ACCEPTED
-        ? getMembership() != Membership.LEFT
+        ? getMembership() != Membership.LEFT && !isRevoked()
         : getMembership() == Membership.ACTIVE && !isAccepted();
   }
 
@@ -238,7 +252,7 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
   /** Returns whether the group's traffic may go to the member's device. */
   boolean isReachable(Member member) {
     Fact bind = member.findBind();
-    if (bind == null || !isTrusted(bind.getDeviceId()) || !isConfirmed(member)) {
+    if (bind == null || isRevoked() || !isTrusted(bind.getDeviceId()) || !isConfirmed(member)) {
       return false;
     }
     ContactRecord contact = isOwned() ? rules.findContact(member) : null;

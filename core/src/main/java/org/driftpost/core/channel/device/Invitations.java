@@ -68,12 +68,13 @@ public record Invitations(
     return invitation;
   }
 
-  /** Returns the URI of an open invitation, or null. */
-  public @Nullable String findUri(PendingInvitation invitation) {
+  /** Returns the URI of an open invitation, or null. With an {@code officeName} it is a card. */
+  public @Nullable String findUri(PendingInvitation invitation, String officeName) {
     Session session = invitation.getSession();
     return session.invitationSecret == null || session.invitationEpoch == 0
         ? null
-        : describe(invitation, session.invitationSecret, session.invitationEpoch).toUri();
+        : describe(invitation, session.invitationSecret, session.invitationEpoch)
+            .toCardUri(officeName);
   }
 
   /** Refuses an invitation that this node cannot accept. It changes nothing. */

@@ -211,6 +211,11 @@ public final class Fact {
     return isLocal;
   }
 
+  /** Returns false for a Leave, and for a fact that only its issuer's channel has carried. */
+  public boolean isSigned() {
+    return signature.length > 0;
+  }
+
   public boolean isProvisional() {
     return position == Position.PROVISIONAL;
   }

@@ -126,6 +126,9 @@ record MessageTraffic(
     boolean changed;
     if (answer == Answer.ACKNOWLEDGED) {
       changed = deliveries.add(slot, Deliveries.ACKNOWLEDGED);
+      if (changed && !wasAcknowledged) {
+        directory.recordReceipt(device.getId(), entry.getHeader().writtenSeconds());
+      }
       if (changed && isPresent) {
         deliveries.clear(slot.subject(), Deliveries.LOST | Deliveries.REFUSED);
       }

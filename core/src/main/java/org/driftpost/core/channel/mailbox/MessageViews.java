@@ -56,7 +56,8 @@ record MessageViews(
             : directory.getAuthorName(id, header.deviceId()),
         header.firstId(),
         entry.hasAnyFlag(InboxEntry.POSSIBLE_DUPLICATE),
-        entry.hasAnyFlag(InboxEntry.URGENT));
+        entry.hasAnyFlag(InboxEntry.URGENT),
+        directory.findStaffId(id));
   }
 
   State getState(Outbox.Row row) {

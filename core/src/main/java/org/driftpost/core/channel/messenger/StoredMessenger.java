@@ -6,17 +6,20 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.driftpost.core.channel.api.Card;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Conversation;
 import org.driftpost.core.channel.api.InboxStatus;
 import org.driftpost.core.channel.api.MessageQuery;
 import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.Office;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.contact.ContactCommands;
 import org.driftpost.core.channel.contact.ContactViews;
 import org.driftpost.core.channel.contact.Directory;
 import org.driftpost.core.channel.contact.GroupCommands;
+import org.driftpost.core.channel.contact.StaffCommands;
 import org.driftpost.core.channel.list.Lists;
 import org.driftpost.core.channel.mailbox.Mailbox;
 import org.driftpost.core.channel.mailbox.MessageCommands;
@@ -40,6 +43,7 @@ public record StoredMessenger(
     Directory directory,
     ContactCommands contacts,
     GroupCommands groups,
+    StaffCommands staff,
     ContactViews views,
     Mailbox mailbox,
     Lists lists)
@@ -56,8 +60,19 @@ public record StoredMessenger(
 
   @Override
   public long acceptInvitation(String name, String uri) {
-    Invitation invitation = Invitation.parse(uri);
-    return call(() -> contacts.acceptInvitation(name, invitation));
+    // A mistyped URI is reported before an untrusted clock.
+    Invitation.parse(uri);
+    return call(() -> contacts.acceptInvitation(name, uri));
+  }
+
+  @Override
+  public @Nullable Card inspectCard(String uri) {
+    return contacts.inspectCard(uri);
+  }
+
+  @Override
+  public Office getOffice() {
+    return new StoredOffice(this, staff);
   }
 
   @Override
@@ -427,7 +442,7 @@ public record StoredMessenger(
     return result;
   }
 
-  private void run(Runnable command) {
+  void run(Runnable command) {
     requireReady();
     command.run();
     commit();
@@ -439,7 +454,7 @@ public record StoredMessenger(
   }
 
   /** Until an old body is erased it is readable, and damage to the new one would bring it back. */
-  private void eraseDeleted() {
+  void eraseDeleted() {
     forgetUnused();
     reconciler.eraseDeleted();
   }
@@ -454,7 +469,7 @@ public record StoredMessenger(
     reconciler.runDeferredTasks();
   }
 
-  private void requireReady() {
+  void requireReady() {
     refresh();
     if (!clock.isTrusted()) {
       throw new RefusedException(

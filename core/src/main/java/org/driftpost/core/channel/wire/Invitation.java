@@ -1,5 +1,7 @@
 package org.driftpost.core.channel.wire;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Base64;
@@ -95,9 +97,16 @@ public record Invitation(byte[] staticKey, byte[] secret, int zone, int firstEpo
   }
 
   public String toUri() {
-    ByteBuffer output = ByteBuffer.allocate(ENCODED_BYTES + CHECKSUM_BYTES);
+    return toCardUri("");
+  }
+
+  /** A card is an invitation that ends with the name of its office, unless that is empty. */
+  public String toCardUri(String officeName) {
+    byte[] name = officeName.getBytes(UTF_8);
+    ByteBuffer output = ByteBuffer.allocate(ENCODED_BYTES + name.length + CHECKSUM_BYTES);
     encode(output);
-    output.putInt(computeChecksum(output.array(), ENCODED_BYTES));
+    output.put(name);
+    output.putInt(computeChecksum(output.array(), output.position()));
     return SCHEME + Base64.getUrlEncoder().withoutPadding().encodeToString(output.array());
   }
 
@@ -106,6 +115,21 @@ public record Invitation(byte[] staticKey, byte[] secret, int zone, int firstEpo
    * white space and invisible characters, so only its checksum tells where it ends.
    */
   public static Invitation parse(String text) {
+    try {
+      return decode(extractContent(text));
+    } catch (BufferUnderflowException e) {
+      throw createRefusal("the invitation is incomplete");
+    }
+  }
+
+  /** Returns the office's name if the URI in {@code text} is a card, and otherwise "". */
+  public static String parseOfficeName(String text) {
+    ByteBuffer content = extractContent(text);
+    int length = content.limit() - ENCODED_BYTES;
+    return length <= 0 ? "" : new String(content.array(), ENCODED_BYTES, length, UTF_8);
+  }
+
+  private static ByteBuffer extractContent(String text) {
     Matcher candidate = CANDIDATE.matcher(IGNORED.matcher(text).replaceAll(""));
     Set<String> uris = new HashSet<>();
     int candidateCount = 0;
@@ -131,11 +155,7 @@ public record Invitation(byte[] staticKey, byte[] secret, int zone, int firstEpo
       throw createRefusal("the text holds several invitations; give only one");
     }
     byte[] bytes = Base64.getUrlDecoder().decode(uri);
-    try {
-      return decode(ByteBuffer.wrap(bytes, 0, bytes.length - CHECKSUM_BYTES));
-    } catch (BufferUnderflowException e) {
-      throw createRefusal("the invitation is incomplete");
-    }
+    return ByteBuffer.wrap(bytes, 0, bytes.length - CHECKSUM_BYTES);
   }
 
   /** Returns the prefix of {@code base64} that ends with its own checksum, or null. */

@@ -1,0 +1,111 @@
+package org.driftpost.cli.staff;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/**
+ * A directory of cards. Its index lists every unused card with the page that has it, and is written
+ * last. So each card is on one page, and a repeat adds only the pages of new cards.
+ */
+final class CardFiles {
+  /** An unused card. {@code contactName} is the office's, which tells namesakes apart. */
+  record Card(StaffEntry entry, String contactName, String uri) {}
+
+  static final String INDEX_NAME = "cards.csv";
+
+  private static final Pattern UNSAFE_IN_FILE_NAME = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]+");
+  private static final int MAX_FILE_STEM_BYTES = 100;
+
+  private final Path directory;
+
+  /** Creates the directory, so that an unwritable one stops a sync before it changes anything. */
+  CardFiles(Path directory) throws IOException {
+    this.directory = directory;
+    if (!Files.isDirectory(directory)) {
+      PrivateFiles.createDirectories(directory);
+    }
+    if (!Files.isWritable(directory)) {
+      throw new AccessDeniedException(directory.toString());
+    }
+    readPageNames();
+  }
+
+  /** Writes the cards that no page has yet, and returns how many each new page has. */
+  Map<Path, Integer> writeNewCards(String officeName, List<Card> cards) throws IOException {
+    Map<String, String> pageNamesByUri = readPageNames();
+    Set<String> stalePageNames = new HashSet<>(pageNamesByUri.values());
+    Map<String, List<Card>> newCardsByVillage = new TreeMap<>();
+    for (Card card : cards) {
+      if (pageNamesByUri.containsKey(card.uri())) {
+        stalePageNames.remove(pageNamesByUri.get(card.uri()));
+      } else {
+        newCardsByVillage.computeIfAbsent(card.entry().village(), key -> new ArrayList<>()).add(card);
+      }
+    }
+    Set<String> usedKeys = new HashSet<>();
+    pageNamesByUri.values().forEach(name -> usedKeys.add(name.toLowerCase(Locale.ROOT)));
+    Map<Path, Integer> countsByPage = new LinkedHashMap<>();
+    for (Map.Entry<String, List<Card>> village : newCardsByVillage.entrySet()) {
+      String pageName = selectPageName(village.getKey(), usedKeys);
+      String html = CardPage.render(officeName, village.getKey(), village.getValue());
+      PrivateFiles.replaceFile(directory.resolve(pageName), html.getBytes(UTF_8));
+      village.getValue().forEach(card -> pageNamesByUri.put(card.uri(), pageName));
+      countsByPage.put(directory.resolve(pageName), village.getValue().size());
+    }
+    for (String pageName : stalePageNames) {
+      Files.deleteIfExists(directory.resolve(pageName));
+    }
+    writeIndex(cards, pageNamesByUri);
+    return countsByPage;
+  }
+
+  /** Omits the cards of a page that is missing, which are then written again. */
+  private Map<String, String> readPageNames() throws IOException {
+    Map<String, String> pageNamesByUri = new HashMap<>();
+    Path index = directory.resolve(INDEX_NAME);
+    if (!Files.exists(index)) {
+      return pageNamesByUri;
+    }
+    Set<String> pageNames = new HashSet<>();
+    try (DirectoryStream<Path> pages = Files.newDirectoryStream(directory, "cards-*.html")) {
+      pages.forEach(page -> pageNames.add(page.getFileName().toString()));
+    }
+    try (TableReader reader = new TableReader(index, 2, "uri", "page")) {
+      while (reader.advance()) {
+        if (pageNames.contains(reader.getText(1))) {
+          pageNamesByUri.put(reader.getText(0), reader.getText(1));
+        }
+      }
+    }
+    return pageNamesByUri;
+  }
+
+  /** Some file systems ignore letter case, and some locales cannot name a file in every script. */
+  private static String selectPageName(String village, Set<String> usedKeys) {
+    String stem = UNSAFE_IN_FILE_NAME.matcher(village).replaceAll("-");
+    String prefix = "cards-" + (isFileName(stem) ? ContactNames.truncate(stem, MAX_FILE_STEM_BYTES) : "village");
+    String name = prefix + ".html";
+    for (int number = 2; !usedKeys.add(name.toLowerCase(Locale.ROOT)); number++) {
+      name = prefix + "." + number + ".html";
+    }
+    return name;
+  }
+
+  private static boolean isFileName(String name) {
+    try {
+      return Path.of(name).toString().equals(name);
+    } catch (InvalidPathException unmappable) {
+      return false;
+    }
+  }
+
+  private void writeIndex(List<Card> cards, Map<String, String> pageNamesByUri) throws IOException {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("id", "name", "village", "uri", "page"));
+    for (Card card : cards) {
+      StaffEntry entry = card.entry();
+      String pageName = Objects.requireNonNull(pageNamesByUri.get(card.uri()));
+      rows.add(List.of(entry.id(), entry.name(), entry.village(), card.uri(), pageName));
+    }
+    PrivateFiles.replaceFile(directory.resolve(INDEX_NAME), CsvTables.format(rows));
+  }
+}

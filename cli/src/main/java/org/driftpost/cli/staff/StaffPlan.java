@@ -1,0 +1,101 @@
+package org.driftpost.cli.staff;
+
+/**
+ * The difference between an office's rows and a sheet.
+ *
+ * @param storedCount how many workers the office has before the change
+ */
+record StaffPlan(
+    List<StaffSheet.Row> added, List<Change> changed, List<StaffEntry> departed, int storedCount) {
+  /** {@code rejoins} says that the worker has left a group, and is invited to it again. */
+  record Change(StaffEntry before, StaffSheet.Row row, boolean rejoins) {}
+
+  /** So few renamed or emptied cells are ordinary even in a small sheet. */
+  private static final int MIN_SUSPICIOUS_EDIT_COUNT = 10;
+
+  /** {@code leaverIds} are the stored workers who have left their team or one of their lists. */
+  static StaffPlan compare(
+      List<StaffEntry> stored, Set<String> leaverIds, List<StaffSheet.Row> rows) {
+    Map<String, StaffEntry> remaining = new TreeMap<>();
+    stored.forEach(entry -> remaining.put(entry.id(), entry));
+    List<StaffSheet.Row> added = new ArrayList<>();
+    List<Change> changed = new ArrayList<>();
+    for (StaffSheet.Row row : rows) {
+      StaffEntry before = remaining.remove(row.entry().id());
+      if (before == null) {
+        added.add(row);
+      } else if (!before.equals(row.entry()) || leaverIds.contains(before.id())) {
+        changed.add(new Change(before, row, leaverIds.contains(before.id())));
+      }
+    }
+    return new StaffPlan(added, changed, List.copyOf(remaining.values()), stored.size());
+  }
+
+  boolean isEmpty() {
+    return added.isEmpty() && changed.isEmpty() && departed.isEmpty();
+  }
+
+  /** Changes precede additions, so that a worker who moves frees a team's slot first. */
+  List<StaffEntry> listEntriesToPut() {
+    return Stream.concat(changed.stream().map(Change::row), added.stream())
+        .map(StaffSheet.Row::entry)
+        .toList();
+  }
+
+  /** Returns what suggests a partial, wrongly sorted or wrongly labelled sheet; usually nothing. */
+  List<String> listRisks() {
+    List<String> risks = new ArrayList<>();
+    if (!departed.isEmpty() && 10 * departed.size() >= storedCount) {
+      risks.add("the sheet removes %s of the %s workers".formatted(departed.size(), storedCount));
+    }
+    addEditRisk(risks, "renames", (before, after) -> !before.name().equals(after.name()));
+    addEditRisk(
+        risks,
+        "empties the team or the lists of",
+        (before, after) ->
+            (after.team().isEmpty() && !before.team().isEmpty())
+                || (after.lists().isEmpty() && !before.lists().isEmpty()));
+    return risks;
+  }
+
+  private void addEditRisk(
+      List<String> risks, String verb, BiPredicate<StaffEntry, StaffEntry> isEdited) {
+    long count =
+        changed.stream().filter(each -> isEdited.test(each.before(), each.row().entry())).count();
+    if (count >= MIN_SUSPICIOUS_EDIT_COUNT && 10 * count >= storedCount) {
+      risks.add("the sheet %s %s of the %s workers".formatted(verb, count, storedCount));
+    }
+  }
+
+  /** Returns one line for each departure and change, and for the first additions. */
+  List<String> formatLines(int maxAdditionCount) {
+    List<String> lines = new ArrayList<>();
+    added.stream().limit(maxAdditionCount).forEach(row -> lines.add("Add " + format(row.entry())));
+    if (added.size() > maxAdditionCount) {
+      lines.add("Add " + (added.size() - maxAdditionCount) + " more; --dry-run lists them all");
+    }
+    changed.forEach(change -> lines.add(formatChange(change)));
+    departed.forEach(entry -> lines.add("Remove " + format(entry)));
+    return lines;
+  }
+
+  private static String formatChange(Change change) {
+    JsonNode before = StaffHandlers.toJson(change.before());
+    List<String> details = new ArrayList<>();
+    StaffHandlers.toJson(change.row().entry())
+        .forEachEntry(
+            (field, value) -> {
+              if (!value.equals(before.get(field))) {
+                details.add(field + " from " + before.get(field) + " to " + value);
+              }
+            });
+    if (change.rejoins()) {
+      details.add("has left a group, and is invited again");
+    }
+    return "Change " + format(change.before()) + ": " + String.join("; ", details);
+  }
+
+  private static String format(StaffEntry entry) {
+    return "%s (id %s, %s)".formatted(entry.name(), entry.id(), entry.village());
+  }
+}

@@ -1,0 +1,199 @@
+package org.driftpost.cli.staff;
+
+/** Reads a staff sheet, and checks the rules that span its rows. */
+final class StaffSheet {
+  /** {@code location} is the row's file and line. */
+  record Row(String location, StaffEntry entry) {}
+
+  private static final int ID = 0;
+  private static final int NAME = 1;
+  private static final int VILLAGE = 2;
+  private static final int TEAM = 3;
+  private static final int SUPERVISOR = 4;
+  private static final int LISTS = 5;
+  private static final int REQUIRED_COLUMN_COUNT = 3;
+  private static final String[] COLUMNS = {
+    "id|staff id|worker id|employee id",
+    "name|full name|worker",
+    "village",
+    "team",
+    "supervisor|supervisor id",
+    "lists|list"
+  };
+
+  private static final int MAX_ROW_COUNT = 100_000;
+  private static final Pattern LIST_SEPARATOR = Pattern.compile("[;,|]");
+
+  /** A spreadsheet drops the leading zeros of a number, and may add a fraction. */
+  private static final Pattern INTEGER = Pattern.compile("0*(\\d+?)([.,]0{1,2})?");
+
+  private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?[eE]\\+\\d+");
+
+  private final Path file;
+  private final List<Row> typedRows = new ArrayList<>();
+
+  /** Reads the whole file, and refuses a row that is wrong by itself. */
+  StaffSheet(Path file) {
+    this.file = file;
+    try (TableReader reader = new TableReader(file, REQUIRED_COLUMN_COUNT, COLUMNS)) {
+      reader.forEachRow(() -> typedRows.add(readRow(reader)));
+    }
+    if (typedRows.isEmpty()) {
+      throw new MalformedDataException(file + " has no rows below its header");
+    }
+  }
+
+  private Row readRow(TableReader reader) {
+    if (typedRows.size() == MAX_ROW_COUNT) {
+      // This is no row's error, so it ends the reading.
+      throw new RefusedException(file + " exceeds " + MAX_ROW_COUNT + " rows");
+    }
+    if (reader.hasFieldsBeyondHeader()) {
+      throw reader.createError(
+          "the row has more values than the header; put a name or several lists in quotes");
+    }
+    if (ROUNDED_NUMBER.matcher(reader.getText(ID)).matches()) {
+      throw reader.createError(ID, "complete, so format its column as text");
+    }
+    List<String> lists =
+        LIST_SEPARATOR
+            .splitAsStream(reader.getName(LISTS))
+            .map(String::strip)
+            .filter(name -> !name.isEmpty())
+            .toList();
+    StaffEntry entry =
+        new StaffEntry(
+            reader.getName(ID),
+            reader.getName(NAME),
+            reader.getName(VILLAGE),
+            reader.getName(TEAM),
+            reader.getName(SUPERVISOR),
+            lists);
+    String error = entry.findError();
+    if (error != null) {
+      throw reader.createError(error);
+    }
+    return new Row(reader.getLocation(), entry);
+  }
+
+  /**
+   * Returns the rows with one spelling of each ID, village, team and list: that of {@code stored},
+   * or else the sheet's first. Throws the errors of all rows.
+   */
+  List<Row> resolveRows(Collection<StaffEntry> stored) {
+    Map<String, String> ids = new HashMap<>();
+    Map<String, String> villages = new HashMap<>();
+    Map<String, String> teams = new HashMap<>();
+    Map<String, String> lists = new HashMap<>();
+    for (StaffEntry entry : stored) {
+      ids.put(toIdKey(entry.id()), entry.id());
+      unifySpelling(villages, entry.village());
+      unifySpelling(teams, entry.team());
+      entry.lists().forEach(name -> unifySpelling(lists, name));
+    }
+    Map<String, List<Row>> rowsById = groupRows(typedRows, entry -> toIdKey(entry.id()));
+    Map<String, List<Row>> rowsByName = groupRows(typedRows, entry -> toKey(entry.name()));
+    Function<Row, String> idResolver =
+        row -> ids.getOrDefault(toIdKey(row.entry().id()), row.entry().id());
+    RowErrors errors = new RowErrors(file);
+    List<Row> rows = new ArrayList<>();
+    for (Row row : typedRows) {
+      errors.tryRow(
+          () -> {
+            StaffEntry typed = row.entry();
+            checkUniqueId(row, Objects.requireNonNull(rowsById.get(toIdKey(typed.id()))).get(0));
+            StaffEntry entry =
+                new StaffEntry(
+                    idResolver.apply(row),
+                    typed.name(),
+                    unifySpelling(villages, typed.village()),
+                    unifySpelling(teams, typed.team()),
+                    typed.supervisorId().isEmpty()
+                        ? ""
+                        : idResolver.apply(findSupervisor(row, rowsById, rowsByName)),
+                    typed.lists().stream().map(name -> unifySpelling(lists, name)).toList());
+            rows.add(new Row(row.location(), entry));
+          });
+    }
+    checkCounts(rows, StaffEntry::team, Office.MAX_TEAM_MEMBERS, "the team", errors);
+    checkCounts(
+        rows, StaffEntry::supervisorId, StaffEntry.MAX_SUPERVISED_COUNT, "the supervisor", errors);
+    errors.throwIfAny();
+    return rows;
+  }
+
+  private static void checkUniqueId(Row row, Row first) {
+    if (!first.equals(row)) {
+      throw createError(row, "the id %s is also that of %s", row.entry().id(), first.location());
+    }
+  }
+
+  /** The column has the supervisor's ID, or a name that only one row has. */
+  private static Row findSupervisor(
+      Row row, Map<String, List<Row>> rowsById, Map<String, List<Row>> rowsByName) {
+    String typed = row.entry().supervisorId();
+    List<Row> idMatches = rowsById.get(toIdKey(typed));
+    List<Row> matches =
+        idMatches != null
+            ? idMatches.subList(0, 1)
+            : rowsByName.getOrDefault(toKey(typed), List.of());
+    if (matches.isEmpty()) {
+      throw createError(row, "the supervisor %s is unknown: no row has that %s", typed, "id");
+    }
+    if (matches.size() > 1) {
+      throw createError(row, "the supervisor %s fits %s rows; give the id", typed, matches.size());
+    }
+    if (matches.get(0).equals(row)) {
+      throw createError(row, "the supervisor %s is this row itself; leave it %s", typed, "empty");
+    }
+    return matches.get(0);
+  }
+
+  private static void checkCounts(
+      List<Row> rows,
+      Function<StaffEntry, String> column,
+      int maxCount,
+      String description,
+      RowErrors errors) {
+    groupRows(rows, column)
+        .forEach(
+            (value, group) ->
+                errors.tryRow(
+                    () -> {
+                      if (!value.isEmpty() && group.size() > maxCount) {
+                        throw createError(
+                            group.get(maxCount),
+                            description + " %s has %s rows; the limit is " + maxCount,
+                            value,
+                            group.size());
+                      }
+                    }));
+  }
+
+  private static Map<String, List<Row>> groupRows(List<Row> rows, Function<StaffEntry, String> key) {
+    return rows.stream()
+        .collect(
+            Collectors.groupingBy(
+                row -> key.apply(row.entry()), LinkedHashMap::new, Collectors.toList()));
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the compile class path.
+  private static MalformedDataException createError(
+      Row row, String format, String value, Object detail) {
+    return new MalformedDataException(
+        row.location() + ": " + format.formatted(TableReader.quote(value), detail));
+  }
+
+  private static String unifySpelling(Map<String, String> spellingsByKey, String name) {
+    return spellingsByKey.computeIfAbsent(toKey(name), key -> name);
+  }
+
+  private static String toKey(String name) {
+    return ContactNames.getKey(name).toLowerCase(Locale.ROOT);
+  }
+
+  private static String toIdKey(String id) {
+    Matcher integer = INTEGER.matcher(id);
+    return integer.matches() ? integer.group(1) : toKey(id);
+  }
+}

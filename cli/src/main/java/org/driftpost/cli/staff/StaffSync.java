@@ -1,0 +1,136 @@
+package org.driftpost.cli.staff;
+
+import static org.driftpost.host.api.Json.createObject;
+
+@Command(
+    name = "sync",
+    description = "Make this office match a spreadsheet: cards, teams, lists, supervisors and departures.")
+final class StaffSync implements Callable<Integer> {
+  private static final int MAX_SHOWN_ADDITION_COUNT = 50;
+
+  @Mixin private NodeSession node;
+
+  @Parameters(
+      paramLabel = "STAFF.csv",
+      description = "All staff, with the columns id, name and village, and optionally team, supervisor and lists.")
+  private Path sheetFile;
+
+  @Option(
+      names = "--cards",
+      paramLabel = "DIR",
+      description = "Write printable pages there, for the unused cards that it lacks. Keep it private.")
+  private @Nullable Path cardDirectory;
+
+  @Option(names = "--dry-run", description = "Show the changes, and make none.")
+  private boolean dryRun;
+
+  @Option(names = "--yes", description = "Ask nothing, even if a tenth of the staff would be removed.")
+  private boolean confirmed;
+
+  @Override
+  public Integer call() throws IOException {
+    StaffSheet sheet = new StaffSheet(sheetFile);
+    JsonNode office = node.execute(Route.GET_OFFICE);
+    checkState(office);
+    JsonNode workers = node.execute(Route.LIST_STAFF);
+    StaffPlan plan = createPlan(sheet, workers);
+    plan.formatLines(dryRun ? Integer.MAX_VALUE : MAX_SHOWN_ADDITION_COUNT).forEach(node::printText);
+    ObjectNode summary =
+        createObject()
+            .put("added", plan.added().size())
+            .put("changed", plan.changed().size())
+            .put("removed", plan.departed().size())
+            .put("dry_run", dryRun);
+    String counts = "%s added, %s changed, %s removed".formatted(plan.added().size(), plan.changed().size(), plan.departed().size());
+    plan.listRisks().forEach(risk -> node.printDiagnostic("warning: " + risk));
+    if (dryRun) {
+      node.printRecord(summary, "This was a dry run: " + counts + ", had it been applied.");
+      return ExitCode.OK;
+    }
+    confirmPlan(plan, counts);
+    CardFiles cardFiles = cardDirectory == null ? null : new CardFiles(cardDirectory);
+    applyPlan(plan);
+    List<CardFiles.Card> cards = listCards(plan.isEmpty() && isActive(office) ? workers : node.execute(Route.LIST_STAFF));
+    node.releaseNode();
+    if (cardFiles != null) {
+      cardFiles
+          .writeNewCards(office.path("name").asText(), cards)
+          .forEach((page, count) -> node.printText("New cards to print: " + count + " in " + page));
+    }
+    node.printRecord(
+        summary.put("unused_card_count", cards.size()),
+        "Synced: " + counts + ". Unused cards: " + cards.size() + (cardFiles == null && !cards.isEmpty() ? "; --cards DIR writes them." : "."));
+    return ExitCode.OK;
+  }
+
+  private static boolean isActive(JsonNode office) {
+    return office.path("state").asText().equals("active");
+  }
+
+  private static void checkState(JsonNode office) {
+    String state = office.path("state").asText();
+    if (state.equals("unlisted")) {
+      throw new RefusedException(
+          "the network file does not name this node as an office; the operator runs 'driftpost network add-office NAME "
+              + office.path("key").asText()
+              + "', and this node then needs that update");
+    } else if (state.equals("revoked")) {
+      throw new RefusedException("the operator has revoked this office; another node must take over");
+    }
+  }
+
+  private static StaffPlan createPlan(StaffSheet sheet, JsonNode workers) {
+    List<StaffEntry> stored = new ArrayList<>();
+    Set<String> leaverIds = new HashSet<>();
+    for (JsonNode worker : workers) {
+      stored.add(StaffHandlers.toEntry((ObjectNode) worker));
+      if (worker.path("has_left_group").asBoolean()) {
+        leaverIds.add(worker.path("id").asText());
+      }
+    }
+    return StaffPlan.compare(stored, leaverIds, sheet.resolveRows(stored));
+  }
+
+  /** Without a terminal, only a risk needs --yes. */
+  private void confirmPlan(StaffPlan plan, String counts) throws IOException {
+    if (confirmed || plan.isEmpty() || (plan.listRisks().isEmpty() && !CommandSupport.isInteractive())) {
+      return;
+    }
+    node.releaseNode();
+    if (!node.askForConfirmation(counts + ". Apply this?")) {
+      throw new RefusedException("nothing was changed; if the sheet is right and complete, give --yes");
+    }
+  }
+
+  /** Departures come first, so that a kill leaves nobody with access for longer than needed. */
+  private void applyPlan(StaffPlan plan) {
+    executeInBatches(Route.REMOVE_STAFF, "ids", plan.departed(), entry -> new TextNode(entry.id()));
+    executeInBatches(Route.PUT_STAFF, "rows", plan.listEntriesToPut(), StaffHandlers::toJson);
+    node.execute(Route.FINISH_STAFF_SYNC);
+  }
+
+  private void executeInBatches(
+      Route route, String parameter, List<StaffEntry> entries, Function<StaffEntry, JsonNode> encoder) {
+    for (int start = 0; start < entries.size(); start += StaffHandlers.MAX_ROW_COUNT) {
+      ObjectNode request = createObject();
+      entries.subList(start, Math.min(start + StaffHandlers.MAX_ROW_COUNT, entries.size())).stream()
+          .map(encoder)
+          .forEach(request.putArray(parameter)::add);
+      node.execute(route, request);
+    }
+  }
+
+  private static List<CardFiles.Card> listCards(JsonNode workers) {
+    List<CardFiles.Card> cards = new ArrayList<>();
+    for (JsonNode worker : workers) {
+      if (worker.hasNonNull("card")) {
+        cards.add(new CardFiles.Card(StaffHandlers.toEntry((ObjectNode) worker), worker.path("card").asText()));
+      }
+    }
+    cards.sort(
+        Comparator.comparing(
+            CardFiles.Card::entry,
+            Comparator.comparing(StaffEntry::village).thenComparing(StaffEntry::name).thenComparing(StaffEntry::id)));
+    return cards;
+  }
+}

@@ -1,0 +1,20 @@
+package org.driftpost.core.channel.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker, as the office knows them.
+ *
+ * @param card the URI of the unused card, or null
+ * @param hasLeftGroup whether the worker has left the row's team or one of its lists
+ * @param lastHeardSeconds the date of the latest status from the worker's phone, or 0
+ * @param receiptDelaySeconds how long the latest few receipts took, the newest first
+ */
+public record StaffMember(
+    StaffEntry entry,
+    Contact contact,
+    @Nullable String card,
+    boolean hasLeftGroup,
+    long lastHeardSeconds,
+    List<Long> receiptDelaySeconds) {}

@@ -1,0 +1,41 @@
+package org.driftpost.core.channel.contact;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.OfficeKeys.OfficeEntry;
+
+/** What the network file says about offices, by their device IDs. */
+final class Offices {
+  private static final String AD_HOC_NAME = "Office";
+
+  private final boolean isAdHoc;
+  private final Map<Long, OfficeEntry> entries = new HashMap<>(0);
+
+  Offices(NetworkFile network) {
+    isAdHoc = network.isAdHoc();
+    for (OfficeEntry office : network.getOfficeKeys().offices()) {
+      entries.put(Device.computeId(office.publicKey()), office);
+    }
+  }
+
+  boolean isListed(long deviceId) {
+    return entries.containsKey(deviceId);
+  }
+
+  /** An ad hoc network has no operator, so there any node can be an office. */
+  boolean isAuthorized(long deviceId) {
+    return isAdHoc || (isListed(deviceId) && !isRevoked(deviceId));
+  }
+
+  boolean isRevoked(long deviceId) {
+    OfficeEntry office = entries.get(deviceId);
+    return office != null && office.isRevoked();
+  }
+
+  String getName(long deviceId) {
+    OfficeEntry office = entries.get(deviceId);
+    return office == null ? AD_HOC_NAME : office.name();
+  }
+}

@@ -1,0 +1,188 @@
+package org.driftpost.core.channel.contact;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.driftpost.core.channel.api.ContactNames;
+import org.driftpost.core.channel.api.Office;
+import org.driftpost.core.channel.api.StaffEntry;
+import org.driftpost.core.channel.api.StaffMember;
+import org.driftpost.core.channel.contact.ContactRecord.Status;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Devices;
+import org.driftpost.core.channel.device.Invitations;
+import org.driftpost.core.channel.state.Changes;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.model.RefusedException;
+
+/** An office's rows, as {@link Office} describes them. Every change only stages. */
+public record StaffCommands(
+    ChannelStore store,
+    Changes changes,
+    Identity identity,
+    Devices devices,
+    Invitations invitations,
+    ContactStore contacts,
+    DeviceRules rules,
+    ContactBinder binder,
+    ContactCommands commands,
+    OfficeState state,
+    StaffGroups staffGroups) {
+
+  public Office.State getState() {
+    return state.getState();
+  }
+
+  public String getName() {
+    return rules.offices().getName(rules.ownId());
+  }
+
+  public List<StaffMember> listStaff(ContactViews views) {
+    List<StaffMember> staff = new ArrayList<>();
+    for (ContactRecord contact : contacts.getAll()) {
+      StaffEntry entry = contact.findPresentEntry();
+      if (entry != null) {
+        Device device = devices.find(contact.deviceId);
+        staff.add(
+            new StaffMember(
+                entry,
+                Objects.requireNonNull(views.findContact(contact.id)),
+                binder.findUri(contact),
+                !staffGroups.listLeftMemberships(contact).isEmpty(),
+                device == null ? 0 : device.getZones().getPeerSeconds(),
+                ReceiptDelays.decode(contacts.getState(contact))));
+      }
+    }
+    return staff;
+  }
+
+  /** Returns the ID of the present worker's contact, or 0. */
+  public long findContactId(String staffId) {
+    ContactRecord contact = contacts.findByStaffId(ContactNames.getKey(staffId));
+    return contact == null ? 0 : contact.id;
+  }
+
+  public void putStaff(List<StaffEntry> entries) {
+    requireAuthorization();
+    Map<String, Set<String>> idsByName = new HashMap<>();
+    for (StaffEntry entry : entries) {
+      String error = entry.findError();
+      if (error != null) {
+        throw new RefusedException(
+            "staff_invalid", "the row with the id '" + entry.id() + "': " + error);
+      }
+      idsByName
+          .computeIfAbsent(ContactNames.getKey(entry.name()), key -> new HashSet<>())
+          .add(entry.id());
+    }
+    for (ContactRecord contact : contacts.getAll()) {
+      StaffEntry entry = contact.findPresentEntry();
+      Set<String> ids = entry == null ? null : idsByName.get(ContactNames.getKey(entry.name()));
+      if (entry != null && ids != null) {
+        ids.add(entry.id());
+      }
+    }
+    for (StaffEntry entry : entries) {
+      store.commitIfStagingIsFull();
+      putEntry(
+          entry,
+          Objects.requireNonNull(idsByName.get(ContactNames.getKey(entry.name()))).size() > 1);
+    }
+  }
+
+  /**
+   * The subject derives from the ID, so that a restored office recognizes its lost disk's facts.
+   */
+  private void putEntry(StaffEntry entry, boolean hasNamesake) {
+    invitations.requireHandshake();
+    byte[] staffId = entry.id().getBytes(UTF_8);
+    long subject =
+        Fields.hash64(Kdf.derive(identity.getPrivateKey(), "driftpost staff subject", staffId)) | 1;
+    ContactRecord known = contacts.findBySubject(subject);
+    ContactRecord contact = known != null ? known : new ContactRecord(subject, Status.REMOVED, "");
+    StaffEntry previous = contact.findPresentEntry();
+    if (previous == null || !previous.name().equals(entry.name())) {
+      contact.name = selectName(contact, entry, hasNamesake);
+      contact.formerNames.clear();
+    }
+    if (contact.isBlocked()) {
+      binder.unblock(contact);
+      // The new card then counts as later than the block, and the former phone can use it.
+      contacts.save(contact);
+    }
+    contact.status = Status.ACCEPTED;
+    contact.staffEntry = entry;
+    contact.subjects.remove((Long) subject);
+    contact.subjects.add(0, subject);
+    if (contact.deviceId == 0 && contact.namesByInvitationId.isEmpty()) {
+      binder.invite(contact);
+    } else if (!entry.equals(previous)) {
+      contacts.save(contact);
+    }
+    if (state.isActive()) {
+      staffGroups.removeLeftMemberships(contact);
+      changes.markContact(contact.id);
+    }
+  }
+
+  /** Every namesake's name has the ID, so that the bare name reaches none of them by mistake. */
+  private String selectName(ContactRecord contact, StaffEntry entry, boolean hasNamesake) {
+    ContactRecord holder = contacts.findByName(entry.name());
+    boolean isTaken = holder != null && !holder.equals(contact);
+    StaffEntry holderEntry = holder == null || !isTaken ? null : holder.findPresentEntry();
+    if (holder != null && holderEntry != null) {
+      holder.name = contacts.selectUnusedName(appendId(holderEntry));
+      contacts.save(holder);
+    }
+    return hasNamesake || isTaken ? contacts.selectUnusedName(appendId(entry)) : entry.name();
+  }
+
+  private static String appendId(StaffEntry entry) {
+    String name = entry.name();
+    String suffix = " (" + entry.id() + ")";
+    while (!ContactNames.isValid(name + suffix)) {
+      name = name.substring(0, name.offsetByCodePoints(name.length(), -1));
+    }
+    return name + suffix;
+  }
+
+  public void removeStaff(List<String> staffIds) {
+    requireAuthorization();
+    for (String staffId : staffIds) {
+      ContactRecord contact = contacts.findByStaffId(ContactNames.getKey(staffId));
+      if (contact != null) {
+        store.commitIfStagingIsFull();
+        commands.remove(contact);
+      }
+    }
+  }
+
+  /** Returns whether the office had been waiting for it. */
+  public boolean finishSync() {
+    requireAuthorization();
+    boolean wasWaiting = !state.isActive();
+    if (wasWaiting) {
+      state.markSynced();
+    }
+    return wasWaiting;
+  }
+
+  private void requireAuthorization() {
+    if (getState() == Office.State.REVOKED) {
+      throw new RefusedException("office_revoked", "the operator has revoked this office");
+    }
+    if (getState() == Office.State.UNLISTED) {
+      throw new RefusedException(
+          "office_unlisted", "this node's network file does not name it as an office");
+    }
+  }
+}

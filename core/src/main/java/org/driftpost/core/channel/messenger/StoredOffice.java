@@ -1,0 +1,60 @@
+package org.driftpost.core.channel.messenger;
+
+import java.util.List;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Office;
+import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.channel.api.StaffEntry;
+import org.driftpost.core.channel.api.StaffMember;
+import org.driftpost.core.channel.contact.StaffCommands;
+import org.jspecify.annotations.Nullable;
+
+/** Passes an office's requests on, then reconciles and commits. */
+record StoredOffice(StoredMessenger messenger, StaffCommands staff) implements Office {
+  @Override
+  public State getState() {
+    return staff.getState();
+  }
+
+  @Override
+  public String getName() {
+    return staff.getName();
+  }
+
+  @Override
+  public byte[] getPublicKey() {
+    return messenger.identity().getPublicKey().clone();
+  }
+
+  @Override
+  public List<StaffMember> listStaff() {
+    return staff.listStaff(messenger.views());
+  }
+
+  @Override
+  public @Nullable Contact findWorker(String staffId) {
+    return messenger.findContact(staff.findContactId(staffId));
+  }
+
+  @Override
+  public void putStaff(List<StaffEntry> entries) {
+    messenger.run(() -> staff.putStaff(entries));
+  }
+
+  @Override
+  public void removeStaff(List<String> staffIds) {
+    messenger.requireReady();
+    staff.removeStaff(staffIds);
+    messenger.eraseDeleted();
+  }
+
+  @Override
+  public void finishSync() {
+    messenger.run(
+        () -> {
+          if (staff.finishSync()) {
+            messenger.reconciler().markAll();
+          }
+        });
+  }
+}

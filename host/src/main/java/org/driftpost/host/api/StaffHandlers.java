@@ -1,0 +1,97 @@
+package org.driftpost.host.api;
+
+/** An office's operations, for one request. */
+public record StaffHandlers(Messenger messenger, Parameters parameters) {
+  /** So many rows fit in a request's body, and take the node less than a second. */
+  public static final int MAX_ROW_COUNT = 250;
+
+  private static final List<String> ROW_FIELDS =
+      List.of("id", "name", "village", "team", "supervisor", "lists");
+
+  public static ObjectNode toJson(StaffEntry entry) {
+    ObjectNode row =
+        Json.createObject()
+            .put("id", entry.id())
+            .put("name", entry.name())
+            .put("village", entry.village())
+            .put("team", entry.team())
+            .put("supervisor", entry.supervisorId());
+    entry.lists().forEach(row.putArray("lists")::add);
+    return row;
+  }
+
+  /** Reads what {@link #toJson(StaffEntry)} has written, and skips any other field. */
+  public static StaffEntry toEntry(ObjectNode row) {
+    Parameters fields = new Parameters(ROW_FIELDS, row.deepCopy().retain(ROW_FIELDS));
+    return new StaffEntry(
+        fields.getText("id"),
+        fields.getText("name"),
+        fields.getText("village"),
+        fields.has("team") ? fields.getText("team") : "",
+        fields.has("supervisor") ? fields.getText("supervisor") : "",
+        fields.has("lists") ? fields.getTexts("lists") : List.of());
+  }
+
+  /** Returns the worker that the parameter {@code staff_id} selects. */
+  static Contact getWorker(Messenger messenger, Parameters parameters) {
+    parameters.checkExclusive("staff_id", "to");
+    parameters.checkExclusive("staff_id", "contact_id");
+    String staffId = parameters.getText("staff_id");
+    Contact worker = messenger.getOffice().findWorker(staffId);
+    if (worker == null) {
+      throw new RefusedException("unknown_contact", "no worker has the id '" + staffId + "'");
+    }
+    return worker;
+  }
+
+  JsonNode describeOffice() {
+    Office office = messenger.getOffice();
+    ObjectNode result =
+        Json.createObject()
+            .put("name", office.getName())
+            .put("state", JsonViews.formatName(office.getState()))
+            .put("key", Hex.toHexString(office.getPublicKey()));
+    ObjectNode splitLists = result.putObject("split_lists");
+    office.listSplitLists().forEach((name, parts) -> parts.forEach(splitLists.putArray(name)::add));
+    return result;
+  }
+
+  JsonNode inspectCard() {
+    Card card = messenger.inspectCard(parameters.getText("uri"));
+    return Json.createObject()
+        .put("office", card == null ? null : card.officeName())
+        .put("authorized", card != null && card.isAuthorized());
+  }
+
+  JsonNode listStaff() {
+    return JsonViews.toArray(
+        messenger.getOffice().listStaff(),
+        worker ->
+            toJson(worker.entry())
+                .put("contact_id", JsonViews.formatId(worker.contact().id()))
+                .put("contact_name", worker.contact().name())
+                .put("card", worker.card())
+                .put("has_left_group", worker.hasLeftGroup()));
+  }
+
+  JsonNode putStaff() {
+    List<StaffEntry> entries = new ArrayList<>();
+    for (ObjectNode row : parameters.getObjects("rows", MAX_ROW_COUNT)) {
+      // A misspelled field would take the worker out of a group.
+      Parameters.checkNames(ROW_FIELDS, row);
+      entries.add(toEntry(row));
+    }
+    messenger.getOffice().putStaff(entries);
+    return Json.createObject();
+  }
+
+  JsonNode removeStaff() {
+    messenger.getOffice().removeStaff(parameters.getTexts("ids"));
+    return Json.createObject();
+  }
+
+  JsonNode finishSync() {
+    messenger.getOffice().finishSync();
+    return describeOffice();
+  }
+}

@@ -1,0 +1,119 @@
+package org.driftpost.host.api;
+
+/** How the office's own messages have fared in each village. It uses no other traffic. */
+final class StaffReport {
+  private static final int PERIOD_SECONDS = 30 * 24 * 3600;
+
+  /** The office's messages to one worker. */
+  private static final class Tally {
+    int messageCount;
+    int confirmedCount;
+    int pendingCount;
+
+    /** When the latest message was written that has expired unconfirmed, or 0. */
+    long expiredSeconds;
+
+    /** When the latest confirmed message was written, or 0. */
+    long confirmedSeconds;
+  }
+
+  private final Messenger messenger;
+  private final Map<Long, Tally> talliesByContactId = new HashMap<>();
+
+  StaffReport(Messenger messenger, long nowSeconds) {
+    this.messenger = messenger;
+    for (SentMessage message : messenger.listOutbox(null, Integer.MAX_VALUE)) {
+      if (!message.resent() && message.createdSeconds() >= nowSeconds - PERIOD_SECONDS) {
+        messenger.listRecipients(message.id()).forEach(recipient -> count(message, recipient));
+      }
+    }
+  }
+
+  private void count(SentMessage message, SentMessage.Recipient recipient) {
+    Tally tally = getTally(recipient.contactId());
+    tally.messageCount += recipient.state() == SentMessage.State.CANCELLED ? 0 : 1;
+    switch (recipient.state()) {
+      case QUEUED, SENT -> tally.pendingCount++;
+      case UNCONFIRMED ->
+          tally.expiredSeconds = Math.max(tally.expiredSeconds, message.createdSeconds());
+      case DELIVERED -> {
+        tally.confirmedCount++;
+        tally.confirmedSeconds = Math.max(tally.confirmedSeconds, message.createdSeconds());
+      }
+      case REFUSED, CANCELLED -> {}
+    }
+  }
+
+  private Tally getTally(long contactId) {
+    return talliesByContactId.computeIfAbsent(contactId, id -> new Tally());
+  }
+
+  ArrayNode toJson() {
+    List<StaffMember> staff = new ArrayList<>(messenger.getOffice().listStaff());
+    staff.sort(Comparator.comparing(worker -> worker.contact().name()));
+    Map<String, List<StaffMember>> staffByVillage = new TreeMap<>();
+    for (StaffMember worker : staff) {
+      staffByVillage.computeIfAbsent(worker.entry().village(), name -> new ArrayList<>()).add(worker);
+    }
+    ArrayNode villages = Json.createArray();
+    staffByVillage.forEach((name, workers) -> villages.add(describeVillage(name, workers)));
+    return villages;
+  }
+
+  /** A worker whose card is unused can confirm nothing, and so is not in the share. */
+  private ObjectNode describeVillage(String name, List<StaffMember> workers) {
+    Tally total = new Tally();
+    List<Long> delays = new ArrayList<>();
+    ArrayNode silent = Json.createArray();
+    ArrayNode undecided = Json.createArray();
+    int unusedCardCount = 0;
+    for (StaffMember worker : workers) {
+      Contact.Problem problem = worker.contact().problem();
+      if (problem != null && problem != Contact.Problem.UNANSWERED) {
+        undecided.add(describeWorker(worker));
+      }
+      if (worker.card() != null) {
+        unusedCardCount++;
+        continue;
+      }
+      Tally tally = getTally(worker.contact().id());
+      total.messageCount += tally.messageCount;
+      total.confirmedCount += tally.confirmedCount;
+      total.pendingCount += tally.pendingCount;
+      worker.receiptDelaySeconds().stream().limit(tally.confirmedCount).forEach(delays::add);
+      if (problem == Contact.Problem.UNANSWERED
+          || tally.expiredSeconds > Math.max(tally.confirmedSeconds, worker.lastHeardSeconds())) {
+        silent.add(describeWorker(worker));
+      }
+    }
+    Collections.sort(delays);
+    ObjectNode village =
+        Json.createObject()
+            .put("village", name)
+            .put("worker_count", workers.size())
+            .put("unused_card_count", unusedCardCount)
+            .put("message_count", total.messageCount)
+            .put("confirmed_count", total.confirmedCount)
+            .put("pending_count", total.pendingCount)
+            .put(
+                "confirmed_share",
+                total.messageCount == 0 ? null : (double) total.confirmedCount / total.messageCount)
+            .put("median_delay_seconds", findPercentile(delays, 50))
+            .put("p90_delay_seconds", findPercentile(delays, 90));
+    village.set("silent", silent);
+    return village.set("needs_decision", undecided);
+  }
+
+  private static ObjectNode describeWorker(StaffMember worker) {
+    return Json.createObject()
+        .put("id", worker.entry().id())
+        .put("name", worker.contact().name())
+        .put("contact_id", JsonViews.formatId(worker.contact().id()))
+        .put("last_heard", JsonViews.formatOptionalTime(worker.lastHeardSeconds()));
+  }
+
+  /** Returns the nearest-rank percentile of ascending values, or null if there are none. */
+  private static @Nullable Long findPercentile(List<Long> values, int percent) {
+    return values.isEmpty() ? null : values.get((values.size() * percent + 99) / 100 - 1);
+  }
+}
