@@ -811,7 +811,9 @@ class DirectoryRestoreTest {
 
     assertThat(operator.run("network", "confirm")).contains("Confirmed network file 1");
     operator.run("network", "revoke", "Market");
+    operator.run("network", "update", "--rotate-key");
     operator.run("network", "enroll", "--all");
+    operator.run("relay", "provision", "--all");
   }
 
   @Test

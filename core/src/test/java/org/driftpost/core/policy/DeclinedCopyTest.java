@@ -6,6 +6,9 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.testing.SettableClock;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
@@ -52,6 +55,24 @@ class DeclinedCopyTest {
     network.meet(carrier, traveller);
 
     assertThat(bystander.getCounts()).doesNotContainKey(Envelope.getAddress(envelope, 0));
+    assertThat(traveller.getCounts()).containsKey(Envelope.getAddress(envelope, 0));
+  }
+
+  @Test
+  void carrierKeepsTheWeightOfACopyThatHasExpiredByThePeersClock() {
+    SettableClock clock = new SettableClock(network.clock.getWallMillis() + 5 * 86_400_000L);
+    TestDevice peer =
+        new TestDevice(network.file, Role.PHONE, 8_000_000, clock, 2, NodeListener.NONE);
+    peer.node.enroll(network.issueVillageCode(0));
+    peer.moveTo(0);
+    for (int i = 0; i < 16; i++) {
+      network.meet(carrier, peer);
+    }
+    TestDevice traveller = network.addPhone(0);
+
+    network.meet(carrier, traveller);
+
+    assertThat(peer.getCounts()).isEmpty();
     assertThat(traveller.getCounts()).containsKey(Envelope.getAddress(envelope, 0));
   }
 
