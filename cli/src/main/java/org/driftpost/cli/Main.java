@@ -39,6 +39,7 @@ import org.driftpost.cli.node.WipeCommand;
 import org.driftpost.cli.operator.DirectoryOptions;
 import org.driftpost.cli.operator.NetworkCommand;
 import org.driftpost.cli.operator.RelayCommand;
+import org.driftpost.cli.staff.StaffCommand;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.daemon.Version;
 import picocli.CommandLine;
@@ -66,6 +67,7 @@ public final class Main {
     InviteCommand.class,
     ContactCommand.class,
     GroupCommand.class,
+    StaffCommand.class,
     MailboxCommands.class,
     MessageCommand.class,
     ConversationCommand.class,

@@ -1,9 +1,6 @@
 package org.driftpost.cli.node;
 
-import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
-import java.io.StringWriter;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.text.Normalizer;
 import java.util.ArrayList;
@@ -13,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.driftpost.cli.CsvTables;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
@@ -25,8 +23,6 @@ final class ContactTables {
   private static final String NAME_COLUMN = "name|worker|full name|contact";
   private static final String URI_COLUMN = "uri|invitation|url";
   private static final int MAX_ROW_COUNT = 100_000;
-  // A spreadsheet would evaluate a cell that starts like this. A leading apostrophe prevents it.
-  private static final Pattern FORMULA_START = Pattern.compile("'*[=+@-]");
 
   /** A name can be repeated, changed or used again, so an export also identifies each contact. */
   static final String ID_LABEL = "contact_id";
@@ -59,13 +55,9 @@ final class ContactTables {
   /** {@code otherLabels} names the columns besides the name and the URI. */
   record Table(List<String> otherLabels, List<Row> rows) {
     byte[] format() throws IOException {
-      // Excel reads a file without a byte order mark in the system's legacy encoding.
-      StringWriter text = new StringWriter().append('\uFEFF');
-      try (CsvWriter writer = CsvWriter.builder().build(text)) {
-        writeRow(writer, "name", "uri", otherLabels);
-        rows.forEach(row -> writeRow(writer, row.name(), row.uri(), row.otherCells()));
-      }
-      return text.toString().getBytes(StandardCharsets.UTF_8);
+      List<List<String>> cells = new ArrayList<>(List.of(joinCells("name", "uri", otherLabels)));
+      rows.forEach(row -> cells.add(joinCells(row.name(), row.uri(), row.otherCells())));
+      return CsvTables.format(cells);
     }
   }
 
@@ -88,11 +80,8 @@ final class ContactTables {
     return rows;
   }
 
-  private static void writeRow(CsvWriter writer, String name, String uri, List<String> otherCells) {
-    writer.writeRecord(
-        Stream.concat(Stream.of(name, uri), otherCells.stream())
-            .map(cell -> FORMULA_START.matcher(cell).lookingAt() ? "'" + cell : cell)
-            .toList());
+  private static List<String> joinCells(String name, String uri, List<String> otherCells) {
+    return Stream.concat(Stream.of(name, uri), otherCells.stream()).toList();
   }
 
   /** Reads the whole file, so that a bad row stops a command before it changes anything. */
@@ -122,13 +111,11 @@ final class ContactTables {
   }
 
   private static String readName(TableReader table) {
-    String name = table.getName(0);
+    String name = CsvTables.unescapeCell(table.getName(0));
     if (table.hasFieldsBeyondHeader()) {
       throw table.createError("the row has more values than the header; put the name in quotes");
     }
-    if (name.startsWith("'") && FORMULA_START.matcher(name).lookingAt()) {
-      name = name.substring(1);
-    }
+
     if (name.isEmpty()) {
       throw table.createError("the name is empty");
     }

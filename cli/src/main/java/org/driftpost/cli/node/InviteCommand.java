@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.host.api.Route;
@@ -37,16 +38,34 @@ public final class InviteCommand {
     node.printUri(Route.GET_INVITATION, createObject().put("name", name));
   }
 
-  @Command(name = "accept", description = "Accept an invitation. You can send at once.")
+  @Command(
+      name = "accept",
+      customSynopsis = {
+        "driftpost invite accept [OPTIONS] NAME URI",
+        "   or: driftpost invite accept [OPTIONS] CARD"
+      },
+      description =
+          "Accept an invitation. You can send at once. An office's card needs no name, and also accepts that office's teams, lists and introductions.")
   void acceptInvitation(
       @Mixin NodeSession node,
-      @Parameters(paramLabel = "NAME", description = "Your local name for its author.") String name,
       @Parameters(
-              paramLabel = "URI",
-              description = "The driftpost: URI. Words around it are ignored.")
-          String uri) {
-    ObjectNode parameters = createObject().put("name", name).put("uri", uri);
-    printAccepted(node, name, node.execute(Route.ACCEPT_INVITATION, parameters));
+              paramLabel = "NAME URI",
+              arity = "1..2",
+              hideParamSyntax = true,
+              description =
+                  "Your local name for its author, and the driftpost: URI. Words around that are ignored.")
+          List<String> operands) {
+    String uri = operands.get(operands.size() - 1);
+    node.checkUsage(
+        operands.size() == 2
+            || (uri.contains(":")
+                && node.execute(Route.INSPECT_CARD, createObject().put("uri", uri))
+                    .hasNonNull("office")),
+        "expected NAME and URI; only an office's card needs no name");
+    ObjectNode parameters =
+        createObject().put("name", operands.size() == 2 ? operands.get(0) : null).put("uri", uri);
+    JsonNode contact = node.execute(Route.ACCEPT_INVITATION, parameters);
+    printAccepted(node, parameters.path("name").asText(contact.path("name").asText()), contact);
   }
 
   private static void printAccepted(NodeSession node, String name, JsonNode contact) {

@@ -78,6 +78,18 @@ public class NodeSession extends CommandSupport implements Closeable {
     printLine(json ? record.toString() : line);
   }
 
+  /** Prints a line for a person, and with --json nothing. */
+  public void printText(String line) {
+    if (!json) {
+      printLine(line);
+    }
+  }
+
+  /** Lets another process open the node, before a wait or long work. */
+  public void releaseNode() throws IOException {
+    getClient().releaseNode();
+  }
+
   /** The same, where the line is {@code format} with the record's fields {@code names}. */
   public void printFields(JsonNode record, String format, String... names) {
     printRecord(record, OutputLines.formatFields(record, format, names));
@@ -86,7 +98,7 @@ public class NodeSession extends CommandSupport implements Closeable {
   /** Unlocks the node first, since a reader of the output may block for any time. */
   void printList(Iterable<JsonNode> records, Function<JsonNode, String> formatter)
       throws IOException {
-    getClient().releaseNode();
+    releaseNode();
     records.forEach(record -> printLine(json ? record.toString() : formatter.apply(record)));
   }
 

@@ -36,6 +36,12 @@ final class OutputLines {
     } else {
       fields.add(contact.path("safety_number").asText("-"));
     }
+    if (contact.hasNonNull("staff_id")) {
+      fields.add("staff id " + contact.path("staff_id").asText());
+    }
+    if (contact.path("office").asBoolean()) {
+      fields.add("your office");
+    }
     if (contact.hasNonNull("introduced_by")) {
       boolean pending = contact.path("state").asText().equals("introduced");
       fields.add(
@@ -130,6 +136,11 @@ final class OutputLines {
       case "invitation_used" ->
           "someone else used the invitation; remove this contact, and ask for a new one";
       case "unanswered" -> "no answer for a week";
+      case "departed" ->
+          reporter + " has removed this person from the staff; 'contact decline' keeps the contact";
+      case "office_revoked" -> "the operator has revoked the office";
+      case "introducer_revoked" ->
+          "its office is revoked, so messages wait for another office's card; compare the safety number before 'contact accept'";
       default -> problem;
     };
   }

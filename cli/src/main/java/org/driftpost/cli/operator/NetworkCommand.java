@@ -7,10 +7,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.driftpost.cli.Main;
 import org.driftpost.cli.node.InvitationSession;
 import org.driftpost.cli.node.NodeSession;
@@ -146,26 +147,49 @@ public final class NetworkCommand extends OperatorSupport {
   @Command(
       name = "revoke",
       description =
-          "Revoke the code of a village, a courier or a hub, and replace the keys that it had.")
+          "Revoke an office, or the code of a village, a courier or a hub, and replace the keys that it had.")
   void revokeCodes(
       @Mixin UpdateSigner signer,
-      @Parameters(arity = "1..*", paramLabel = "NAME", description = "Villages, couriers or hubs.")
+      @Parameters(
+              arity = "1..*",
+              paramLabel = "NAME",
+              description = "Villages, couriers, hubs or offices.")
           List<String> names)
       throws IOException {
     Set<String> revokedNames = new LinkedHashSet<>();
-    AtomicBoolean onlyHubs = new AtomicBoolean();
+    List<String> advice = new ArrayList<>();
     if (signer.signUpdate(
         true,
         update -> {
           names.forEach(name -> revokedNames.add(update.revokeCode(name)));
-          onlyHubs.set(update.revokesOnlyHubs());
+          if (update.revokesOffice()) {
+            advice.add(
+                "The office's teams and lists end on each phone that has the update, and another office takes over by new cards. If its device was stolen, revoke its village too.");
+          }
+          if (!update.revokesNoCode()) {
+            advice.add(
+                "Phones enrolled there need a new code from 'network enroll' before the switch.");
+          } else if (!update.revokesOffice()) {
+            advice.add("Each gateway refuses it once it has the update.");
+          }
         })) {
-      printFormatted(
-          onlyHubs.get()
-              ? "Revoked %s. Each gateway refuses it once it has the update."
-              : "Revoked %s. Phones enrolled there need a new code from 'network enroll' before the switch.",
-          String.join("; ", revokedNames));
+      printFormatted("Revoked %s. %s", String.join("; ", revokedNames), String.join(" ", advice));
     }
+  }
+
+  @Command(
+      name = "add-office",
+      description = "Name a node as an office, so that phones follow its cards.")
+  void addOffice(
+      @Mixin UpdateSigner signer,
+      @Parameters(paramLabel = "NAME", description = "What its workers see.") String name,
+      @Parameters(paramLabel = "KEY", description = "What 'staff key' prints on that node.")
+          String key)
+      throws IOException {
+    checkUsage(
+        key.matches("\\p{XDigit}{64}"),
+        "KEY must be the 64 hexadecimal digits that 'staff key' prints");
+    signer.signUpdate(false, update -> update.putOffice(name, HexFormat.of().parseHex(key)));
   }
 
   @Command(

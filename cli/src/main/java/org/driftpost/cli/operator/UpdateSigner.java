@@ -49,7 +49,7 @@ final class UpdateSigner extends OperatorSupport {
         directoryOptions.openDirectory(dryRun, this::printDiagnostic)) {
       NetworkUpdate update = directory.startUpdate(mayMerge);
       changes.accept(update);
-      if (rotateKeys && !update.revokesOnlyHubs()) {
+      if (rotateKeys && !update.revokesNoCode()) {
         update.rotateKeys(overlap == null ? NetworkUpdate.DEFAULT_OVERLAP : overlap);
       }
       NetworkChange change = update.buildChange();

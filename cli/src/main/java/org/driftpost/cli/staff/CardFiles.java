@@ -2,13 +2,35 @@ package org.driftpost.cli.staff;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.driftpost.cli.CsvTables;
+import org.driftpost.core.channel.api.ContactNames;
+import org.driftpost.core.channel.api.StaffEntry;
+import org.driftpost.host.storage.PrivateFiles;
+import org.driftpost.operator.table.TableReader;
+
 /**
  * A directory of cards. Its index lists every unused card with the page that has it, and is written
  * last. So each card is on one page, and a repeat adds only the pages of new cards.
  */
 final class CardFiles {
-  /** An unused card. {@code contactName} is the office's, which tells namesakes apart. */
-  record Card(StaffEntry entry, String contactName, String uri) {}
+  /** An unused card. */
+  record Card(StaffEntry entry, String uri) {}
 
   static final String INDEX_NAME = "cards.csv";
 
@@ -21,7 +43,7 @@ final class CardFiles {
   CardFiles(Path directory) throws IOException {
     this.directory = directory;
     if (!Files.isDirectory(directory)) {
-      PrivateFiles.createDirectories(directory);
+      PrivateFiles.createDirectory(directory);
     }
     if (!Files.isWritable(directory)) {
       throw new AccessDeniedException(directory.toString());
@@ -38,7 +60,9 @@ final class CardFiles {
       if (pageNamesByUri.containsKey(card.uri())) {
         stalePageNames.remove(pageNamesByUri.get(card.uri()));
       } else {
-        newCardsByVillage.computeIfAbsent(card.entry().village(), key -> new ArrayList<>()).add(card);
+        newCardsByVillage
+            .computeIfAbsent(card.entry().village(), key -> new ArrayList<>())
+            .add(card);
       }
     }
     Set<String> usedKeys = new HashSet<>();
@@ -82,7 +106,9 @@ final class CardFiles {
   /** Some file systems ignore letter case, and some locales cannot name a file in every script. */
   private static String selectPageName(String village, Set<String> usedKeys) {
     String stem = UNSAFE_IN_FILE_NAME.matcher(village).replaceAll("-");
-    String prefix = "cards-" + (isFileName(stem) ? ContactNames.truncate(stem, MAX_FILE_STEM_BYTES) : "village");
+    String prefix =
+        "cards-"
+            + (isFileName(stem) ? ContactNames.truncate(stem, MAX_FILE_STEM_BYTES) : "village");
     String name = prefix + ".html";
     for (int number = 2; !usedKeys.add(name.toLowerCase(Locale.ROOT)); number++) {
       name = prefix + "." + number + ".html";

@@ -2,6 +2,10 @@ package org.driftpost.cli.staff;
 
 import static org.driftpost.operator.map.HtmlPage.escape;
 
+import java.util.List;
+import org.driftpost.core.channel.api.StaffEntry;
+import org.driftpost.host.api.QrCodes;
+
 /** Renders one village's cards for printing, eight on a sheet of A4 or Letter paper. */
 final class CardPage {
   private static final String STYLE =
@@ -27,7 +31,8 @@ final class CardPage {
   private CardPage() {}
 
   static String render(String officeName, String village, List<CardFiles.Card> cards) {
-    List<String> articles = cards.parallelStream().map(card -> renderCard(officeName, card)).toList();
+    List<String> articles =
+        cards.parallelStream().map(card -> renderCard(officeName, card)).toList();
     int sheetCount = (cards.size() + CARDS_PER_SHEET - 1) / CARDS_PER_SHEET;
     StringBuilder html = new StringBuilder("<!DOCTYPE html><html lang='en'><meta charset='utf-8'>");
     html.append("<title>" + escape(village) + "</title><style>" + STYLE + "</style>\n");
@@ -35,7 +40,9 @@ final class CardPage {
       html.append("<section><h1><bdi>" + escape(village) + "</bdi>");
       html.append(" · " + (sheet + 1) + " / " + sheetCount + "</h1>\n");
       int start = sheet * CARDS_PER_SHEET;
-      articles.subList(start, Math.min(start + CARDS_PER_SHEET, cards.size())).forEach(html::append);
+      articles
+          .subList(start, Math.min(start + CARDS_PER_SHEET, cards.size()))
+          .forEach(html::append);
       html.append("</section>\n");
     }
     return html + "</html>\n";
@@ -73,6 +80,7 @@ final class CardPage {
         path.append(" 0h").append(end - start);
       }
     }
-    return "<svg viewBox='0 0 %1$s %1$s'><path stroke='#000' d='%2$s'/></svg>".formatted(rows.size(), path);
+    return "<svg viewBox='0 0 %1$s %1$s'><path stroke='#000' d='%2$s'/></svg>"
+        .formatted(rows.size(), path);
   }
 }

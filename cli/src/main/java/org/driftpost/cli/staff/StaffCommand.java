@@ -1,5 +1,12 @@
 package org.driftpost.cli.staff;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Locale;
+import org.driftpost.cli.node.NodeSession;
+import org.driftpost.host.api.Route;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
 @Command(
     name = "staff",
     description = "Manage an office's workers from a spreadsheet.",
@@ -16,7 +23,8 @@ public final class StaffCommand {
 
   @Command(
       name = "status",
-      description = "Print, for each village, how this office's messages of the last 30 days were confirmed, and who is silent.")
+      description =
+          "Print, for each village, how this office's messages of the last 30 days were confirmed, and who is silent.")
   void printStatus(@Mixin NodeSession node) throws IOException {
     String state = node.execute(Route.GET_OFFICE).path("state").asText();
     JsonNode villages = node.execute(Route.GET_STAFF_STATUS);
@@ -26,18 +34,33 @@ public final class StaffCommand {
       return;
     }
     if (state.equals("awaiting_sync")) {
-      node.printDiagnostic("warning: this office has restored a backup, and issues nothing before the next 'staff sync'");
+      node.printDiagnostic(
+          "warning: this office has restored a backup, and issues nothing before the next 'staff sync'");
     } else if (state.equals("revoked")) {
       node.printDiagnostic("warning: the operator has revoked this office");
     }
-    node.printText(COLUMNS.formatted("Village", "Workers", "Unused cards", "Messages", "Confirmed", "Pending", "Median", "90%"));
+    node.printText(
+        COLUMNS.formatted(
+            "Village",
+            "Workers",
+            "Unused cards",
+            "Messages",
+            "Confirmed",
+            "Pending",
+            "Median",
+            "90%"));
     villages.forEach(village -> node.printRecord(village, formatVillage(village)));
     for (JsonNode village : villages) {
       for (JsonNode worker : village.path("silent")) {
-        node.printText("Silent: " + formatWorker(village, worker) + ", last heard " + worker.path("last_heard").asText("never"));
+        node.printText(
+            "Silent: "
+                + formatWorker(village, worker)
+                + ", last heard "
+                + worker.path("last_heard").asText("never"));
       }
       for (JsonNode worker : village.path("needs_decision")) {
-        node.printText("Needs a decision: " + formatWorker(village, worker) + "; see 'contact list'");
+        node.printText(
+            "Needs a decision: " + formatWorker(village, worker) + "; see 'contact list'");
       }
     }
   }
@@ -64,6 +87,10 @@ public final class StaffCommand {
   }
 
   private static String formatWorker(JsonNode village, JsonNode worker) {
-    return "%s (id %s, %s)".formatted(worker.path("name").asText(), worker.path("id").asText(), village.path("village").asText());
+    return "%s (id %s, %s)"
+        .formatted(
+            worker.path("name").asText(),
+            worker.path("id").asText(),
+            village.path("village").asText());
   }
 }

@@ -1,5 +1,26 @@
 package org.driftpost.cli.staff;
 
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.driftpost.core.channel.api.ContactNames;
+import org.driftpost.core.channel.api.Office;
+import org.driftpost.core.channel.api.StaffEntry;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.operator.table.RowErrors;
+import org.driftpost.operator.table.TableReader;
+
 /** Reads a staff sheet, and checks the rules that span its rows. */
 final class StaffSheet {
   /** {@code location} is the row's file and line. */
@@ -170,7 +191,8 @@ final class StaffSheet {
                     }));
   }
 
-  private static Map<String, List<Row>> groupRows(List<Row> rows, Function<StaffEntry, String> key) {
+  private static Map<String, List<Row>> groupRows(
+      List<Row> rows, Function<StaffEntry, String> key) {
     return rows.stream()
         .collect(
             Collectors.groupingBy(

@@ -2,9 +2,34 @@ package org.driftpost.cli.staff;
 
 import static org.driftpost.host.api.Json.createObject;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import org.driftpost.cli.CommandSupport;
+import org.driftpost.cli.node.NodeSession;
+import org.driftpost.core.channel.api.StaffEntry;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.host.api.Route;
+import org.driftpost.host.api.StaffHandlers;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(
     name = "sync",
-    description = "Make this office match a spreadsheet: cards, teams, lists, supervisors and departures.")
+    description =
+        "Make this office match a spreadsheet: cards, teams, lists, supervisors and departures.")
 final class StaffSync implements Callable<Integer> {
   private static final int MAX_SHOWN_ADDITION_COUNT = 50;
 
@@ -12,19 +37,23 @@ final class StaffSync implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "STAFF.csv",
-      description = "All staff, with the columns id, name and village, and optionally team, supervisor and lists.")
+      description =
+          "All staff, with the columns id, name and village, and optionally team, supervisor and lists.")
   private Path sheetFile;
 
   @Option(
       names = "--cards",
       paramLabel = "DIR",
-      description = "Write printable pages there, for the unused cards that it lacks. Keep it private.")
+      description =
+          "Write printable pages there, for the unused cards that it lacks. Keep it private.")
   private @Nullable Path cardDirectory;
 
   @Option(names = "--dry-run", description = "Show the changes, and make none.")
   private boolean dryRun;
 
-  @Option(names = "--yes", description = "Ask nothing, even if a tenth of the staff would be removed.")
+  @Option(
+      names = "--yes",
+      description = "Ask nothing, even if a tenth of the staff would be removed.")
   private boolean confirmed;
 
   @Override
@@ -34,14 +63,17 @@ final class StaffSync implements Callable<Integer> {
     checkState(office);
     JsonNode workers = node.execute(Route.LIST_STAFF);
     StaffPlan plan = createPlan(sheet, workers);
-    plan.formatLines(dryRun ? Integer.MAX_VALUE : MAX_SHOWN_ADDITION_COUNT).forEach(node::printText);
+    plan.formatLines(dryRun ? Integer.MAX_VALUE : MAX_SHOWN_ADDITION_COUNT)
+        .forEach(node::printText);
     ObjectNode summary =
         createObject()
             .put("added", plan.added().size())
             .put("changed", plan.changed().size())
             .put("removed", plan.departed().size())
             .put("dry_run", dryRun);
-    String counts = "%s added, %s changed, %s removed".formatted(plan.added().size(), plan.changed().size(), plan.departed().size());
+    String counts =
+        "%s added, %s changed, %s removed"
+            .formatted(plan.added().size(), plan.changed().size(), plan.departed().size());
     plan.listRisks().forEach(risk -> node.printDiagnostic("warning: " + risk));
     if (dryRun) {
       node.printRecord(summary, "This was a dry run: " + counts + ", had it been applied.");
@@ -50,7 +82,8 @@ final class StaffSync implements Callable<Integer> {
     confirmPlan(plan, counts);
     CardFiles cardFiles = cardDirectory == null ? null : new CardFiles(cardDirectory);
     applyPlan(plan);
-    List<CardFiles.Card> cards = listCards(plan.isEmpty() && isActive(office) ? workers : node.execute(Route.LIST_STAFF));
+    List<CardFiles.Card> cards =
+        listCards(plan.isEmpty() && isActive(office) ? workers : node.execute(Route.LIST_STAFF));
     node.releaseNode();
     if (cardFiles != null) {
       cardFiles
@@ -59,7 +92,11 @@ final class StaffSync implements Callable<Integer> {
     }
     node.printRecord(
         summary.put("unused_card_count", cards.size()),
-        "Synced: " + counts + ". Unused cards: " + cards.size() + (cardFiles == null && !cards.isEmpty() ? "; --cards DIR writes them." : "."));
+        "Synced: "
+            + counts
+            + ". Unused cards: "
+            + cards.size()
+            + (cardFiles == null && !cards.isEmpty() ? "; --cards DIR writes them." : "."));
     return ExitCode.OK;
   }
 
@@ -75,7 +112,8 @@ final class StaffSync implements Callable<Integer> {
               + office.path("key").asText()
               + "', and this node then needs that update");
     } else if (state.equals("revoked")) {
-      throw new RefusedException("the operator has revoked this office; another node must take over");
+      throw new RefusedException(
+          "the operator has revoked this office; another node must take over");
     }
   }
 
@@ -93,12 +131,15 @@ final class StaffSync implements Callable<Integer> {
 
   /** Without a terminal, only a risk needs --yes. */
   private void confirmPlan(StaffPlan plan, String counts) throws IOException {
-    if (confirmed || plan.isEmpty() || (plan.listRisks().isEmpty() && !CommandSupport.isInteractive())) {
+    if (confirmed
+        || plan.isEmpty()
+        || (plan.listRisks().isEmpty() && !CommandSupport.isInteractive())) {
       return;
     }
     node.releaseNode();
     if (!node.askForConfirmation(counts + ". Apply this?")) {
-      throw new RefusedException("nothing was changed; if the sheet is right and complete, give --yes");
+      throw new RefusedException(
+          "nothing was changed; if the sheet is right and complete, give --yes");
     }
   }
 
@@ -110,7 +151,10 @@ final class StaffSync implements Callable<Integer> {
   }
 
   private void executeInBatches(
-      Route route, String parameter, List<StaffEntry> entries, Function<StaffEntry, JsonNode> encoder) {
+      Route route,
+      String parameter,
+      List<StaffEntry> entries,
+      Function<StaffEntry, JsonNode> encoder) {
     for (int start = 0; start < entries.size(); start += StaffHandlers.MAX_ROW_COUNT) {
       ObjectNode request = createObject();
       entries.subList(start, Math.min(start + StaffHandlers.MAX_ROW_COUNT, entries.size())).stream()
@@ -124,13 +168,17 @@ final class StaffSync implements Callable<Integer> {
     List<CardFiles.Card> cards = new ArrayList<>();
     for (JsonNode worker : workers) {
       if (worker.hasNonNull("card")) {
-        cards.add(new CardFiles.Card(StaffHandlers.toEntry((ObjectNode) worker), worker.path("card").asText()));
+        cards.add(
+            new CardFiles.Card(
+                StaffHandlers.toEntry((ObjectNode) worker), worker.path("card").asText()));
       }
     }
     cards.sort(
         Comparator.comparing(
             CardFiles.Card::entry,
-            Comparator.comparing(StaffEntry::village).thenComparing(StaffEntry::name).thenComparing(StaffEntry::id)));
+            Comparator.comparing(StaffEntry::village)
+                .thenComparing(StaffEntry::name)
+                .thenComparing(StaffEntry::id)));
     return cards;
   }
 }

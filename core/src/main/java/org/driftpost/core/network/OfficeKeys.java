@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The offices that a network file lists. A revoked one stays listed for ever. */
 public record OfficeKeys(List<OfficeEntry> offices) {
+  /** The name is in each card's QR code. */
+  public static final int MAX_NAME_BYTES = 64;
+
   /** {@code publicKey} is the static key of the office's node. */
   public record OfficeEntry(String name, byte[] publicKey, boolean isRevoked) {}
 

@@ -35,8 +35,10 @@ record ContactHandlers(Messenger messenger, Parameters parameters) {
   }
 
   JsonNode acceptInvitation() {
-    String name = parameters.getText("name");
-    return describeContact(messenger.acceptInvitation(name, parameters.getText("uri")));
+    String uri = parameters.getText("uri");
+    boolean takesCardName = !parameters.has("name") && messenger.inspectCard(uri) != null;
+    return describeContact(
+        messenger.acceptInvitation(takesCardName ? "" : parameters.getText("name"), uri));
   }
 
   JsonNode renameContact() {

@@ -40,7 +40,7 @@ final class ContactWarnings {
         continue;
       }
       if (contact.state() == Contact.State.INTRODUCED
-          || (contact.problem() != null && contact.problem() != Contact.Problem.UNANSWERED)) {
+          || (contact.problem() != null && contact.problem().needsDecision())) {
         undecidedIds.add(contact.id());
       }
       if (conversation.refusedCount() > 0) {

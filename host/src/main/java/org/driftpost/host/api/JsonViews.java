@@ -126,6 +126,8 @@ public final class JsonViews {
         .put("missing_count", contact.missingCount())
         .put("has_invitation", contact.hasInvitation())
         .put("has_replaced_phone", contact.hasReplacedDevice())
+        .put("staff_id", contact.staffId())
+        .put("office", contact.isOffice())
         .set("group", describeGroup(contact.group()));
   }
 
@@ -158,6 +160,7 @@ public final class JsonViews {
         .put("unread", message.unread())
         .put("first_id", formatId(message.firstId()))
         .put("possible_duplicate", message.possibleDuplicate())
+        .put("staff_id", message.staffId())
         .put("urgent", message.urgent())
         .put("author", message.author().equals(message.from()) ? null : message.author());
   }

@@ -60,7 +60,10 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
         parameters.getCount(
             "ttl_seconds", Messenger.MAX_TTL_SECONDS, Messenger.DEFAULT_TTL_SECONDS);
     String key = parameters.getIdempotencyKey();
-    Contact contact = parameters.getContact(messenger, "to", "contact_id");
+    Contact contact =
+        parameters.has("staff_id")
+            ? StaffHandlers.getWorker(messenger, parameters)
+            : parameters.getContact(messenger, "to", "contact_id");
     byte[] bytes = MessageText.encodeForSending(text);
     boolean urgent = parameters.getFlag("urgent");
     if (key == null) {

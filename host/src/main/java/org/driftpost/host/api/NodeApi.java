@@ -74,6 +74,7 @@ public final class NodeApi {
     MessageHandlers messages = new MessageHandlers(messenger, parameters);
     ConversationHandlers conversations = new ConversationHandlers(messenger, parameters);
     CursorHandlers cursors = new CursorHandlers(messenger, parameters);
+    StaffHandlers staff = new StaffHandlers(messenger, parameters);
     return switch (route) {
       case GET_STATUS -> statusReport.createReport();
       case LIST_CONTACTS -> toArray(messenger.listContacts(), JsonViews::toJson);
@@ -96,6 +97,13 @@ public final class NodeApi {
       case LIST_RECIPIENTS ->
           toArray(messenger.listRecipients(parameters.getId("id")), JsonViews::toJson);
       case LIST_GROUP_MEMBERS -> contacts.listGroupMembers();
+      case INSPECT_CARD -> staff.inspectCard();
+      case GET_OFFICE -> staff.describeOffice();
+      case LIST_STAFF -> staff.listStaff();
+      case PUT_STAFF -> staff.putStaff();
+      case REMOVE_STAFF -> staff.removeStaff();
+      case FINISH_STAFF_SYNC -> staff.finishSync();
+      case GET_STAFF_STATUS -> new StaffReport(messenger, host.getWallMillis() / 1000).toJson();
       case SEND_MESSAGE -> messages.sendMessage();
       case DELETE_MESSAGE -> messages.deleteMessage();
       case CANCEL_MESSAGE -> messages.cancelMessage();

@@ -41,11 +41,19 @@ public final class Parameters {
   private final ObjectNode values;
 
   public Parameters(Route route, ObjectNode values) {
+    this(route.getParameterNames(), values);
+  }
+
+  Parameters(List<String> names, ObjectNode values) {
     this.values = values;
+    checkNames(names, values);
+  }
+
+  static void checkNames(List<String> names, ObjectNode values) {
     for (var property : values.properties()) {
-      if (!route.getParameterNames().contains(property.getKey())) {
+      if (!names.contains(property.getKey())) {
         throw new MalformedDataException(
-            "unknown parameter '" + property.getKey() + "'; expected " + route.getParameterNames());
+            "unknown parameter '" + property.getKey() + "'; expected " + names);
       }
     }
   }

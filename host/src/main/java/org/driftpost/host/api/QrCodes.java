@@ -1,6 +1,5 @@
 package org.driftpost.host.api;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.zxing.BarcodeFormat;
 import com.google.zxing.EncodeHintType;
@@ -9,17 +8,24 @@ import com.google.zxing.common.BitMatrix;
 import com.google.zxing.qrcode.QRCodeWriter;
 import com.google.zxing.qrcode.decoder.ErrorCorrectionLevel;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.driftpost.core.model.MalformedDataException;
 
 /** Encodes invitations as QR codes, which each client draws in its own way. */
-final class QrCodes {
+public final class QrCodes {
   private static final int MAX_TEXT_LENGTH = 1000;
 
   private QrCodes() {}
 
-  /** Returns the rows of modules, quiet zone included, as strings in which 1 is dark. */
   static ObjectNode toJson(String text) {
+    ObjectNode result = Json.createObject();
+    encodeRows(text).forEach(result.putArray("rows")::add);
+    return result;
+  }
+
+  /** Returns the rows of modules, quiet zone included, as strings in which 1 is dark. */
+  public static List<String> encodeRows(String text) {
     if (!text.matches("[ -~]{1," + MAX_TEXT_LENGTH + "}")) {
       throw new MalformedDataException(
           "parameter 'text' must be 1 to " + MAX_TEXT_LENGTH + " printable ASCII characters");
@@ -31,9 +37,6 @@ final class QrCodes {
     } catch (WriterException e) {
       throw new IllegalStateException("a QR code holds more than MAX_TEXT_LENGTH bytes", e);
     }
-    ObjectNode result = Json.createObject();
-    ArrayNode rows = result.putArray("rows");
-    Arrays.stream(matrix.toString("1", "0").split("\n")).forEach(rows::add);
-    return result;
+    return Arrays.asList(matrix.toString("1", "0").split("\n"));
   }
 }

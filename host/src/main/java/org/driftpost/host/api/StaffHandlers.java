@@ -1,5 +1,17 @@
 package org.driftpost.host.api;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.bouncycastle.util.encoders.Hex;
+import org.driftpost.core.channel.api.Card;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.Office;
+import org.driftpost.core.channel.api.StaffEntry;
+import org.driftpost.core.model.RefusedException;
+
 /** An office's operations, for one request. */
 public record StaffHandlers(Messenger messenger, Parameters parameters) {
   /** So many rows fit in a request's body, and take the node less than a second. */

@@ -1,5 +1,20 @@
 package org.driftpost.host.api;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.api.StaffMember;
+import org.jspecify.annotations.Nullable;
+
 /** How the office's own messages have fared in each village. It uses no other traffic. */
 final class StaffReport {
   private static final int PERIOD_SECONDS = 30 * 24 * 3600;
@@ -53,7 +68,9 @@ final class StaffReport {
     staff.sort(Comparator.comparing(worker -> worker.contact().name()));
     Map<String, List<StaffMember>> staffByVillage = new TreeMap<>();
     for (StaffMember worker : staff) {
-      staffByVillage.computeIfAbsent(worker.entry().village(), name -> new ArrayList<>()).add(worker);
+      staffByVillage
+          .computeIfAbsent(worker.entry().village(), name -> new ArrayList<>())
+          .add(worker);
     }
     ArrayNode villages = Json.createArray();
     staffByVillage.forEach((name, workers) -> villages.add(describeVillage(name, workers)));
@@ -69,7 +86,7 @@ final class StaffReport {
     int unusedCardCount = 0;
     for (StaffMember worker : workers) {
       Contact.Problem problem = worker.contact().problem();
-      if (problem != null && problem != Contact.Problem.UNANSWERED) {
+      if (problem != null && problem.needsDecision()) {
         undecided.add(describeWorker(worker));
       }
       if (worker.card() != null) {

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.OfficeKeys.OfficeEntry;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.text.NetworkTable;
@@ -71,6 +72,15 @@ public record NetworkChange(
     previous.network().getGatewayKeys().hubs().stream()
         .filter(hub -> next.findHub(hub.name()).isEmpty())
         .forEach(hub -> lines.add("Removed the hub " + hub.name() + "."));
+    for (OfficeEntry office : next.network().getOfficeKeys().offices()) {
+      OfficeEntry old = previous.network().getOfficeKeys().find(office.publicKey());
+      if (old == null
+          || old.isRevoked() != office.isRevoked()
+          || !old.name().equals(office.name())) {
+        lines.add(
+            (office.isRevoked() ? "Removed" : "Added") + " the office " + office.name() + ".");
+      }
+    }
     if (movesOffice()) {
       lines.add("Your node moves to " + next.office() + "; --office names another village.");
     }

@@ -1,6 +1,7 @@
 package org.driftpost.operator.directory;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -13,12 +14,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.GatewayKeys;
 import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.OfficeKeys;
+import org.driftpost.core.network.OfficeKeys.OfficeEntry;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.network.ZoneMap;
 import org.driftpost.operator.directory.RelayEntry.Provision;
@@ -59,6 +63,7 @@ public final class NetworkUpdate {
 
   private boolean officeChosen;
   private boolean hubRevoked;
+  private boolean officeRevoked;
   private boolean codeRevoked;
 
   /** The state of another copy with the same rows, whose zones apply without planning. */
@@ -143,7 +148,7 @@ public final class NetworkUpdate {
   }
 
   private void checkNotCourier(RelayRow row) {
-    checkNotHub(row.name());
+    checkNotHubOrOffice(row.name());
     if (state.isOnlyCourierName(row.name())) {
       throw new RefusedException(
           "a relay needs a name that no courier has, but has '" + row.name() + "'");
@@ -196,10 +201,16 @@ public final class NetworkUpdate {
   }
 
   /**
-   * Removes the hub or the courier called {@code name}, or gives that village a new code. Returns
-   * its name.
+   * Removes the office, the hub or the courier called {@code name}, or gives that village a new
+   * code. Returns its name.
    */
   public String revokeCode(String name) {
+    List<OfficeEntry> offices = listOffices(name);
+    if (!offices.isEmpty()) {
+      officeRevoked = true;
+      offices.forEach(old -> builder.putOffice(new OfficeEntry(old.name(), old.publicKey(), true)));
+      return offices.get(0).name();
+    }
     if (previous.findHub(name).isPresent()) {
       hubRevoked = true;
       // After a merge of two copies, one name can have several holders.
@@ -230,16 +241,56 @@ public final class NetworkUpdate {
     return courier.name();
   }
 
-  /** Returns whether the update revokes only hubs, which hold no key that a rotation replaces. */
-  public boolean revokesOnlyHubs() {
-    return hubRevoked && !codeRevoked;
+  /** Returns whether it revokes only hubs and offices, whose keys no rotation replaces. */
+  public boolean revokesNoCode() {
+    return (hubRevoked || officeRevoked) && !codeRevoked;
+  }
+
+  public boolean revokesOffice() {
+    return officeRevoked;
+  }
+
+  /** Names the node with the static key {@code key} as an office, or renames it. */
+  public void putOffice(String name, byte[] key) {
+    OfficeEntry known = previous.network().getOfficeKeys().find(key);
+    if (known != null && known.isRevoked()) {
+      throw new RefusedException(
+          "this is the key of '"
+              + known.name()
+              + "', which is revoked for ever; create a new node");
+    }
+    if (!ContactNames.isValid(name)
+        || name.getBytes(StandardCharsets.UTF_8).length > OfficeKeys.MAX_NAME_BYTES) {
+      throw new RefusedException(
+          "an office's name has 1 to "
+              + OfficeKeys.MAX_NAME_BYTES
+              + " bytes in UTF-8 and no control characters");
+    }
+    if (state.findRelay(name).isPresent()
+        || state.findCourier(name).isPresent()
+        || state.findHub(name).isPresent()
+        || listOffices(name).stream().anyMatch(other -> !other.equals(known))) {
+      throw new RefusedException(
+          "an office needs a name that no village, courier, hub or other office has, but has '"
+              + name
+              + "'");
+    }
+    builder.putOffice(new OfficeEntry(name, key, false));
+  }
+
+  /** After a merge of two copies, one name can have several keys. */
+  private List<OfficeEntry> listOffices(String name) {
+    return previous.network().getOfficeKeys().offices().stream()
+        .filter(office -> !office.isRevoked() && RelayRow.isSameName(office.name(), name))
+        .toList();
   }
 
   /** Adds a hub, or changes its address. */
   public void putHub(String name, String host, int port) {
     if (RelayRow.toNameKey(name).isEmpty()
         || state.findRelay(name).isPresent()
-        || state.findCourier(name).isPresent()) {
+        || state.findCourier(name).isPresent()
+        || !listOffices(name).isEmpty()) {
       throw new RefusedException(
           "a hub needs a name that no relay or courier has, but has '" + name + "'");
     }
@@ -253,9 +304,10 @@ public final class NetworkUpdate {
     builder.putHub(name, host, port, number);
   }
 
-  private void checkNotHub(String name) {
-    if (state.findHub(name).isPresent()) {
-      throw new RefusedException("'" + name + "' is the name of a hub; choose another");
+  private void checkNotHubOrOffice(String name) {
+    if (state.findHub(name).isPresent() || !listOffices(name).isEmpty()) {
+      throw new RefusedException(
+          "'" + name + "' is the name of a hub or an office; choose another");
     }
   }
 
@@ -288,7 +340,7 @@ public final class NetworkUpdate {
       throw new RefusedException(
           "a courier needs a name that no relay has, but has '" + name + "'");
     }
-    checkNotHub(name);
+    checkNotHubOrOffice(name);
     List<Courier> couriers = new ArrayList<>(state.couriers());
     Courier old = state.findCourier(name).orElse(null);
     couriers.remove(old);

@@ -40,14 +40,9 @@ public record Contact(
    *
    * @param owned whether this node created it
    * @param memberIds the contacts that a message goes to; at a list's member, only the creator
-   * @param sheetName at an office, its name in the staff sheet, which a list's parts share; or null
    */
   public record Group(
-      boolean announceOnly,
-      boolean owned,
-      List<Long> memberIds,
-      Membership membership,
-      @Nullable String sheetName) {}
+      boolean announceOnly, boolean owned, List<Long> memberIds, Membership membership) {}
 
   /**
    * Another member's addition to a team, or its end.
@@ -109,6 +104,11 @@ public record Contact(
     /**
      * A revoked office has introduced it. Messages wait for a confirmation, or for another office.
      */
-    INTRODUCER_REVOKED
+    INTRODUCER_REVOKED;
+
+    /** Returns false if it only informs the owner. */
+    public boolean needsDecision() {
+      return this != UNANSWERED && this != DEPARTED && this != OFFICE_REVOKED;
+    }
   }
 }

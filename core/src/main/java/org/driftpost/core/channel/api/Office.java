@@ -1,6 +1,7 @@
 package org.driftpost.core.channel.api;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,9 @@ public interface Office {
 
   /** Returns the present staff, in no particular order. */
   List<StaffMember> listStaff();
+
+  /** Returns the contact names of the parts of each list that has several, by the sheet's name. */
+  Map<String, List<String>> listSplitLists();
 
   /** Returns the contact of the present worker with that {@link StaffEntry#id}, or null. */
   @Nullable Contact findWorker(String staffId);

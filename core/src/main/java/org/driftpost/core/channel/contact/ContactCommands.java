@@ -319,7 +319,7 @@ public record ContactCommands(
     } else if (bind != null) {
       acceptBind(contact, bind);
     } else if (isHeldByRevocationOnly(contact)) {
-      contact.dismiss(rules.listOriginHolds(contact));
+      contact.introducerId = 0;
       contacts.save(contact);
     } else if (rules.offices().isRevoked(contact.deviceId)) {
       throw createRevokedRefusal(contact);

@@ -329,10 +329,6 @@ public record ContactViews(
       }
     }
     return new Contact.Group(
-        roster.group().isList,
-        roster.isOwned(),
-        new ArrayList<>(memberIds),
-        membership,
-        roster.group().sheetName.isEmpty() ? null : roster.group().sheetName);
+        roster.group().isList, roster.isOwned(), new ArrayList<>(memberIds), membership);
   }
 }

@@ -23,14 +23,13 @@ record DeviceRules(FactIndex facts, ContactStore contacts, Offices offices, long
     return holds;
   }
 
-  /** Returns the contact's Bind if its office is revoked, until the owner keeps the contact. */
+  /** Returns the contact's Bind while a revoked office is the only one to vouch for it. */
   List<Fact> listOriginHolds(ContactRecord contact) {
     Fact origin = contact.origin;
     return origin != null
             && offices.isRevoked(origin.getLog().issuerId())
             && origin.getDeviceId() == contact.deviceId
-            && !contact.getBinding().isDismissed(origin)
-        ? List.of(origin)
+            && contact.introducerId != 0 ? List.of(origin)
         : List.of();
   }
 

@@ -65,6 +65,10 @@ public record StaffCommands(
     return staff;
   }
 
+  public Map<String, List<String>> listSplitLists() {
+    return staffGroups.listSplitLists();
+  }
+
   /** Returns the ID of the present worker's contact, or 0. */
   public long findContactId(String staffId) {
     ContactRecord contact = contacts.findByStaffId(ContactNames.getKey(staffId));

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.driftpost.core.channel.api.Office;
 import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.channel.fact.Fact;
@@ -130,6 +131,23 @@ final class StaffGroups {
     if (listSheetGroups(contact).contains(getSheetGroup(group))) {
       reconcileContact(contact);
     }
+  }
+
+  /** Omits the parts that have no member. */
+  Map<String, List<String>> listSplitLists() {
+    Map<String, List<String>> namesBySheetName = new TreeMap<>();
+    for (List<GroupRecord> listParts : parts.values()) {
+      for (GroupRecord part : listParts.size() > 1 ? listParts : List.<GroupRecord>of()) {
+        ContactRecord label = contacts.find(part.id);
+        if (label != null
+            && rules.facts().getLog(part.logId).getMembers().stream().anyMatch(Member::isPresent)) {
+          namesBySheetName
+              .computeIfAbsent(part.sheetName, name -> new ArrayList<>())
+              .add(label.name);
+        }
+      }
+    }
+    return namesBySheetName;
   }
 
   /** Ends each membership that the worker has left, after which the row adds it anew. */

@@ -1,6 +1,7 @@
 package org.driftpost.core.channel.messenger;
 
 import java.util.List;
+import java.util.Map;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Office;
 import org.driftpost.core.channel.api.SentMessage.State;
@@ -29,6 +30,11 @@ record StoredOffice(StoredMessenger messenger, StaffCommands staff) implements O
   @Override
   public List<StaffMember> listStaff() {
     return staff.listStaff(messenger.views());
+  }
+
+  @Override
+  public Map<String, List<String>> listSplitLists() {
+    return staff.listSplitLists();
   }
 
   @Override

@@ -1,0 +1,249 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.driftpost.core.channel.api.Card;
+import org.driftpost.core.channel.api.Office;
+import org.driftpost.core.channel.api.ReceivedMessage;
+import org.driftpost.core.channel.api.StaffEntry;
+import org.driftpost.core.network.NetworkFile;
+import org.junit.jupiter.api.Test;
+
+class OfficeTest extends OfficeFixture {
+  @Test
+  void oneCardConnectsTheTeamTheListAndTheSupervisor() {
+    TestEndpoint asha = hire("Asha", "Red", "sita");
+    TestEndpoint bina = hire("Bina", "Red", "");
+    settle();
+    TestEndpoint sita = hire("Sita", "", "");
+    settle();
+
+    assertThat(describeContacts(asha)).containsExactly("All", "Bina", "North", "Red", "Sita");
+    assertThat(describeContacts(sita)).containsExactly("All", "Asha", "North");
+    asha.send("Red", "to the team");
+    asha.send("Sita", "to the supervisor");
+    asha.send("North", "to the office");
+    north.send("All", "to the list");
+    settle();
+    assertThat(describeInbox(bina))
+        .containsExactlyInAnyOrder("Red: to the team", "All: to the list");
+    assertThat(describeInbox(sita))
+        .containsExactlyInAnyOrder("Asha: to the supervisor", "All: to the list");
+    assertThat(north.getMessenger().listInbox(null, 10))
+        .singleElement()
+        .returns("asha", ReceivedMessage::staffId);
+    assertThat(asha.getContact("Red").group().memberIds())
+        .containsExactly(asha.getContact("Bina").id());
+    assertThat(getWorker(north, "bina").receiptDelaySeconds())
+        .singleElement()
+        .matches(seconds -> seconds >= 3500 && seconds < SETTLE_HOURS * 3600);
+  }
+
+  @Test
+  void officeCannotWriteToOrEditItsTeam() {
+    hire("Asha", "Red", "");
+    settle();
+    long teamId = north.getContact("Red").id();
+
+    assertThatThrownBy(() -> north.send("Red", "text")).hasMessageContaining("no member");
+    assertThatThrownBy(() -> north.getMessenger().setGroupMembers(teamId, List.of("Asha")))
+        .hasMessageContaining("staff sheet");
+    assertThatThrownBy(() -> north.getMessenger().removeContact("Red"))
+        .hasMessageContaining("staff sheet");
+  }
+
+  @Test
+  void repeatedRowsChangeNothing() {
+    hire("Asha", "Red", "");
+    putRows(north, createRow("Bina", "Red", "asha"));
+    settle();
+    north.restart();
+    north.runDueTasks();
+    long changeCount = north.store.getChangeCount();
+
+    putRows(north, createRow("Asha", "Red", ""), createRow("Bina", "Red", "asha"));
+
+    assertThat(north.store.getChangeCount()).isEqualTo(changeCount);
+  }
+
+  @Test
+  void bareNameReachesNoNamesake() {
+    putRows(north, new StaffEntry("1", "Ram", "Ridge", "", "", List.of()));
+    assertThat(describeContacts(north)).containsExactly("Ram INVITED");
+
+    putRows(north, new StaffEntry("2", "Ram", "Ford", "", "", List.of()));
+    putRows(north, new StaffEntry("3", "Ram", "Ford", "Ram (1)", "", List.of()));
+
+    assertThat(describeContacts(north))
+        .containsExactly("Ram (1) INVITED", "Ram (1) (team)", "Ram (2) INVITED", "Ram (3) INVITED");
+  }
+
+  @Test
+  void changedRowMovesTheWorker() {
+    TestEndpoint asha = hire("Asha", "Red", "");
+    TestEndpoint bina = hire("Bina", "Red", "");
+    TestEndpoint chet = hire("Chet", "Blue", "");
+    TestEndpoint dev = hire("Dev", "Red", "");
+    settle();
+
+    putRows(north, createRow("Asha", "Blue", ""));
+    settle();
+    bina.send("Red", "red");
+    chet.send("Blue", "blue");
+    settle();
+
+    assertThat(describeInbox(asha)).containsExactly("Blue: blue");
+    assertThat(describeInbox(dev)).containsExactly("Red: red");
+    assertThat(asha.getContact("Bina").problem()).isNull();
+  }
+
+  @Test
+  void workerWhoHasLeftStaysOutUntilTheRowIsPutAgainAndIsThenAsked() {
+    TestEndpoint asha = hire("Asha", "Red", "");
+    TestEndpoint bina = hire("Bina", "Red", "");
+    settle();
+    asha.getMessenger().leaveGroup(asha.getContact("Red").id());
+    settle();
+    assertThat(getWorker(north, "asha").hasLeftGroup()).isTrue();
+    assertThat(bina.getContact("Red").group().memberIds()).isEmpty();
+
+    putRows(north, createRow("Asha", "Red", ""));
+    settle();
+    assertThat(describeContacts(asha)).contains("Red INTRODUCED");
+    asha.confirmContact("Red");
+    bina.send("Red", "welcome");
+    settle();
+
+    assertThat(describeInbox(asha)).containsExactly("Red: welcome");
+  }
+
+  @Test
+  void newPhoneFollowsWithoutAQuestionAndTheOldOneGetsNothing() {
+    TestEndpoint sita = hire("Sita", "", "");
+    TestEndpoint stolen = hire("Asha", "Red", "sita");
+    TestEndpoint bina = hire("Bina", "Red", "");
+    settle();
+
+    north.getMessenger().replaceContact("Asha");
+    settle();
+    sita.send("Asha", "private");
+    bina.send("Red", "team");
+    TestEndpoint asha = scanCard(createPhone(), north, "asha");
+    settle();
+    settle();
+
+    assertThat(describeInbox(asha)).containsExactlyInAnyOrder("Sita: private", "Red: team");
+    assertThat(describeInbox(stolen)).isEmpty();
+    assertThat(describeContacts(sita)).containsExactly("All", "Asha", "North");
+    assertThat(describeContacts(bina)).containsExactly("All", "Asha", "North", "Red");
+  }
+
+  @Test
+  void officeNeitherHoldsNorRebindsAContactThatItDidNotIntroduce() {
+    TestEndpoint asha = hire("Asha", "Red", "");
+    TestEndpoint bina = hire("Bina", "Red", "");
+    connect(asha, "my sister", bina, "my sister");
+    settle();
+    String safetyNumber = bina.getContact("my sister").safetyNumber();
+
+    north.getMessenger().replaceContact("Asha");
+    TestEndpoint other = scanCard(createPhone(), north, "asha");
+    settle();
+    removeRow(north, "asha");
+    settle();
+    bina.send("my sister", "private");
+    settle();
+
+    assertThat(bina.getContact("my sister").safetyNumber()).isEqualTo(safetyNumber);
+    assertThat(describeContacts(bina)).contains("my sister", "Asha DEPARTED");
+    assertThat(describeInbox(asha)).containsExactly("my sister: private");
+    assertThat(describeInbox(other)).isEmpty();
+  }
+
+  @Test
+  void colleagueCannotHoldTheOffice() {
+    TestEndpoint asha = hire("Asha", "Red", "");
+    TestEndpoint bina = hire("Bina", "Red", "");
+    settle();
+
+    reportReplacement(asha, "North", "Bina");
+    settle();
+
+    assertThat(bina.getContact("North").problem()).isNull();
+  }
+
+  @Test
+  void cardHasNoAuthorityUntilTheNetworkFileNamesItsOffice() {
+    hire("Asha", "Red", "");
+    putRows(north, createRow("Bina", "Red", ""));
+    TestEndpoint bina = createEndpoint();
+    assertThat(bina.getMessenger().inspectCard(getWorker(north, "bina").card()))
+        .isEqualTo(new Card("North", false));
+    scanCard(bina, north, "bina");
+    settle();
+    assertThat(describeContacts(bina)).containsExactly("All INTRODUCED", "North", "Red INTRODUCED");
+
+    bina.installNetwork(network);
+    settle();
+
+    assertThat(describeContacts(bina)).containsExactly("All", "Asha", "North", "Red");
+  }
+
+  @Test
+  void ordinaryInvitationOfAnOfficeAcceptsNothingInAdvance() {
+    TestEndpoint guest = createPhone();
+    connect(north, "North", guest, "guest");
+    north.getMessenger().createGroup("news", List.of("guest"), true);
+    settle();
+
+    assertThat(describeContacts(guest)).containsExactly("North", "news INTRODUCED");
+  }
+
+  @Test
+  void unlistedNodeTakesNoStaff() {
+    assertThatThrownBy(() -> putRows(createPhone(), createRow("Asha", "", "")))
+        .hasMessageContaining("does not name it");
+  }
+
+  @Test
+  void onePhoneCannotTakeTwoRows() {
+    TestEndpoint asha = hire("Asha", "Red", "");
+    TestEndpoint chet = hire("Chet", "Blue", "");
+    putRows(north, createRow("Bina", "Blue", ""));
+    settle();
+
+    scanCard(asha, north, "bina");
+    settle();
+    chet.getMessenger()
+        .listContacts()
+        .forEach(contact -> assertThat(contact.name()).isIn("All", "Blue", "North"));
+    assertThat(describeContacts(north)).contains("Asha", "Bina RECONNECT_REQUESTED");
+    assertThatThrownBy(() -> north.confirmContact("Bina")).hasMessageContaining("another worker");
+    north.getMessenger().declineContact(north.getContact("Bina").id());
+    scanCard(createPhone(), north, "bina");
+    settle();
+
+    assertThat(describeContacts(chet)).contains("Bina");
+  }
+
+  @Test
+  void listIsSplitBeyondItsLimitAndAFreedSlotIsUsedAgain() {
+    TestEndpoint office = new TestEndpoint(clock, NetworkFile.getAdHoc(), 99, 32_000_000);
+    Office staff = office.getMessenger().getOffice();
+    staff.putStaff(
+        IntStream.rangeClosed(0, Office.MAX_LIST_MEMBERS)
+            .mapToObj(index -> createRow("W" + index, "", ""))
+            .toList());
+    staff.removeStaff(List.of("w0"));
+    staff.putStaff(List.of(createRow("Asha", "", "")));
+
+    assertThat(staff.listSplitLists()).isEqualTo(Map.of("All", List.of("All (1)", "All (2)")));
+    assertThat(office.getMessenger().findContact("All")).isNull();
+    assertThat(office.getContact("All (1)").group().memberIds()).hasSize(Office.MAX_LIST_MEMBERS);
+    assertThat(office.getContact("All (2)").group().memberIds()).hasSize(1);
+  }
+}
