@@ -62,7 +62,7 @@ final class CardPage {
         + escape(entry.village())
         + "</p><small dir='auto'><b>"
         + escape(officeName)
-        + "</b></small><small>In Driftpost: Add a contact, then Scan. It works once."
+        + "</b></small><small>In Driftpost: Add contact, Use an invitation, Scan. It works once."
         + " Show it to nobody.</small></div></article>\n";
   }
 

@@ -139,6 +139,7 @@ public final class JsonViews {
         Json.createObject()
             .put("announce_only", group.announceOnly())
             .put("owned", group.owned())
+            .put("managed", group.managed())
             .put("membership", formatName(group.membership()));
     group.memberIds().stream().map(JsonViews::formatId).forEach(view.putArray("member_ids")::add);
     return view;

@@ -39,10 +39,15 @@ public record Contact(
    * Marks a contact as a team or an announcement list.
    *
    * @param owned whether this node created it
+   * @param managed whether an office's staff sheet decides its members
    * @param memberIds the contacts that a message goes to; at a list's member, only the creator
    */
   public record Group(
-      boolean announceOnly, boolean owned, List<Long> memberIds, Membership membership) {}
+      boolean announceOnly,
+      boolean owned,
+      boolean managed,
+      List<Long> memberIds,
+      Membership membership) {}
 
   /**
    * Another member's addition to a team, or its end.

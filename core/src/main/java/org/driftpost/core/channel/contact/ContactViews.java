@@ -329,6 +329,10 @@ public record ContactViews(
       }
     }
     return new Contact.Group(
-        roster.group().isList, roster.isOwned(), new ArrayList<>(memberIds), membership);
+        roster.group().isList,
+        roster.isOwned(),
+        roster.group().isManaged,
+        new ArrayList<>(memberIds),
+        membership);
   }
 }

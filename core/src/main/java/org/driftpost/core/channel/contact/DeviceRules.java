@@ -29,7 +29,8 @@ record DeviceRules(FactIndex facts, ContactStore contacts, Offices offices, long
     return origin != null
             && offices.isRevoked(origin.getLog().issuerId())
             && origin.getDeviceId() == contact.deviceId
-            && contact.introducerId != 0 ? List.of(origin)
+            && contact.introducerId != 0
+        ? List.of(origin)
         : List.of();
   }
 

@@ -36,7 +36,7 @@ record OfficeFollower(
           && rules.isOffice(officeId)
           && member.isActiveOn(contact.deviceId)) {
         store.requireSpace(0);
-        
+
         contact.origin = member.findBind();
         contact.introducerId = office.id;
         contacts.save(contact);

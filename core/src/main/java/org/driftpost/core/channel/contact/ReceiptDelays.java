@@ -14,7 +14,8 @@ final class ReceiptDelays {
   private ReceiptDelays() {}
 
   static long add(long word, long delaySeconds) {
-    long code = 1 + Math.round(CODES_PER_E_FOLD * StrictMath.log(Math.max(1, delaySeconds)));
+    long code =
+        1 + Math.round(CODES_PER_E_FOLD * StrictMath.log((double) Math.max(1, delaySeconds)));
     return word << Byte.SIZE | Math.min(code, 0xff);
   }
 

@@ -21,6 +21,7 @@ import { createIntroduceScreen, createReportScreen } from './screens/introduce.j
 import { createInvitationScreen } from './screens/invitation.js';
 import { createMenuScreen } from './screens/menu.js';
 import { createPositionScreen } from './screens/position.js';
+import { createStaffScreen } from './screens/staff.js';
 import { createTravelScreen, createTripScreen } from './screens/travel.js';
 import { createWarningsScreen } from './screens/warnings.js';
 import { getConversation, getStatus, refreshStore, startPolling, storeChanged } from './store.js';
@@ -48,6 +49,7 @@ const SCREENS = new Map([
   ['invite', createInviteScreen],
   ['menu', createMenuScreen],
   ['position', createPositionScreen],
+  ['staff', createStaffScreen],
   ['travel', createTravelScreen],
   ['trip', createTripScreen],
   ['warnings', createWarningsScreen],

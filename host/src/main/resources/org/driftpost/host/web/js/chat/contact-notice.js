@@ -83,6 +83,13 @@ const BUTTON_FACTORIES = {
     createButton('introduction.decline', () => declineContact(contact)),
     createDecisionButton('reconnect', acceptContact, contact, PRIMARY),
   ],
+  departed: (contact) => [createRemoveButton(contact), createDecisionButton('keep_contact', declineContact, contact)],
+  introducer_revoked: (contact) => [
+    createRemoveButton(contact),
+    createDecisionButton('keep_contact', acceptContact, contact),
+  ],
+  office_revoked: () => null,
+  office_team: () => null,
   superseded: (contact) => createDecisionButton('take_back', acceptContact, contact),
 };
 

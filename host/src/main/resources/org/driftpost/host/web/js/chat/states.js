@@ -49,7 +49,10 @@ export function isFailedState(messageState) {
 export function getCondition(contact) {
   const { problem, state, group } = contact;
   if (hasEndedMembership(contact)) {
-    return `group_${group.membership}`;
+    return problem === 'office_revoked' ? problem : `group_${group.membership}`;
+  }
+  if (group && group.owned && group.managed && !group.announce_only) {
+    return 'office_team';
   }
   const isDeserted = group && !group.owned && state === 'established' && group.member_ids.length === 0;
   return isDeserted ? 'group_deserted' : problem || state;

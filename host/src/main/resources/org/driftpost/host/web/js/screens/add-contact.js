@@ -1,6 +1,7 @@
 // The two ways to add a contact: invite them, or use their invitation.
 
-import { ApiError } from '../api/errors.js';
+import { callApi } from '../api/client.js';
+import { ApiError, ignoreApiError } from '../api/errors.js';
 import { createElement } from '../dom.js';
 import { translate } from '../i18n.js';
 import { openScreen, openTopScreen } from '../router.js';
@@ -14,6 +15,7 @@ import {
   createParagraph,
   getName,
 } from '../widgets/controls.js';
+import { mayOpenDialog, openFormDialog } from '../widgets/dialog.js';
 import { createPage } from '../widgets/layout.js';
 import { showToast } from '../widgets/toast.js';
 
@@ -50,12 +52,33 @@ export function createInviteScreen() {
   return { content: createPage(translate('invite.title'), form) };
 }
 
+/** Returns whether `uri` is an office's card, which needs one confirmation and no name. */
+async function offerCard(uri) {
+  const { hash } = location;
+  const card = await callApi('POST', '/v1/cards/inspect', { uri });
+  if (card.office && mayOpenDialog(hash)) {
+    openFormDialog('card', {
+      values: card,
+      children: createParagraph(card.authorized ? 'card.text' : 'card.unlisted', card),
+      action: () => changeNode('POST', '/v1/contacts', { uri }),
+      onDone: (office) => openTopScreen('chat', office.contact_id),
+    });
+  }
+  return Boolean(card.office);
+}
+
 export function createAcceptScreen() {
   const nameInput = createInput('name');
-  const code = createCodeField('accept.code', () => nameInput.focus());
+  // The submission reports what is wrong with a code.
+  const offerEnteredCard = () => offerCard(code.input.value).catch(ignoreApiError);
+  const code = createCodeField('accept.code', async () => (await offerEnteredCard()) || nameInput.focus());
+  code.input.addEventListener('input', ({ inputType }) => inputType === 'insertFromPaste' && offerEnteredCard());
   const acceptInvitation = async () => {
     if (!code.input.value.trim()) {
       throw new ApiError('invitation_invalid');
+    }
+    if (await offerCard(code.input.value)) {
+      return;
     }
     const knownIds = listConversations().map((known) => known.contact_id);
     const contact = await changeNode('POST', '/v1/contacts', {

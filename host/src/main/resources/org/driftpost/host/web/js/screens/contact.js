@@ -128,7 +128,8 @@ function renderMembers(list, { member_ids: memberIds }) {
 
 function createBody(memberList, contact) {
   const { contact_id, name, state, group } = contact;
-  const isMember = group && state !== 'introduced' && !hasEndedMembership(contact);
+  const isStaffGroup = group && group.owned && group.managed;
+  const isMember = group && state !== 'introduced' && !hasEndedMembership(contact) && !isStaffGroup;
   const markAllRead = () =>
     changeNode('POST', '/v1/read-marks', { contact_id, all: true }).then(goBack);
   const menu = [
@@ -166,6 +167,8 @@ function createBody(memberList, contact) {
     createParagraph(
       group ? `group.${group.announce_only ? 'list' : 'team'}` : `contact.${getCondition(contact)}`,
     ),
+    contact.office && createParagraph('contact.office'),
+    contact.staff_id && createParagraph('contact.staff_id', { id: contact.staff_id }),
     contact.introduced_by &&
       createParagraph('contact.introduced_by', { introducer: contact.introduced_by }),
     contact.restored &&

@@ -23,6 +23,9 @@ import { getWarningTitleKey, listOpenWarnings } from './warnings.js';
 function getPreview(conversation) {
   const { draft, last_message: message, refused_count: refusedCount } = conversation;
   const condition = getCondition(conversation);
+  if (condition === 'office_team') {
+    return { icon: 'people', text: translate('contact.office_team') };
+  }
   if (!canWriteTo(conversation) || condition === 'unanswered') {
     return { icon: 'warning', text: translate(`contact.${condition}`), isProblem: true };
   }

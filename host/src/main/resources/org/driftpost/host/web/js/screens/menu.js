@@ -11,7 +11,7 @@ import {
   translate,
 } from '../i18n.js';
 import { openScreen } from '../router.js';
-import { changeNode, getStatus } from '../store.js';
+import { changeNode, getStatus, listConversations } from '../store.js';
 import { createMenuItem, createParagraph } from '../widgets/controls.js';
 import { openChoiceDialog } from '../widgets/dialog.js';
 import { createLiveScreen } from '../widgets/layout.js';
@@ -57,6 +57,7 @@ function selectValue() {
   const toMegabytes = (bytes) => Math.ceil(bytes / MEGABYTE);
   return {
     warningCount: status.warnings.length,
+    hasStaff: listConversations().some((contact) => contact.staff_id),
     travel: status.trip
       ? describeTrip(status.trip)
       : describePlace(status.current_village, status.current_zone),
@@ -67,11 +68,12 @@ function selectValue() {
   };
 }
 
-function createBody({ warningCount, travel, enrollment, retentionDays, lastEncounter, storage }) {
+function createBody({ warningCount, hasStaff, travel, enrollment, retentionDays, lastEncounter, storage }) {
   const createLink = (name, icon, detail) =>
     createMenuItem(`${name}.title`, icon, () => openScreen(name), { detail });
   const menu = [
     warningCount > 0 && createLink('warnings', 'warning'),
+    hasStaff && createLink('staff', 'people'),
     createLink('travel', 'trip', travel),
     createLink('enrollment', 'shield', enrollment),
     createMenuItem('menu.language', 'language', openLanguageDialog, {

@@ -1,0 +1,79 @@
+// At an office: how its own messages have fared in each village, and who is silent.
+
+import { callApi } from '../api/client.js';
+import { ignoreApiError } from '../api/errors.js';
+import { createElement, createUserText } from '../dom.js';
+import { formatDayAndTime, translate } from '../i18n.js';
+import { openTopScreen } from '../router.js';
+import { createActionButton, createParagraph } from '../widgets/controls.js';
+import { openMenuDialog } from '../widgets/dialog.js';
+import { createListPage } from '../widgets/layout.js';
+import { SearchableList } from '../widgets/searchable-list.js';
+
+const HOUR_SECONDS = 3600;
+
+function describeShare(village) {
+  return village.message_count === 0
+    ? translate('staff.no_messages')
+    : translate('staff.confirmed', {
+        percent: Math.floor(100 * village.confirmed_share),
+        count: village.message_count,
+      });
+}
+
+function createTwoLineRow(name, detail, isProblem, action) {
+  return createActionButton(
+    'button.row',
+    action,
+    createElement(
+      'span.lines',
+      {},
+      createElement('span.line', {}, createUserText('span.name', name)),
+      createElement(isProblem ? 'span.line.problem' : 'span.line', {}, createUserText('span.preview', detail)),
+    ),
+  );
+}
+
+function openVillageDialog(village) {
+  const createWorkerRow = (worker, detail) =>
+    createTwoLineRow(worker.name, detail, true, () =>
+      dialog.close().then(() => openTopScreen('chat', worker.contact_id)),
+    );
+  const describeSilence = ({ last_heard: time }) =>
+    time ? translate('staff.silent_since', { time: formatDayAndTime(time) }) : translate('staff.silent');
+  const toHours = (seconds) => Math.ceil(seconds / HOUR_SECONDS);
+  const content = [
+    createParagraph('staff.workers', { workers: village.worker_count, cards: village.unused_card_count }),
+    createElement('p', {}, describeShare(village)),
+    village.median_delay_seconds !== null &&
+      createParagraph('staff.delay', {
+        median: toHours(village.median_delay_seconds),
+        slow: toHours(village.p90_delay_seconds),
+      }),
+    village.needs_decision.map((worker) => createWorkerRow(worker, translate('staff.needs_decision'))),
+    village.silent.map((worker) => createWorkerRow(worker, describeSilence(worker))),
+  ];
+  const dialog = openMenuDialog(village.name, content, []);
+}
+
+function createVillageRow(village) {
+  const count = village.silent.length + village.needs_decision.length;
+  const share = describeShare(village);
+  const detail = count > 0 ? `${translate('staff.attention', { count })} · ${share}` : share;
+  return createTwoLineRow(village.name, detail, count > 0, () => openVillageDialog(village));
+}
+
+export function createStaffScreen() {
+  const list = new SearchableList('staff.search', createVillageRow, translate('staff.empty'));
+  const instruction = createElement('div', {}, createParagraph('staff.text'));
+  const loadStatus = async () => {
+    const { state } = await callApi('GET', '/v1/office');
+    if (state === 'awaiting_sync' || state === 'revoked') {
+      instruction.append(createElement('p.error', {}, translate(`staff.${state}`)));
+    }
+    const villages = await callApi('GET', '/v1/staff/status');
+    list.setItems(villages.map((village) => ({ ...village, name: village.village })));
+  };
+  loadStatus().catch(ignoreApiError);
+  return { content: createListPage(translate('staff.title'), instruction, list.element) };
+}
