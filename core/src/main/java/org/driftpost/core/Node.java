@@ -364,6 +364,14 @@ public final class Node implements AutoCloseable {
     loaded.records.prepareSpace();
   }
 
+  /**
+   * Optional, for a host of many nodes: frees the hash tables over the carried copies, a quarter of
+   * their memory. The next encounter builds them again. It never changes what the node does.
+   */
+  public void releaseTables() {
+    loaded.copies.releaseTables();
+  }
+
   public NetworkFile getNetwork() {
     return refreshNode().network;
   }

@@ -8,14 +8,20 @@ import org.driftpost.core.envelope.Vaccine;
 
 /**
  * The items of a cache file. The first byte gives the kind and the length: an envelope, a vaccine
- * with its expiry hour, or a checksum.
+ * with its expiry hour, or the checksum of a write. In a file, an envelope or a vaccine is followed
+ * by a checksum of its own.
  */
 public final class CacheItem {
   public static final int VACCINE_BYTES = 1 + Vaccine.BYTES + 3;
   public static final int MAX_BYTES = Envelope.MAX_BYTES;
 
+  /** The longest item in a file. */
+  public static final int MAX_STORED_BYTES = MAX_BYTES + Character.BYTES;
+
   static final byte CHECKSUM = 0x7f;
   static final int CHECKSUM_BYTES = 1 + Integer.BYTES;
+
+  static final int ITEM_CHECKSUM_BYTES = Character.BYTES;
 
   private static final byte VACCINE = 0x70;
   private static final int[] LENGTHS =
@@ -26,6 +32,12 @@ public final class CacheItem {
   /** Returns the length of the item that starts with {@code firstByte}, or 0 if none does. */
   public static int getLength(byte firstByte) {
     return LENGTHS[firstByte & 0xff];
+  }
+
+  /** As {@link #getLength}, with the checksum that follows the item in a file. */
+  public static int getStoredLength(byte firstByte) {
+    int length = getLength(firstByte);
+    return length > CHECKSUM_BYTES ? length + ITEM_CHECKSUM_BYTES : length;
   }
 
   private static int computeLength(int firstByte) {
@@ -53,9 +65,17 @@ public final class CacheItem {
         .array();
   }
 
-  /** Returns a 16-bit checksum of the item at {@code offset}. */
-  static int computeChecksum(byte[] buffer, int offset) {
-    return (char) CacheLog.computeChecksum(buffer, offset, offset + getLength(buffer[offset]));
+  /** Writes the checksum of the item at {@code offset} after it. */
+  static void writeChecksum(byte[] buffer, int offset) {
+    int end = offset + getLength(buffer[offset]);
+    Pack.shortToBigEndian((short) CacheLog.computeChecksum(buffer, offset, end), buffer, end);
+  }
+
+  /** Returns whether {@code buffer} starts with an item of {@code length} and its checksum. */
+  static boolean isIntact(byte[] buffer, int length) {
+    return getLength(buffer[0]) == length
+        && Pack.bigEndianToShort(buffer, length)
+            == (short) CacheLog.computeChecksum(buffer, 0, length);
   }
 
   static int getVaccineExpiryHour(byte[] buffer, int offset) {

@@ -1,7 +1,7 @@
 package org.driftpost.core.carry;
 
 import com.carrotsearch.hppc.IntArrayList;
-import com.carrotsearch.hppc.LongLongHashMap;
+import com.carrotsearch.hppc.LongIntHashMap;
 import java.nio.Buffer;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The saved attributes of the copies: back-off, weight, hint, label and flags. A save writes only
@@ -24,23 +24,26 @@ import java.util.function.IntToLongFunction;
  */
 final class CacheState {
   /** What one cache copy adds to a batch. */
-  static final int ENTRY_BYTES = 7;
+  static final int ENTRY_BYTES = 6;
 
   /** The attributes of an item that was garbage at the last save. */
-  static final long DEAD = 0;
+  static final int DEAD = 0;
 
   /** The attributes of an item that is newer than the last save. */
-  static final long UNKNOWN = -1;
+  static final int UNKNOWN = -1;
 
   /** Shorter than every item but a checksum, so a rounded offset still identifies its item. */
-  private static final int OFFSET_UNIT_BYTES = 8;
+  private static final int OFFSET_UNIT_BYTES = 16;
 
-  private static final int PRIVATE_BIT = 0x80;
+  // Attributes have the flags in their low bits, and then these fields.
+  private static final int PRIVATE_BIT = 1 << 7;
+  private static final int HINT_SHIFT = 8;
+  private static final int WEIGHT_SHIFT = 16;
+  private static final int ACKNOWLEDGED_BIT = 1 << 28;
+  private static final int BACKOFF_SHIFT = 29;
+  private static final int ATTRIBUTE_BITS = 31;
+  private static final int ATTRIBUTE_MASK = -1 >>> (Integer.SIZE - ATTRIBUTE_BITS);
 
-  /** Above the weight code, which has 15 bits. */
-  private static final int ACKNOWLEDGED_BIT = 1 << 31;
-
-  private static final int BACKOFF_BITS = 3;
   private static final int SIZE_UNIT_COUNT = 128;
   private static final int COUNTED_GROUP = CacheLog.MAX_SEGMENT_COUNT;
   private static final int SEGMENT_HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
@@ -58,9 +61,9 @@ final class CacheState {
     int coveredBytes;
   }
 
-  private final LongLongHashMap attributesByCountedKey = new LongLongHashMap();
+  private final LongIntHashMap attributesByCountedKey = new LongIntHashMap();
   private final TreeMap<Long, SavedSegment> segmentsBySequence = new TreeMap<>();
-  private long[] attributesByUnit = {};
+  private int[] attributesByUnit = {};
   private CharBuffer indexSizes = CharBuffer.allocate(0);
   long stayId = Long.MIN_VALUE;
   byte[] stayState = {};
@@ -162,21 +165,21 @@ final class CacheState {
    * Returns the attributes of a segment's items, {@link #DEAD} or {@link #UNKNOWN}, by offset. The
    * function is valid until the next call.
    */
-  IntToLongFunction getAttributes(CacheLog.Segment segment) {
+  IntUnaryOperator getAttributes(CacheLog.Segment segment) {
     SavedSegment saved = segmentsBySequence.getOrDefault(segment.sequence, new SavedSegment());
     int unitCount = segment.size / OFFSET_UNIT_BYTES + 1;
     if (attributesByUnit.length < unitCount) {
       int maxBytes =
           segmentsBySequence.values().stream().mapToInt(s -> s.coveredBytes).max().orElse(0);
-      attributesByUnit = new long[Math.max(unitCount, maxBytes / OFFSET_UNIT_BYTES + 1)];
+      attributesByUnit = new int[Math.max(unitCount, maxBytes / OFFSET_UNIT_BYTES + 1)];
     }
     Arrays.fill(attributesByUnit, 0, unitCount, DEAD);
     for (Run run : saved.runs) {
       ByteBuffer input = run.entries;
       for (int position = 0; position < input.limit(); position += ENTRY_BYTES) {
-        int highBits = input.getInt(position) >>> Byte.SIZE;
-        int unit = highBits >>> BACKOFF_BITS;
-        long attributes = toLong(highBits & ((1 << BACKOFF_BITS) - 1), input.getInt(position + 3));
+        long entry = toLong(input.getChar(position), input.getInt(position + Character.BYTES));
+        int unit = (int) (entry >>> ATTRIBUTE_BITS);
+        int attributes = (int) entry & ATTRIBUTE_MASK;
         // A power loss may have truncated the segment.
         if (unit < unitCount) {
           attributesByUnit[unit] = run.earlierStay ? applyStayEnd(attributes) : attributes;
@@ -192,26 +195,27 @@ final class CacheState {
     return number < indexSizes.limit() ? SIZE_UNIT_COUNT * indexSizes.get(number) : 0;
   }
 
-  long getCountedAttributes(int recordId, long address) {
+  int getCountedAttributes(int recordId, long address) {
     return attributesByCountedKey.getOrDefault(getCountedKey(recordId, address), UNKNOWN);
   }
 
-  static Label getLabel(long attributes) {
+  static Label getLabel(int attributes) {
     return (attributes & PRIVATE_BIT) == 0 ? Label.LOCAL : Label.PRIVATE;
   }
 
-  static int getFlags(long attributes) {
-    return (int) attributes & (PRIVATE_BIT - 1);
+  static int getFlags(int attributes) {
+    return attributes & (PRIVATE_BIT - 1);
   }
 
   /** Applies the back-off, the weight, the hint and a gateway's acknowledgment. */
-  static void applyAttributes(long attributes, CopyIndex index, int slot) {
-    index.setBackoff(slot, (int) (attributes >>> Integer.SIZE));
-    index.setWeight(slot, Weight.decode(((int) attributes & ~ACKNOWLEDGED_BIT) >>> Short.SIZE));
-    if (((int) attributes & ACKNOWLEDGED_BIT) != 0) {
+  static void applyAttributes(int attributes, CopyIndex index, int slot) {
+    index.setBackoff(slot, attributes >>> BACKOFF_SHIFT);
+    int packedWeight = attributes >>> WEIGHT_SHIFT & ((1 << Weight.PACKED_BITS) - 1);
+    index.setWeight(slot, Weight.decode(Weight.unpack(packedWeight)));
+    if ((attributes & ACKNOWLEDGED_BIT) != 0) {
       index.setAcknowledged(slot, true);
     }
-    index.setHint(slot, (int) attributes >>> Byte.SIZE & 0xff);
+    index.setHint(slot, attributes >>> HINT_SHIFT & CopyIndex.NO_HINT);
   }
 
   /** Returns the slot of the copy's segment, or {@link #COUNTED_GROUP}. */
@@ -234,29 +238,31 @@ final class CacheState {
     for (int i = 0; i < slots.size(); i++) {
       int slot = slots.buffer[i];
       int location = index.getLocation(slot);
-      int lowBits = index.getHint(slot) << Byte.SIZE | labelBit | index.getFlags(slot);
-      int highBits =
-          index.getWeightCode(slot) << Short.SIZE
-              | (index.isAcknowledged(slot) ? ACKNOWLEDGED_BIT : 0);
+      int attributes =
+          (index.isAcknowledged(slot) ? ACKNOWLEDGED_BIT : 0)
+              | index.getPackedWeight(slot) << WEIGHT_SHIFT
+              | index.getHint(slot) << HINT_SHIFT
+              | labelBit
+              | index.getFlags(slot);
       int group = getGroup(index, slot);
       int position = positions[group];
       if (group == COUNTED_GROUP) {
         output.putLong(position, getCountedKey(location, index.getAddress(slot)));
-        output.putInt(position + Long.BYTES, highBits | lowBits);
+        output.putInt(position + Long.BYTES, attributes);
         positions[group] += COUNTED_ENTRY_BYTES;
       } else {
-        putEntry(output, position, location, toLong(index.getBackoff(slot), highBits | lowBits));
+        putEntry(output, position, location, index.getBackoff(slot) << BACKOFF_SHIFT | attributes);
         positions[group] += ENTRY_BYTES;
       }
     }
   }
 
   /** The entry of a cache item is its rounded offset above its attributes. */
-  private static void putEntry(ByteBuffer output, int position, int location, long attributes) {
-    int unit = CacheLog.getOffset(location) / OFFSET_UNIT_BYTES;
-    output.putInt(
-        position, (unit << BACKOFF_BITS | (int) (attributes >>> Integer.SIZE)) << Byte.SIZE);
-    output.putInt(position + 3, (int) attributes);
+  private static void putEntry(ByteBuffer output, int position, int location, int attributes) {
+    long entry =
+        (long) (CacheLog.getOffset(location) / OFFSET_UNIT_BYTES) << ATTRIBUTE_BITS | attributes;
+    output.putChar(position, (char) (entry >>> Integer.SIZE));
+    output.putInt(position + Character.BYTES, (int) entry);
   }
 
   private void decodeBatch(ByteBuffer input, boolean earlierStay) {
@@ -265,7 +271,7 @@ final class CacheState {
     input.get(stayState);
     for (int remaining = input.getInt(); remaining > 0; remaining--) {
       long key = input.getLong();
-      long attributes = toLong(0, input.getInt());
+      int attributes = input.getInt() & ATTRIBUTE_MASK;
       attributesByCountedKey.put(key, earlierStay ? applyStayEnd(attributes) : attributes);
     }
     while (input.remaining() >= SEGMENT_HEADER_BYTES) {
@@ -286,9 +292,10 @@ final class CacheState {
   }
 
   /** Changes saved attributes as {@link CopyIndex#resetStayAttributes} changes those in memory. */
-  private static long applyStayEnd(long attributes) {
+  private static int applyStayEnd(int attributes) {
     int clearedFlag = (attributes & CopyIndex.AUTHORED) == 0 ? CopyIndex.AT_RELAY : 0;
-    return attributes == DEAD ? DEAD : toLong(0, ((int) attributes & ~clearedFlag) | PRIVATE_BIT);
+    int clearedBits = CopyIndex.MAX_BACKOFF << BACKOFF_SHIFT | clearedFlag;
+    return attributes == DEAD ? DEAD : (attributes & ~clearedBits) | PRIVATE_BIT;
   }
 
   /** A record ID is reused, so the key includes part of the address. */

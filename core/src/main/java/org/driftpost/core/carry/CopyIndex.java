@@ -3,16 +3,17 @@ package org.driftpost.core.carry;
 import com.carrotsearch.hppc.BitMixer;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import org.driftpost.core.crypto.AddressPrf;
+import org.driftpost.core.envelope.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies by address, as dense parallel arrays, so that planning an encounter is a sequential scan.
- * A removal moves the last entry into the freed slot: keep addresses across calls, not slots.
+ * Copies by address, in dense columns, so that planning an encounter is a sequential scan. A
+ * removal moves the last entry into the freed slot: keep addresses across calls, not slots.
  */
 public final class CopyIndex {
   public static final int ABSENT = -1;
@@ -47,28 +48,36 @@ public final class CopyIndex {
   /** Leaves bits of an int for a rank beside the slot. */
   public static final int SLOT_BITS = 22;
 
-  // The fields of an element of attributes, from the low bits.
-  private static final int WEIGHT_MASK = Weight.CODE_LIMIT - 1;
-  private static final int ZONE_SHIFT = 16;
-  private static final int HINT_SHIFT = 32;
-  private static final int EXPIRY_SHIFT = 40;
-  private static final int EXPIRY_MASK = (1 << 21) - 1;
-  private static final int BACKOFF_SHIFT = 61;
+  /** The bits of a location: a record ID, or a position in the {@link CacheLog}. */
+  static final int LOCATION_BITS = 28;
 
-  // The fields of an element of payloads, below which is the location.
-  private static final int CHECKSUM_SHIFT = 32;
-  private static final int LENGTH_SHIFT = 48;
+  static final int MAX_BACKOFF = 3;
 
-  private static final int MAX_BACKOFF = 7;
-  private static final int MIN_SPARE_COUNT = 16;
-  private static final int SMALL_SPARE_COUNT = 512;
+  // The fields of the attributes, from the low bits. An offer reads them together.
+  private static final int FLAGS_MASK = (1 << 7) - 1;
+  private static final int BACKOFF_SHIFT = 7;
+  private static final int HINT_SHIFT = 9;
+  private static final int EXPIRY_SHIFT = 17;
+  private static final int EXPIRY_MASK = (1 << 19) - 1;
+  private static final int WEIGHT_SHIFT = 36;
+  private static final int WEIGHT_MASK = (1 << Weight.PACKED_BITS) - 1;
+  private static final int ZONE_SHIFT = 48;
+
+  /** A payload is the size class above the location. */
+  private static final int LOCATION_MASK = (1 << LOCATION_BITS) - 1;
+
   private static final int MAX_SHARED_PREFIX_COUNT = 4;
   private static final int LOGGED_REMOVAL_COUNT = 256;
 
   /** Above what a relay's stream gives a copy, so few copies of a large store are this heavy. */
   private static final int HEAVY_WEIGHT_CODE = Weight.encode(0.6f);
 
-  private final SlotTable table;
+  private final EntryPages entries = new EntryPages();
+  private final long tableSeed;
+  private final boolean holdsVaccines;
+
+  /** Null until the first search, and after {@link #releaseTable}. */
+  private @Nullable SlotTable table;
 
   /** The slots that have changed since the state was saved, in more than weight or back-off. */
   final SlotBits unsavedSlots = new SlotBits();
@@ -78,19 +87,6 @@ public final class CopyIndex {
 
   /** See {@link #isAcknowledged}. Only a gateway sets any bit. */
   private final SlotBits acknowledgedSlots = new SlotBits();
-
-  private long[] addresses = new long[0];
-
-  /** The weight, zone, hint, expiry hour and back-off, which an offer reads together. */
-  private long[] attributes = new long[0];
-
-  private byte[] flags = new byte[0];
-
-  /**
-   * A record ID if the copy is counted, and otherwise a location in the {@link CacheLog}; the
-   * checksum of a cache copy; the length.
-   */
-  private long[] payloads = new long[0];
 
   /** The slots that have lately been added, or are authored. */
   private final SlotBits recentSlots = new SlotBits();
@@ -111,8 +107,9 @@ public final class CopyIndex {
   private long cacheBytes;
   private long countedBytes;
 
-  CopyIndex(long tableSeed) {
-    table = new SlotTable(tableSeed);
+  CopyIndex(long tableSeed, boolean holdsVaccines) {
+    this.tableSeed = tableSeed;
+    this.holdsVaccines = holdsVaccines;
   }
 
   public int getSize() {
@@ -135,11 +132,11 @@ public final class CopyIndex {
   }
 
   public long getAddress(int slot) {
-    return addresses[slot];
+    return entries.getAddress(slot);
   }
 
   public int getWeightCode(int slot) {
-    return (int) attributes[slot] & WEIGHT_MASK;
+    return Weight.unpack(getPackedWeight(slot));
   }
 
   public float getWeight(int slot) {
@@ -147,52 +144,58 @@ public final class CopyIndex {
   }
 
   public void setWeight(int slot, float weight) {
-    int code = Weight.encode(weight);
-    reweightedSlots.setIf(slot, (code ^ getWeightCode(slot)) >>> Weight.HALF_OCTAVE_SHIFT != 0);
-    setField(attributes, slot, 0, WEIGHT_MASK, code);
+    int packed = Weight.pack(weight);
+    reweightedSlots.setIf(slot, (packed ^ getPackedWeight(slot)) >>> Weight.HALF_OCTAVE_SHIFT != 0);
+    setField(slot, WEIGHT_SHIFT, WEIGHT_MASK, packed);
+  }
+
+  int getPackedWeight(int slot) {
+    return getField(slot, WEIGHT_SHIFT, WEIGHT_MASK);
   }
 
   /** Returns the destination zone. */
   public int getZone(int slot) {
-    return (int) attributes[slot] >>> ZONE_SHIFT;
+    return (int) (entries.getAttributes(slot) >>> ZONE_SHIFT);
   }
 
   /** Returns the expiry in hours since the Unix epoch. */
   public int getExpiryHour(int slot) {
-    return (int) (attributes[slot] >>> EXPIRY_SHIFT) & EXPIRY_MASK;
+    return Envelope.FIRST_HOUR + getField(slot, EXPIRY_SHIFT, EXPIRY_MASK);
   }
 
-  /** Returns how many offers of the copy in a row have found it held, up to 7. */
+  /** Returns how many offers of the copy in a row have found it held, up to 3. */
   public int getBackoff(int slot) {
-    return (int) (attributes[slot] >>> BACKOFF_SHIFT);
+    return getField(slot, BACKOFF_SHIFT, MAX_BACKOFF);
   }
 
   public void setBackoff(int slot, int backoff) {
-    setField(attributes, slot, BACKOFF_SHIFT, MAX_BACKOFF, Math.min(MAX_BACKOFF, backoff));
+    setField(slot, BACKOFF_SHIFT, MAX_BACKOFF, Math.min(MAX_BACKOFF, backoff));
   }
 
   /** Returns the lowest quantized route cost that the envelope is known to have had. */
   public int getHint(int slot) {
-    return (int) (attributes[slot] >>> HINT_SHIFT) & NO_HINT;
+    return getField(slot, HINT_SHIFT, NO_HINT);
   }
 
   public void setHint(int slot, int hint) {
     unsavedSlots.setIf(slot, hint != getHint(slot));
-    setField(attributes, slot, HINT_SHIFT, NO_HINT, hint);
+    setField(slot, HINT_SHIFT, NO_HINT, hint);
   }
 
   public int getLength(int slot) {
-    return (int) (payloads[slot] >>> LENGTH_SHIFT);
+    return holdsVaccines
+        ? CacheItem.VACCINE_BYTES
+        : Envelope.getSizeClassBytes(entries.getPayload(slot) >>> LOCATION_BITS);
   }
 
   /** Returns whether the copy has any flag of {@code mask}. */
   public boolean hasFlag(int slot, int mask) {
-    return (flags[slot] & mask) != 0;
+    return (getFlags(slot) & mask) != 0;
   }
 
   /** Returns 1 if the copy has {@code flag}, and otherwise 0, without a branch. */
   public int getFlagBit(int slot, int flag) {
-    return -(flags[slot] & flag) >>> (Integer.SIZE - 1);
+    return -(getFlags(slot) & flag) >>> (Integer.SIZE - 1);
   }
 
   /** Sets or clears flags other than {@link #COUNTED} and {@link #AUTHORED}. */
@@ -202,7 +205,7 @@ public final class CopyIndex {
     }
     unsavedSlots.set(slot);
     chargeUrgency(slot, -1);
-    flags[slot] = (byte) ((flags[slot] & ~flag) | (value ? flag : 0));
+    setField(slot, 0, flag, value ? flag : 0);
     chargeUrgency(slot, 1);
   }
 
@@ -220,22 +223,38 @@ public final class CopyIndex {
   public int getChargedBytes(int slot) {
     return hasFlag(slot, COUNTED)
         ? CountedRecords.getChargedBytes(getLength(slot))
-        : getLength(slot) + CacheState.ENTRY_BYTES;
+        : getLength(slot) + CacheItem.ITEM_CHECKSUM_BYTES + CacheState.ENTRY_BYTES;
   }
 
   /** Returns the slot of {@code address}, or {@link #ABSENT}. */
   public int find(long address) {
-    return table.find(address);
+    return size == 0 ? ABSENT : getTable().find(entries, address);
   }
 
   /** As {@link #find(long)}, but without a table lookup if the copy is still at {@code oldSlot}. */
   public int find(long address, int oldSlot) {
-    return oldSlot < size && addresses[oldSlot] == address ? oldSlot : find(address);
+    return oldSlot < size && getAddress(oldSlot) == address ? oldSlot : find(address);
   }
 
   /** Returns whether so many addresses share the prefix of this one that they must be forged. */
   public boolean isCrowded(long address) {
-    return table.countSharedPrefixes(address) >= MAX_SHARED_PREFIX_COUNT;
+    return getTable().countSharedPrefixes(entries, address) >= MAX_SHARED_PREFIX_COUNT;
+  }
+
+  /** Frees the hash table. The next search builds it again. */
+  void releaseTable() {
+    if (table != null) {
+      table.release();
+      table = null;
+    }
+  }
+
+  private SlotTable getTable() {
+    if (table == null) {
+      table = SlotTable.acquire();
+      table.rebuild(entries, size, entries.getCapacity() + size / 8, tableSeed);
+    }
+    return table;
   }
 
   /**
@@ -247,18 +266,18 @@ public final class CopyIndex {
     int count = Math.min(size, maxCount);
     int start = count == size ? 0 : (int) ((seed >>> 1) % size);
     SlotBits found = new SlotBits();
-    found.resize(addresses.length);
+    found.resize(size);
     long[] heavier = found.words;
     long[] recentBits = recentSlots.words;
     markHeavier(weightCodesByZone, start, Math.min(size, start + count), heavier);
     markHeavier(weightCodesByZone, 0, start + count - size, heavier);
     int remainingCount = count < size ? count : 0;
-    for (int word = recentBits.length - 1; word >= 0 && remainingCount > 0; word--) {
+    for (int word = heavier.length - 1; word >= 0 && remainingCount > 0; word--) {
       long bits = recentBits[word];
       remainingCount -= Long.bitCount(bits);
       for (; bits != 0; bits &= bits - 1) {
         int slot = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        heavier[word] |= (long) getHeavierBit(weightCodesByZone, slot) << slot;
+        heavier[word] |= getHeavierBit(weightCodesByZone, entries.getAttributes(slot)) << slot;
       }
     }
     return found.listSlots();
@@ -268,16 +287,20 @@ public final class CopyIndex {
   private void markHeavier(int[] weightCodesByZone, int start, int end, long[] heavier) {
     for (int slot = start; slot < end; ) {
       int word = slot / Long.SIZE;
+      long[] page = entries.getPage(slot);
+      int pageStart = EntryPages.ATTRIBUTES_START + EntryPages.getOffset(slot) - slot;
       long bits = 0;
       for (int wordEnd = Math.min(end, (word + 1) * Long.SIZE); slot < wordEnd; slot++) {
-        bits |= (long) getHeavierBit(weightCodesByZone, slot) << slot;
+        bits |= getHeavierBit(weightCodesByZone, page[pageStart + slot]) << slot;
       }
       heavier[word] |= bits;
     }
   }
 
-  private int getHeavierBit(int[] weightCodesByZone, int slot) {
-    return (weightCodesByZone[getZone(slot)] - getWeightCode(slot)) >>> (Integer.SIZE - 1);
+  private static long getHeavierBit(int[] weightCodesByZone, long attributes) {
+    int weightCode = Weight.unpack((int) (attributes >>> WEIGHT_SHIFT) & WEIGHT_MASK);
+    return ((long) weightCodesByZone[(int) (attributes >>> ZONE_SHIFT)] - weightCode)
+        >>> (Long.SIZE - 1);
   }
 
   /**
@@ -285,12 +308,7 @@ public final class CopyIndex {
    * with unpredictable branches would wait for one by one.
    */
   public void prefetchAttributes(int slot) {
-    prefetchedSum += (int) attributes[slot] + flags[slot];
-  }
-
-  /** As {@link #prefetchAttributes}, for the table entry at which a search will start. */
-  void prefetchEntry(long address) {
-    prefetchedSum += table.readHomeEntry(address);
+    prefetchedSum += (int) entries.getAttributes(slot);
   }
 
   /** Returns the slots whose expiry hours are outside the inclusive range, ascending. */
@@ -348,9 +366,9 @@ public final class CopyIndex {
     return find(address) != ABSENT;
   }
 
-  /** Writes the hashes of {@code count} addresses from {@code firstSlot} to {@code hashes}. */
+  /** Writes the hashes of {@code count} addresses from {@code firstSlot}, all of one page. */
   void hashAddresses(AddressPrf salt, int firstSlot, int count, long[] hashes) {
-    salt.apply(addresses, firstSlot, count, hashes, 0);
+    salt.apply(entries.getPage(firstSlot), EntryPages.getOffset(firstSlot), count, hashes, 0);
   }
 
   /** Returns the number of removals, modulo 2^32. */
@@ -382,43 +400,47 @@ public final class CopyIndex {
   }
 
   int getFlags(int slot) {
-    return flags[slot];
+    return getField(slot, 0, FLAGS_MASK);
   }
 
   int getLocation(int slot) {
-    return (int) payloads[slot];
+    return entries.getPayload(slot) & LOCATION_MASK;
   }
 
   void setLocation(int slot, int location) {
     unsavedSlots.set(slot);
-    setField(payloads, slot, 0, 0xffffffffL, location);
+    entries.setPayload(slot, (entries.getPayload(slot) & ~LOCATION_MASK) | location);
   }
 
-  int getChecksum(int slot) {
-    return (char) (payloads[slot] >>> CHECKSUM_SHIFT);
+  /**
+   * Adds a copy of an absent address, with the least weight and no hint, and returns its slot. The
+   * expiry is clamped to the range of an envelope's header.
+   */
+  int add(long address, int location, int sizeClass, int zone, int expiryHour, int flags) {
+    long attributes =
+        (long) zone << ZONE_SHIFT
+            | (long) Weight.pack(0) << WEIGHT_SHIFT
+            | (long) Math.max(0, Math.min(EXPIRY_MASK, expiryHour - Envelope.FIRST_HOUR))
+                << EXPIRY_SHIFT
+            | (long) NO_HINT << HINT_SHIFT
+            | flags;
+    return addEntry(address, attributes, sizeClass << LOCATION_BITS | location);
   }
 
-  void setChecksum(int slot, int checksum) {
-    setField(payloads, slot, CHECKSUM_SHIFT, 0xffff, checksum);
-  }
-
-  /** Adds a copy of an absent address, with the least weight and no hint, and returns its slot. */
-  int add(long address, int location, int length, int zone, int expiryHour, int flagBits) {
+  private int addEntry(long address, long attributes, int payload) {
     assert !contains(address) : "the address is already in the index";
-    if (size == addresses.length) {
-      resize(size + getSpareCount());
+    if (size == entries.getCapacity()) {
+      resize(size + 1);
+    }
+    if (table != null) {
+      if (size == table.getCapacity()) {
+        table.rebuild(entries, size, size + size / 2, tableSeed);
+      }
+      table.insert(address, size);
     }
     int slot = size++;
+    entries.setEntry(slot, address, attributes, payload);
     unsavedSlots.set(slot);
-    addresses[slot] = address;
-    attributes[slot] =
-        (long) Math.min(EXPIRY_MASK, expiryHour) << EXPIRY_SHIFT
-            | (long) NO_HINT << HINT_SHIFT
-            | (long) zone << ZONE_SHIFT
-            | Weight.encode(0);
-    flags[slot] = (byte) flagBits;
-    payloads[slot] = (long) length << LENGTH_SHIFT | Integer.toUnsignedLong(location);
-    table.insert(slot);
     recentSlots.set(slot);
     chargeBytes(slot, 1);
     return slot;
@@ -427,15 +449,10 @@ public final class CopyIndex {
   /** Moves a copy from the other label at the end of a stay. The caller clears {@code source}. */
   int addFrom(CopyIndex source, int slot) {
     int added =
-        add(
-            source.addresses[slot],
-            source.getLocation(slot),
-            source.getLength(slot),
-            source.getZone(slot),
-            source.getExpiryHour(slot),
-            source.getFlags(slot));
-    attributes[added] = source.attributes[slot];
-    payloads[added] = source.payloads[slot];
+        addEntry(
+            source.getAddress(slot),
+            source.entries.getAttributes(slot),
+            source.entries.getPayload(slot));
     acknowledgedSlots.put(added, source.acknowledgedSlots.get(slot));
     unsavedSlots.put(added, source.unsavedSlots.get(slot));
     reweightedSlots.put(added, source.reweightedSlots.get(slot));
@@ -447,30 +464,33 @@ public final class CopyIndex {
     for (int slot = 0; slot < size; slot++) {
       setBackoff(slot, 0);
       if (!hasFlag(slot, AUTHORED)) {
-        flags[slot] = (byte) (flags[slot] & ~AT_RELAY);
+        setField(slot, 0, AT_RELAY, 0);
       }
     }
   }
 
-  /** Makes space for {@code count} copies, and for the next few. */
+  /** Makes space for {@code count} copies. */
   void ensureCapacity(int count) {
-    if (count > addresses.length) {
-      resize(count + count / 32);
+    if (count > entries.getCapacity()) {
+      resize(count);
+    }
+    if (table != null && count > table.getCapacity()) {
+      releaseTable();
     }
   }
 
   void remove(int slot) {
     removedSlots[removalCount++ & (LOGGED_REMOVAL_COUNT - 1)] = slot;
     chargeBytes(slot, -1);
-    table.remove(slot);
     int last = --size;
-    if (slot != last) {
-      table.move(last, slot);
-      addresses[slot] = addresses[last];
-      attributes[slot] = attributes[last];
-      flags[slot] = flags[last];
-      payloads[slot] = payloads[last];
+    if (table != null) {
+      table.remove(getAddress(slot), slot);
+      if (slot != last) {
+        table.remove(getAddress(last), last);
+        table.insert(getAddress(last), slot);
+      }
     }
+    entries.setEntry(slot, getAddress(last), entries.getAttributes(last), entries.getPayload(last));
     unsavedSlots.move(last, slot);
     reweightedSlots.move(last, slot);
     acknowledgedSlots.move(last, slot);
@@ -484,31 +504,34 @@ public final class CopyIndex {
     countedBytes = 0;
     urgentBytes = 0;
     urgentAddresses.clear();
+    releaseTable();
     resize(0);
   }
 
-  /** Returns spare memory once it exceeds what one growth step leaves. */
+  /** Frees the pages that the next few copies do not need. */
   void trimToSize() {
-    if (addresses.length > size + getSpareCount() * 5 / 4) {
-      resize(size + getSpareCount() / 2);
+    int keptCount = size == 0 ? 0 : size + EntryPages.PAGE_SLOT_COUNT / 4;
+    if (entries.getCapacity() - keptCount >= EntryPages.PAGE_SLOT_COUNT) {
+      resize(keptCount);
     }
   }
 
-  private int getSpareCount() {
-    return MIN_SPARE_COUNT + Math.max(size / 8, Math.min(size / 2, SMALL_SPARE_COUNT));
+  private int getField(int slot, int shift, int mask) {
+    return (int) (entries.getAttributes(slot) >>> shift) & mask;
   }
 
-  private static void setField(long[] column, int slot, int shift, long mask, int value) {
-    column[slot] = (column[slot] & ~(mask << shift)) | (value & mask) << shift;
+  private void setField(int slot, int shift, long mask, int value) {
+    entries.setAttributes(
+        slot, (entries.getAttributes(slot) & ~(mask << shift)) | (value & mask) << shift);
   }
 
   private void chargeUrgency(int slot, int sign) {
     if (hasFlag(slot, URGENT)) {
       urgentBytes += (long) sign * getLength(slot);
       if (sign > 0) {
-        urgentAddresses.add(addresses[slot]);
+        urgentAddresses.add(getAddress(slot));
       } else {
-        urgentAddresses.remove(addresses[slot]);
+        urgentAddresses.remove(getAddress(slot));
       }
     }
   }
@@ -522,15 +545,15 @@ public final class CopyIndex {
     }
   }
 
-  private void resize(int capacity) {
-    addresses = Arrays.copyOf(addresses, capacity);
-    attributes = Arrays.copyOf(attributes, capacity);
-    flags = Arrays.copyOf(flags, capacity);
-    payloads = Arrays.copyOf(payloads, capacity);
-    unsavedSlots.resize(capacity);
-    reweightedSlots.resize(capacity);
-    acknowledgedSlots.resize(capacity);
-    recentSlots.resize(capacity);
-    table.rebuild(addresses, size);
+  private void resize(int slotCount) {
+    entries.resize(slotCount);
+    int capacity = entries.getCapacity();
+    // The bits grow by copying, so they take larger steps than the pages.
+    int bitCount = recentSlots.words.length * Long.SIZE;
+    if (bitCount < capacity || bitCount > capacity + capacity / 2) {
+      for (SlotBits bits : List.of(unsavedSlots, reweightedSlots, acknowledgedSlots, recentSlots)) {
+        bits.resize(capacity + capacity / 4);
+      }
+    }
   }
 }

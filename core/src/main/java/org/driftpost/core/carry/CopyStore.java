@@ -69,7 +69,11 @@ public final class CopyStore {
     counted = new CountedRecords(records);
     long seed = platform.random().nextLong();
     indexes =
-        List.of(new CopyIndex(seed), new CopyIndex(seed), new CopyIndex(seed), new CopyIndex(seed));
+        List.of(
+            new CopyIndex(seed, /* holdsVaccines= */ false),
+            new CopyIndex(seed, /* holdsVaccines= */ false),
+            new CopyIndex(seed, /* holdsVaccines= */ true),
+            new CopyIndex(seed, /* holdsVaccines= */ true));
     log = new CacheLog(storage, records.getCapacityBytes(), maxCarriedBytes, indexes);
     stateLog = new StateLog(storage);
   }
@@ -88,11 +92,9 @@ public final class CopyStore {
     return indexes.get(2 + label.ordinal());
   }
 
-  /** Starts the cache misses of finding {@code address} in every index. */
-  public void prefetchAddress(long address) {
-    for (int i = 0; i < indexes.size(); i++) {
-      indexes.get(i).prefetchEntry(address);
-    }
+  /** Frees the indexes' hash tables. The next search of each builds it again. */
+  public void releaseTables() {
+    indexes.forEach(CopyIndex::releaseTable);
   }
 
   public int getNowHour() {
@@ -204,9 +206,7 @@ public final class CopyStore {
       return CopyIndex.ABSENT;
     }
     reportStored(buffer, offset, true);
-    int slot = indexEnvelope(getCopies(label), buffer, offset, location, 0);
-    CacheLog.recordChecksum(getCopies(label), slot, buffer, offset);
-    return slot;
+    return indexEnvelope(getCopies(label), buffer, offset, location, 0);
   }
 
   /** Stages an envelope of this node, and returns its slot among the private copies, or absent. */
@@ -265,7 +265,7 @@ public final class CopyStore {
       int location = log.append(item, 0, item.length);
       if (location != CacheLog.NO_LOCATION) {
         int slot = indexVaccine(index, address, item, 0, location, flags);
-        CacheLog.recordChecksum(index, slot, item, 0);
+
         index.setWeight(slot, 1);
       }
     }
@@ -297,7 +297,7 @@ public final class CopyStore {
     int location = log.append(envelope, 0, envelope.length);
     if (location != CacheLog.NO_LOCATION) {
       slot = indexEnvelope(index, envelope, 0, location, 0);
-      CacheLog.recordChecksum(index, slot, envelope, 0);
+
       index.setWeight(slot, weight);
       index.setHint(slot, hint);
       index.setFlag(slot, CopyIndex.URGENT, urgent);
@@ -393,7 +393,7 @@ public final class CopyStore {
     return index.add(
         Envelope.getAddress(buffer, offset),
         location,
-        CacheItem.getLength(buffer[offset]),
+        Envelope.getSizeClass(buffer[offset]),
         resolveZone(Envelope.getZone(buffer, offset)),
         (int) (Envelope.getExpirySeconds(buffer, offset) / HOUR_SECONDS),
         flags);
@@ -403,7 +403,7 @@ public final class CopyStore {
       CopyIndex index, long address, byte[] item, int offset, int location, int flags) {
     int zone = resolveZone(Vaccine.getZone(item, offset + 1));
     int expiryHour = CacheItem.getVaccineExpiryHour(item, offset);
-    return index.add(address, location, CacheItem.VACCINE_BYTES, zone, expiryHour, flags);
+    return index.add(address, location, 0, zone, expiryHour, flags);
   }
 
   /** Frees an entry that another has made redundant, and its payload, without a report. */

@@ -3,29 +3,26 @@ package org.driftpost.core.carry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.bouncycastle.util.Pack;
+import org.driftpost.core.envelope.Envelope;
 
 /**
- * The start and the checksum of each item of a finished segment, and then a checksum of the file.
- * With it, opening a node need not read the payloads, and a later read verifies only its own item.
+ * The start of each item of a finished segment, and then a checksum of the file. With it, opening a
+ * node need not read the payloads, and a later read verifies only its own item.
  */
 final class HeaderFile {
   static final String SUFFIX = ".headers";
-
-  /** Covers an envelope's header, and a whole vaccine. */
-  private static final int HEADER_BYTES = CacheItem.VACCINE_BYTES;
 
   private HeaderFile() {}
 
   /** {@code content} is the verified segment. A failure only makes the next start slower. */
   static void write(SharedStorage storage, String segmentName, byte[] content, int size) {
     int fileBytes = Integer.BYTES;
-    for (int offset = 0; offset < size; offset += CacheItem.getLength(content[offset])) {
+    for (int offset = 0; offset < size; offset += CacheItem.getStoredLength(content[offset])) {
       fileBytes += getEntryBytes(content[offset]);
     }
     ByteBuffer headers = ByteBuffer.allocate(fileBytes);
-    for (int offset = 0; offset < size; offset += CacheItem.getLength(content[offset])) {
-      headers.put(content, offset, getEntryBytes(content[offset]) - Character.BYTES);
-      headers.putChar((char) CacheItem.computeChecksum(content, offset));
+    for (int offset = 0; offset < size; offset += CacheItem.getStoredLength(content[offset])) {
+      headers.put(content, offset, getEntryBytes(content[offset]));
     }
     headers.putInt(CacheLog.computeChecksum(headers.array(), 0, headers.position()));
     try {
@@ -47,7 +44,7 @@ final class HeaderFile {
     int offset = 0;
     int position = 0;
     while (position < end && CacheItem.getLength(headers[position]) > 0) {
-      offset += CacheItem.getLength(headers[position]);
+      offset += CacheItem.getStoredLength(headers[position]);
       position += getEntryBytes(headers[position]);
     }
     return position == end && offset == segmentBytes;
@@ -57,15 +54,13 @@ final class HeaderFile {
   static void forEachItem(byte[] headers, int size, SegmentReader.ItemHandler handler) {
     int offset = 0;
     for (int position = 0; position < size - Integer.BYTES; ) {
-      int end = position + getEntryBytes(headers[position]);
-      int checksum = Pack.bigEndianToShort(headers, end - Character.BYTES) & 0xffff;
-      handler.handleItem(offset, headers, position, checksum);
-      offset += CacheItem.getLength(headers[position]);
-      position = end;
+      handler.handleItem(offset, headers, position);
+      offset += CacheItem.getStoredLength(headers[position]);
+      position += getEntryBytes(headers[position]);
     }
   }
 
   private static int getEntryBytes(byte firstByte) {
-    return Math.min(HEADER_BYTES, CacheItem.getLength(firstByte)) + Character.BYTES;
+    return CacheItem.isEnvelope(firstByte) ? Envelope.HEADER_BYTES : CacheItem.getLength(firstByte);
   }
 }

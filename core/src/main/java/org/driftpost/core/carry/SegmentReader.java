@@ -9,7 +9,7 @@ final class SegmentReader {
      * Handles the item at {@code offset} of the segment. {@code buffer} has at least its header at
      * {@code position}.
      */
-    void handleItem(int offset, byte[] buffer, int position, int checksum);
+    void handleItem(int offset, byte[] buffer, int position);
   }
 
   private final SharedStorage storage;
@@ -35,8 +35,10 @@ final class SegmentReader {
       return;
     }
     int verifiedBytes = readVerified(segment);
-    for (int offset = 0; offset < verifiedBytes; offset += CacheItem.getLength(buffer[offset])) {
-      handler.handleItem(offset, buffer, offset, CacheItem.computeChecksum(buffer, offset));
+    for (int offset = 0;
+        offset < verifiedBytes;
+        offset += CacheItem.getStoredLength(buffer[offset])) {
+      handler.handleItem(offset, buffer, offset);
     }
   }
 
@@ -45,7 +47,7 @@ final class SegmentReader {
     segment.failed = segment.failed || !tryRead(segment.name, segment.size);
     int verifiedEnd = 0;
     for (int offset = 0; offset < segment.size && !segment.failed; ) {
-      int length = CacheItem.getLength(buffer[offset]);
+      int length = CacheItem.getStoredLength(buffer[offset]);
       if (length == 0 || offset + length > segment.size) {
         break;
       }

@@ -2,107 +2,138 @@ package org.driftpost.core.carry;
 
 import static org.driftpost.core.carry.CopyIndex.ABSENT;
 
-/** The hash table of a {@link CopyIndex}: finds the slot of an address, by linear probing. */
+import java.util.ArrayDeque;
+import java.util.Arrays;
+
+/**
+ * The hash table of a {@link CopyIndex}: finds the slot of an address. It is chained, so that
+ * building it takes no branch, and only about a nanosecond a slot. An idle index can therefore
+ * {@link #release} its table, whose memory the thread's next index then uses.
+ */
 final class SlotTable {
-  private static final int SLOT_MASK = (1 << CopyIndex.SLOT_BITS) - 1;
+  private static final int ENTRY_MASK = (1 << CopyIndex.SLOT_BITS) - 1;
+  private static final int MIN_CAPACITY = 256;
+  private static final int MAX_SLOTS_PER_BUCKET = 3;
 
-  /** Secret and odd, so that a peer cannot choose addresses that collide in the table. */
-  private final long multiplier;
+  /** The indexes of the two nodes of an encounter. */
+  private static final int MAX_RELEASED_COUNT = 8;
 
-  /** The index's column. */
-  private long[] addresses = {};
+  private static final ThreadLocal<ArrayDeque<SlotTable>> RELEASED_TABLES =
+      ThreadLocal.withInitial(ArrayDeque::new);
 
-  /** An entry is a tag of hash bits above slot + 1, so a miss reads no address. */
-  private int[] entries = new int[1];
+  /** The newest entry of each bucket. An entry is a slot plus 1, and 0 ends a chain. */
+  private int[] heads = {};
 
-  SlotTable(long seed) {
-    multiplier = seed | 1;
+  /** For each entry, a tag of hash bits above the next entry, so that a miss reads no address. */
+  private int[] links = {};
+
+  private long multiplier;
+  private int bucketShift;
+  private int capacity;
+
+  private SlotTable() {}
+
+  /** Returns a table, which needs {@link #rebuild}. */
+  static SlotTable acquire() {
+    SlotTable table = RELEASED_TABLES.get().pollLast();
+    return table != null ? table : new SlotTable();
   }
 
-  /** Indexes the first {@code size} elements of {@code column}, with space for the others. */
-  void rebuild(long[] column, int size) {
-    addresses = column;
-    entries = new int[column.length + column.length / 3 + 1];
-    for (int slot = 0; slot < size; slot++) {
-      insert(slot);
+  /** The caller must not use the table afterwards. */
+  void release() {
+    ArrayDeque<SlotTable> tables = RELEASED_TABLES.get();
+    if (tables.size() < MAX_RELEASED_COUNT) {
+      tables.addLast(this);
     }
   }
 
-  int find(long address) {
-    int tag = getTag(address);
-    for (int i = getHomeIndex(address); entries[i] != 0; i = getNextIndex(i)) {
-      if ((entries[i] & ~SLOT_MASK) == tag && addresses[getSlot(i)] == address) {
-        return getSlot(i);
+  /** Returns the number of slots that fit until the next {@link #rebuild}. */
+  int getCapacity() {
+    return capacity;
+  }
+
+  /**
+   * Indexes the first {@code size} entries, with space for at least {@code minCapacity}. {@code
+   * seed} must be secret, so that a peer cannot choose addresses that collide.
+   */
+  void rebuild(EntryPages entries, int size, int minCapacity, long seed) {
+    int slotCount = Math.max(MIN_CAPACITY, minCapacity);
+    int bucketCount = Integer.highestOneBit(slotCount);
+    if (heads.length < bucketCount) {
+      heads = new int[bucketCount];
+    }
+    if (links.length <= slotCount) {
+      links = new int[slotCount + 1];
+    }
+    multiplier = seed | 1;
+    bucketShift = Long.numberOfLeadingZeros(bucketCount - 1L);
+    capacity = Math.min(links.length - 1, MAX_SLOTS_PER_BUCKET * bucketCount);
+    Arrays.fill(heads, 0, bucketCount, 0);
+    for (int start = 0; start < size; start += EntryPages.PAGE_SLOT_COUNT) {
+      insertPage(entries.getPage(start), start, Math.min(EntryPages.PAGE_SLOT_COUNT, size - start));
+    }
+  }
+
+  private void insertPage(long[] page, int firstSlot, int count) {
+    int[] bucketHeads = heads;
+    int[] entryLinks = links;
+    int shift = bucketShift;
+    for (int i = 0; i < count; i++) {
+      long hash = hashPrefix(page[i]);
+      int bucket = (int) (hash >>> shift);
+      entryLinks[firstSlot + i + 1] = getTag(hash) | bucketHeads[bucket];
+      bucketHeads[bucket] = firstSlot + i + 1;
+    }
+  }
+
+  int find(EntryPages entries, long address) {
+    long hash = hashPrefix(address);
+    for (int entry = heads[getBucket(hash)]; entry != 0; entry = links[entry] & ENTRY_MASK) {
+      if ((links[entry] & ~ENTRY_MASK) == getTag(hash)
+          && entries.getAddress(entry - 1) == address) {
+        return entry - 1;
       }
     }
     return ABSENT;
   }
 
   /** Returns how many addresses start with the same 32 bits, which alone the table hashes. */
-  int countSharedPrefixes(long address) {
-    int tag = getTag(address);
+  int countSharedPrefixes(EntryPages entries, long address) {
+    long hash = hashPrefix(address);
     int count = 0;
-    for (int i = getHomeIndex(address); entries[i] != 0; i = getNextIndex(i)) {
-      boolean tagged = (entries[i] & ~SLOT_MASK) == tag;
-      count += tagged && (addresses[getSlot(i)] ^ address) >>> Integer.SIZE == 0 ? 1 : 0;
+    for (int entry = heads[getBucket(hash)]; entry != 0; entry = links[entry] & ENTRY_MASK) {
+      boolean tagged = (links[entry] & ~ENTRY_MASK) == getTag(hash);
+      count += tagged && (entries.getAddress(entry - 1) ^ address) >>> Integer.SIZE == 0 ? 1 : 0;
     }
     return count;
   }
 
-  /** Returns the entry at which a search for {@code address} starts. */
-  int readHomeEntry(long address) {
-    return entries[getHomeIndex(address)];
+  void insert(long address, int slot) {
+    long hash = hashPrefix(address);
+    links[slot + 1] = getTag(hash) | heads[getBucket(hash)];
+    heads[getBucket(hash)] = slot + 1;
   }
 
-  void insert(int slot) {
-    int i = getHomeIndex(addresses[slot]);
-    while (entries[i] != 0) {
-      i = getNextIndex(i);
+  void remove(long address, int slot) {
+    int bucket = getBucket(hashPrefix(address));
+    int next = links[slot + 1] & ENTRY_MASK;
+    int previous = heads[bucket];
+    if (previous == slot + 1) {
+      heads[bucket] = next;
+      return;
     }
-    entries[i] = getTag(addresses[slot]) | (slot + 1);
-  }
-
-  /** Records that the address at {@code source} is about to move to {@code target}. */
-  void move(int source, int target) {
-    entries[findEntryIndex(source)] += target - source;
-  }
-
-  /** Backward-shift deletion: later entries of the cluster move up, so no tombstone is needed. */
-  void remove(int slot) {
-    int gap = findEntryIndex(slot);
-    for (int i = getNextIndex(gap); entries[i] != 0; i = getNextIndex(i)) {
-      int home = getHomeIndex(addresses[getSlot(i)]);
-      boolean staysReachable = gap < i ? home > gap && home <= i : home > gap || home <= i;
-      if (!staysReachable) {
-        entries[gap] = entries[i];
-        gap = i;
-      }
+    while ((links[previous] & ENTRY_MASK) != slot + 1) {
+      previous = links[previous] & ENTRY_MASK;
     }
-    entries[gap] = 0;
+    links[previous] = (links[previous] & ~ENTRY_MASK) | next;
   }
 
-  private int findEntryIndex(int slot) {
-    int i = getHomeIndex(addresses[slot]);
-    while (getSlot(i) != slot) {
-      i = getNextIndex(i);
-    }
-    return i;
+  private int getBucket(long hash) {
+    return (int) (hash >>> bucketShift);
   }
 
-  private int getSlot(int entryIndex) {
-    return (entries[entryIndex] & SLOT_MASK) - 1;
-  }
-
-  private int getHomeIndex(long address) {
-    return (int) (((hashPrefix(address) >>> Integer.SIZE) * entries.length) >>> Integer.SIZE);
-  }
-
-  private int getNextIndex(int entryIndex) {
-    return entryIndex + 1 == entries.length ? 0 : entryIndex + 1;
-  }
-
-  private int getTag(long address) {
-    return (int) hashPrefix(address) & ~SLOT_MASK;
+  private static int getTag(long hash) {
+    return (int) hash & ~ENTRY_MASK;
   }
 
   private long hashPrefix(long address) {

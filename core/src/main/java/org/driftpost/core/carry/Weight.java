@@ -4,18 +4,24 @@ import org.driftpost.core.platform.RandomSource;
 
 /**
  * Encodings of a weight, a number between 0 and 16 that estimates how rare an envelope is nearby.
- * Both are the leading bits of a float, which are piecewise linear in its logarithm and order like
+ * All are the leading bits of a float, which are piecewise linear in its logarithm and order like
  * it.
  */
 public final class Weight {
-  /** Stored codes are below this. */
+  /** Codes are below this. */
   public static final int CODE_LIMIT = 1 << 15;
 
   /** Coarse codes count half octaves down from 16, and are below this. */
   public static final int COARSE_CODE_LIMIT = 64;
 
-  /** Without this many low bits, a stored code counts half octaves. */
-  static final int HALF_OCTAVE_SHIFT = 7;
+  /** An index keeps a weight in this many bits, with 64 steps in an octave. */
+  static final int PACKED_BITS = 12;
+
+  /** Without this many low bits, a packed weight counts half octaves. */
+  static final int HALF_OCTAVE_SHIFT = 5;
+
+  private static final int PACKED_SHIFT = 2;
+  private static final int MIN_PACKED_CODE = CODE_LIMIT - (1 << (PACKED_BITS + PACKED_SHIFT));
 
   private static final int CODE_SHIFT = 15;
   private static final int MANTISSA_BITS = 23;
@@ -30,7 +36,7 @@ public final class Weight {
 
   private Weight() {}
 
-  /** Returns the stored code. Values from 16 share the highest. */
+  /** Returns the code. Values from 16 share the highest. */
   public static int encode(float weight) {
     int code = (Float.floatToRawIntBits(weight) + (1 << (CODE_SHIFT - 1))) >> CODE_SHIFT;
     return Math.max(MIN_CODE, Math.min(CODE_LIMIT - 1, code - CODE_OFFSET));
@@ -38,6 +44,19 @@ public final class Weight {
 
   public static float decode(int code) {
     return Float.intBitsToFloat((code + CODE_OFFSET) << CODE_SHIFT);
+  }
+
+  /** Returns the nearest packed weight, which is never 0. */
+  static int pack(float weight) {
+    int code = (Float.floatToRawIntBits(weight) >> CODE_SHIFT) - CODE_OFFSET;
+    int packed =
+        (Math.max(MIN_CODE, code) - MIN_PACKED_CODE + (1 << (PACKED_SHIFT - 1))) >> PACKED_SHIFT;
+    return Math.min((1 << PACKED_BITS) - 1, packed);
+  }
+
+  /** Returns the code of a packed weight. */
+  static int unpack(int packed) {
+    return MIN_PACKED_CODE + (packed << PACKED_SHIFT);
   }
 
   /** Returns the code that goes on air. Random rounding keeps the mean, and hides the value. */

@@ -37,7 +37,7 @@ public final class Envelope {
   private static final int SECONDS_PER_HOUR = 3600;
 
   /** 2025-01-01T00:00:00Z, in hours since 1970. */
-  private static final int FIRST_HOUR = 482_136;
+  public static final int FIRST_HOUR = 482_136;
 
   private static final int MAX_HOUR_OFFSET = ENVELOPE_BIT / SIZE_CLASS_COUNT * 0x10000 - 1;
 
@@ -84,9 +84,11 @@ public final class Envelope {
 
   /** As {@link #getLength}, but returns 0 if no envelope starts with {@code firstByte}. */
   public static int findLength(byte firstByte) {
-    return (firstByte & ENVELOPE_BIT) == 0
-        ? 0
-        : SIZE_CLASS_BYTES[firstByte & (SIZE_CLASS_COUNT - 1)];
+    return (firstByte & ENVELOPE_BIT) == 0 ? 0 : SIZE_CLASS_BYTES[getSizeClass(firstByte)];
+  }
+
+  public static int getSizeClass(byte firstByte) {
+    return firstByte & (SIZE_CLASS_COUNT - 1);
   }
 
   public static long getAddress(byte[] buffer, int offset) {

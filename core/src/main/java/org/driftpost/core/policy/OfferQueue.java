@@ -30,7 +30,7 @@ public final class OfferQueue {
   private static final int FIRST_OLDER_CLASS = 2;
 
   /** The classes of older copies by back-off, and then those of recent ones. */
-  private static final byte[] CLASSES = {2, 2, 2, 3, 3, 3, 3, 3, 0, 1, 1, 1, 1, 1, 1, 1};
+  private static final byte[] CLASSES = {2, 2, 2, 3, 0, 1, 1, 1};
 
   /** A peer that lacks this many older copies of a sample is worth a pass over the whole store. */
   private static final int MAX_SAMPLED_WANTED_COUNT = 48;

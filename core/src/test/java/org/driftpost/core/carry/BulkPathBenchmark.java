@@ -144,9 +144,9 @@ public final class BulkPathBenchmark {
   }
 
   private static CopyIndex createIndex(long[] addresses) {
-    CopyIndex index = new CopyIndex(addresses[0]);
+    CopyIndex index = new CopyIndex(addresses[0], /* holdsVaccines= */ false);
     for (long address : addresses) {
-      index.add(address, 0, ENVELOPE_BYTES, 0, 0, 0);
+      index.add(address, 0, 0, 0, 0, 0);
     }
     return index;
   }

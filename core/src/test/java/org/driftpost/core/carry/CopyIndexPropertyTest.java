@@ -6,10 +6,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.driftpost.core.envelope.Envelope;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The index equals a map through random additions, changes and removals. */
+/** The index equals a map through random additions, changes, removals and releases of its table. */
 class CopyIndexPropertyTest {
   private record Entry(int location, int length, int zone, int expiryHour, int hint, int backoff) {}
 
@@ -18,18 +19,21 @@ class CopyIndexPropertyTest {
   @ValueSource(longs = {1, -1, 0x9e3779b97f4a7c15L})
   void indexEqualsAMap(long tableSeed) {
     SplittableRandom random = new SplittableRandom(tableSeed);
-    CopyIndex index = new CopyIndex(tableSeed);
+    CopyIndex index = new CopyIndex(tableSeed, /* holdsVaccines= */ false);
     Map<Long, Entry> expected = new HashMap<>();
     for (int step = 0; step < 20_000; step++) {
-      long address = random.nextLong(-150, 150);
+      long address = random.nextLong(-1500, 1500);
       int slot = index.find(address);
       assertThat(slot != CopyIndex.ABSENT).isEqualTo(expected.containsKey(address));
-      boolean shrinking = step / 2500 % 2 == 1;
+      boolean shrinking = step / 5000 % 2 == 1;
       if (slot != CopyIndex.ABSENT && (shrinking || random.nextInt(4) == 0)) {
         index.remove(slot);
         expected.remove(address);
       } else if (slot == CopyIndex.ABSENT && !shrinking) {
         expected.put(address, addEntry(index, address, random));
+      }
+      if (random.nextInt(500) == 0) {
+        index.releaseTable();
       }
       if (step % 100 == 0) {
         index.trimToSize();
@@ -39,7 +43,9 @@ class CopyIndexPropertyTest {
         assertThat(index.getCacheBytes())
             .isEqualTo(
                 expected.values().stream()
-                    .mapToLong(entry -> entry.length + CacheState.ENTRY_BYTES)
+                    .mapToLong(
+                        entry ->
+                            entry.length + CacheItem.ITEM_CHECKSUM_BYTES + CacheState.ENTRY_BYTES)
                     .sum());
         assertThat(index.findHeavier(minWeightCodes, Integer.MAX_VALUE, 0).size())
             .isEqualTo(expected.values().stream().filter(entry -> entry.zone == 3).count());
@@ -48,15 +54,16 @@ class CopyIndexPropertyTest {
   }
 
   private static Entry addEntry(CopyIndex index, long address, SplittableRandom random) {
+    int sizeClass = random.nextInt(Envelope.SIZE_CLASS_COUNT);
     Entry entry =
         new Entry(
-            random.nextInt(Integer.MAX_VALUE),
-            random.nextInt(1, CacheItem.MAX_BYTES + 1),
-            random.nextInt(6),
-            random.nextInt(1 << 21),
+            random.nextInt(1 << CopyIndex.LOCATION_BITS),
+            Envelope.getSizeClassBytes(sizeClass),
+            random.nextBoolean() ? random.nextInt(6) : random.nextInt(1 << Character.SIZE),
+            Envelope.FIRST_HOUR + random.nextInt(1 << 19),
             random.nextInt(256),
-            random.nextInt(8));
-    int slot = index.add(address, entry.location, entry.length, entry.zone, entry.expiryHour, 0);
+            random.nextInt(CopyIndex.MAX_BACKOFF + 1));
+    int slot = index.add(address, entry.location, sizeClass, entry.zone, entry.expiryHour, 0);
     index.setHint(slot, entry.hint);
     index.setBackoff(slot, entry.backoff);
     index.setFlag(slot, CopyIndex.URGENT, random.nextBoolean());

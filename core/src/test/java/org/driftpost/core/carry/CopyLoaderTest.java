@@ -31,7 +31,7 @@ class CopyLoaderTest {
   void openingReadsFewPayloadsAndADamagedFileLosesNothing() throws IOException {
     List<byte[]> envelopes = network.createEnvelopes(90_000, Envelope.SIZE_CLASS_COUNT - 1, 0);
     envelopes.forEach(this::addCopy);
-    store.getCopies(Label.LOCAL).setBackoff(0, 5);
+    store.getCopies(Label.LOCAL).setBackoff(0, 3);
     store.saveState(0, new byte[0]);
     disk.corruptByte(listHeaderFiles().get(0), 100);
     long readBytes = disk.getReadBytes();
@@ -40,7 +40,7 @@ class CopyLoaderTest {
 
     assertThat(disk.getReadBytes() - readBytes).isLessThan(disk.getTotalBytes() / 3);
     CopyIndex index = store.getCopies(Label.LOCAL);
-    assertThat(index.getBackoff(0)).isEqualTo(5);
+    assertThat(index.getBackoff(0)).isEqualTo(3);
     byte[] buffer = new byte[Envelope.MAX_BYTES];
     readBytes = disk.getReadBytes();
     assertThat(envelopes)
@@ -48,14 +48,15 @@ class CopyLoaderTest {
             envelope ->
                 store.read(index, index.find(Envelope.getAddress(envelope, 0)), buffer, 0) > 0
                     && Arrays.equals(buffer, envelope));
-    assertThat(disk.getReadBytes() - readBytes).isEqualTo((long) envelopes.size() * buffer.length);
+    assertThat(disk.getReadBytes() - readBytes)
+        .isEqualTo((long) envelopes.size() * CacheItem.MAX_STORED_BYTES);
   }
 
   @Test
   void endOfAStayIsSavedWithoutAnEntryForEachCopy() {
     network.createEnvelopes(2000, 0, 0).forEach(this::addCopy);
     store.getCopies(Label.LOCAL).setFlag(0, CopyIndex.AT_RELAY, true);
-    store.getCopies(Label.LOCAL).setBackoff(0, 5);
+    store.getCopies(Label.LOCAL).setBackoff(0, 3);
     long address = store.getCopies(Label.LOCAL).getAddress(0);
     store.saveState(0, new byte[0]);
     long writtenBytes = disk.getWrittenBytes();

@@ -14,7 +14,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class SaltedLookupTest {
   private final Random random = new Random(1);
-  private final List<CopyIndex> indexes = List.of(new CopyIndex(3), new CopyIndex(3));
+  private final List<CopyIndex> indexes =
+      List.of(
+          new CopyIndex(3, /* holdsVaccines= */ false),
+          new CopyIndex(3, /* holdsVaccines= */ false));
   private final List<Long> knownAddresses = new ArrayList<>();
 
   /** Covers incremental updates, an overflow of the removal log, and more lookups than tables. */
@@ -59,7 +62,7 @@ class SaltedLookupTest {
       int[] values = Offer.computeValues(salt, addresses);
       IntStream.range(0, values.length)
           .filter(i -> (values[i] & 0xff0000ff) == 0)
-          .forEach(i -> index.add(addresses[i], 0, 100, 0, 0, 0));
+          .forEach(i -> index.add(addresses[i], 0, 0, 0, 0, 0));
     }
     SaltedTable table = new SaltedTable();
 
@@ -84,7 +87,7 @@ class SaltedLookupTest {
     }
     long address = knownAddresses.get(knownAddresses.size() - 1);
     if (!index.contains(address)) {
-      index.add(address, 0, 100, 0, 0, 0);
+      index.add(address, 0, 0, 0, 0, 0);
     }
   }
 }

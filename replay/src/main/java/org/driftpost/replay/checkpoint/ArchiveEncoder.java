@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
-import org.driftpost.core.carry.CacheItem;
+import org.bouncycastle.util.Pack;
 import org.driftpost.replay.disk.ContentSink;
 import org.driftpost.replay.disk.SharedItems;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * items are never expanded, so the work follows the size of the record. Thread-safe.
  *
  * <p>A record is a CRC-32C of its rest, its length, the node, the snapshot's length, the offset of
- * its tokens, the items that no earlier record has, and the tokens. A token is the 4-byte position
- * of an item in the archive; or a negated 4-byte length and that many bytes.
+ * its tokens, the items that no earlier record has, each after its 2-byte length, and the tokens. A
+ * token is the 4-byte position of an item in the archive; or a negated 4-byte length and that many
+ * bytes.
  */
 final class ArchiveEncoder {
   private static final int LENGTH_OFFSET = 4;
@@ -58,8 +59,10 @@ final class ArchiveEncoder {
     Encoded encoded = reserveRecord(builder, addedReferences);
     int offset = HEADER_BYTES;
     for (int reference : addedReferences.toArray()) {
-      items.read(reference, 0, encoded.bytes, offset, items.getLength(reference));
-      offset += items.getLength(reference);
+      int length = items.getLength(reference);
+      Pack.shortToBigEndian((short) length, encoded.bytes, offset);
+      items.read(reference, 0, encoded.bytes, offset + Short.BYTES, length);
+      offset += Short.BYTES + length;
     }
     ByteBuffer record = ByteBuffer.wrap(encoded.bytes).position(LENGTH_OFFSET);
     record.putInt(record.limit()).putInt(node).putInt(builder.snapshotBytes).putInt(offset);
@@ -78,7 +81,7 @@ final class ArchiveEncoder {
         items.tryRetain(reference);
         addedReferences.add(reference);
         setPosition(reference, size);
-        size = Math.addExact(size, items.getLength(reference));
+        size = Math.addExact(size, Short.BYTES + items.getLength(reference));
       }
       builder.tokens.setInt(tokenOffset, findPosition(reference));
     }
@@ -161,11 +164,11 @@ final class ArchiveEncoder {
           archive.slice(start, end - start).position(archive.getInt(start + TOKENS_OFFSET));
       for (int offset = 0; tokens.hasRemaining(); ) {
         int token = tokens.getInt();
-        int length = token < 0 ? -token : CacheItem.getLength(archive.get(token));
+        int length = token < 0 ? -token : archive.getShort(token);
         if (token < 0) {
           tokens.get(snapshot, offset, length);
         } else {
-          archive.get(token, snapshot, offset, length);
+          archive.get(token + Short.BYTES, snapshot, offset, length);
         }
         offset += length;
       }

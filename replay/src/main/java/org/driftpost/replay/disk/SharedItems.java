@@ -44,7 +44,7 @@ public final class SharedItems {
   }
 
   private final Stripe[] stripes = new Stripe[1 << STRIPE_BITS];
-  private final IntStack[] freeReferencesByLength = new IntStack[CacheItem.MAX_BYTES + 1];
+  private final IntStack[] freeReferencesByLength = new IntStack[CacheItem.MAX_STORED_BYTES + 1];
   private volatile PageTable table = new PageTable(new Page[16], new char[16]);
   private int pageCount;
   private long pageBytes;

@@ -74,7 +74,8 @@ final class SimulatedFile {
 
   /** Returns the length of the item at {@code start} if it is worth sharing, or else 0. */
   private int getItemLength(byte[] source, int offset, int start, int end) {
-    int length = CacheItem.getLength(source[start]);
+    int length =
+        cacheFile ? CacheItem.getStoredLength(source[start]) : CacheItem.getLength(source[start]);
     if (opaque || length < CacheItem.VACCINE_BYTES || length > end - start) {
       return 0;
     }
@@ -90,7 +91,9 @@ final class SimulatedFile {
   private int getLiteralLength(byte[] source, int offset, int start, int end) {
     int limit = Math.min(end, start + MAX_LITERAL_BYTES);
     int next =
-        opaque ? limit : start + (cacheFile ? Math.max(1, CacheItem.getLength(source[start])) : 1);
+        opaque
+            ? limit
+            : start + (cacheFile ? Math.max(1, CacheItem.getStoredLength(source[start])) : 1);
     while (next < limit && getItemLength(source, offset, next, end) == 0) {
       next++;
     }

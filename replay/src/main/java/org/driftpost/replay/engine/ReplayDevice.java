@@ -187,6 +187,7 @@ public final class ReplayDevice {
     }
     int sentCount = log.get(Table.SENT).size();
     callNode(running -> offerMessage(running, send, urgent));
+    callNode(Node::releaseTables);
     if (log.get(Table.SENT).size() == sentCount) {
       log.get(Table.REFUSED).add(send.message());
     }
@@ -303,6 +304,7 @@ public final class ReplayDevice {
         setHomePosition(opened);
       }
       openGatewayIfListed(opened);
+      opened.releaseTables();
       node = opened;
     } catch (RuntimeException e) {
       logException(e);
@@ -376,6 +378,7 @@ public final class ReplayDevice {
       for (Counter counter : Counter.values()) {
         totals.buffer[counter.ordinal()] += node.getCounters().get(counter);
       }
+      node.releaseTables();
       node = null;
       gateway = null;
     }

@@ -60,7 +60,8 @@ class SharedItemsTest {
     ByteBuffer content = ByteBuffer.allocate(STORED_ENVELOPE_COUNT * 2 * Envelope.MAX_BYTES);
     for (int seed = 0; seed < STORED_ENVELOPE_COUNT; seed++) {
       byte[] envelope = createEnvelope(seed);
-      content.put(envelope).put(CacheItem.createVaccine(envelope, 1, seed));
+      content.put(envelope).putShort((short) seed);
+      content.put(CacheItem.createVaccine(envelope, 1, seed)).putShort((short) seed);
     }
     try (ChunkPool pool = new ChunkPool(Long.MAX_VALUE, directory)) {
       new SimulatedDisk(pool).append("cache-1.log", content.array(), 0, content.position());
