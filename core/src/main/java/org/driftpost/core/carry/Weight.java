@@ -81,6 +81,16 @@ public final class Weight {
     return Float.intBitsToFloat(MAX_COARSE_BITS - (code % COARSE_CODE_LIMIT << COARSE_SHIFT));
   }
 
+  /** Returns {@code exponent} in the fixed point of {@link #raiseRatio}. */
+  public static int encodeExponent(float exponent) {
+    return Math.round(exponent * (1 << CODE_SHIFT));
+  }
+
+  /** As {@link #raise} for the ratio of two weights, in a third of the instructions. */
+  public static float raiseRatio(int code, int divisorCode, int encodedExponent) {
+    return Float.intBitsToFloat(ONE_BITS + (code - divisorCode) * encodedExponent);
+  }
+
   /** Approximates {@code weight} to the power {@code exponent}, identically on every platform. */
   public static float raise(float weight, float exponent) {
     int logarithm = Float.floatToRawIntBits(weight) - ONE_BITS;

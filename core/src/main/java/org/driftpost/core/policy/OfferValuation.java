@@ -28,14 +28,12 @@ final class OfferValuation {
   private final Valuation valuation;
   private final float localPrice;
   private final float transitPrice;
-  private final float relayUtility;
-  private final Utilities utilities;
-  private final float[] giverFactors;
 
   /**
-   * What the peer's visits to a relay add: {@link #relayUtility}, and 0 for a copy that is there.
+   * By twice the destination, the two holders' factor on a value. The next element is for a copy
+   * that is at a relay, to which the peer's visits add nothing.
    */
-  private final float[] relayUtilities;
+  private final float[] holderFactors;
 
   /** By destination, the bits of the highest value that is not offered. They order like values. */
   private final int[] maxRejectedBits;
@@ -52,27 +50,28 @@ final class OfferValuation {
             || peer.getDepartureProbability() > CARRIER_PROBABILITY;
     transitPrice = price * (budget.fast && carrier ? CARRIER_PRICE_FACTOR : 1);
     localPrice = price * (budget.fast && peer.resident() ? RESIDENT_PRICE_FACTOR : 1);
-    relayUtility =
+    float relayUtility =
         peer.kind() == Claim.Kind.WITHHELD ? 0 : Utilities.RELAY_UTILITY * peer.relayAffinity();
-    utilities = round.peerUtilities();
+    Utilities utilities = round.peerUtilities();
     Utilities own = new Utilities(valuation, round.own());
-    giverFactors = new float[valuation.getZoneCount()];
-    relayUtilities = new float[] {relayUtility, 0};
-    maxRejectedBits = new int[giverFactors.length];
-    for (int zone = 0; zone < giverFactors.length; zone++) {
+    holderFactors = new float[2 * valuation.getZoneCount()];
+    maxRejectedBits = new int[valuation.getZoneCount()];
+    for (int zone = 0; zone < maxRejectedBits.length; zone++) {
       maxRejectedBits[zone] =
           Math.max(
               Float.floatToRawIntBits(getPrice(zone)),
               Float.floatToRawIntBits(peer.admissionValue()) - 1);
-      giverFactors[zone] = own.getGiverFactor(zone);
+      holderFactors[2 * zone] =
+          (utilities.getUtility(zone) + relayUtility) * own.getGiverFactor(zone);
+      holderFactors[2 * zone + 1] = utilities.getUtility(zone) * own.getGiverFactor(zone);
     }
   }
 
   /** Returns, by destination, a weight code that every copy with a positive rank exceeds. */
   int[] getMinWeightCodes() {
-    int[] codes = new int[giverFactors.length];
+    int[] codes = new int[valuation.getZoneCount()];
     for (int zone = 0; zone < codes.length; zone++) {
-      float maxUtility = (utilities.getUtility(zone) + relayUtility) * giverFactors[zone];
+      float maxUtility = holderFactors[2 * zone];
       codes[zone] = Weight.encode(valuation.findMinWeight(zone, getPrice(zone) / maxUtility)) - 1;
     }
     return codes;
@@ -86,12 +85,11 @@ final class OfferValuation {
   float computeRank(CopyIndex index, int slot) {
     int destination = index.getZone(slot);
     int remainingHours = valuation.getRemainingHours(index, slot);
+    Valuation.Destination terms = valuation.getDestination(destination);
     float value =
-        valuation.computeValue(destination, index.getWeight(slot), remainingHours)
-            * valuation.getHintFactor(index, slot)
-            * (utilities.getUtility(destination)
-                + relayUtilities[index.getFlagBit(slot, CopyIndex.AT_RELAY)])
-            * giverFactors[destination];
+        terms.computeValue(index.getWeightCode(slot), remainingHours)
+            * terms.getHintFactor(index.getHint(slot))
+            * holderFactors[2 * destination + index.getFlagBit(slot, CopyIndex.AT_RELAY)];
     if (round.copies().isUnsent(index, slot) && remainingHours > 0) {
       // However short-lived, a message must leave its author.
       return Math.max(Math.max(value, getPrice(destination)), Float.MIN_NORMAL);

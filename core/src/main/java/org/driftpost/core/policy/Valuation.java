@@ -3,6 +3,7 @@ package org.driftpost.core.policy;
 import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Weight;
 import org.driftpost.core.routing.RouteTable;
@@ -18,6 +19,7 @@ final class Valuation {
 
   private static final float LOCAL_EXPONENT = 0.58f;
   private static final float PIVOT_WEIGHT = 0.125f;
+  private static final int PIVOT_CODE = Weight.encode(PIVOT_WEIGHT);
 
   /** A copy gains less on a long route, since more can still go wrong. */
   private static final float COST_EXPONENT = -0.38f;
@@ -76,25 +78,43 @@ final class Valuation {
   /** By the hint here less the copy's, plus {@link CopyIndex#NO_HINT}. */
   private static final float[] HINT_FACTORS = computeHintFactors();
 
-  // By the local bit.
-  private static final float[] EXPONENTS = {TRANSIT_EXPONENT, LOCAL_EXPONENT};
-  private static final float[][] CHANCES = {TRANSIT_CHANCES, LOCAL_CHANCES};
-  private static final float[][] AGE_FACTORS = {TRANSIT_AGE_FACTORS, LOCAL_AGE_FACTORS};
+  private static final float[] LOCAL_URGENCIES =
+      computeUrgencies(LOCAL_CHANCES, LOCAL_AGE_FACTORS, 0);
+
+  /** By the hours of the route, and then by remaining hours. */
+  private static final float[][] TRANSIT_URGENCIES =
+      IntStream.rangeClosed(0, MAX_LIFETIME_HOURS)
+          .mapToObj(hours -> computeUrgencies(TRANSIT_CHANCES, TRANSIT_AGE_FACTORS, hours))
+          .toArray(float[][]::new);
+
+  /**
+   * What the destination contributes to a value. A round can valuate 100,000 copies, so a value
+   * takes no branch and few lookups.
+   *
+   * @param urgencies by remaining hours
+   * @param hint the hint of a copy that is here
+   */
+  record Destination(int encodedExponent, float factor, float[] urgencies, int hint) {
+    float computeValue(int weightCode, int remainingHours) {
+      return Weight.raiseRatio(weightCode, PIVOT_CODE, encodedExponent)
+          * factor
+          * getUrgency(remainingHours);
+    }
+
+    float getUrgency(int remainingHours) {
+      return urgencies[clampHours(remainingHours)];
+    }
+
+    float getHintFactor(int copyHint) {
+      return HINT_FACTORS[CopyIndex.NO_HINT + hint - copyHint];
+    }
+  }
 
   final int zone;
   final int nowHour;
   final RouteTable routes;
   private final float[] costs;
-  private final int[] hints;
-  private final float[] destinationFactors;
-
-  /**
-   * By destination: 1 if it is local, and otherwise 0. It indexes tables, since a branch on it
-   * would often be mispredicted, and a round can valuate 100,000 copies.
-   */
-  private final int[] localBits;
-
-  private final int[] routeHours;
+  private final Destination[] destinations;
 
   /** Without a {@code zone}, every envelope counts as one for this zone. */
   Valuation(RouteTable routes, int zone, int nowHour) {
@@ -102,24 +122,37 @@ final class Valuation {
     this.zone = zone;
     this.nowHour = nowHour;
     costs = zone == NO_ZONE ? new float[routes.getZoneCount()] : routes.getCosts(zone);
-    hints = new int[costs.length];
-    localBits = new int[costs.length];
-    routeHours = new int[costs.length];
-    destinationFactors = new float[costs.length];
+    destinations = new Destination[costs.length];
     int population = zone == NO_ZONE ? MIN_POPULATION : routes.getPopulation(zone);
     float size =
         Math.max(MIN_POPULATION, Math.min(MAX_POPULATION, population)) / REFERENCE_POPULATION;
     for (int destination = 0; destination < costs.length; destination++) {
-      hints[destination] = computeHint(costs[destination]);
-      localBits[destination] = isLocal(destination) ? 1 : 0;
-      routeHours[destination] =
-          isLocal(destination) ? 0 : (int) (costs[destination] * HOURS_PER_COST);
-      destinationFactors[destination] =
-          isLocal(destination)
+      float cost = costs[destination];
+      boolean local = isLocal(destination);
+      float factor =
+          local
               ? Weight.raise(size, LOCAL_POPULATION_EXPONENT)
               : Weight.raise(size, TRANSIT_POPULATION_EXPONENT)
-                  * Weight.raise(costs[destination] / REFERENCE_COST, COST_EXPONENT);
+                  * Weight.raise(cost / REFERENCE_COST, COST_EXPONENT);
+      destinations[destination] =
+          new Destination(
+              Weight.encodeExponent(getExponent(destination)),
+              PIVOT_WEIGHT * factor,
+              local
+                  ? LOCAL_URGENCIES
+                  : TRANSIT_URGENCIES[clampHours((int) (cost * HOURS_PER_COST))],
+              computeHint(cost));
     }
+  }
+
+  private static float[] computeUrgencies(float[] chances, float[] ageFactors, int routeHours) {
+    float[] urgencies = new float[MAX_LIFETIME_HOURS + 1];
+    for (int hours = 0; hours < urgencies.length; hours++) {
+      // An estimate of the route that is too high must not strand an envelope.
+      int slackHours = hours - Math.min(hours * 3 / 4, routeHours);
+      urgencies[hours] = chances[slackHours] * ageFactors[hours];
+    }
+    return urgencies;
   }
 
   private static float[] computeChances(float halfChanceHours) {
@@ -173,35 +206,35 @@ final class Valuation {
 
   /** Returns the value of a copy to a node with the utility 1, before {@link #getHintFactor}. */
   float computeValue(int destination, float weight, int remainingHours) {
-    float rarity = PIVOT_WEIGHT * Weight.raise(weight / PIVOT_WEIGHT, getExponent(destination));
-    return rarity * destinationFactors[destination] * getUrgency(destination, remainingHours);
+    return destinations[destination].computeValue(Weight.encode(weight), remainingHours);
+  }
+
+  Destination getDestination(int destination) {
+    return destinations[destination];
   }
 
   /** Returns a weight at or below which no copy has {@code value}, at any time or hint. */
   float findMinWeight(int destination, float value) {
     float maxAgeFactor =
         isLocal(destination) ? LOCAL_AGE_FACTORS[0] : TRANSIT_AGE_FACTORS[MAX_LIFETIME_HOURS];
-    float rarity = value / (destinationFactors[destination] * maxAgeFactor * UNDEPOSITED_FACTOR);
+    float rarityRatio =
+        value / (destinations[destination].factor * maxAgeFactor * UNDEPOSITED_FACTOR);
     // Outside this range the bit arithmetic of raise would overflow.
-    float ratio = Math.max(0x1p-40f, Math.min(0x1p40f, rarity / PIVOT_WEIGHT));
+    float ratio = Math.max(0x1p-40f, Math.min(0x1p40f, rarityRatio));
     return PIVOT_WEIGHT * Weight.raise(ratio, 1 / getExponent(destination));
   }
 
   private float getExponent(int destination) {
-    return EXPONENTS[localBits[destination]];
+    return isLocal(destination) ? LOCAL_EXPONENT : TRANSIT_EXPONENT;
   }
 
   /** Returns the chance of still arriving in time, times the age factor. */
   float getUrgency(int destination, int remainingHours) {
-    int hours = clampHours(remainingHours);
-    int local = localBits[destination];
-    // An estimate of the route that is too high must not strand an envelope.
-    int slackHours = hours - Math.min((hours * 3) >> 2, routeHours[destination]);
-    return CHANCES[local][slackHours] * AGE_FACTORS[local][hours];
+    return destinations[destination].getUrgency(remainingHours);
   }
 
   float getHintFactor(CopyIndex index, int slot) {
-    return HINT_FACTORS[CopyIndex.NO_HINT + hints[index.getZone(slot)] - index.getHint(slot)];
+    return destinations[index.getZone(slot)].getHintFactor(index.getHint(slot));
   }
 
   static float getAgeFactor(int remainingHours) {
@@ -218,7 +251,7 @@ final class Valuation {
 
   /** Returns the hint of a copy for {@code destination} that is here. */
   int getHintHere(int destination) {
-    return hints[destination];
+    return destinations[destination].hint;
   }
 
   /** Returns whether the envelope has been nearer to its destination than this copy is. */
