@@ -11,14 +11,19 @@ final class ChunkList {
   private final MemoryChunks memory;
   private final SpillFile spill;
   private final long memoryBytes;
+  private final int chunksPerExtent;
+
+  /** A chunk in memory; or, for each chunk of a spilled extent, the complement of its slot. */
   private final IntArrayList chunks = new IntArrayList();
+
   int size;
 
-  /** A full chunk is spilled if the pool has more than {@code memoryBytes} in memory. */
-  ChunkList(ChunkPool pool, long memoryBytes) {
+  /** A {@code cold} list is spilled earlier, and in larger extents. */
+  ChunkList(ChunkPool pool, boolean cold) {
     memory = pool.memory;
-    spill = pool.spill;
-    this.memoryBytes = memoryBytes;
+    spill = cold ? pool.coldSpill : pool.spill;
+    memoryBytes = cold ? pool.coldMemoryBytes : pool.memoryBytes;
+    chunksPerExtent = spill.extentBytes / CHUNK_BYTES;
   }
 
   void append(byte[] source, int offset, int length) {
@@ -32,10 +37,18 @@ final class ChunkList {
       memory.getSlab(chunk).put(getSlabOffset(chunk) + chunkOffset, source, offset + copied, count);
       copied += count;
       size = Math.addExact(size, count);
-      if (size % CHUNK_BYTES == 0 && memory.getUsedBytes() > memoryBytes) {
-        chunks.set(chunks.size() - 1, ~spill.writeChunk(memory.sliceChunk(chunk)));
-        memory.releaseChunk(chunk);
+      if (size % spill.extentBytes == 0 && memory.getUsedBytes() > memoryBytes) {
+        spillLastExtent();
       }
+    }
+  }
+
+  private void spillLastExtent() {
+    byte[] extent = new byte[spill.extentBytes];
+    read(size - extent.length, extent, extent.length);
+    int slot = spill.writeExtent(ByteBuffer.wrap(extent));
+    for (int index = chunks.size() - chunksPerExtent; index < chunks.size(); index++) {
+      memory.releaseChunk(chunks.set(index, ~slot));
     }
   }
 
@@ -43,12 +56,13 @@ final class ChunkList {
   void read(int position, byte[] target, int length) {
     for (int copied = 0; copied < length; ) {
       int chunk = chunks.get((position + copied) / CHUNK_BYTES);
-      int chunkOffset = (position + copied) % CHUNK_BYTES;
-      int count = Math.min(length - copied, CHUNK_BYTES - chunkOffset);
+      int unitBytes = chunk >= 0 ? CHUNK_BYTES : spill.extentBytes;
+      int unitOffset = (position + copied) & (unitBytes - 1);
+      int count = Math.min(length - copied, unitBytes - unitOffset);
       if (chunk >= 0) {
-        memory.getSlab(chunk).get(getSlabOffset(chunk) + chunkOffset, target, copied, count);
+        memory.getSlab(chunk).get(getSlabOffset(chunk) + unitOffset, target, copied, count);
       } else {
-        spill.read(~chunk, chunkOffset, ByteBuffer.wrap(target).slice(copied, count));
+        spill.read(~chunk, unitOffset, ByteBuffer.wrap(target).slice(copied, count));
       }
       copied += count;
     }
@@ -56,21 +70,18 @@ final class ChunkList {
 
   /** {@code newSize} is at most the size. */
   void truncate(int newSize) {
-    size = newSize;
-    while (chunks.size() > (size + CHUNK_BYTES - 1) / CHUNK_BYTES) {
+    // The next append needs the last extent in memory.
+    byte[] lastExtent = new byte[newSize % spill.extentBytes];
+    read(newSize - lastExtent.length, lastExtent, lastExtent.length);
+    size = newSize - lastExtent.length;
+    while (chunks.size() > size / CHUNK_BYTES) {
       int chunk = chunks.removeLast();
       if (chunk >= 0) {
         memory.releaseChunk(chunk);
-      } else {
+      } else if (chunks.size() % chunksPerExtent == 0) {
         spill.releaseSlot(~chunk);
       }
     }
-    // The next append needs the last chunk in memory.
-    if (size % CHUNK_BYTES != 0 && chunks.get(chunks.size() - 1) < 0) {
-      int chunk = memory.allocateChunk();
-      int slot = ~chunks.set(chunks.size() - 1, chunk);
-      spill.read(slot, 0, memory.sliceChunk(chunk));
-      spill.releaseSlot(slot);
-    }
+    append(lastExtent, 0, lastExtent.length);
   }
 }

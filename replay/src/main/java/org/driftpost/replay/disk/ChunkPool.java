@@ -10,11 +10,18 @@ import java.nio.file.StandardOpenOption;
  * The space of all simulated disks of a process, in fixed-size chunks outside the Java heap.
  *
  * <p>A chunk is filled in memory. If the pool is above its memory limit once the chunk is full, the
- * chunk moves to a temporary file, and gets a negative number. The last chunk of each file counts
- * against the limit, but never moves. Thread-safe.
+ * chunk moves to a temporary file, and gets a negative number. Cold files move in extents of
+ * several chunks. The last extent of each file counts against the limit, but never moves.
+ * Thread-safe.
  */
 public final class ChunkPool implements AutoCloseable {
   static final int CHUNK_BYTES = 1 << 12;
+
+  /**
+   * A disk moves large blocks faster, and files that a node reads only when it starts are read
+   * whole.
+   */
+  private static final int COLD_EXTENT_BYTES = 8 * CHUNK_BYTES;
 
   final long memoryBytes;
 
@@ -23,9 +30,11 @@ public final class ChunkPool implements AutoCloseable {
 
   final MemoryChunks memory;
   final SpillFile spill;
+  final SpillFile coldSpill;
   private volatile SharedItems items = new SharedItems();
   private final FileChannel emptyChannel;
   private final FileChannel spillChannel;
+  private final FileChannel coldSpillChannel;
 
   /** Keeps up to {@code memoryBytes} in memory, and the rest in {@code spillDirectory}. */
   public ChunkPool(long memoryBytes, Path spillDirectory) throws IOException {
@@ -34,8 +43,10 @@ public final class ChunkPool implements AutoCloseable {
     Files.createDirectories(spillDirectory);
     emptyChannel = openTemporaryFile(spillDirectory);
     spillChannel = openTemporaryFile(spillDirectory);
+    coldSpillChannel = openTemporaryFile(spillDirectory);
     memory = new MemoryChunks(emptyChannel);
-    spill = new SpillFile(spillChannel, spillDirectory);
+    spill = new SpillFile(spillChannel, spillDirectory, CHUNK_BYTES);
+    coldSpill = new SpillFile(coldSpillChannel, spillDirectory, COLD_EXTENT_BYTES);
   }
 
   private static FileChannel openTemporaryFile(Path directory) throws IOException {
@@ -52,12 +63,12 @@ public final class ChunkPool implements AutoCloseable {
 
   /** Returns the largest size of the chunks in memory, plus that of the spilled ones. */
   public long getPeakBytes() {
-    return memory.getPeakBytes() + spill.getPeakBytes();
+    return memory.getPeakBytes() + spill.getPeakBytes() + coldSpill.getPeakBytes();
   }
 
   /** Returns the total wall time of the reads and writes of spilled chunks. */
   public long getSpillNanos() {
-    return spill.callNanos.sum();
+    return spill.callNanos.sum() + coldSpill.callNanos.sum();
   }
 
   /** Frees every chunk. No disk that was created before may be used afterwards. */
@@ -65,11 +76,13 @@ public final class ChunkPool implements AutoCloseable {
     items = new SharedItems();
     memory.releaseAll();
     spill.releaseAll();
+    coldSpill.releaseAll();
   }
 
   @Override
   public void close() throws IOException {
-    try (emptyChannel) {
+    try (emptyChannel;
+        coldSpillChannel) {
       spillChannel.close();
     }
   }

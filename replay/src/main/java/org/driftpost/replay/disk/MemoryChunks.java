@@ -67,10 +67,6 @@ final class MemoryChunks {
     return chunk % CHUNKS_PER_SLAB * CHUNK_BYTES;
   }
 
-  ByteBuffer sliceChunk(int chunk) {
-    return getSlab(chunk).slice(getSlabOffset(chunk), CHUNK_BYTES);
-  }
-
   private void addSlab() {
     ByteBuffer[] grown = Arrays.copyOf(slabs, slabs.length + 1);
     try {

@@ -35,7 +35,10 @@ final class SimulatedFile {
     cacheFile = name.startsWith(SharedStorage.CACHE_PREFIX) && name.endsWith(".log");
     opaque = name.startsWith(SharedStorage.CACHE_PREFIX) && !cacheFile;
     items = pool.getItems();
-    tokens = new ChunkList(pool, opaque ? pool.coldMemoryBytes : pool.memoryBytes);
+    // A node reads these only when it starts.
+    boolean cold =
+        name.startsWith(SharedStorage.CACHE_PREFIX + "state") || name.endsWith(".headers");
+    tokens = new ChunkList(pool, cold);
   }
 
   void sync() {
@@ -137,7 +140,9 @@ final class SimulatedFile {
     int point = findSeekPoint((int) newSize);
     byte[] retained = new byte[(int) newSize - getPosition(point)];
     read(getPosition(point), retained, 0, retained.length);
-    TokenBuffer.load(tokens, getTokenOffset(point), tokens.size).releaseItems(items);
+    if (!opaque) {
+      TokenBuffer.load(tokens, getTokenOffset(point), tokens.size).releaseItems(items);
+    }
     tokens.truncate(getTokenOffset(point));
     size = getPosition(point);
     seekPoints.resize(point);

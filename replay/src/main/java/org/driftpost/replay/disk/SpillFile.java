@@ -1,7 +1,5 @@
 package org.driftpost.replay.disk;
 
-import static org.driftpost.replay.disk.ChunkPool.CHUNK_BYTES;
-
 import com.carrotsearch.hppc.IntStack;
 import java.io.EOFException;
 import java.io.IOException;
@@ -12,10 +10,11 @@ import java.nio.file.Path;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Full chunks in a file, one per slot. Each is written once and whole, so the kernel neither reads
- * a page in order to change it, nor writes it back twice. Thread-safe.
+ * Extents of full chunks in a file, one per slot. Each is written once and whole, so the kernel
+ * neither reads a page in order to change it, nor writes it back twice. Thread-safe.
  */
 final class SpillFile {
+  final int extentBytes;
   final LongAdder callNanos = new LongAdder();
 
   private final FileChannel file;
@@ -24,26 +23,27 @@ final class SpillFile {
   private int slotCount;
 
   /** {@code directory} is the location of {@code file}, for error messages. */
-  SpillFile(FileChannel file, Path directory) {
+  SpillFile(FileChannel file, Path directory, int extentBytes) {
+    this.extentBytes = extentBytes;
     this.file = file;
     this.directory = directory;
   }
 
   synchronized long getUsedBytes() {
-    return (long) (slotCount - freeSlots.size()) * CHUNK_BYTES;
+    return (long) (slotCount - freeSlots.size()) * extentBytes;
   }
 
   synchronized long getPeakBytes() {
-    return (long) slotCount * CHUNK_BYTES;
+    return (long) slotCount * extentBytes;
   }
 
-  /** Stores a chunk, which fills {@code source}, and returns its slot. */
-  int writeChunk(ByteBuffer source) {
+  /** Stores an extent, which fills {@code source}, and returns its slot. */
+  int writeExtent(ByteBuffer source) {
     int slot = allocateSlot();
     long startNanos = System.nanoTime();
     try {
       while (source.hasRemaining()) {
-        file.write(source, (long) slot * CHUNK_BYTES + source.position());
+        file.write(source, (long) slot * extentBytes + source.position());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(
@@ -55,12 +55,12 @@ final class SpillFile {
     return slot;
   }
 
-  /** Fills {@code target}, whose position is 0, from {@code chunkOffset} of the slot. */
-  void read(int slot, int chunkOffset, ByteBuffer target) {
+  /** Fills {@code target}, whose position is 0, from {@code extentOffset} of the slot. */
+  void read(int slot, int extentOffset, ByteBuffer target) {
     long startNanos = System.nanoTime();
     try {
       while (target.hasRemaining()) {
-        if (file.read(target, (long) slot * CHUNK_BYTES + chunkOffset + target.position()) < 0) {
+        if (file.read(target, (long) slot * extentBytes + extentOffset + target.position()) < 0) {
           throw new EOFException("the file ends before slot " + slot);
         }
       }

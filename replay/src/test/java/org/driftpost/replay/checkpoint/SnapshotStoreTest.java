@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Random;
+import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.replay.checkpoint.SnapshotStore.Part;
 import org.driftpost.replay.disk.ArraySink;
@@ -101,6 +103,7 @@ class SnapshotStoreTest {
     for (int seed : envelopeSeeds) {
       byte[] envelope = Envelope.create(Envelope.SIZE_CLASS_COUNT - 1, 0, 0, 0);
       byte firstByte = envelope[0];
+      envelope = Arrays.copyOf(envelope, CacheItem.getStoredLength(firstByte));
       new Random(seed).nextBytes(envelope);
       envelope[0] = firstByte;
       disk.append("cache-1.log", envelope, 0, envelope.length);

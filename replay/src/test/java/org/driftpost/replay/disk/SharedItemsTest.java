@@ -23,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SharedItemsTest {
   private static final int STORED_ENVELOPE_COUNT = 5_000;
 
+  private static final List<String> FILE_NAMES = List.of("log", "cache-1.log", "cache-state1");
+
   @TempDir Path directory;
 
   @Test
@@ -51,7 +53,12 @@ class SharedItemsTest {
   @ValueSource(longs = {0, Long.MAX_VALUE})
   void concurrentDisksReadWhatTheyAppendedAfterAnyTruncation(long memoryBytes) throws IOException {
     try (ChunkPool pool = new ChunkPool(memoryBytes, directory)) {
-      IntStream.range(0, 8).parallel().forEach(seed -> compareWithArray(pool, new Random(seed)));
+      IntStream.range(0, 9)
+          .parallel()
+          .forEach(
+              seed ->
+                  compareWithArray(
+                      pool, FILE_NAMES.get(seed % FILE_NAMES.size()), new Random(seed)));
     }
   }
 
@@ -96,9 +103,10 @@ class SharedItemsTest {
     try (ChunkPool pool = new ChunkPool(bytes.length, directory)) {
       SimulatedDisk disk = new SimulatedDisk(pool);
       disk.append("cache-state1", bytes, 0, bytes.length);
-      long spilledBytes = pool.spill.getUsedBytes();
+
       disk.append("cache-1.log", bytes, 0, bytes.length / 5);
-      assertThat(pool.spill.getUsedBytes()).isPositive().isEqualTo(spilledBytes);
+      assertThat(pool.coldSpill.getUsedBytes()).isPositive();
+      assertThat(pool.spill.getUsedBytes()).isZero();
     }
   }
 
@@ -106,8 +114,7 @@ class SharedItemsTest {
     return pool.memory.getUsedBytes() + pool.getItems().getAllocatedBytes();
   }
 
-  private static void compareWithArray(ChunkPool pool, Random random) {
-    String name = random.nextBoolean() ? "log" : "cache-1.log";
+  private static void compareWithArray(ChunkPool pool, String name, Random random) {
     SimulatedDisk disk = new SimulatedDisk(pool);
     byte[] expected = new byte[1 << 22];
     int size = 0;

@@ -70,7 +70,11 @@ class SimulatedDiskTest {
         disk.delete("file" + index);
       }
       disk.syncDirectory();
-      assertThat(pool.memory.getUsedBytes() + pool.spill.getUsedBytes()).isZero();
+      assertThat(
+              pool.memory.getUsedBytes()
+                  + pool.spill.getUsedBytes()
+                  + pool.coldSpill.getUsedBytes())
+          .isZero();
     }
   }
 
