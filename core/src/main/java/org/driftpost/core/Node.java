@@ -372,6 +372,14 @@ public final class Node implements AutoCloseable {
     loaded.copies.releaseTables();
   }
 
+  /**
+   * Optional, for a host of many nodes: lets the next node that this thread opens reuse the memory
+   * of this one. It writes nothing. No call on the node or its encounters may follow.
+   */
+  public void releaseMemory() {
+    loaded.copies.releaseIndexes();
+  }
+
   public NetworkFile getNetwork() {
     return refreshNode().network;
   }

@@ -244,14 +244,14 @@ public final class CopyIndex {
   /** Frees the hash table. The next search builds it again. */
   void releaseTable() {
     if (table != null) {
-      table.release();
+      SlotTable.FREE_TABLES.release(table);
       table = null;
     }
   }
 
   private SlotTable getTable() {
     if (table == null) {
-      table = SlotTable.acquire();
+      table = SlotTable.FREE_TABLES.acquire();
       table.rebuild(entries, size, entries.getCapacity() + size / 8, tableSeed);
     }
     return table;

@@ -97,6 +97,11 @@ public final class CopyStore {
     indexes.forEach(CopyIndex::releaseTable);
   }
 
+  /** Frees the indexes, and changes no file. The store must not be used afterwards. */
+  public void releaseIndexes() {
+    indexes.forEach(CopyIndex::clear);
+  }
+
   public int getNowHour() {
     return (int) (clock.getNowSeconds() / HOUR_SECONDS);
   }

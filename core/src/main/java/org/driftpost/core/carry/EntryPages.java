@@ -17,6 +17,10 @@ final class EntryPages {
   private static final int PAYLOADS_START = 2 * PAGE_SLOT_COUNT;
   private static final int PAGE_LENGTH = PAYLOADS_START + PAGE_SLOT_COUNT / 2;
 
+  /** At most 5 MB for each thread. */
+  private static final FreeList<long[]> FREE_PAGES =
+      new FreeList<>(256, () -> new long[PAGE_LENGTH]);
+
   private long[][] pages = {};
 
   int getCapacity() {
@@ -26,9 +30,13 @@ final class EntryPages {
   /** Keeps the fewest pages that hold {@code slotCount} slots. */
   void resize(int slotCount) {
     int oldCount = pages.length;
-    pages = Arrays.copyOf(pages, (slotCount + OFFSET_MASK) >>> PAGE_BITS);
-    for (int page = oldCount; page < pages.length; page++) {
-      pages[page] = new long[PAGE_LENGTH];
+    int count = (slotCount + OFFSET_MASK) >>> PAGE_BITS;
+    for (int page = count; page < oldCount; page++) {
+      FREE_PAGES.release(pages[page]);
+    }
+    pages = Arrays.copyOf(pages, count);
+    for (int page = oldCount; page < count; page++) {
+      pages[page] = FREE_PAGES.acquire();
     }
   }
 

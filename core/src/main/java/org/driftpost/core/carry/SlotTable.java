@@ -2,24 +2,20 @@ package org.driftpost.core.carry;
 
 import static org.driftpost.core.carry.CopyIndex.ABSENT;
 
-import java.util.ArrayDeque;
 import java.util.Arrays;
 
 /**
  * The hash table of a {@link CopyIndex}: finds the slot of an address. It is chained, so that
  * building it takes no branch, and only about a nanosecond a slot. An idle index can therefore
- * {@link #release} its table, whose memory the thread's next index then uses.
+ * release its table, whose memory the thread's next index then uses.
  */
 final class SlotTable {
   private static final int ENTRY_MASK = (1 << CopyIndex.SLOT_BITS) - 1;
   private static final int MIN_CAPACITY = 256;
   private static final int MAX_SLOTS_PER_BUCKET = 3;
 
-  /** The indexes of the two nodes of an encounter. */
-  private static final int MAX_RELEASED_COUNT = 8;
-
-  private static final ThreadLocal<ArrayDeque<SlotTable>> RELEASED_TABLES =
-      ThreadLocal.withInitial(ArrayDeque::new);
+  /** Enough for the indexes of two nodes. An acquired table needs {@link #rebuild}. */
+  static final FreeList<SlotTable> FREE_TABLES = new FreeList<>(8, SlotTable::new);
 
   /** The newest entry of each bucket. An entry is a slot plus 1, and 0 ends a chain. */
   private int[] heads = {};
@@ -32,20 +28,6 @@ final class SlotTable {
   private int capacity;
 
   private SlotTable() {}
-
-  /** Returns a table, which needs {@link #rebuild}. */
-  static SlotTable acquire() {
-    SlotTable table = RELEASED_TABLES.get().pollLast();
-    return table != null ? table : new SlotTable();
-  }
-
-  /** The caller must not use the table afterwards. */
-  void release() {
-    ArrayDeque<SlotTable> tables = RELEASED_TABLES.get();
-    if (tables.size() < MAX_RELEASED_COUNT) {
-      tables.addLast(this);
-    }
-  }
 
   /** Returns the number of slots that fit until the next {@link #rebuild}. */
   int getCapacity() {

@@ -284,6 +284,7 @@ public final class ReplayDevice {
     if (!runsApp()) {
       callNode(Node::close);
     }
+    callNode(Node::releaseMemory);
     dropNode();
     disk.syncAll();
     long peakBytes = disk.takePeakBytes();
@@ -378,7 +379,6 @@ public final class ReplayDevice {
       for (Counter counter : Counter.values()) {
         totals.buffer[counter.ordinal()] += node.getCounters().get(counter);
       }
-      node.releaseTables();
       node = null;
       gateway = null;
     }
