@@ -1,5 +1,6 @@
 package org.driftpost.replay.fault;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -58,6 +59,7 @@ final class ConversationRun {
   private final SimulationContext context;
   private final Topology topology;
   private final boolean extended;
+  private final boolean isDense;
   private final boolean hasGateways;
   private final boolean phonesMeet;
 
@@ -78,6 +80,7 @@ final class ConversationRun {
     this.context = context;
     boolean onlyRestores = kind == Simulator.Kind.RESTORES;
     extended = kind == Simulator.Kind.EXTENDED;
+    isDense = kind == Simulator.Kind.DENSE;
     hasGateways = context.drawChance(extended ? 0.5 : 0.25);
     phonesMeet = context.drawChance(0.4);
     isDirectOnly = phonesMeet && !hasGateways && context.drawChance(0.6);
@@ -87,7 +90,7 @@ final class ConversationRun {
       boolean frequent = action == Action.RESTORE || action == Action.EDIT_GROUP;
       if (EXTENDED_ACTIONS.contains(action)
           ? extended && context.drawChance(0.6)
-          : context.drawChance(frequent ? 0.5 : 0.3)) {
+          : context.drawChance(frequent ? (isDense ? 0.8 : 0.5) : 0.3)) {
         actions.add(action);
       }
     }
@@ -97,6 +100,9 @@ final class ConversationRun {
     if (onlyRestores) {
       actions.clear();
       actions.add(Action.RESTORE);
+    }
+    if (isDense) {
+      actions.addAll(Collections.nCopies(1 + actions.size() / 3, Action.RESTORE));
     }
     stepCount = onlyRestores ? 2 * STEP_COUNT : STEP_COUNT;
     context.log("%s; direct encounters: %s; only those: %s", actions, phonesMeet, isDirectOnly);
@@ -109,8 +115,16 @@ final class ConversationRun {
 
   void run() {
     createDevices();
-    runSteps();
-    checkFinalState();
+    try {
+      runSteps();
+      checkFinalState();
+    } catch (Violation violation) {
+      for (Phone phone : phones) {
+        context.log("%s has %s", phone, phone.describeContacts());
+        StoredRoster.listFacts(phone.device).forEach(fact -> context.log("%s has %s", phone, fact));
+      }
+      throw violation;
+    }
   }
 
   /** Creates the carriers, and 3 to 5 phones that have accepted the office's invitations. */
@@ -125,7 +139,7 @@ final class ConversationRun {
   }
 
   private void runSteps() {
-    if (context.drawChance(0.85)) {
+    if (context.drawChance(isDense ? 0.6 : 0.85)) {
       runRoundTrip();
     }
     if (extended && context.drawChance(0.1)) {
@@ -173,7 +187,7 @@ final class ConversationRun {
   private void runStep() {
     Phone phone = context.drawElement(phones);
     GroupModel group = owners.groups.isEmpty() ? null : context.drawElement(owners.groups);
-    int draw = context.random.nextInt(100);
+    int draw = context.random.nextInt(isDense ? 150 : 100);
     Device faulty = draw < 30 ? context.drawElement(devices) : phone.device;
     faulty.scheduleDiskFault(true);
     if (draw < 30) {
@@ -196,7 +210,7 @@ final class ConversationRun {
     checkReconciliation();
     checker.checkChangedPhones();
     // Some faults need an action to have taken effect everywhere before the next one.
-    if (context.drawChance(draw < 66 ? 0.01 : 0.12)) {
+    if (context.drawChance(draw < 66 ? 0.01 : isDense ? 0.07 : 0.12)) {
       converge(Integer.MAX_VALUE);
     }
   }
@@ -372,7 +386,6 @@ final class ConversationRun {
         deadline += ROUND_TRIPS_AFTER_TIMEOUT;
       } else if (roundTrip == deadline) {
         pending.forEach(violation -> context.log("%s", violation.getMessage()));
-        phones.forEach(phone -> context.log("%s has %s", phone, phone.describeContacts()));
         throw pending.get(0);
       }
     }

@@ -39,11 +39,15 @@ final class FaultPhase {
   private final boolean hasCacheDamage;
   private final long maxWaitMillis;
 
-  FaultPhase(SimulationContext context, Population population) {
+  /** Of a clock fault, and of a data loss, in each step. */
+  private final double faultProbability;
+
+  FaultPhase(SimulationContext context, Population population, boolean isDense) {
     this.context = context;
     this.population = population;
-    hasClockFaults = context.drawChance(0.35);
-    hasDataLoss = context.drawChance(0.3);
+    hasClockFaults = context.drawChance(isDense ? 0.9 : 0.35);
+    hasDataLoss = context.drawChance(isDense ? 0.6 : 0.3);
+    faultProbability = isDense ? 0.3 : 0.15;
     hasByzantinePeers = context.drawChance(0.4);
     hasDiskErrors = context.drawChance(0.5);
     hasCacheDamage = context.drawChance(0.3);
@@ -60,10 +64,10 @@ final class FaultPhase {
     }
     for (int step = 0; step < STEP_COUNT; step++) {
       Device device = context.drawElement(population.devices);
-      if (hasClockFaults && context.drawChance(0.15)) {
+      if (hasClockFaults && context.drawChance(faultProbability)) {
         injectClockFault(device);
       }
-      if (hasDataLoss && context.drawChance(0.15)) {
+      if (hasDataLoss && context.drawChance(faultProbability)) {
         injectDataLoss(device);
       }
       if (hasCacheDamage && context.drawChance(0.3) && device.storage.damageCacheFile()) {

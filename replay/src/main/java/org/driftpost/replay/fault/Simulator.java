@@ -32,11 +32,17 @@ public final class Simulator {
     /**
      * A conversation with second invitations, short blocks, trips, power-offs and idle channels.
      */
-    EXTENDED
+    EXTENDED,
+    /**
+     * A conversation with three times the restores and twice the other actions or, for a last digit
+     * of 0 or 1, a storage run with twice the clock faults and data losses.
+     */
+    DENSE
   }
 
   public static final long FIRST_RESTORES_SEED = 1_000_000_000_000L;
   public static final long FIRST_EXTENDED_SEED = 2 * FIRST_RESTORES_SEED;
+  public static final long FIRST_DENSE_SEED = 3 * FIRST_RESTORES_SEED;
 
   /** The totals of a set of runs, and why each failed seed failed. */
   public record Result(Map<Statistic, Long> statistics, SortedMap<Long, Throwable> failures) {}
@@ -81,10 +87,13 @@ public final class Simulator {
   private static boolean runSeed(long seed, @Nullable Consumer<String> log, Result result) {
     SimulationContext context = new SimulationContext(seed, log);
     try {
-      switch (getKind(seed)) {
-        case STORAGE -> runStorage(context);
-        case CONVERSATION, RESTORES, EXTENDED -> new ConversationRun(context, getKind(seed)).run();
-        case KEYS -> new KeyRun(context).run();
+      Kind kind = getKind(seed);
+      if (kind == Kind.STORAGE || (kind == Kind.DENSE && seed % 10 < 2)) {
+        runStorage(context, kind == Kind.DENSE);
+      } else if (kind == Kind.KEYS) {
+        new KeyRun(context).run();
+      } else {
+        new ConversationRun(context, kind).run();
       }
     } catch (RuntimeException | Error e) {
       result.failures.put(seed, e);
@@ -97,15 +106,18 @@ public final class Simulator {
   }
 
   private static Kind getKind(long seed) {
+    if (seed >= FIRST_DENSE_SEED) {
+      return Kind.DENSE;
+    }
     if (seed >= FIRST_RESTORES_SEED) {
       return seed < FIRST_EXTENDED_SEED ? Kind.RESTORES : Kind.EXTENDED;
     }
     return seed % 10 < 5 ? Kind.STORAGE : seed % 10 < 9 ? Kind.CONVERSATION : Kind.KEYS;
   }
 
-  private static void runStorage(SimulationContext context) {
+  private static void runStorage(SimulationContext context, boolean isDense) {
     Population population = new Population(context);
-    new FaultPhase(context, population).run();
+    new FaultPhase(context, population, isDense).run();
     new LivenessPhase(context, population).run();
     population.handoffChecker.countHandoffs();
   }

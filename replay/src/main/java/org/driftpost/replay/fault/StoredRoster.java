@@ -1,5 +1,9 @@
 package org.driftpost.replay.fault;
 
+import org.driftpost.core.store.RecordType;
+import java.util.ArrayList;
+import org.driftpost.core.channel.fact.Fact;
+import java.util.List;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import org.driftpost.core.channel.api.Contact;
@@ -17,6 +21,16 @@ final class StoredRoster {
     ChannelStore store =
         new ChannelStore(model.creator.device.openDiskImage(), createUnusedCarrier());
     group = contact == null ? null : GroupSnapshot.read(store, contact.id());
+  }
+
+  /** Returns the facts on the device's disk, for the trace of a violation. */
+  static List<Fact> listFacts(Device device) {
+    List<Fact> facts = new ArrayList<>();
+    new ChannelStore(device.openDiskImage(), createUnusedCarrier())
+        .forEach(
+            RecordType.FACT,
+            (input, recordId) -> facts.add(Fact.decodeStored(input.position(input.position() + 1))));
+    return facts;
   }
 
   private static Carrier createUnusedCarrier() {

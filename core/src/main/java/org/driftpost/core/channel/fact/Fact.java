@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.fact;
 
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.BufferUnderflowException;
@@ -308,7 +309,8 @@ public final class Fact {
   @Override
   public String toString() {
     return String.format(
-        "%s(%d:%d, subject %x, device %x)",
-        kind, Position.getIncarnation(position), Position.getNumber(position), subject, deviceId);
+        "%s %x(log %x, %d:%d, subject %x, device %x, parents %s, name '%s'%s)",
+        kind, hash, log.id(), Position.getIncarnation(position), Position.getNumber(position), subject, deviceId,
+        Arrays.stream(parents).mapToObj(Long::toHexString).collect(Collectors.toList()), profile.name(), isLocal ? ", local" : "");
   }
 }
