@@ -21,7 +21,7 @@ A person key was rejected: a replacement means a lost or stolen phone, so the ne
 
 ## Rules that proved wrong or missing
 
-`models/fact_extension_model.py 8` adds leaves, blocks, lists, provisional facts and two creators. The built rules have no violation in 38,776 states, 48,829 for a list and 252,789 after an
+`models/fact_extension_model.py 8` adds leaves, blocks, lists, provisional facts and two creators. The built rules have no violation in 39,528 states, 49,604 for a list and 279,337 after an
 upgrade. Each row removes one part; "test" means that only a directed test covers it.
 
 | Part | Counterexample without it | States |
@@ -48,13 +48,15 @@ upgrade. Each row removes one part; "test" means that only a directed test cover
 | A member whose heads are Retire and Bind facts awaits a device | Replace, connect, restore, replace, receive the lost Bind: the member is out, although no disk has removed it. The control is `device_fact_model.py 8 retire_conflicts`; neither rule has a violation | 15,430 owner's decisions, against 14,248 |
 | A Bind that follows a Retire is no addition | My first version of the previous row: the reconciler's Bind over a Retire and a Bind counted as the owner's command, and was repeated over a lost Remove or Leave | 345 after an upgrade |
 | A repeated addition needs no parent | Add, remove, restore, add, receive only the Remove: the addition is never repeated. It binds the device that the owner has just bound, and a Retire in transit stays in force | Test: `RestoredCreatorRosterTest` |
+| That Leave also covers the next devices, until a Remove or a Bind that names it | Leave, restore, replace, connect, and only then receive the Leave: the leaver's new phone is active. The creator used to wait up to 72 h instead ([GR156](bugs/GR156.md)) | 62 |
+| Heads that bind several devices await one | Replace, connect, restore, replace, connect, receive the lost Bind: the member is out. Neither rule has a violation | 11,728 owner's decisions, against 14,248 |
 | A new fact's position exceeds every known one | A slow clock draws a lower incarnation, and a lost Remove then seems to follow a later Bind | Test: `MergeRulePropertyTest` |
 
 The repeated addition has a cost, in 172 states: a Leave that crosses it does not cover it, and the member is asked again. Its first version was wrong twice, and the model showed both: a list's
 owner removed the member when the lost Bind returned, and an addition over two conflicting Bind facts did not count as a command.
 
 A list's new device sees no Bind of the earlier one, so after the owner's restore an earlier Remove or Retire looked like a second head, and the member showed `removed`.
-It now gets only the ends that are heads, parents of its Bind, or later. A restored team creator delays a Bind for a replaced member until the first answer, which can return a lost Leave; a list's owner does not.
+It now gets only the ends that are heads, parents of its Bind, or later.
 
 ## Other choices
 

@@ -1,13 +1,15 @@
-# GR157: six rare simulator violations (open)
+# GR157: six rare simulator violations
 
-**Found by.** Seeds 33000000 to 33100099 at 0e5f67b9, beside two of [GR156](GR156.md). No cause is proven, so each can be a fault of the product or of the checker.
+**Found by.** Seeds 33000000 to 33100099 at 0e5f67b9, beside two of [GR156](GR156.md). They had five causes, all in the product. No checker changed.
 
-| Seed | Violation | What the trace shows |
-|---|---|---|
-| 33042305 | `block`: a new device is reported for a contact that has none | A team's creator restores a backup from before that contact's handshake, and a member returns the contact's Bind. No log has a Retire, so the Bind probably shows as an offer |
-| 33035738 | `gap`: a list's member reports too many missing messages | The member is restored and added again. The owner cancels three messages, and is restored |
-| 33035068 | `liveness`: a list's message has no receipt | The restored owner's messages wait for two members whose restores it confirms late. All members show them in the last round trip |
-| 33001026, 33056937 | `contact`: two teammates have no channel | The creator removes a member, adds it again, and is restored, as both teammates are. Their handshake finishes, but only one of them lists the other |
-| 33023042 | `liveness`: a phone does not trust its corrected clock | Its clock is set ahead twice, to 21 hours, and then corrected |
+| Seed | Violation | Cause | Fix | Test |
+|---|---|---|---|---|
+| 33042305 | A new device is reported for a contact that has none | The backup has only the contact's invitation. The lost disk's Bind returns before the device's handshake, and counted as an offer | For a contact that has had no device, that Bind is `reconnect_requested`, as the handshake is | `RestoredCreatorRosterTest.lostBindOfAnInvitedContactIsNoReplacement` |
+| 33035738 | A list's member reports too many missing messages | The start of a stream was stated for its first membership. After it was added again, a void extended the stream over the numbers in between. A new key restates the start, but none follows a cancelled message, and a restored owner's is for another stream | A statement names the membership, and holds only for that. A new membership also drops the key | `ListGapTest` |
+| 33035068 | A list's message has no receipt | A node that was restored with an unanswered message 1 repeated it only on the next UTC day, to avoid a lost disk's addresses. The list's restored owner waited 10 h for two such members | It repeats at once. An address that was used holds the same message 1, which has no vaccine | `RestoreTest.restoredHolderOfAnInvitationRepeatsItsHandshakeAtOnce` |
+| 33001026, 33056937 | Two teammates have no channel | A member's contact stayed unlisted while its Bind lacked a parent. Every disk had lost that Remove | A missing parent counts only while the log is incomplete, or this node catches up | `RestoredCreatorRosterTest.memberWhoseBindHasLostItsParentForGoodBecomesAContact` |
+| 33023042 | A phone does not trust its corrected clock | A jump of 13.8 h was confirmed, and then one of 7.3 h that a full disk and a power loss had turned into downtime. A correction could take back their maximum; in the other order, their sum | It can take back the jumps and the largest downtime together | `NodeClockTest.correctionOfAJumpAndALaterLeadAtABootIsAccepted` |
 
-**Test.** `SimulatorTest.openSeedsBreakNoPromise` is expected to fail. A change of the random draws can make a seed pass without a fix; reproduce it at 0e5f67b9 then.
+**What helped.** The trace of a violation now ends with each phone's facts, which showed the first and the fourth cause at once. The false gap needs no restore at all: removing a member, adding it again and cancelling two messages is enough.
+
+**Wrong guess.** I took 33035068 for a boundary of the checker, because the messages arrived in its last round trip. The two members connected at exactly midnight UTC.

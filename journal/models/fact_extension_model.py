@@ -42,19 +42,35 @@ def select_facts(facts):
     return frozenset(fact for fact in facts if fact.stream != PROVISIONAL) or facts
 
 
+def list_overlooked_leaves(facts, leaves, options):
+    """Returns the left Bind facts whose device a later incarnation has retired, with no command since."""
+
+    def is_undone(retire, bind):
+        later = [fact for fact in facts if (fact.stream, fact.index) > (retire.stream, retire.index)]
+        left = leaves & {fact.index for fact in later + [bind]}
+        return any(fact.kind == REMOVE for fact in later) or any(
+            fact.kind == BIND and fact.parents & left for fact in facts
+        )
+
+    retirements = facts if "lasting_leave" in options else list_heads(facts, RULE)
+    return {
+        bind.index
+        for retire in retirements
+        if retire.kind == RETIRE
+        for bind in facts
+        if bind.index in retire.parents & leaves and bind.stream < retire.stream and not is_undone(retire, bind)
+    }
+
+
 def get_status(disk, options):
     facts = select_facts(disk.facts)
+    if list_overlooked_leaves(facts, disk.leaves, options):
+        return "out"
     quantifier = all if "all_leaves" in options else any
     if find_active_device(facts, RULE):
         return "left" if quantifier(head.index in disk.leaves for head in list_heads(facts, RULE)) else "active"
-    may_follow_lost_leave = any(
-        bind.index in head.parents & disk.leaves and bind.stream < head.stream
-        for head in list_heads(facts, RULE)
-        if head.kind == RETIRE
-        for bind in facts
-    )
     has_left = any(head.index in disk.leaves for head in list_heads(facts, RULE))
-    return "awaiting" if awaits_device(facts, RULE) and not may_follow_lost_leave and not has_left else "out"
+    return "awaiting" if awaits_device(facts, RULE) and not has_left else "out"
 
 
 def sign_fact(world, kind, device):
@@ -62,6 +78,7 @@ def sign_fact(world, kind, device):
     parents = {fact.index for fact in list_heads(facts, RULE)}
     if kind == BIND:
         parents |= {fact.index for fact in list_retirements(facts, device, RULE)}
+        parents |= list_overlooked_leaves(facts, world.disk.leaves, ["lasting_leave"])
     fact = Fact(len(world.facts), kind, device, world.stream, frozenset(parents), 0)
     return world._replace(disk=world.disk._replace(facts=world.disk.facts | {fact}), facts=world.facts | {fact})
 
@@ -70,13 +87,14 @@ def is_added_since_restore(world):
     disk = world.disk
     own = sorted(fact for fact in disk.facts if fact.stream == world.stream > 0)
     removals = {fact.index for fact in disk.facts if fact.kind == REMOVE}
-    binds = {fact.index for fact in disk.facts if fact.kind == BIND}
     retirements = {fact.index for fact in disk.facts if fact.kind == RETIRE}
     is_migrated = any(fact.stream == PROVISIONAL for fact in disk.facts)
     return (
         any(
             fact.kind != REMOVE and (fact.parents & removals or not (fact.parents or is_migrated))
-            or fact.kind == BIND and fact.parents & binds and not fact.parents & retirements
+            or fact.kind == BIND
+            and not fact.parents & retirements
+            and len({bind.device for bind in disk.facts if bind.index in fact.parents}) == 1
             for fact in own
         )
         and own[-1].kind == BIND
@@ -100,8 +118,7 @@ def reconcile_member(world, options, is_caught_up):
     is_complete |= all(head.stream == world.stream > 0 for head in list_heads(facts, RULE))
     is_repeated = status != "active" and "repeat" in options and is_added_since_restore(world)
     needs_bind = is_repeated or (status == "awaiting" and is_complete)
-    awaits_leave = not is_caught_up and status == "awaiting" and any(fact.kind == BIND for fact in disk.facts)
-    if needs_bind and not awaits_leave and not list_retirements(facts, disk.device, RULE):
+    if needs_bind and not list_retirements(facts, disk.device, RULE):
         return sign_fact(world, BIND, disk.device)
     if facts and all(fact.stream == PROVISIONAL for fact in facts) and is_caught_up:
         return sign_fact(world, BIND, active) if status == "active" else sign_fact(world, REMOVE, None)
@@ -159,9 +176,15 @@ def check_member(world, options):
     if is_active and world.last_exclusion is not None:
         yield "removed or blocked member is active"
     binds = [fact for fact in select_facts(final.facts) if fact.kind == BIND]
-    # A Leave may be a thief's if its device is retired. A provisional member leaves again by itself.
+    # A Leave may be a thief's unless only a restored disk has retired its Bind. A provisional member leaves again by itself.
     retired = {fact.device for fact in final.facts if fact.kind == RETIRE}
-    left = [bind.index for bind in binds if bind.index in world.leaves and bind.device not in retired]
+    suspects = {
+        bind.index
+        for bind in binds
+        for fact in final.facts
+        if fact.kind == RETIRE and fact.device == bind.device and (fact.stream <= bind.stream or bind.index not in fact.parents)
+    }
+    left = [bind.index for bind in binds if bind.index in world.leaves - suspects]
     uncommanded = {index for index in left if index >= world.last_addition}
     if is_active and uncommanded:
         is_repeated = any(bind.parents & uncommanded for bind in binds)
@@ -331,7 +354,7 @@ if __name__ == "__main__":
         search_replacements(selected, 2 * step_count)
     for selected in (["state", "version"], ["state"], []):
         search_stated_ends(selected, step_count)
-    built = ["precaution", "block_stream", "repeat"]
+    built = ["precaution", "block_stream", "repeat", "lasting_leave"]
     omissions = [[option for option in built if option != omitted] for omitted in built]
     additions = ([], ["all_leaves"], ["migrated"], ["list", "few_witnesses"], ["few_witnesses"])
     for selected in [built + added for added in additions] + omissions:

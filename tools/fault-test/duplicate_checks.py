@@ -1,5 +1,7 @@
 """P3's "at most once": only a restore lets a message repeat, and then it has a mark."""
 
+import math
+
 from message_checks import KEY_LENGTH, RESOLUTION_SECONDS, load_messages
 
 
@@ -32,7 +34,9 @@ def _check_arrivals(history, restored_keys, report):
     for key, arrivals in marks.items():
         times = sorted(arrivals)
         report.figures["possible_duplicates"] += sum(arrivals.values())
-        if any(arrivals.values()) and not history.restores and key not in restored_keys:
+        first_mark_time = min((time for time in times if arrivals[time]), default=math.inf)
+        first_restore_time = min((each.begin_time for each in history.restores), default=math.inf)
+        if first_mark_time + RESOLUTION_SECONDS < first_restore_time and key not in restored_keys:
             report.add_violation("false_mark", f"{history.name} marks {key} without a restore")
         for earlier, later in zip(times, times[1:]):
             if not (arrivals[later] and _is_arrival_lost(history, earlier, later)):

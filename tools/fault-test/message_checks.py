@@ -170,6 +170,8 @@ class MessageChecker:
                 message.delivery_times.add(delivery_time)
                 message.is_marked |= entry["possible_duplicate"]
                 deliveries.append((message, entry))
+        if len({entry["id"] for entry in entries}) < len(entries):
+            self._report.add_violation("duplicate", f"{history.name} lists an ID twice")
         return deliveries
 
     def _check_inboxes(self, history):

@@ -33,7 +33,7 @@ public final class NodeClock {
   /** The wall clock may run slower than the monotonic clock by one part in this many. */
   private static final int DRIFT_DIVISOR = 8;
 
-  private static final byte RECORD_VERSION = 2;
+  private static final byte RECORD_VERSION = 3;
   private static final int FIXED_BYTES = 2 + 4 * Long.BYTES;
   private static final int VERSION_1_BYTES = 2 + 6 * Long.BYTES;
 
@@ -52,6 +52,9 @@ public final class NodeClock {
 
   /** The part of the confirmed time that came from a lead, which a correction may take back. */
   private long revocableMillis;
+
+  /** The part of {@link #revocableMillis} that came from downtime. */
+  private long revocableDowntimeMillis;
 
   public NodeClock(Clock clock, RecordStore store) {
     this.clock = clock;
@@ -109,7 +112,7 @@ public final class NodeClock {
     if (trusted && wallMillis <= estimatedMillis + JITTER_MILLIS) {
       // Slows down to meet a wall clock that is behind, and never passes one that is ahead.
       confirmedMillis = Math.max(estimatedMillis - elapsedMillis / DRIFT_DIVISOR, wallMillis);
-      revocableMillis = Math.max(0, revocableMillis + confirmedMillis - estimatedMillis);
+      setRevocableMillis(Math.max(0, revocableMillis + confirmedMillis - estimatedMillis));
       leads.limitTo(0);
     } else {
       confirmedMillis = estimatedMillis;
@@ -207,24 +210,32 @@ public final class NodeClock {
   private void acceptWallClock(long newRevocableMillis) {
     confirmedMillis = wallMillis;
     leads.limitTo(0);
-    revocableMillis = newRevocableMillis;
+    setRevocableMillis(newRevocableMillis);
     trusted = true;
     everTrusted = true;
     stageRecordIfOlderThan(0);
   }
 
+  /** A correction counts against the downtime first. */
+  private void setRevocableMillis(long millis) {
+    long correctedMillis = Math.max(0, revocableMillis - millis);
+    revocableDowntimeMillis = Math.max(0, revocableDowntimeMillis - correctedMillis);
+    revocableMillis = millis;
+  }
+
   private void updateConfirmation(long elapsedMillis, boolean afterGap) {
     leads.limitTo(wallMillis - confirmedMillis);
-    long pendingMillis = leads.getTotalMillis();
     long downtimeMillis = leads.getDowntimeMillis();
     long newlyConfirmedMillis = leads.takeConfirmedMillis(elapsedMillis);
     confirmedMillis += newlyConfirmedMillis;
     // Each jump while the node ran is an error, and errors add up. Downtime is mostly real, but a
     // wrong date that was set over several starts is confirmed in as many steps.
-    revocableMillis =
-        leads.getDowntimeMillis() == downtimeMillis
-            ? revocableMillis + newlyConfirmedMillis
-            : Math.max(revocableMillis, pendingMillis);
+    long confirmedDowntimeMillis = downtimeMillis - leads.getDowntimeMillis();
+    revocableMillis += newlyConfirmedMillis - confirmedDowntimeMillis;
+    if (confirmedDowntimeMillis > 0 && downtimeMillis > revocableDowntimeMillis) {
+      revocableMillis += downtimeMillis - revocableDowntimeMillis;
+      revocableDowntimeMillis = downtimeMillis;
+    }
     long addedMillis = wallMillis - confirmedMillis - leads.getTotalMillis();
     if (addedMillis > JITTER_MILLIS) {
       leads.addLead(addedMillis, afterGap);
@@ -235,7 +246,7 @@ public final class NodeClock {
     recordId = id;
     ByteBuffer record = ByteBuffer.wrap(buffer, offset, length);
     int version = length >= FIXED_BYTES + Long.BYTES ? record.get() : 0;
-    if (version != RECORD_VERSION && (version != 1 || length != VERSION_1_BYTES)) {
+    if (version == 1 ? length != VERSION_1_BYTES : version < 2 || version > RECORD_VERSION) {
       return;
     }
     everTrusted = record.get() != 0;
@@ -253,6 +264,7 @@ public final class NodeClock {
     long wallElapsedMillis = wallMillis - record.getLong();
     long elapsedMillis = monotonicMillis - record.getLong();
     if (version > 1) {
+      revocableDowntimeMillis = version > 2 ? record.getLong() : revocableMillis;
       leads.decode(record);
     }
     // If both clocks advanced alike, only the process restarted, and the interval was uptime.
@@ -266,13 +278,14 @@ public final class NodeClock {
       return;
     }
     ByteBuffer record =
-        ByteBuffer.allocate(FIXED_BYTES + leads.getEncodedBytes())
+        ByteBuffer.allocate(FIXED_BYTES + Long.BYTES + leads.getEncodedBytes())
             .put(RECORD_VERSION)
             .put((byte) (everTrusted ? 1 : 0))
             .putLong(confirmedMillis)
             .putLong(revocableMillis)
             .putLong(wallMillis)
-            .putLong(monotonicMillis);
+            .putLong(monotonicMillis)
+            .putLong(revocableDowntimeMillis);
     leads.encode(record);
     try {
       recordId = store.put(recordId, RecordType.CLOCK, record.array());

@@ -49,6 +49,23 @@ class RestoreTest extends EndpointPairFixture {
   }
 
   @Test
+  void restoredHolderOfAnInvitationRepeatsItsHandshakeAtOnce() {
+    // The epoch has just begun, so no timer of the next epoch is due within this test.
+    clock.advanceSeconds(
+        24 * HOUR_SECONDS - (int) (clock.getWallMillis() / 1000 % (24 * HOUR_SECONDS)));
+    TestEndpoint holder = new TestEndpoint(clock, NETWORK, 77);
+    holder
+        .getMessenger()
+        .acceptInvitation("alice", alice.getMessenger().createInvitation("holder"));
+    holder.restore(holder.storage.copy());
+
+    alice.fetch(holder.takeEnvelopes());
+
+    assertThat(alice.getContact("holder").safetyNumber())
+        .isEqualTo(holder.getContact("alice").safetyNumber());
+  }
+
+  @Test
   void backupOlderThanAnEarlierRecoveryRecovers() {
     importChannel();
     MemoryStorage backup = bob.storage.copy();

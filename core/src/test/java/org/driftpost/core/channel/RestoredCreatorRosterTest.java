@@ -10,7 +10,6 @@ import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which members a creator keeps if its backup predates their addition. */
 class RestoredCreatorRosterTest extends GroupFixture {
@@ -139,18 +138,6 @@ class RestoredCreatorRosterTest extends GroupFixture {
   }
 
   @Test
-  void newDeviceIsBoundAfterTheTimeoutIfNoMemberAnswers() {
-    TestEndpoint next = replaceDeviceAfterARestore();
-
-    exchangeAll(73, ben);
-
-    assertThat(next.getMessenger().findContact("group")).isNotNull();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "GR156: only the offline member may know of a leave that the backup lacks",
-      withExceptions = AssertionError.class)
   void newDeviceIsBoundWithoutAnAnswerOfAnotherMember() {
     TestEndpoint next = replaceDeviceAfterARestore();
 
@@ -160,15 +147,110 @@ class RestoredCreatorRosterTest extends GroupFixture {
   }
 
   @Test
-  void newDeviceIsBoundAtOnceIfTheOwnerAddsTheMemberAgain() {
-    TestEndpoint next = replaceDeviceAfterARestore();
-    exchangeAll(3, ben);
-
-    setMembers("ben");
-    setMembers("ben", "cai");
+  void returnedLeaveEndsTheNewDevicesMembershipUntilItIsAddedAgain() {
+    TestEndpoint cai = addContact("cai");
+    createGroup(false, "ben", "cai");
+    MemoryStorage backup = alice.storage.copy();
+    cai.getMessenger().leaveGroup(cai.getContact("group").id());
+    exchangeAll(RECEIPT_HOURS);
+    endpoints.remove(cai);
+    inFlight.clear();
+    restore(alice, backup);
+    TestEndpoint next = replaceDevice("cai");
     exchangeAll(RECEIPT_HOURS, ben);
+    acceptGroup(next);
+    alice.send("group", "before the Leave returns");
 
-    assertThat(next.getMessenger().findContact("group")).isNotNull();
+    exchangeAll(4 * RECEIPT_HOURS);
+    ben.send("group", "after the Leave has returned");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(listMemberNames(alice)).containsExactly("ben");
+    assertThat(listMemberNames(ben)).containsExactly("alice");
+    assertThat(getMembership(next)).isEqualTo(Membership.REMOVED);
+    assertThat(next.receiveAllTexts()).isEmpty();
+
+    setMembers("ben", "cai");
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(listMemberNames(alice)).containsExactlyInAnyOrder("ben", "cai");
+    assertThat(getMembership(next)).isEqualTo(Membership.ACTIVE);
+  }
+
+  @Test
+  void newDeviceStaysAMemberWhenTheLostDisksBindOfAnotherDeviceReturns() {
+    TestEndpoint cai = addContact("cai");
+    createGroup(false, "ben", "cai");
+    MemoryStorage backup = alice.storage.copy();
+    endpoints.remove(cai);
+    TestEndpoint second = replaceDevice("cai");
+    exchangeAll(RECEIPT_HOURS);
+    endpoints.remove(second);
+    inFlight.clear();
+    restore(alice, backup);
+    TestEndpoint third = replaceDevice("cai");
+    exchangeAll(RECEIPT_HOURS, ben);
+    acceptGroup(third);
+
+    exchangeAll(4 * RECEIPT_HOURS);
+    alice.send("group", "for the third device");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(listMemberNames(alice)).containsExactlyInAnyOrder("ben", "cai");
+    assertThat(third.receiveAllTexts()).containsExactly("for the third device");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostBindOfAnInvitedContactIsNoReplacement(boolean isAccepted) {
+    String invitation = alice.getMessenger().createInvitation("cai");
+    MemoryStorage backup = alice.storage.copy();
+    TestEndpoint cai = createEndpoint();
+    cai.getMessenger().acceptInvitation("alice", invitation);
+    TestEndpoint.exchangeDirectly(alice, cai);
+    createGroup(false, "ben", "cai");
+    inFlight.clear();
+    restore(alice, backup);
+    exchangeAll(2 * RECEIPT_HOURS, cai);
+
+    Contact claimed = alice.getContact("cai");
+    assertThat(claimed.problem()).isEqualTo(Contact.Problem.RECONNECT_REQUESTED);
+    assertThat(claimed.replacementReportedBy()).isNull();
+    assertThat(claimed.safetyNumber()).isEqualTo(cai.getContact("alice").safetyNumber());
+
+    if (isAccepted) {
+      alice.confirmContact("cai");
+      alice.send("cai", "connected again");
+      exchangeAll(2 * RECEIPT_HOURS);
+      assertThat(cai.receiveAllTexts()).containsExactly("connected again");
+    } else {
+      alice.getMessenger().declineContact(claimed.id());
+      exchangeAll(2 * RECEIPT_HOURS);
+      assertThat(alice.getMessenger().listBlockedContacts())
+          .extracting(Contact::id)
+          .containsExactly(claimed.id());
+      assertThat(listMemberNames(ben)).containsExactly("alice");
+    }
+  }
+
+  @Test
+  void memberWhoseBindHasLostItsParentForGoodBecomesAContact() {
+    TestEndpoint cai = addContact("cai");
+    createGroup(false, "ben");
+    MemoryStorage backup = alice.storage.copy();
+    setMembers("ben", "cai");
+    setMembers("ben");
+    alice.takeEnvelopes();
+    setMembers("ben", "cai");
+    exchangeAll(1);
+    restore(alice, backup);
+    for (int round = 0; round < 4; round++) {
+      exchangeAll(RECEIPT_HOURS);
+      acceptGroup(cai);
+    }
+
+    assertThat(listMemberNames(alice)).containsExactlyInAnyOrder("ben", "cai");
+    assertThat(ben.getMessenger().listContacts()).extracting(Contact::name).contains("cai");
   }
 
   /** Returns cai's next device. Ben is the only member that can answer the restored alice. */

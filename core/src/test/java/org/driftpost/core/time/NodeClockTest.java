@@ -222,6 +222,18 @@ class NodeClockTest {
     assertThat(clock.isTrusted()).isTrue();
   }
 
+  @Test
+  void correctionOfAJumpAndALaterLeadAtABootIsAccepted() {
+    setWallSeconds(START_SECONDS + 14 * HOUR_SECONDS);
+    runForHours(2);
+    reboot(START_SECONDS + (2 + 21) * HOUR_SECONDS);
+    runForHours(100);
+    setWallSeconds(START_SECONDS + 102 * HOUR_SECONDS);
+    assertThat(clock.isTrusted()).isTrue();
+    setWallSeconds(START_SECONDS + 101 * HOUR_SECONDS);
+    assertThat(clock.isTrusted()).isFalse();
+  }
+
   private void setWallSeconds(long wallSeconds) {
     host.setWallMillis(wallSeconds * 1000);
     clock.update();

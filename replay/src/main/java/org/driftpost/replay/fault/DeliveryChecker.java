@@ -139,14 +139,14 @@ final class DeliveryChecker implements Device.Observer {
   private void checkHandedOut(ReceivedMessage received) {
     Message message = findMessage(received);
     // A damaged disk loses its records when the node finds the damage, which may be later.
-    boolean mayRepeat =
-        received.possibleDuplicate() && (device.damaged || !message.handedOutByPresentDisk);
+    long incarnation = device.readIncarnation();
+    boolean mayRepeat = received.possibleDuplicate() && incarnation != message.handoutIncarnation;
     failIf(message.handedOut && !mayRepeat, "P3", "%s is handed out twice", message);
     if (device.clock.getWallMillis() / 1000 >= message.getDeadlineSeconds()) {
       throw new Violation("P3", "%s is handed out after its expiry", message);
     }
     message.handedOut = true;
-    message.handedOutByPresentDisk = true;
+    message.handoutIncarnation = incarnation;
   }
 
   void handleInterruptedReceive(int maxCount) {

@@ -126,7 +126,7 @@ record LivenessPhase(SimulationContext context, Population population) {
       for (Contact contact : phone.getMessenger().listContacts()) {
         if (contact.problem() == Contact.Problem.RESTORE_UNCONFIRMED
             || (contact.problem() == Contact.Problem.RECONNECT_REQUESTED
-                && (phone.restored || phone.damaged))) {
+                && (phone.unansweredInRestoredDisk.contains(contact.name()) || phone.damaged))) {
           phone.getMessenger().confirmContact(contact.id());
           context.count(Statistic.RESTORES_CONFIRMED_BY_THE_CONTACT);
         }

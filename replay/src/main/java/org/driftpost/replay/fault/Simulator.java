@@ -34,8 +34,8 @@ public final class Simulator {
      */
     EXTENDED,
     /**
-     * A conversation with three times the restores and twice the other actions or, for a last digit
-     * of 0 or 1, a storage run with twice the clock faults and data losses.
+     * A conversation with more restores and other actions or, for a last digit of 0 or 1, a storage
+     * run with more clock faults and data losses.
      */
     DENSE
   }

@@ -1,15 +1,15 @@
 package org.driftpost.replay.fault;
 
-import org.driftpost.core.store.RecordType;
-import java.util.ArrayList;
-import org.driftpost.core.channel.fact.Fact;
-import java.util.List;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.contact.GroupSnapshot;
+import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a group from its creator's disk, which unlike the API tells a removal from an absence. */
@@ -29,7 +29,8 @@ final class StoredRoster {
     new ChannelStore(device.openDiskImage(), createUnusedCarrier())
         .forEach(
             RecordType.FACT,
-            (input, recordId) -> facts.add(Fact.decodeStored(input.position(input.position() + 1))));
+            (input, recordId) ->
+                facts.add(Fact.decodeStored(input.position(input.position() + 1))));
     return facts;
   }
 

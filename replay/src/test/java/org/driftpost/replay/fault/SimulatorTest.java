@@ -11,7 +11,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulatorTest {
   /**
@@ -40,6 +40,7 @@ class SimulatorTest {
           switch (kind) {
             case RESTORES -> runSeeds(kind, Simulator.FIRST_RESTORES_SEED, 100);
             case EXTENDED -> runSeeds(kind, Simulator.FIRST_EXTENDED_SEED, 60);
+            case DENSE -> runSeeds(kind, Simulator.FIRST_DENSE_SEED, 30);
             default -> runSeeds(kind, 1, 800);
           });
     }
@@ -60,16 +61,12 @@ class SimulatorTest {
         .isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(value = "GR157", withExceptions = AssertionError.class)
-  void openSeedsBreakNoPromise() throws InterruptedException {
-    List<Long> failedSeeds = new ArrayList<>();
-    for (long seed : new long[] {33001026, 33023042, 33035068, 33035738, 33042305, 33056937}) {
-      Simulator.runSeeds(
-          seed, seed, ALL_KINDS, 1, null, (failedSeed, failure) -> failedSeeds.add(failedSeed));
-    }
-
-    assertThat(failedSeeds).isEmpty();
+  @ParameterizedTest
+  @ValueSource(
+      longs = {33000657, 33001026, 33023042, 33035068, 33035738, 33038176, 33042305, 33056937})
+  void seedsOfFixedBugsBreakNoPromise(long seed) throws InterruptedException {
+    assertThat(Simulator.runSeeds(seed, seed, ALL_KINDS, 1, null, (failed, cause) -> {}).failures())
+        .isEmpty();
   }
 
   @Test

@@ -145,6 +145,7 @@ public record ContactCommands(
     }
     if (isUnknownClaimant(contact)) {
       // The invitation stays, so that the device is still unconfirmed after an unblock.
+      contact.claimantId = rules.getClaimantId(contact);
       contact.deviceId = contact.claimantId;
     } else {
       binder.removeInvitations(contact);
@@ -335,7 +336,8 @@ public record ContactCommands(
   }
 
   private boolean isUnknownClaimant(ContactRecord contact) {
-    return contact.claimantId != 0 && rules.findContact(contact.claimantId) == null;
+    long claimantId = rules.getClaimantId(contact);
+    return claimantId != 0 && rules.findContact(claimantId) == null;
   }
 
   private void declineReplacement(ContactRecord contact) {

@@ -195,10 +195,9 @@ public record ContactViews(
     GroupRecord group = groups.find(contact.id);
     Roster roster = group == null ? null : Roster.of(group, rules);
     boolean isRemoved = contact.status == ContactRecord.Status.REMOVED;
+    long claimantId = rules.getClaimantId(contact);
     Device device =
-        isRemoved
-            ? null
-            : devices.find(contact.claimantId != 0 ? contact.claimantId : contact.deviceId);
+        isRemoved ? null : devices.find(claimantId != 0 ? claimantId : contact.deviceId);
     // The owner compares the number of an offered device before accepting it.
     Fact offer = rules.findOffer(contact);
     String safetyNumber =
@@ -218,7 +217,7 @@ public record ContactViews(
         reporter == null ? null : getName(reporter),
         device == null ? 0 : device.getRestoreNoticeSeconds(),
         isRemoved ? 0 : missingCounter.applyAsLong(contact.id),
-        contact.deviceId == 0 && contact.claimantId == 0 && !contact.namesByInvitationId.isEmpty(),
+        contact.deviceId == 0 && claimantId == 0 && !contact.namesByInvitationId.isEmpty(),
         !isRemoved && !contact.formerDeviceIds.isEmpty(),
         roster == null ? null : describeGroup(roster));
   }
@@ -245,7 +244,7 @@ public record ContactViews(
   }
 
   private @Nullable Problem findProblem(ContactRecord contact, @Nullable Device device) {
-    if (contact.claimantId != 0) {
+    if (rules.getClaimantId(contact) != 0) {
       return Problem.RECONNECT_REQUESTED;
     }
     if (rules.isHeld(contact)) {
@@ -279,7 +278,9 @@ public record ContactViews(
   private @Nullable ContactRecord findReporter(ContactRecord contact) {
     Fact offer = rules.findOffer(contact);
     List<Fact> causes = offer != null ? List.of(offer) : rules.listHolds(contact);
-    if (causes.isEmpty() || contact.status == ContactRecord.Status.REMOVED) {
+    if (causes.isEmpty()
+        || contact.listDeviceIds().isEmpty()
+        || contact.status == ContactRecord.Status.REMOVED) {
       return null;
     }
     ContactRecord issuer = rules.findContact(causes.get(0).getLog().issuerId());

@@ -48,6 +48,15 @@ record DeviceRules(FactIndex facts, ContactStore contacts, long ownId) {
         : offers.get(0);
   }
 
+  /**
+   * Returns the device that asks to become the contact's, or 0. A lost disk's Bind replaces nothing
+   * for a contact that has had no device: it shows who has used the invitation.
+   */
+  long getClaimantId(ContactRecord contact) {
+    Fact offer = contact.listDeviceIds().isEmpty() ? findOffer(contact) : null;
+    return contact.claimantId != 0 || offer == null ? contact.claimantId : offer.getDeviceId();
+  }
+
   /** Returns whether its private messages wait for the owner's decision. */
   boolean isHeld(ContactRecord contact) {
     return !listHolds(contact).isEmpty() || findOffer(contact) != null;

@@ -338,6 +338,17 @@ public record Directory(
     return member == null ? 0 : member.getSubject();
   }
 
+  /** Returns a number that grows with each new membership of the device's subject. */
+  public long getMembershipPosition(long groupId, long deviceId) {
+    Roster roster = findRoster(groupId);
+    Member member = roster == null ? null : roster.findMember(deviceId);
+    return member == null ? 0 : member.getPreviousEndPosition();
+  }
+
+  public long getOwnMembershipPosition(long groupId) {
+    return getMembershipPosition(groupId, rules.ownId());
+  }
+
   /** Returns false while facts are missing that can add a recipient. */
   public boolean isRosterComplete(long groupId, GroupHead head) {
     Roster roster = findRoster(groupId);

@@ -177,11 +177,14 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
     for (Member member : log.listMembers(deviceId)) {
       Fact addition = member.findFirstBind(deviceId);
       if (addition != null) {
+        // A team's next device learns of the Leave that covers it.
+        boolean isWhole = !roster.group().isList && !member.listOverlookedLeaves().isEmpty();
         facts.addAll(
             member.select(
                 fact ->
                     !fact.isProvisional()
-                        && (isOfDevice(log, fact, deviceId)
+                        && (isWhole
+                            || isOfDevice(log, fact, deviceId)
                             || isRelevantEnd(member, fact, addition))));
       }
     }

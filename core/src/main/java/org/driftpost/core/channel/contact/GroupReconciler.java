@@ -216,27 +216,12 @@ record GroupReconciler(
     } else if (change == RosterChange.SUSPEND) {
       signer.suspend(issuer, subject, contact);
     } else if (change == RosterChange.BIND
-        && !mayLackLeave(roster, member)
         && (group.isList || roster.log().getFacts().size() < MAX_TEAM_FACTS_FOR_BIND)) {
       signer.bind(issuer, group, subject, contact);
     } else {
       return false;
     }
     return true;
-  }
-
-  /**
-   * Returns whether a Leave that a restore has lost may yet end the membership of the member's
-   * earlier device. Only a team's other members can return it, and the first answer suffices.
-   */
-  private boolean mayLackLeave(Roster roster, Member member) {
-    if (roster.group().isList
-        || !roster.group().isCatchingUp()
-        || !member.isPresent()
-        || member.findLatestBind() == null) {
-      return false;
-    }
-    return listAwaitedDevices(roster).stream().noneMatch(device -> hasAnswered(roster, device));
   }
 
   private ContactState getContactState(GroupRecord group, Member member, ContactRecord contact) {

@@ -185,7 +185,7 @@ record MemberContacts(
       } else if (team != null && team.getMembership() == Membership.ACTIVE && team.isPeer(member)) {
         // A missing parent may show that the device is only another contact's next one.
         Status status =
-            !team.isAccepted() || !member.isComplete()
+            !team.isAccepted() || team.awaitsParent(member)
                 ? Status.UNLISTED
                 : team.isTrusted(deviceId) && !rules.isContested(bind)
                     ? Status.ACCEPTED

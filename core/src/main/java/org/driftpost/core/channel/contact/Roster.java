@@ -187,6 +187,11 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
     return isCompleteUpTo(getHeadPosition(0));
   }
 
+  /** Returns whether a missing parent may be in transit. A restore can lose one for good. */
+  boolean awaitsParent(Member member) {
+    return !member.isComplete() && (group.isCatchingUp() || !isComplete());
+  }
+
   /**
    * Returns false for a member whose end may be in transit, and for a provisional one that the
    * creator's complete log lacks.

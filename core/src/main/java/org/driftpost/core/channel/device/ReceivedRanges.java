@@ -33,8 +33,12 @@ public final class ReceivedRanges {
     final List<Range> ranges = new ArrayList<>(0);
     int lastSequence;
 
-    /** Only such a stream shows gaps. The other numbers of any other were for another device. */
-    boolean isStated;
+    /**
+     * The membership for which its start was stated, which is 0 for a private stream; or negative.
+     * The other numbers of an unstated stream were for another device, and so may be those of a
+     * stream that was stated for an earlier membership.
+     */
+    long statedPosition = -1;
 
     Stream(long groupId, long id) {
       this.groupId = groupId;
@@ -89,14 +93,15 @@ public final class ReceivedRanges {
 
   /** Records that a handshake or a reset has stated {@code stream}, and its latest number or 0. */
   public void markStated(long stream, int lastSequence, long seconds) {
-    getOrAddStream(PRIVATE, stream).isStated = true;
+    getOrAddStream(PRIVATE, stream).statedPosition = 0;
     markWritten(PRIVATE, stream, lastSequence, seconds);
   }
 
   /** Records that the list's messages after {@code startSequence} are for this node. */
-  public void markListStated(long groupId, long stream, int startSequence) {
+  public void markListStated(
+      long groupId, long stream, int startSequence, long membershipPosition) {
     Stream known = getOrAddStream(groupId, stream);
-    known.isStated = true;
+    known.statedPosition = Math.max(known.statedPosition, membershipPosition);
     known.isolate(startSequence, 0);
     known.ranges.removeIf(range -> range.last() <= startSequence);
   }
@@ -134,10 +139,10 @@ public final class ReceivedRanges {
     }
   }
 
-  public List<Gap> listGaps(long groupId) {
+  public List<Gap> listGaps(long groupId, long membershipPosition) {
     List<Gap> gaps = new ArrayList<>(0);
     for (Stream stream : streams) {
-      if (stream.groupId == groupId && stream.isStated) {
+      if (stream.groupId == groupId && stream.statedPosition >= membershipPosition) {
         stream.collectGaps(gaps);
       }
     }
@@ -168,7 +173,10 @@ public final class ReceivedRanges {
     }
     if (others.size() == MAX_STREAM_COUNT) {
       streams.remove(
-          others.stream().filter(stream -> !stream.isStated).findFirst().orElse(others.get(0)));
+          others.stream()
+              .filter(stream -> stream.statedPosition < 0)
+              .findFirst()
+              .orElse(others.get(0)));
     }
     Stream added = new Stream(groupId, id);
     streams.add(added);
@@ -178,7 +186,8 @@ public final class ReceivedRanges {
   public void encode(ByteBuffer output) {
     Fields.putVarint(output, streams.size());
     for (Stream stream : streams) {
-      Fields.putStream(output, stream.id).put((byte) (stream.isStated ? 1 : 0));
+      Fields.putStream(output, stream.id);
+      Fields.putVarints(output, stream.statedPosition + 1);
       Fields.putVarints(output, stream.groupId, stream.lastSequence, stream.ranges.size());
       int previous = 0;
       for (Range range : stream.ranges) {
@@ -194,9 +203,9 @@ public final class ReceivedRanges {
     ReceivedRanges decoded = new ReceivedRanges();
     for (int streamCount = Fields.getVarint(input); streamCount > 0; streamCount--) {
       long id = Fields.getStream(input);
-      boolean isStated = input.get() != 0;
+      long statedPosition = Fields.getLongVarint(input) - 1;
       Stream stream = new Stream(Fields.getLongVarint(input), id);
-      stream.isStated = isStated;
+      stream.statedPosition = statedPosition;
       stream.lastSequence = Fields.getVarint(input);
       int last = 0;
       for (int rangeCount = Fields.getVarint(input); rangeCount > 0; rangeCount--) {

@@ -1,6 +1,5 @@
 package org.driftpost.core.channel.fact;
 
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.BufferUnderflowException;
@@ -9,6 +8,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.api.Messenger;
@@ -309,8 +309,15 @@ public final class Fact {
   @Override
   public String toString() {
     return String.format(
-        "%s %x(log %x, %d:%d, subject %x, device %x, parents %s, name '%s'%s)",
-        kind, hash, log.id(), Position.getIncarnation(position), Position.getNumber(position), subject, deviceId,
-        Arrays.stream(parents).mapToObj(Long::toHexString).collect(Collectors.toList()), profile.name(), isLocal ? ", local" : "");
+        "%s %x(log %x, %d:%d, subject %x, device %x, parents %s, name '%s')",
+        kind,
+        hash,
+        log.id(),
+        Position.getIncarnation(position),
+        Position.getNumber(position),
+        subject,
+        deviceId,
+        Arrays.stream(parents).mapToObj(Long::toHexString).collect(Collectors.toList()),
+        profile.name());
   }
 }

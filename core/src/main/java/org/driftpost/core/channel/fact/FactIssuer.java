@@ -82,7 +82,7 @@ public final class FactIssuer {
     return add(Fact.createRemove(createHeader(subject, 0, Fields.NO_LONGS)));
   }
 
-  /** The parents are the heads, and the retirements of {@code boundDeviceId} that are in force. */
+  /** The parents are the heads and, for a Bind, the retirements and leaves that it undoes. */
   private Header createHeader(long subject, long boundDeviceId, long[] earlierUsers) {
     Member member = findMember(subject);
     Set<Fact> parents = new LinkedHashSet<>();
@@ -91,6 +91,7 @@ public final class FactIssuer {
       member.getRetirements().stream()
           .filter(retire -> boundDeviceId != 0 && retire.getDeviceId() == boundDeviceId)
           .forEach(parents::add);
+      parents.addAll(boundDeviceId == 0 ? List.of() : member.listOverlookedLeaves());
     }
     long position = nextPosition;
     if (position != Position.PROVISIONAL) {

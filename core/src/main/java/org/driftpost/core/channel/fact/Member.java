@@ -77,35 +77,51 @@ public final class Member {
   }
 
   private Status computeStatus() {
-    if (heads.isEmpty()) {
+    if (heads.isEmpty()
+        || heads.stream().anyMatch(head -> head.getKind() == Kind.REMOVE)
+        || !listOverlookedLeaves().isEmpty()) {
       return Status.OUT;
-    }
-    if (heads.stream().anyMatch(Fact::isRetire)) {
-      // A Bind beside a Retire disputes only the device, which the creator then binds anew.
-      return heads.stream().anyMatch(this::endsMembership) ? Status.OUT : Status.AWAITING_DEVICE;
     }
     long deviceId = heads.get(0).getDeviceId();
-    if (isRetired(deviceId)
-        || heads.stream()
-            .anyMatch(head -> head.getKind() != Kind.BIND || head.getDeviceId() != deviceId)) {
-      return Status.OUT;
+    boolean hasLeft = heads.stream().anyMatch(this::hasLeave);
+    if (heads.stream().anyMatch(head -> head.isRetire() || head.getDeviceId() != deviceId)) {
+      // Such heads dispute only the device, which the creator then binds anew.
+      return hasLeft ? Status.OUT : Status.AWAITING_DEVICE;
     }
-    return heads.stream().anyMatch(this::hasLeave) ? Status.LEFT : Status.ACTIVE;
+    return isRetired(deviceId) ? Status.OUT : hasLeft ? Status.LEFT : Status.ACTIVE;
   }
 
-  private boolean endsMembership(Fact head) {
-    return head.isRetire()
-        ? mayFollowLostLeave(head)
-        : head.getKind() == Kind.REMOVE || hasLeave(head);
+  /**
+   * Returns the left Bind facts whose device a later incarnation has retired, unless its owner has
+   * removed or added the member since. A restore may have lost the Leave, so it also covers the
+   * next devices. One that crosses a Retire of the same incarnation may be a thief's.
+   */
+  public List<Fact> listOverlookedLeaves() {
+    return select(
+        bind ->
+            bind.getKind() == Kind.BIND
+                && hasLeave(bind)
+                && facts.stream().anyMatch(retire -> overlooksLeave(retire, bind)));
   }
 
-  /** Otherwise the issuer has not known of the Leave, which may then be a thief's. */
-  private boolean mayFollowLostLeave(Fact retire) {
-    long restorePosition = retire.getPosition() - Position.getNumber(retire.getPosition());
-    return facts.stream()
-        .anyMatch(
-            bind ->
-                retire.hasParent(bind) && bind.getPosition() < restorePosition && hasLeave(bind));
+  private boolean overlooksLeave(Fact retire, Fact bind) {
+    long position = retire.getPosition();
+    return retire.isRetire()
+        && retire.hasParent(bind)
+        && Position.getIncarnation(bind.getPosition()) < Position.getIncarnation(position)
+        && !isRemovedAfter(position)
+        && select(left -> hasLeave(left) && (left.equals(bind) || left.getPosition() > position))
+            .stream()
+            .noneMatch(this::isAddedAgain)
+        // A Retire without a device is an addition.
+        && facts.stream()
+            .noneMatch(
+                fact ->
+                    fact.isRetire() && fact.getDeviceId() == 0 && fact.getPosition() >= position);
+  }
+
+  private boolean isAddedAgain(Fact left) {
+    return facts.stream().anyMatch(bind -> bind.getKind() == Kind.BIND && bind.hasParent(left));
   }
 
   public long getSubject() {
@@ -197,6 +213,23 @@ public final class Member {
             .filter(fact -> fact.getKind() == Kind.BIND && fact.getPosition() > position)
             .anyMatch(
                 bind -> facts.stream().anyMatch(left -> bind.hasParent(left) && hasLeave(left)));
+  }
+
+  /**
+   * Returns the position of the last Remove or Leave before the latest Bind, or 0. It tells the
+   * memberships of one subject apart.
+   */
+  public long getPreviousEndPosition() {
+    long endPosition = 0;
+    long previousEndPosition = 0;
+    for (Fact fact : facts) {
+      if (fact.getKind() == Kind.BIND) {
+        previousEndPosition = endPosition;
+      } else if (fact.getKind() == Kind.REMOVE || fact.getKind() == Kind.LEAVE) {
+        endPosition = fact.getPosition();
+      }
+    }
+    return previousEndPosition;
   }
 
   /** Returns the member as it was at {@code head}, or null if it had no fact. */

@@ -68,7 +68,7 @@ public enum RosterChange {
 
   /**
    * The reconciler's facts continue a present member, so only a command signs any other. A Bind
-   * that follows a Retire is the reconciler's, whichever Bind was concurrent with that Retire.
+   * that follows a Retire, or Bind facts of several devices, is the reconciler's.
    */
   private static boolean startsMembership(Member member, Fact fact) {
     if (fact.getKind() == Fact.Kind.REMOVE) {
@@ -80,8 +80,8 @@ public enum RosterChange {
     }
     return containsKind(parents, Fact.Kind.REMOVE)
         || (fact.getKind() == Fact.Kind.BIND
-            && containsKind(parents, Fact.Kind.BIND)
-            && parents.stream().noneMatch(Fact::isRetire));
+            && parents.stream().noneMatch(Fact::isRetire)
+            && parents.stream().mapToLong(Fact::getDeviceId).distinct().count() == 1);
   }
 
   private static boolean containsKind(List<Fact> facts, Fact.Kind kind) {

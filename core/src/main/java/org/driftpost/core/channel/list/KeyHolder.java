@@ -12,6 +12,7 @@ import org.driftpost.core.channel.device.Device;
  * @param firstVersion the first of the unbroken run of keys that it has been given
  * @param firstEpoch the first epoch that it has of that key
  * @param startSequence the last message that it does not miss
+ * @param membershipPosition the membership to which {@code startSequence} applies
  */
 record KeyHolder(
     int recordId,
@@ -19,7 +20,8 @@ record KeyHolder(
     int sessionMark,
     long firstVersion,
     int firstEpoch,
-    int startSequence) {
+    int startSequence,
+    long membershipPosition) {
   static int computeSessionMark(Device device) {
     return (device.hasKeys() ? Arrays.hashCode(device.getSession().getRootKey()) : 0)
         + Long.hashCode(device.getPeerIncarnation());

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param signatureKey the public one
  * @param startSequence the last message in {@code stream} that the member does not miss
+ * @param membershipPosition the membership to which {@code startSequence} applies
  * @param salt differs for each session of the member, so that an old receipt does not count
  */
 record KeyNotice(
@@ -21,6 +22,7 @@ record KeyNotice(
     byte[] signatureKey,
     long stream,
     int startSequence,
+    long membershipPosition,
     KeyChain keys,
     int salt) {
   static final int CODE = 48;
@@ -31,6 +33,7 @@ record KeyNotice(
           output.put((byte) CODE).putLong(version).putLong(bindHash).put(signatureKey);
           Fields.putStream(output, stream).putInt(startSequence);
           keys.encode(output.putInt(salt));
+          Fields.putVarints(output, membershipPosition);
         });
   }
 
@@ -44,8 +47,10 @@ record KeyNotice(
       long stream = Fields.getStream(input);
       int startSequence = input.getInt() & MessageHeader.MAX_SEQUENCE;
       int salt = input.getInt();
+      KeyChain keys = KeyChain.decode(input);
+      long membershipPosition = Fields.getLongVarint(input);
       return new KeyNotice(
-          version, bindHash, signatureKey, stream, startSequence, KeyChain.decode(input), salt);
+          version, bindHash, signatureKey, stream, startSequence, membershipPosition, keys, salt);
     } catch (BufferUnderflowException truncated) {
       return null;
     }

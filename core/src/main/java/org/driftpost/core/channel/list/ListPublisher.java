@@ -195,13 +195,16 @@ public record ListPublisher(
     return members;
   }
 
-  /** Only the present incarnations of {@code members} may have the key. */
+  /** Only the present incarnations and memberships of {@code members} may have the key. */
   private void dropKeyIfExposed(OwnedList list, Map<Long, Device> members) {
     List<KeyHolder> formerHolders = list.listHolders();
     formerHolders.removeIf(
         holder -> {
           Device device = members.get(holder.deviceId());
-          return device != null && holder.isCurrent(device);
+          return device != null
+              && holder.isCurrent(device)
+              && holder.membershipPosition()
+                  == directory.getMembershipPosition(list.getGroupId(), device.getId());
         });
     if (!formerHolders.isEmpty() || members.isEmpty()) {
       dropKey(list, formerHolders);
@@ -253,7 +256,8 @@ public record ListPublisher(
         list.putHolder(
             device,
             key.getUnusedEpoch(clock.getNowSeconds()),
-            messages.getStartSequence(list.getGroupId(), device));
+            messages.getStartSequence(list.getGroupId(), device),
+            directory.getMembershipPosition(list.getGroupId(), device.getId()));
         changes.markDevice(device.getId());
       }
     }

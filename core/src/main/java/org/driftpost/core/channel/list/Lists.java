@@ -99,7 +99,8 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
       byte[] publicKey = Ed25519.generatePublicKey(key.signatureKey());
 
       subscriptions.addKey(
-          owner, new KeyNotice(key.version(), bindHash, publicKey, stream, 0, key.chain().keys, 0));
+          owner,
+          new KeyNotice(key.version(), bindHash, publicKey, stream, 0, 0, key.chain().keys, 0));
 
       return;
     }
@@ -108,7 +109,7 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
     list.saveKey(key);
     for (Device member : publisher.listMembers(groupId).values()) {
       store.commitIfStagingIsFull();
-      list.markAcknowledged(list.putHolder(member, 0, 0));
+      list.markAcknowledged(list.putHolder(member, 0, 0, 0));
     }
   }
 

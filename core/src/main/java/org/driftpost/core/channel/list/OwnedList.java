@@ -80,7 +80,8 @@ final class OwnedList {
             input.getInt(),
             Fields.getLongVarint(input),
             Fields.getVarint(input),
-            Fields.getVarint(input)));
+            Fields.getVarint(input),
+            Fields.getLongVarint(input)));
   }
 
   long getGroupId() {
@@ -122,7 +123,7 @@ final class OwnedList {
    * Stages that {@code device}, which is no holder, gets the present key from {@code firstEpoch}
    * on.
    */
-  KeyHolder putHolder(Device device, int firstEpoch, int startSequence) {
+  KeyHolder putHolder(Device device, int firstEpoch, int startSequence, long membershipPosition) {
     int mark = KeyHolder.computeSessionMark(device);
     long version = Objects.requireNonNull(key).version();
     byte[] body =
@@ -132,10 +133,12 @@ final class OwnedList {
                     output.putLong(device.getId()).putInt(mark),
                     version,
                     firstEpoch,
-                    startSequence));
+                    startSequence,
+                    membershipPosition));
     int recordId = store.put(-1, RecordType.LIST_KEY_HOLDER, body, 0);
     KeyHolder holder =
-        new KeyHolder(recordId, device.getId(), mark, version, firstEpoch, startSequence);
+        new KeyHolder(
+            recordId, device.getId(), mark, version, firstEpoch, startSequence, membershipPosition);
     holders.put(device.getId(), holder);
     return holder;
   }
@@ -175,6 +178,7 @@ final class OwnedList {
             publicSignatureKey,
             key.stream(),
             holder.startSequence(),
+            holder.membershipPosition(),
             keys.copyFrom(Math.max(firstEpoch, keys.getFirstEpoch())),
             holder.sessionMark())
         .encode();

@@ -27,6 +27,9 @@ final class Subscription extends SharedChannel {
   /** The last message that this node does not miss, until the list is known; then negative. */
   int startSequence = -1;
 
+  /** The membership to which {@link #startSequence} applies. */
+  long membershipPosition;
+
   Subscription(
       Subscriptions subscriptions,
       long ownerId,
@@ -83,7 +86,7 @@ final class Subscription extends SharedChannel {
   @Override
   protected void encode(ByteBuffer output) {
     output.put((byte) VERSION).putLong(ownerId).putLong(bindHash).putLong(keyVersion);
-    encodeChannel(output.put(signatureKey).putInt(startSequence));
+    encodeChannel(output.put(signatureKey).putInt(startSequence).putLong(membershipPosition));
   }
 
   static Subscription decode(Subscriptions subscriptions, ByteBuffer input) {
@@ -96,6 +99,7 @@ final class Subscription extends SharedChannel {
             input.getLong(),
             Fields.getBytes(input, Ed25519.KEY_BYTES));
     decoded.startSequence = input.getInt();
+    decoded.membershipPosition = input.getLong();
     decoded.decodeChannel(input);
     return decoded;
   }

@@ -72,6 +72,7 @@ public final class Subscriptions {
         .addReceiveChain(ReceiveChain.Kind.LIST, 0, notice.keys())
         .setSender(0, notice.stream());
     added.startSequence = notice.startSequence();
+    added.membershipPosition = notice.membershipPosition();
     all.add(added);
     List<Subscription> sameOwner = new ArrayList<>(all);
     sameOwner.removeIf(other -> other.ownerId != owner.getId());
@@ -101,7 +102,11 @@ public final class Subscriptions {
         for (ReceiveChain chain : subscription.getSession().getReceiveChains()) {
           owner
               .getReceivedRanges()
-              .markListStated(groupId, chain.getDefaultStream(), subscription.startSequence);
+              .markListStated(
+                  groupId,
+                  chain.getDefaultStream(),
+                  subscription.startSequence,
+                  subscription.membershipPosition);
         }
         subscription.startSequence = -1;
         channels.save(owner);

@@ -18,10 +18,16 @@ record Gaps(ChannelStore store, Devices devices, Directory directory) {
   List<ReceivedRanges.Gap> listGaps(long conversationId, Collection<Long> authorIds) {
     List<ReceivedRanges.Gap> gaps = new ArrayList<>(0);
     for (Device device : listDevices(conversationId, authorIds)) {
-      gaps.addAll(device.getReceivedRanges().listGaps(getGroupId(conversationId)));
+      gaps.addAll(listGaps(conversationId, device));
     }
     gaps.sort(Comparator.comparingLong(ReceivedRanges.Gap::orderKey));
     return gaps;
+  }
+
+  private List<ReceivedRanges.Gap> listGaps(long conversationId, Device author) {
+    return author
+        .getReceivedRanges()
+        .listGaps(getGroupId(conversationId), directory.getOwnMembershipPosition(conversationId));
   }
 
   /** Returns the length of the run of missing messages that ends just before the entry. */
@@ -29,8 +35,7 @@ record Gaps(ChannelStore store, Devices devices, Directory directory) {
     Device device = devices.find(entry.getHeader().deviceId());
     long count = 0;
     if (device != null) {
-      long groupId = getGroupId(entry.getHeader().conversationId());
-      for (ReceivedRanges.Gap gap : device.getReceivedRanges().listGaps(groupId)) {
+      for (ReceivedRanges.Gap gap : listGaps(entry.getHeader().conversationId(), device)) {
         count += gap.orderKey() == entry.getOrderKey() - 1 ? gap.count() : 0;
       }
     }

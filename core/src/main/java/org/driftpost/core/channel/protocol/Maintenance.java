@@ -66,10 +66,8 @@ public record Maintenance(
           zones.markPeerOutdated();
         }
       }
-      if (initiation != null) {
-        // This epoch's next addresses may have been used before the restore.
-        initiation.schedule((Epochs.getEpoch(nowSeconds) + 1L) * Epochs.EPOCH_SECONDS);
-      }
+      // A lost disk may have used the next address, but only for the same message 1.
+      session.scheduleHandshakes(nowSeconds);
       channels.save(channel);
     }
   }

@@ -54,7 +54,7 @@ class ReceivedRangesTest {
         totalCount += 1 - counters[sequence] % 2;
       } else if (runCount > 0) {
         long orderKey = OrderKeys.pack(getSeconds(sequence), sequence);
-        assertThat(ranges.listGaps(PRIVATE)).contains(new Gap(orderKey - 1, runCount));
+        assertThat(ranges.listGaps(PRIVATE, 0)).contains(new Gap(orderKey - 1, runCount));
         runCount = 0;
       }
     }
@@ -65,16 +65,16 @@ class ReceivedRangesTest {
   void streamOfAnotherDeviceShowsNoGap() {
     ranges.markArrived(PRIVATE, STREAM, 5, 1);
 
-    assertThat(ranges.listGaps(PRIVATE)).isEmpty();
+    assertThat(ranges.listGaps(PRIVATE, 0)).isEmpty();
   }
 
   @Test
   void listShowsOnlyTheGapsAfterItsStartAlsoIfACopyArrivesFirst() {
     ranges.markArrived(LIST_ID, STREAM, 8, 1);
-    ranges.markListStated(LIST_ID, STREAM, 5);
+    ranges.markListStated(LIST_ID, STREAM, 5, 0);
 
     assertThat(countMissing(LIST_ID)).isEqualTo(2);
-    assertThat(ranges.listGaps(PRIVATE)).isEmpty();
+    assertThat(ranges.listGaps(PRIVATE, 0)).isEmpty();
   }
 
   @Test
@@ -110,7 +110,7 @@ class ReceivedRangesTest {
   }
 
   private long countMissing(long groupId) {
-    return ranges.listGaps(groupId).stream().mapToLong(Gap::count).sum();
+    return ranges.listGaps(groupId, 0).stream().mapToLong(Gap::count).sum();
   }
 
   private void reload() {
