@@ -187,6 +187,7 @@ public final class ReplayDevice {
     }
     int sentCount = log.get(Table.SENT).size();
     callNode(running -> offerMessage(running, send, urgent));
+    callNode(Node::releaseTables);
     if (log.get(Table.SENT).size() == sentCount) {
       log.get(Table.REFUSED).add(send.message());
     }
@@ -283,6 +284,7 @@ public final class ReplayDevice {
     if (!runsApp()) {
       callNode(Node::close);
     }
+    callNode(Node::releaseMemory);
     dropNode();
     disk.syncAll();
     long peakBytes = disk.takePeakBytes();
@@ -303,6 +305,7 @@ public final class ReplayDevice {
         setHomePosition(opened);
       }
       openGatewayIfListed(opened);
+      opened.releaseTables();
       node = opened;
     } catch (RuntimeException e) {
       logException(e);

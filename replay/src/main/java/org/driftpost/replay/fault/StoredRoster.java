@@ -2,10 +2,14 @@ package org.driftpost.replay.fault;
 
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.contact.GroupSnapshot;
+import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a group from its creator's disk, which unlike the API tells a removal from an absence. */
@@ -17,6 +21,17 @@ final class StoredRoster {
     ChannelStore store =
         new ChannelStore(model.creator.device.openDiskImage(), createUnusedCarrier());
     group = contact == null ? null : GroupSnapshot.read(store, contact.id());
+  }
+
+  /** Returns the facts on the device's disk, for the trace of a violation. */
+  static List<Fact> listFacts(Device device) {
+    List<Fact> facts = new ArrayList<>();
+    new ChannelStore(device.openDiskImage(), createUnusedCarrier())
+        .forEach(
+            RecordType.FACT,
+            (input, recordId) ->
+                facts.add(Fact.decodeStored(input.position(input.position() + 1))));
+    return facts;
   }
 
   private static Carrier createUnusedCarrier() {

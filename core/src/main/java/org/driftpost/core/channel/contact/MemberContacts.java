@@ -189,7 +189,7 @@ record MemberContacts(
           && team.isPeer(member)) {
         // A missing parent may show that the device is only another contact's next one.
         Status status =
-            !team.isAccepted() || !member.isComplete()
+            !team.isAccepted() || team.awaitsParent(member)
                 ? Status.UNLISTED
                 : team.isTrusted(deviceId) && !rules.isContested(bind)
                     ? Status.ACCEPTED

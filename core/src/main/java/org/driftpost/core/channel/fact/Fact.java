@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.api.Messenger;
@@ -313,7 +314,15 @@ public final class Fact {
   @Override
   public String toString() {
     return String.format(
-        "%s(%d:%d, subject %x, device %x)",
-        kind, Position.getIncarnation(position), Position.getNumber(position), subject, deviceId);
+        "%s %x(log %x, %d:%d, subject %x, device %x, parents %s, name '%s')",
+        kind,
+        hash,
+        log.id(),
+        Position.getIncarnation(position),
+        Position.getNumber(position),
+        subject,
+        deviceId,
+        Arrays.stream(parents).mapToObj(Long::toHexString).collect(Collectors.toList()),
+        profile.name());
   }
 }
