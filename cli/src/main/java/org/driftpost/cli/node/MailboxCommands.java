@@ -15,6 +15,7 @@ import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.daemon.api.NodeClient;
 import org.driftpost.daemon.host.RetryTimer;
+import org.driftpost.host.api.ApiError;
 import org.driftpost.host.api.ApiRequest;
 import org.driftpost.host.api.MessageListing;
 import org.driftpost.host.api.Route;
@@ -85,14 +86,13 @@ public final class MailboxCommands {
     // With a key, the client can safely repeat a request whose answer was lost.
     request.put("idempotency_key", key == null ? UUID.randomUUID().toString() : key);
     request.put("urgent", urgent);
-    if (!batch) {
-      request.put("to", words.get(0));
-      node.printFields(node.execute(Route.SEND_MESSAGE, request), "%s", "id");
+    List<String> names = !batch ? words.subList(0, 1) : recipients == null ? List.of() : recipients;
+    if (!batch && trySend(node, request, names.get(0))) {
       return ExitCode.OK;
     }
     Recipients targets =
         new Recipients(
-            recipients == null ? List.of() : recipients,
+            Recipients.expandSplitLists(node, names),
             recipientFiles == null ? List.of() : recipientFiles);
     if (recipientFiles != null) {
       targets.checkRows(new ContactIndex(node));
@@ -102,6 +102,21 @@ public final class MailboxCommands {
         targets.getNames(),
         name -> request.deepCopy().put("to", name),
         (name, message) -> node.printRecord(message, message.path("id").asText() + "  " + name));
+  }
+
+  /** Returns false, with nothing sent, if {@code name} stands for the parts of a split list. */
+  private static boolean trySend(NodeSession node, ObjectNode request, String name) {
+    try {
+      node.printFields(
+          node.execute(Route.SEND_MESSAGE, request.deepCopy().put("to", name)), "%s", "id");
+      return true;
+    } catch (RefusedException | ApiError e) {
+      if (!ApiError.convertException(e).getCode().equals("unknown_contact")
+          || Recipients.expandSplitLists(node, List.of(name)).contains(name)) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   @Command(

@@ -20,13 +20,13 @@ final class CardPage {
         align-items: center; border: 0.2mm dashed #777; overflow: hidden; overflow-wrap: anywhere }
       svg { flex: none; width: 48mm; height: 48mm; margin-left: 1mm; shape-rendering: crispEdges }
       h2 { margin: 0 0 1mm; font-size: 13pt; line-height: 1.15 }
-      h2.long { font-size: 10pt }
+      .long h2, .long p { font-size: 8pt }
       p { margin: 0 0 1mm }
       small { display: block; font-size: 8pt }
       """;
 
   private static final int CARDS_PER_SHEET = 8;
-  private static final int LONG_NAME_CHARACTERS = 30;
+  private static final int LONG_TEXT_CHARACTERS = 70;
 
   private CardPage() {}
 
@@ -51,10 +51,10 @@ final class CardPage {
   /** A card names no team and no supervisor, since it can be lost. */
   private static String renderCard(String officeName, CardFiles.Card card) {
     StaffEntry entry = card.entry();
-    return "<article>"
+    boolean isLong = String.join("", entry.name(), entry.id(), entry.village(), officeName).length() > LONG_TEXT_CHARACTERS;
+return "<article>"
         + renderCode(card.uri())
-        + (entry.name().length() > LONG_NAME_CHARACTERS ? "<div><h2 class='long'" : "<div><h2")
-        + " dir='auto'>"
+        + (isLong ? "<div class='long'>" : "<div>") + "<h2 dir='auto'>"
         + escape(entry.name())
         + "</h2><p dir='auto'>ID "
         + escape(entry.id())

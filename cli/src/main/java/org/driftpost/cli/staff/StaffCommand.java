@@ -1,6 +1,7 @@
 package org.driftpost.cli.staff;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.util.Locale;
 import org.driftpost.cli.node.NodeSession;
 import org.driftpost.host.api.Route;

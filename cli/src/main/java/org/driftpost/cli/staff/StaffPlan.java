@@ -1,5 +1,16 @@
 package org.driftpost.cli.staff;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.driftpost.core.channel.api.StaffEntry;
+import org.driftpost.host.api.StaffHandlers;
+
 /**
  * The difference between an office's rows and a sheet.
  *

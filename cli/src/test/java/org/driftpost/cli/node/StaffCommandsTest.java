@@ -2,6 +2,18 @@ package org.driftpost.cli.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class StaffCommandsTest {
   private static final String HEADER = "id,name,village,team,supervisor,lists\n";
   private static final String ROWS =
@@ -52,7 +64,8 @@ class StaffCommandsTest {
   @Test
   void cardConnectsAWorkerWhoseMessagesCarryTheIdAndCountInTheStatus() throws Exception {
     assertThat(sync(HEADER + ROWS)).contains("Add Ram (id 3, Ford)", "3 added");
-    assertThat(office.listField("name", "contact", "list")).containsExactly("All", "Leads", "Ram (2)", "Ram (3)", "Red", "Sita");
+    assertThat(office.listField("name", "contact", "list"))
+        .containsExactly("All", "Leads", "Ram (2)", "Ram (3)", "Red", "Sita");
     TestNode phone = TestNode.create(root, "phone");
 
     assertThat(phone.run("invite", "accept", readCard("2"))).isEqualTo("Added Office.");
@@ -63,12 +76,22 @@ class StaffCommandsTest {
         () ->
             office.listField("state", "outbox").equals(List.of("delivered"))
                 && office.listField("staff_id", "inbox").equals(List.of("2"))
-                && phone.listField("name", "contact", "list").equals(List.of("All", "Office", "Red")));
+                && phone
+                    .listField("name", "contact", "list")
+                    .equals(List.of("All", "Office", "Red")));
     office.run("send", "All", "pending");
 
     assertThat(phone.listField("state", "contact", "list")).containsOnly("established");
     JsonNode ridge = office.runJson("staff", "status").get(1);
-    assertThat(OutputLines.formatFields(ridge, "%s %s %s %s %s", "village", "worker_count", "unused_card_count", "confirmed_share", "pending_count"))
+    assertThat(
+            OutputLines.formatFields(
+                ridge,
+                "%s %s %s %s %s",
+                "village",
+                "worker_count",
+                "unused_card_count",
+                "confirmed_share",
+                "pending_count"))
         .isEqualTo("Ridge 2 1 0.5 1");
     assertThat(ridge.path("median_delay_seconds").isNumber()).isTrue();
     assertThat(office.run("staff", "status")).containsPattern("Ridge +2 +1 +2 +50% +1 +\\d+ min");
@@ -76,7 +99,15 @@ class StaffCommandsTest {
 
   @Test
   void dryRunChangesNothing() throws IOException {
-    assertThat(office.run("staff", "sync", writeSheet(HEADER + ROWS), "--dry-run", "--cards", cards.toString())).contains("Add Sita");
+    assertThat(
+            office.run(
+                "staff",
+                "sync",
+                writeSheet(HEADER + ROWS),
+                "--dry-run",
+                "--cards",
+                cards.toString()))
+        .contains("Add Sita");
 
     assertThat(office.run("contact", "list")).isEmpty();
     assertThat(cards).doesNotExist();
@@ -101,14 +132,22 @@ class StaffCommandsTest {
 
   @Test
   void everyWrongRowIsNamedBeforeAnyChange() throws IOException {
-    String sheet = writeSheet(HEADER + ROWS + "2,Gita,Ford\n5,Hari,Ford,,99\n6,Jay,Ford,,Ram\n" + createRows(65, "Big"));
+    String sheet =
+        writeSheet(
+            HEADER
+                + ROWS
+                + "2,Gita,Ford\n5,Hari,Ford,,99\n6,Jay,Ford,,Ram\n"
+                + createRows(65, "Big"));
 
     TestNode.Result result = office.tryRun("staff", "sync", sheet, "--yes");
 
     assertThat(result.exitStatus()).isEqualTo(1);
     assertThat(result.err())
         .containsPattern("line 5: the id \"2\" is also that of .* line 3")
-        .contains("line 6: the supervisor \"99\" is unknown", "line 7: the supervisor \"Ram\" fits 2 rows", "line 72: the team \"Big\" has 65 rows");
+        .contains(
+            "line 6: the supervisor \"99\" is unknown",
+            "line 7: the supervisor \"Ram\" fits 2 rows",
+            "line 72: the team \"Big\" has 65 rows");
     assertThat(office.run("contact", "list")).isEmpty();
   }
 
@@ -117,20 +156,27 @@ class StaffCommandsTest {
     sync(HEADER + createRows(21, ""));
     assertThat(sync(HEADER + createRows(20, ""))).contains("Remove Worker 120");
 
-    TestNode.Result result = office.tryRun("staff", "sync", writeSheet(HEADER + createRows(18, "") + ROWS));
+    TestNode.Result result =
+        office.tryRun("staff", "sync", writeSheet(HEADER + createRows(18, "") + ROWS));
 
     assertThat(result.exitStatus()).isEqualTo(1);
     assertThat(result.out()).contains("Remove Worker 118", "Remove Worker 119");
     assertThat(result.err()).contains("removes 2 of the 20 workers", "--yes");
     assertThat(office.listField("name", "contact", "list")).hasSize(20);
-    assertThat(office.run("staff", "sync", writeSheet(HEADER + createRows(18, "")), "--yes")).contains("2 removed");
+    assertThat(office.run("staff", "sync", writeSheet(HEADER + createRows(18, "")), "--yes"))
+        .contains("2 removed");
   }
 
   @Test
   void sheetWithoutItsTeamColumnNeedsAConfirmation() throws IOException {
     sync(HEADER + createRows(10, "Red"));
 
-    office.checkFailure(1, "empties the team", "staff", "sync", writeSheet("id,name,village,squad\n" + createRows(10, "Red")));
+    office.checkFailure(
+        1,
+        "empties the team",
+        "staff",
+        "sync",
+        writeSheet("id,name,village,squad\n" + createRows(10, "Red")));
   }
 
   @Test
@@ -141,8 +187,17 @@ class StaffCommandsTest {
 
     sync(HEADER + ROWS + "4,<b>=Gita</b>,Ridge\n=5,Hari,../Ford\n");
 
-    assertThat(listCardFiles()).containsExactly("cards--Ford.html", "cards-Ford.html", "cards-Ridge.2.html", "cards-Ridge.html", "cards.csv");
-    assertThat(cards.resolve("cards-Ridge.2.html")).content().contains("&lt;b&gt;=Gita").doesNotContain("Sita");
+    assertThat(listCardFiles())
+        .containsExactly(
+            "cards--Ford.html",
+            "cards-Ford.html",
+            "cards-Ridge.2.html",
+            "cards-Ridge.html",
+            "cards.csv");
+    assertThat(cards.resolve("cards-Ridge.2.html"))
+        .content()
+        .contains("&lt;b&gt;=Gita")
+        .doesNotContain("Sita");
     assertThat(readCard("007")).isEqualTo(firstCard);
     assertThat(readCard("'=5")).startsWith("driftpost:");
 
@@ -158,26 +213,34 @@ class StaffCommandsTest {
     office.run("send", "All", "first");
     office.run("send", "--to", "All", "second");
 
-    assertThat(office.listField("recipient_count", "outbox")).containsExactly("4000", "1", "4000", "1");
+    assertThat(office.listField("recipient_count", "outbox"))
+        .containsExactly("4000", "1", "4000", "1");
   }
 
   @Test
   void operatorNamesAndRevokesAnOffice() throws IOException {
     String networkFile = TestNode.writeNetwork(root);
-    String directory = "--dir=" + root.resolve("net");
-    TestNode desk = TestNode.create(root, "desk", "--network", networkFile, "--position", "0,0", "--no-encrypt");
+    String directory = "--network-dir=" + root.resolve("net");
+    TestNode desk =
+        TestNode.create(
+            root, "desk", "--network", networkFile, "--position", "0,0", "--no-encrypt");
     String sheet = writeSheet(HEADER + ROWS);
     String key = desk.run("staff", "key");
     desk.checkFailure(1, "network add-office NAME " + key, "staff", "sync", sheet);
 
-    assertThat(TestNode.execute("network", "add-office", "west", key, directory).err()).contains("no village");
-    assertThat(TestNode.execute("network", "add-office", "West office", key, directory).out()).contains("Added the office West office.");
+    assertThat(TestNode.execute("network", "add-office", "west", key, directory).err())
+        .contains("no village");
+    assertThat(TestNode.execute("network", "add-office", "West office", key, directory).out())
+        .contains("Added the office West office.");
     desk.run("network", "install", networkFile);
     desk.run("staff", "sync", sheet);
 
-    assertThat(TestNode.execute("network", "revoke", "west office", directory).out()).contains("Revoked West office.").doesNotContain("switch keys");
+    assertThat(TestNode.execute("network", "revoke", "west office", directory).out())
+        .contains("Revoked West office.")
+        .doesNotContain("switch keys");
     desk.run("network", "install", networkFile);
     desk.checkFailure(1, "revoked", "staff", "sync", sheet);
-    assertThat(TestNode.execute("network", "add-office", "Again", key, directory).err()).contains("revoked for ever");
+    assertThat(TestNode.execute("network", "add-office", "Again", key, directory).err())
+        .contains("revoked for ever");
   }
 }

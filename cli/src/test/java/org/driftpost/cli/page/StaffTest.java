@@ -2,13 +2,27 @@ package org.driftpost.cli.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
 /** Cards, departures and the office's status. */
 class StaffTest extends PageFixture {
   private TestPhone office;
 
   private void sync(String rows) throws IOException {
-    Path sheet = Files.writeString(root.resolve("staff.csv"), "id,name,village,team,lists\n" + rows);
-    office.getCommands().run("staff", "sync", sheet.toString(), "--yes", "--cards", root.resolve("cards").toString());
+    Path sheet =
+        Files.writeString(root.resolve("staff.csv"), "id,name,village,team,lists\n" + rows);
+    office
+        .getCommands()
+        .run(
+            "staff",
+            "sync",
+            sheet.toString(),
+            "--yes",
+            "--cards",
+            root.resolve("cards").toString());
   }
 
   private String getCard(String name) {
@@ -66,11 +80,22 @@ class StaffTest extends PageFixture {
   void printedCardHasItsCodeAndAllOfItsText() throws Exception {
     office = startPhone("Office");
     String longName = "Maximiliana Wolfeschlegelsteinhausen de la Santísima Trinidad";
-    sync("W".repeat(40) + "," + longName + ",Santa María de los Remedios del Valle Alto y Bajo de Arriba,,\n");
+    sync(
+        "W".repeat(40)
+            + ","
+            + longName
+            + ",Santa María de los Remedios del Valle Alto y Bajo de Arriba,,\n");
 
-    page.getBrowser().get(root.resolve("cards").toFile().listFiles((directory, name) -> name.endsWith(".html"))[0].toURI().toString());
+    page.getBrowser()
+        .get(
+            root.resolve("cards")
+                .toFile()
+                .listFiles((directory, name) -> name.endsWith(".html"))[0]
+                .toURI()
+                .toString());
 
     assertThat(page.scanQrCode("svg")).isEqualTo(getCard(longName));
-    page.waitForScript("[...document.querySelectorAll('article')].every((card) => card.lastChild.offsetHeight <= card.clientHeight && card.scrollWidth <= card.clientWidth)");
+    page.waitForScript(
+        "[...document.querySelectorAll('article')].every((card) => card.lastChild.offsetHeight <= card.clientHeight && card.scrollWidth <= card.clientWidth)");
   }
 }

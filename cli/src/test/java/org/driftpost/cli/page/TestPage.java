@@ -230,8 +230,12 @@ final class TestPage {
 
   /** Returns the text that a camera reads from the QR code on the screen. */
   String scanQrCode() throws Exception {
-    waitForText(".qr-code", "");
-    WebElement canvas = (WebElement) runScript(TARGET_SCRIPT + "return target;", ".qr-code", "");
+    return scanQrCode(".qr-code");
+  }
+
+  String scanQrCode(String selector) throws Exception {
+    waitForText(selector, "");
+    WebElement canvas = (WebElement) runScript(TARGET_SCRIPT + "return target;", selector, "");
     BufferedImage image =
         ImageIO.read(new ByteArrayInputStream(canvas.getScreenshotAs(OutputType.BYTES)));
     int width = image.getWidth();

@@ -49,6 +49,10 @@ public final class ApiError extends RuntimeException {
     return new ApiError(507, "storage_failed", "cannot save the backup: " + exception);
   }
 
+  public String getCode() {
+    return code;
+  }
+
   public int getStatusCode() {
     return statusCode;
   }

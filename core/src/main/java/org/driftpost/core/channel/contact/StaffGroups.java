@@ -133,13 +133,14 @@ final class StaffGroups {
     }
   }
 
-  /** Omits the parts that have no member. */
+  /** Omits the parts that have no member, and a list whose bare name is another contact's. */
   Map<String, List<String>> listSplitLists() {
     Map<String, List<String>> namesBySheetName = new TreeMap<>();
     for (List<GroupRecord> listParts : parts.values()) {
       for (GroupRecord part : listParts.size() > 1 ? listParts : List.<GroupRecord>of()) {
         ContactRecord label = contacts.find(part.id);
         if (label != null
+            && contacts.find(part.sheetName) == null
             && rules.facts().getLog(part.logId).getMembers().stream().anyMatch(Member::isPresent)) {
           namesBySheetName
               .computeIfAbsent(part.sheetName, name -> new ArrayList<>())
