@@ -39,6 +39,7 @@ final class CardFiles {
   private static final int MAX_FILE_STEM_BYTES = 100;
 
   private final Path directory;
+  private final Map<String, String> pageNamesByUri;
 
   /** Creates the directory, so that an unwritable one stops a sync before it changes anything. */
   CardFiles(Path directory) throws IOException {
@@ -49,12 +50,12 @@ final class CardFiles {
     if (!Files.isWritable(directory)) {
       throw new AccessDeniedException(directory.toString());
     }
-    readPageNames();
+    pageNamesByUri = readPageNames(directory);
   }
 
   /** Writes the cards that no page has yet, and returns how many each new page has. */
   Map<Path, Integer> writeNewCards(String officeName, List<Card> cards) throws IOException {
-    Map<String, String> pageNamesByUri = readPageNames();
+
     Set<String> stalePageNames = new HashSet<>(pageNamesByUri.values());
     Map<String, List<Card>> newCardsByVillage = new TreeMap<>();
     for (Card card : cards) {
@@ -79,12 +80,12 @@ final class CardFiles {
     for (String pageName : stalePageNames) {
       Files.deleteIfExists(directory.resolve(pageName));
     }
-    writeIndex(cards, pageNamesByUri);
+    writeIndex(cards);
     return countsByPage;
   }
 
   /** Omits the cards of a page that is missing, which are then written again. */
-  private Map<String, String> readPageNames() throws IOException {
+  private static Map<String, String> readPageNames(Path directory) throws IOException {
     Map<String, String> pageNamesByUri = new HashMap<>();
     Path index = directory.resolve(INDEX_NAME);
     if (!Files.exists(index)) {
@@ -125,7 +126,7 @@ final class CardFiles {
     }
   }
 
-  private void writeIndex(List<Card> cards, Map<String, String> pageNamesByUri) throws IOException {
+  private void writeIndex(List<Card> cards) throws IOException {
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("id", "name", "village", "uri", "page"));
     for (Card card : cards) {

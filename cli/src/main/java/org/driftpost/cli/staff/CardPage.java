@@ -51,10 +51,13 @@ final class CardPage {
   /** A card names no team and no supervisor, since it can be lost. */
   private static String renderCard(String officeName, CardFiles.Card card) {
     StaffEntry entry = card.entry();
-    boolean isLong = String.join("", entry.name(), entry.id(), entry.village(), officeName).length() > LONG_TEXT_CHARACTERS;
-return "<article>"
+    boolean isLong =
+        String.join("", entry.name(), entry.id(), entry.village(), officeName).length()
+            > LONG_TEXT_CHARACTERS;
+    return "<article>"
         + renderCode(card.uri())
-        + (isLong ? "<div class='long'>" : "<div>") + "<h2 dir='auto'>"
+        + (isLong ? "<div class='long'>" : "<div>")
+        + "<h2 dir='auto'>"
         + escape(entry.name())
         + "</h2><p dir='auto'>ID "
         + escape(entry.id())
@@ -62,13 +65,13 @@ return "<article>"
         + escape(entry.village())
         + "</p><small dir='auto'><b>"
         + escape(officeName)
-        + "</b></small><small>In Driftpost: Add contact, Use an invitation, Scan. It works once."
+        + "</b></small><small>In Driftpost: Add contact, Use an invitation, Scan the code. It works once."
         + " Show it to nobody.</small></div></article>\n";
   }
 
   /** Draws each row's runs of dark modules as lines. */
   private static String renderCode(String uri) {
-    List<String> rows = QrCodes.encodeRows(uri);
+    List<String> rows = QrCodes.encodeRows(uri, true);
     StringBuilder path = new StringBuilder();
     for (int y = 0; y < rows.size(); y++) {
       String row = rows.get(y);

@@ -1,5 +1,6 @@
 package org.driftpost.cli.staff;
 
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -48,7 +49,11 @@ final class StaffSheet {
   /** A spreadsheet drops the leading zeros of a number, and may add a fraction. */
   private static final Pattern INTEGER = Pattern.compile("0*(\\d+?)([.,]0{1,2})?");
 
-  private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?[eE]\\+\\d+");
+  private static final Pattern EXPONENT_FORM =
+      Pattern.compile("\\d([.,]\\d{1,20})?[eE]\\+\\d{1,2}");
+
+  /** As a team's name, it would connect everyone who has no team. */
+  private static final Pattern NO_VALUE = Pattern.compile("(?i)[-–—]+|#?n/?a|none|null");
 
   private final Path file;
   private final List<Row> typedRows = new ArrayList<>();
@@ -73,28 +78,43 @@ final class StaffSheet {
       throw reader.createError(
           "the row has more values than the header; put a name or several lists in quotes");
     }
-    if (ROUNDED_NUMBER.matcher(reader.getText(ID)).matches()) {
-      throw reader.createError(ID, "complete, so format its column as text");
-    }
+
     List<String> lists =
         LIST_SEPARATOR
-            .splitAsStream(reader.getName(LISTS))
+            .splitAsStream(readOptional(reader, LISTS))
             .map(String::strip)
             .filter(name -> !name.isEmpty())
             .toList();
     StaffEntry entry =
         new StaffEntry(
-            reader.getName(ID),
+            expandExponent(reader, ID, reader.getName(ID)),
             reader.getName(NAME),
             reader.getName(VILLAGE),
-            reader.getName(TEAM),
-            reader.getName(SUPERVISOR),
+            readOptional(reader, TEAM),
+            expandExponent(reader, SUPERVISOR, readOptional(reader, SUPERVISOR)),
             lists);
     String error = entry.findError();
     if (error != null) {
       throw reader.createError(error);
     }
     return new Row(reader.getLocation(), entry);
+  }
+
+  private static String readOptional(TableReader reader, int column) {
+    String value = reader.getName(column);
+    return NO_VALUE.matcher(value).matches() ? "" : value;
+  }
+
+  /** Refuses a long number that a spreadsheet has rounded. */
+  private static String expandExponent(TableReader reader, int column, String id) {
+    if (!EXPONENT_FORM.matcher(id).matches()) {
+      return id;
+    }
+    BigDecimal number = new BigDecimal(id.replace(',', '.'));
+    if (number.scale() < 0) {
+      throw reader.createError(column, "complete, so format its column as text");
+    }
+    return number.stripTrailingZeros().toPlainString();
   }
 
   /**
@@ -211,7 +231,8 @@ final class StaffSheet {
   }
 
   private static String toKey(String name) {
-    return ContactNames.getKey(name).toLowerCase(Locale.ROOT);
+    String key = ContactNames.getKey(name).toLowerCase(Locale.ROOT);
+    return key.length() > 1 && key.endsWith(".") ? key.substring(0, key.length() - 1) : key;
   }
 
   private static String toIdKey(String id) {

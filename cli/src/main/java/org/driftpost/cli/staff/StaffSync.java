@@ -82,9 +82,11 @@ final class StaffSync implements Callable<Integer> {
     }
     confirmPlan(plan, counts);
     CardFiles cardFiles = cardDirectory == null ? null : new CardFiles(cardDirectory);
-    applyPlan(plan);
-    List<CardFiles.Card> cards =
-        listCards(plan.isEmpty() && isActive(office) ? workers : node.execute(Route.LIST_STAFF));
+    if (!plan.isEmpty() || !office.path("state").asText().equals("active")) {
+      applyPlan(plan);
+      workers = node.execute(Route.LIST_STAFF);
+    }
+    List<CardFiles.Card> cards = listCards(workers);
     node.releaseNode();
     if (cardFiles != null) {
       cardFiles
@@ -99,10 +101,6 @@ final class StaffSync implements Callable<Integer> {
             + cards.size()
             + (cardFiles == null && !cards.isEmpty() ? "; --cards DIR writes them." : "."));
     return ExitCode.OK;
-  }
-
-  private static boolean isActive(JsonNode office) {
-    return office.path("state").asText().equals("active");
   }
 
   private static void checkState(JsonNode office) {

@@ -122,10 +122,10 @@ class StaffCommandsTest {
                 """
                 \uFEFFStaff of the north
                 Village;Staff ID;Full name;Phone;Lists;Team;Supervisor
-                RIDGE;7;Sita;1;leads, all;;
+                RIDGE.;7;Sita;1;leads, all;n/a;-
 
                 ford;3.0;Ram;2;ALL;red;Sita
-                Ridge ;2;Ram;3;All;RED;7
+                Ridge ;2.00e+00;Ram;3;All;RED;7
                 """))
         .isEqualTo("Synced: 0 added, 0 changed, 0 removed. Unused cards: 3.");
   }

@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.List;
-import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Office;
-import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,17 +25,6 @@ class DepartureTest extends OfficeFixture {
     bina = hire("Bina", "Red", "sita");
     chet = hire("Chet", "Red", "sita");
     settle();
-  }
-
-  /** Writes to everything that the phone can still write to, as a modified app would. */
-  private static void sendToAll(TestEndpoint phone, String text) {
-    for (Contact contact : phone.getMessenger().listContacts()) {
-      try {
-        phone.send(contact.name(), text);
-      } catch (RefusedException refusal) {
-        assertThat(refusal.getCode()).isEqualTo("contact_blocked");
-      }
-    }
   }
 
   private void assertIsolated(TestEndpoint departed, TestEndpoint... others) {

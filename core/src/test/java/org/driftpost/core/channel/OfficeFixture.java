@@ -7,6 +7,7 @@ import java.util.Locale;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.channel.api.StaffMember;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.NetworkFixtures;
@@ -96,5 +97,16 @@ abstract class OfficeFixture extends GroupFixture {
                             ? " " + contact.state()
                             : ""))
         .toList();
+  }
+
+  /** Writes to everything that the phone can still write to. */
+  static void sendToAll(TestEndpoint phone, String text) {
+    for (Contact contact : phone.getMessenger().listContacts()) {
+      try {
+        phone.send(contact.name(), text);
+      } catch (RefusedException refusal) {
+        assertThat(refusal.getCode()).isEqualTo("contact_blocked");
+      }
+    }
   }
 }

@@ -41,12 +41,13 @@ public final class Parameters {
   private final ObjectNode values;
 
   public Parameters(Route route, ObjectNode values) {
-    this(route.getParameterNames(), values);
+    this(values);
+    checkNames(route.getParameterNames(), values);
   }
 
-  Parameters(List<String> names, ObjectNode values) {
+  /** Takes the fields of a nested object, whatever their names. */
+  Parameters(ObjectNode values) {
     this.values = values;
-    checkNames(names, values);
   }
 
   static void checkNames(List<String> names, ObjectNode values) {

@@ -34,7 +34,7 @@ public record StaffHandlers(Messenger messenger, Parameters parameters) {
 
   /** Reads what {@link #toJson(StaffEntry)} has written, and skips any other field. */
   public static StaffEntry toEntry(ObjectNode row) {
-    Parameters fields = new Parameters(ROW_FIELDS, row.deepCopy().retain(ROW_FIELDS));
+    Parameters fields = new Parameters(row);
     return new StaffEntry(
         fields.getText("id"),
         fields.getText("name"),

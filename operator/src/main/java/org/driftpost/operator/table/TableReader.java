@@ -40,6 +40,8 @@ public final class TableReader implements AutoCloseable {
   /** What remains in a label that was split at the wrong separator, or not split at all. */
   private static final Pattern WRONG_SPLIT = Pattern.compile("[,;\\t|()\\[\\]]");
 
+  private static final Pattern SPACES = Pattern.compile("(?U)[\\s\\x00]+");
+  private static final Pattern TOTALS = Pattern.compile("(?i)(grand )?totals?:?");
   private static final Pattern LINE_BREAK = Pattern.compile("\\r\\n?|\\n");
 
   /** "1.000" is excluded, since it is one thousand in many countries. */
@@ -276,11 +278,11 @@ public final class TableReader implements AutoCloseable {
 
   /** Returns the value with single spaces, and refuses one that lost letters when it was saved. */
   public String getName(int column) {
-    String name = getText(column).replaceAll("(?U)[\\s\\x00]+", " ").strip();
+    String name = SPACES.matcher(getText(column)).replaceAll(" ").strip();
     if (name.chars().anyMatch(Character::isISOControl)) {
       throw createError(column, "free of control characters");
     }
-    if (name.matches("(?i)(grand )?totals?:?")) {
+    if (TOTALS.matcher(name).matches()) {
       throw createError(quote(name) + " looks like a row of totals; delete or rename it");
     }
     if (LOST_LETTER.matcher(name).find()) {

@@ -85,11 +85,12 @@ final class StaffGroups {
     }
     for (SheetGroup sheetGroup : missing) {
       List<GroupRecord> existing = getParts(sheetGroup);
-      GroupRecord first = existing.isEmpty() ? addPart(sheetGroup) : existing.get(0);
-      reopenIfRemoved(first);
+      GroupRecord last =
+          existing.isEmpty() ? addPart(sheetGroup) : existing.get(existing.size() - 1);
+      reopenIfRemoved(last);
       if (sheetGroup.isList() || canBind(contact)) {
         joiningIds.computeIfAbsent(sheetGroup, key -> new LinkedHashSet<>()).add(contact.id);
-        changes.markGroup(first.id);
+        changes.markGroup(last.id);
       }
     }
   }
