@@ -27,6 +27,7 @@ final class ContactEvidence {
   private final List<List<Visit>> visitsByPhone;
   private final List<List<FrameTrace>> tracesByPhone;
   private final List<float[]> volumesByPhone;
+  private final List<ShownLengths> lengthsByPhone;
   private final Index[] indexes = new Index[Evidence.values().length];
 
   /** The evidence of one kind, by phone and by item. */
@@ -57,6 +58,8 @@ final class ContactEvidence {
     int nodeCount = geography.scenario.getNodeCount();
     visitsByPhone = Stream.<List<Visit>>generate(ArrayList::new).limit(nodeCount).toList();
     visits.forEach(visit -> visitsByPhone.get(visit.phone).add(visit));
+    lengthsByPhone =
+        visitsByPhone.stream().map(List::stream).map(ShownLengths::mergeAuthored).toList();
     Arrays.setAll(indexes, ordinal -> new Index(Evidence.values()[ordinal], visitsByPhone));
   }
 
@@ -93,6 +96,8 @@ final class ContactEvidence {
     for (Evidence kind : Evidence.values()) {
       row.add(indexes[kind.ordinal()].itemsByPhone.get(candidate).length / visitCount);
     }
+    row.add(lengthsByPhone.get(sender).countAuthored(geography.getNetworkZone(candidate)));
+    row.add(lengthsByPhone.get(candidate).countAuthored(geography.getNetworkZone(sender)));
     return row;
   }
 

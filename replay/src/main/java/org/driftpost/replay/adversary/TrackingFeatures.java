@@ -1,6 +1,7 @@
 package org.driftpost.replay.adversary;
 
 import com.carrotsearch.hppc.FloatArrayList;
+import com.carrotsearch.hppc.IntHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,19 +18,27 @@ final class TrackingFeatures {
   /** The features after the prior ones that are also given relative to the best candidate's. */
   private static final int SIMILARITY_COUNT = 4;
 
+  /** The same for the last features, which compare lengths. */
+  private static final int LENGTH_SIMILARITY_COUNT = 7;
+
   private static final float UNMEASURED = Float.MAX_VALUE;
 
   private final Geography geography;
   private final List<Candidate> candidates;
 
   private record Candidate(
-      Visit visit, Function<long[], BitSet> announced, float[] tunnelled, float[] overheard) {
+      Visit visit,
+      Function<long[], BitSet> announced,
+      float[] tunnelled,
+      float[] overheard,
+      IntHashSet shortLengths) {
     Candidate(Visit visit) {
       this(
           visit,
           visit.announcement == null ? unused -> new BitSet() : visit.announcement.createMatcher(),
           FrameTrace.computeMeans(visit.traces.stream().filter(trace -> trace.tunnelled)),
-          FrameTrace.computeMeans(visit.traces.stream().filter(trace -> !trace.tunnelled)));
+          FrameTrace.computeMeans(visit.traces.stream().filter(trace -> !trace.tunnelled)),
+          FrameTrace.listShortLengths(visit.traces));
     }
 
     /** Returns the indexes of the {@code addresses} that the phone showed or announced. */
@@ -55,6 +64,7 @@ final class TrackingFeatures {
     int[] holderCounts = new int[last.shownAddresses.length];
     matches.forEach(indexes -> indexes.stream().forEach(index -> holderCounts[index]++));
     float[] lastVolumes = FrameTrace.computeMeans(last.traces.stream());
+    IntHashSet lastShortLengths = FrameTrace.listShortLengths(last.traces);
     List<FloatArrayList> rows = new ArrayList<>();
     for (Candidate candidate : candidates) {
       BitSet matched = matches.get(rows.size());
@@ -69,8 +79,11 @@ final class TrackingFeatures {
       row.add(candidate.overheard);
       row.add(lastVolumes, 0, FrameTrace.TOTAL_COUNT);
       row.add(candidate.visit.traces.size(), last.traces.size());
+      last.lengths.addSimilarities(candidate.visit.lengths, row);
+      ShownLengths.addOverlap(lastShortLengths, candidate.shortLengths, row);
       rows.add(row);
     }
+    Trial.addMargins(rows, rows.get(0).size() - LENGTH_SIMILARITY_COUNT, rows.get(0).size());
     Trial.addMargins(rows, PRIOR_FEATURE_COUNT, PRIOR_FEATURE_COUNT + SIMILARITY_COUNT);
     return rows;
   }
