@@ -8,6 +8,7 @@ from primitives import Reader, compute_prf, compute_sha256, decode_integer, enco
 
 HELLO, CLAIM, PAGE, REQUEST, REPLY, BATCH, ACKNOWLEDGMENT, CONFIRMATION, DIRECT = range(1, 10)
 OFFER, ANSWER, COPIES, VACCINES, END = range(10, 15)
+OFFER_VALUE_BITS = 26
 DECLINED = 23
 SIGNATURE = 32
 TRANSFER = 64
@@ -57,6 +58,16 @@ def read_item(reader):
     reader.read_bytes(len(ITEM_PREFIX))
     size_class = (reader.remaining[0] - FIRST_ENVELOPE_BYTE) % 16
     return reader.read_bytes(ENVELOPE_BYTES_BY_CLASS[size_class])
+
+
+def encode_offer(values, share):
+    page = encode_rice_page(values, OFFER_VALUE_BITS)
+    return encode_integer(len(page), 2) + page + bytes([share] * len(values))
+
+
+def decode_offer(body):
+    """Returns the values, in ascending order."""
+    return decode_rice_page(body[2 : 2 + decode_integer(body[:2])], OFFER_VALUE_BITS)
 
 
 class Encounter:
@@ -112,7 +123,7 @@ class Encounter:
         elif kind == REQUEST:
             self._answer_request(Reader(body))
         elif kind == OFFER:
-            self.send_record(ANSWER, bytes(-(-len(body) // 20)))
+            self.send_record(ANSWER, bytes(-(-len(decode_offer(body)) // 4)))
         elif kind == COPIES:
             reader = Reader(body)
             while reader.remaining:
@@ -129,7 +140,7 @@ class Encounter:
 
     def compute_offer_value(self, envelope, is_own):
         salted_hash = compute_prf(self.derive_salt(b"a", is_own), get_address(envelope))
-        return encode_integer(salted_hash & 0xFFFFFFFF, 4)
+        return salted_hash % (1 << OFFER_VALUE_BITS)
 
     def _compute_own_value(self, envelope):
         salted_hash = compute_prf(self.derive_salt(b"a", is_own=True), get_address(envelope))

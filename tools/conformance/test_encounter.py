@@ -4,6 +4,7 @@ import random
 from unittest import mock
 
 from encounter import ANSWER, CLAIM, DECLINED, HELLO, OFFER, PHONE, STAY, Encounter, get_coarse_time
+from encounter import decode_offer, encode_offer
 from filters import encode_rice_page
 from fixtures import DaemonTestCase, create_envelopes
 from link import Link
@@ -80,10 +81,11 @@ class ZonedPhoneTest(DaemonTestCase):
         held = self.store_envelopes(create_envelopes(3, self.zone))
         [missing] = create_envelopes(1, self.zone)
         encounter = self.start_encounter()
-        offer = encounter.receive_record(OFFER)
+        offer = decode_offer(encounter.receive_record(OFFER))
         values = [encounter.compute_offer_value(each, is_own=True) for each in (missing, held[0])]
-        encounter.send_record(OFFER, bytes([40, 40]), *values)
-        self.assertEqual(encounter.receive_record(ANSWER), bytes([0b0100]))
+        encounter.send_record(OFFER, encode_offer(values, 40))
+        expected_answer = 0b0100 if values[0] < values[1] else 0b0001
+        self.assertEqual(encounter.receive_record(ANSWER), bytes([expected_answer]))
         _, first_taken = encounter.run_until(lambda: encounter.taken)[0]
         self.assertIn(encounter.compute_offer_value(first_taken, is_own=False), offer)
 

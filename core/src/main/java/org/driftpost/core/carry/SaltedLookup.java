@@ -9,7 +9,7 @@ import org.driftpost.core.platform.RandomSource;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds copies and vaccines by the low 32 bits of their addresses' hashes under one salt. The first
+ * Finds copies and vaccines by the low bits of their addresses' hashes under one salt. The first
  * search hashes the whole store, and a later one only the slots that have changed.
  * journal/offer-matching.md explains why no index can avoid the first pass.
  *
@@ -17,6 +17,12 @@ import org.jspecify.annotations.Nullable;
  * it. So concurrent links take bounded memory, and no result depends on the cache.
  */
 public final class SaltedLookup {
+  /**
+   * One value in 1,000 falsely matches a store of 67,000 entries. That withholds a copy for one
+   * round, and costs less than longer offers would: journal/value-function.md.
+   */
+  public static final int VALUE_BITS = 26;
+
   private static final int MAX_TABLE_COUNT = 4;
 
   /** The least recently used comes first. */
@@ -70,6 +76,10 @@ public final class SaltedLookup {
     removalCounts = new int[indexes.size()];
   }
 
+  public static int toValue(long hash) {
+    return (int) hash & ((1 << VALUE_BITS) - 1);
+  }
+
   /** Passes every hash to {@code handler}. The next search then needs no pass of its own. */
   public void scanStore(HashHandler handler) {
     rebuildTable(borrowTable(), handler);
@@ -98,7 +108,7 @@ public final class SaltedLookup {
       int key = candidates.buffer[2 * i + 1];
       int indexNumber = SaltedTable.getIndexNumber(key);
       int slot = SaltedTable.getSlot(key);
-      if ((int) hashes[i] == values[position] && slot < hashedSizes[indexNumber]) {
+      if (toValue(hashes[i]) == values[position] && slot < hashedSizes[indexNumber]) {
         matches.slots[indexNumber][position] = Math.max(slot, matches.slots[indexNumber][position]);
       }
     }

@@ -147,7 +147,7 @@ final class SaltedTable {
     int factor = multiplier;
     int firstEntry = nextEntry;
     for (int i = 0; i < count; i++) {
-      int value = (int) batch[i];
+      int value = SaltedLookup.toValue(batch[i]);
       int bucket = (value * factor) >>> shift;
       entryLinks[firstEntry + i] = value << ENTRY_BITS | bucketHeads[bucket];
       bucketHeads[bucket] = firstEntry + i;

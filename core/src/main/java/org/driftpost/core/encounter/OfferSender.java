@@ -50,7 +50,7 @@ final class OfferSender {
   private int[] openEntries = new int[0];
 
   private float[] openWeights = new float[0];
-  private int openEntryCount;
+  private Offer.@Nullable Encoded openOffer;
   private boolean padding;
   private int sentOfferCount;
   private int nextOfferCount;
@@ -103,10 +103,10 @@ final class OfferSender {
     int newEntry = entries.getSize();
     openEntries = entries.findOrAdd(candidateValues);
     openWeights = new float[positions.size()];
-    openEntryCount = padded ? nextOfferCount : entries.getSize() - newEntry;
-    int[] values = new int[openEntryCount];
+    int entryCount = padded ? nextOfferCount : entries.getSize() - newEntry;
+    int[] values = new int[entryCount];
     // Each random byte rounds the share that replaces it.
-    byte[] shares = node.random().nextBytes(openEntryCount);
+    byte[] shares = node.random().nextBytes(entryCount);
     int count = 0;
     for (int i = 0; i < slots.length; i++) {
       if (openEntries[i] == newEntry + count) {
@@ -125,7 +125,8 @@ final class OfferSender {
     padding = false;
     sentOfferCount++;
     nextOfferCount = Math.min(Offer.MAX_ENTRY_COUNT, 2 * nextOfferCount);
-    return new Offer(values, shares).encode();
+    openOffer = new Offer(values, shares).encode();
+    return openOffer.record();
   }
 
   /** As in an announcement, a padding entry is the value of its position in the round. */
@@ -138,12 +139,12 @@ final class OfferSender {
 
   void handleAnswer(ByteBuffer body) {
     IntArrayList positions = openPositions;
-    if (positions == null) {
+    if (positions == null || openOffer == null) {
       throw new MalformedDataException("answer without an open offer");
     }
     openPositions = null;
     int newEntry = entries.getAnsweredCount();
-    entries.addAnswers(Offer.decodeAnswers(body, openEntryCount));
+    entries.addAnswers(openOffer.decodeAnswers(body));
     Selection selection = queue.getSelection();
     int[] slots = selection.findSlots(positions);
     for (int i = 0; i < slots.length; i++) {

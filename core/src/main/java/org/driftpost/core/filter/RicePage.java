@@ -30,12 +30,12 @@ public final class RicePage {
 
   /** Encodes values below 2^{@code valueBits}, in any order. Duplicates are kept. */
   public static byte[] encode(int[] values, int valueBits) {
+    return encode(values, sortIndexes(values, valueBits), valueBits);
+  }
+
+  /** As {@link #encode(int[], int)}, with the {@code order} from {@link #sortIndexes}. */
+  public static byte[] encode(int[] values, char[] order, int valueBits) {
     int count = values.length;
-    if (count > MAX_VALUES || !isValidWidth(valueBits)) {
-      throw new IllegalArgumentException(
-          "count " + count + " must be 0 to 1024, and valueBits " + valueBits + " 12 to 31");
-    }
-    int[] sorted = sortValues(values, valueBits);
     int riceBits = getRiceBits(count, valueBits);
     int remainderMask = (1 << riceBits) - 1;
     ByteBuffer output = allocatePadded(getMaxEncodedBytes(count, valueBits));
@@ -45,9 +45,9 @@ public final class RicePage {
     int bitCount = COUNT_BITS % Byte.SIZE;
     long pendingBits = (long) count >>> Byte.SIZE;
     int previous = 0;
-    for (int value : sorted) {
-      int difference = value - previous;
-      previous = value;
+    for (char index : order) {
+      int difference = values[index] - previous;
+      previous = values[index];
       bitCount += difference >>> riceBits;
       if (bitCount >= Integer.SIZE) {
         // The quotient's zeros are already in the buffer.
@@ -116,9 +116,16 @@ public final class RicePage {
     return 63 - Long.numberOfLeadingZeros((15L << (valueBits - 4)) / Math.max(count, 1));
   }
 
-  /** A counting sort on the top bits leaves little for the insertion sort of uniform values. */
-  private static int[] sortValues(int[] values, int valueBits) {
+  /**
+   * Returns the indexes of {@code values} in the order of a page. A counting sort on the top bits
+   * leaves little for the insertion sort of uniform values.
+   */
+  public static char[] sortIndexes(int[] values, int valueBits) {
     int count = values.length;
+    if (count > MAX_VALUES || !isValidWidth(valueBits)) {
+      throw new IllegalArgumentException(
+          "count " + count + " must be 0 to 1024, and valueBits " + valueBits + " 12 to 31");
+    }
     int bucketBits = Math.min(33 - Integer.numberOfLeadingZeros(count), MIN_VALUE_BITS);
     int shift = valueBits - bucketBits;
     char[] bucketEnds = new char[1 << bucketBits];
@@ -133,19 +140,19 @@ public final class RicePage {
       total += bucketEnds[i];
       bucketEnds[i] = (char) total;
     }
-    int[] sorted = new int[count];
-    for (int value : values) {
-      sorted[--bucketEnds[value >>> shift]] = value;
+    char[] order = new char[count];
+    for (int index = 0; index < count; index++) {
+      order[--bucketEnds[values[index] >>> shift]] = (char) index;
     }
     for (int i = 1; i < count; i++) {
-      int value = sorted[i];
-      int index = i;
-      for (; index > 0 && sorted[index - 1] > value; index--) {
-        sorted[index] = sorted[index - 1];
+      char index = order[i];
+      int position = i;
+      for (; position > 0 && values[order[position - 1]] > values[index]; position--) {
+        order[position] = order[position - 1];
       }
-      sorted[index] = value;
+      order[position] = index;
     }
-    return sorted;
+    return order;
   }
 
   private static boolean isValidWidth(int valueBits) {

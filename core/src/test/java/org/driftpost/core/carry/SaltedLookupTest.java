@@ -2,6 +2,7 @@ package org.driftpost.core.carry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -38,13 +39,20 @@ class SaltedLookupTest {
               .toArray();
       int number = random.nextInt(lookupCount);
 
-      SaltedLookup.Matches matches =
-          lookups.get(number).findMatches(Offer.computeValues(salts.get(number), addresses));
+      int[] values = Offer.computeValues(salts.get(number), addresses);
+
+      SaltedLookup.Matches matches = lookups.get(number).findMatches(values);
 
       for (CopyIndex index : indexes) {
-        int[] expected =
-            IntStream.range(0, addresses.length).map(i -> index.find(addresses[i])).toArray();
-        assertThat(matches.getSlots(index)).isEqualTo(expected);
+        long[] held = IntStream.range(0, index.getSize()).mapToLong(index::getAddress).toArray();
+        int[] heldValues = Offer.computeValues(salts.get(number), held);
+        IntIntHashMap slotsByValue = new IntIntHashMap();
+        IntStream.range(0, held.length).forEach(slot -> slotsByValue.put(heldValues[slot], slot));
+        assertThat(matches.getSlots(index))
+            .isEqualTo(
+                IntStream.of(values)
+                    .map(value -> slotsByValue.getOrDefault(value, CopyIndex.ABSENT))
+                    .toArray());
       }
     }
   }
@@ -58,7 +66,7 @@ class SaltedLookupTest {
       long[] addresses = random.longs(4096).toArray();
       int[] values = Offer.computeValues(salt, addresses);
       IntStream.range(0, values.length)
-          .filter(i -> (values[i] & 0xff0000ff) == 0)
+          .filter(i -> values[i] >>> (Offer.VALUE_BITS - Byte.SIZE) == 0 && (byte) values[i] == 0)
           .forEach(i -> index.add(addresses[i], 0, 100, 0, 0, 0));
     }
     SaltedTable table = new SaltedTable();

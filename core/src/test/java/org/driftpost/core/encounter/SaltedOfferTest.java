@@ -2,9 +2,13 @@ package org.driftpost.core.encounter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.model.Counter;
@@ -34,7 +38,7 @@ class SaltedOfferTest {
         .doesNotHaveDuplicates()
         .doesNotContainAnyElementsOf(
             TestNetwork.getAddresses(envelopes).stream()
-                .map(address -> (int) (address >>> Integer.SIZE))
+                .map(address -> (int) (address >>> (Long.SIZE - Offer.VALUE_BITS)))
                 .toList());
   }
 
@@ -67,8 +71,13 @@ class SaltedOfferTest {
     ScriptedPeer peer = network.createPeer(0, 0).visit(phone);
 
     assertThat(peer.offers.stream().flatMap(offer -> Arrays.stream(offer.values()).boxed()))
-        .hasSize(held.size())
-        .doesNotHaveDuplicates();
+        .doesNotHaveDuplicates()
+        .hasSize(
+            (int)
+                TestNetwork.getAddresses(held).stream()
+                    .map(peer::computeOfferValue)
+                    .distinct()
+                    .count());
     assertThat(peer.offeredEnvelopes).hasSameSizeAs(held);
   }
 
@@ -85,6 +94,26 @@ class SaltedOfferTest {
     assertThat(TestNetwork.getAddresses(peer.replies))
         .containsAll(TestNetwork.getAddresses(expected))
         .doesNotContainAnyElementsOf(TestNetwork.getAddresses(otherZone));
+  }
+
+  @Test
+  void fullOfferHasOneLengthUnderThreeAndAHalfBytesAnEntryAndKeepsEachShare() {
+    Set<Integer> lengths = new HashSet<>();
+    for (int seed = 0; seed < 20; seed++) {
+      int[] values = new Random(seed).ints(Offer.MAX_ENTRY_COUNT, 0, 1 << (7 + seed)).toArray();
+      byte[] shares = new byte[values.length];
+      IntStream.range(0, values.length).forEach(i -> shares[i] = (byte) values[i]);
+      byte[] record = new Offer(values, shares).encode().record();
+
+      Offer decoded = Offer.decode(ByteBuffer.wrap(record, 1, record.length - 1));
+
+      assertThat(decoded.values()).isEqualTo(Arrays.stream(values).sorted().toArray());
+      for (int i = 0; i < values.length; i++) {
+        assertThat(decoded.shares()[i]).isEqualTo((byte) decoded.values()[i]);
+      }
+      lengths.add(record.length);
+    }
+    assertThat(lengths).singleElement().matches(length -> length < 3.5 * Offer.MAX_ENTRY_COUNT);
   }
 
   @Test

@@ -75,6 +75,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   private final List<byte[]> probedEnvelopes = new ArrayList<>();
   private final List<Long> queriedAddresses = new ArrayList<>();
   private int[] queriedZones = new int[0];
+  private Offer.Encoded sentOffer = new Offer(new int[0], new byte[0]).encode();
   private boolean answering = true;
   private int answerCode = Offer.WANTED;
   private boolean accepting;
@@ -183,9 +184,14 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
     return this;
   }
 
+  /** Returns the value by which the node's offers name {@code address}. */
+  public int computeOfferValue(long address) {
+    return Offer.computeValues(new AddressPrf(nodeSalt), new long[] {address})[0];
+  }
+
   /** Returns the share of {@code address} in the node's first offer. */
   public Share getOfferedShare(long address) {
-    int value = Offer.computeValues(new AddressPrf(nodeSalt), new long[] {address})[0];
+    int value = computeOfferValue(address);
     Offer offer = offers.get(0);
     return Share.decode(offer.shares()[IntArrayList.from(offer.values()).indexOf(value)]);
   }
@@ -268,7 +274,8 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
       int[] offerValues = Offer.computeValues(salt, addresses);
       byte[] shares = new byte[addresses.length];
       Arrays.fill(shares, (byte) Weight.encodeCoarse(0.1f));
-      records.addFirst(new Offer(offerValues, shares).encode());
+      sentOffer = new Offer(offerValues, shares).encode();
+      records.addFirst(sentOffer.record());
     }
     int[] values =
         queriedAddresses.stream()
@@ -302,7 +309,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
     recordKinds.add(buffer[offset]);
     switch (buffer[offset]) {
       case RecordKind.OFFER_ANSWER -> {
-        for (byte answer : Offer.decodeAnswers(body, probedEnvelopes.size())) {
+        for (byte answer : sentOffer.decodeAnswers(body)) {
           answers.add((int) answer);
         }
       }

@@ -1,5 +1,6 @@
 package org.driftpost.replay.adversary;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -53,33 +54,33 @@ final class PhoneProbe {
 
   /** Reads the phone's cookies, and plants today's if it lacks one. Returns whether it answered. */
   boolean renewCookie() {
-    try (ProbeLink link = openLink(channel.phone, FULL_CLAIM)) {
-      int day = visit.timeSeconds / Itinerary.DAY_SECONDS;
-      int[] live = Cookies.listLiveMarkers(day);
-      findHeld(link, Arrays.stream(live).mapToLong(Cookies::getAddress).toArray())
-          .forEach(i -> visit.markersBefore.set(live[i]));
-      if (visit.getTrait(Trait.CLAIMS_RESIDENCE) < 0) {
-        return false;
+    int day = visit.timeSeconds / Itinerary.DAY_SECONDS;
+    int[] live = Cookies.listLiveMarkers(day);
+    findHeld(Arrays.stream(live).mapToLong(Cookies::getAddress).toArray())
+        .forEach(i -> visit.markersBefore.set(live[i]));
+    if (visit.getTrait(Trait.CLAIMS_RESIDENCE) < 0) {
+      return false;
+    }
+    visit.markersAfter.or(visit.markersBefore);
+    Cookies.completeCookie(visit.markersAfter, day, random);
+    // With a count of 1 and the least weight, the phone neither evicts nor offers a marker.
+    ByteArrayOutputStream batch = new ByteArrayOutputStream();
+    for (int marker : live) {
+      if (visit.markersAfter.get(marker) && !visit.markersBefore.get(marker)) {
+        batch.write(1);
+        batch.writeBytes(encodeCopy(markers.createCookieMarker(marker), COOKIE_SHARE));
       }
-      visit.markersAfter.or(visit.markersBefore);
-      Cookies.completeCookie(visit.markersAfter, day, random);
-      // With a count of 1 and the least weight, the phone neither evicts nor offers a marker.
-      ByteArrayOutputStream batch = new ByteArrayOutputStream();
-      for (int marker : live) {
-        if (visit.markersAfter.get(marker) && !visit.markersBefore.get(marker)) {
-          batch.write(1);
-          batch.writeBytes(encodeCopy(markers.createCookieMarker(marker), COOKIE_SHARE));
-        }
-      }
-      if (batch.size() > 0) {
+    }
+    if (batch.size() > 0) {
+      try (ProbeLink link = openLink(channel.phone, FULL_CLAIM)) {
         link.outgoing.add(RecordKind.createRecord(RecordKind.BATCH, batch.toByteArray()));
         link.exchangeFrames();
         // "The giver kept no copy" forbids the adjustment that could take a count to zero.
         link.outgoing.add(new BatchAnswer(0).encode(RecordKind.CONFIRMATION));
         link.exchangeFrames();
       }
-      return true;
     }
+    return true;
   }
 
   /** Counts what the phone offers and announces, and takes the first offer's heaviest copies. */
@@ -155,27 +156,42 @@ final class PhoneProbe {
 
   /** Finds the tracers of earlier visits that the phone holds. */
   void readTracers(Tracers tracers) {
-    try (ProbeLink link = openLink(channel.phone, FULL_CLAIM)) {
-      long[] recent = tracers.listRecentAddresses(visit);
-      for (int start = 0; start < recent.length; start += Offer.MAX_ENTRY_COUNT) {
-        int end = Math.min(recent.length, start + Offer.MAX_ENTRY_COUNT);
-        long[] addresses = Arrays.copyOfRange(recent, start, end);
-        findHeld(link, addresses).forEach(i -> visit.heldTracers.add(addresses[i]));
-      }
-    }
+    long[] recent = tracers.listRecentAddresses(visit);
+    findHeld(recent).forEach(i -> visit.heldTracers.add(recent[i]));
   }
 
-  /** Offers {@code addresses}, and returns the indexes of those that the phone says it holds. */
-  private IntStream findHeld(ProbeLink link, long[] addresses) {
-    byte[] shares = new byte[addresses.length];
-    Arrays.fill(shares, Share.NONE.encode(random));
-    AddressPrf salt = new AddressPrf(Salt.deriveAnnouncementSalt(link.handshakeHash, true, 0));
-    link.outgoing.add(new Offer(Offer.computeValues(salt, addresses), shares).encode());
-    List<ByteBuffer> bodies = link.exchangeRecords(RecordKind.OFFER_ANSWER);
-    byte[] answers =
-        bodies.isEmpty() ? new byte[0] : Offer.decodeAnswers(bodies.get(0), addresses.length);
-    return IntStream.range(0, answers.length)
-        .filter(i -> answers[i] == Offer.HELD || answers[i] == Offer.HELD_AT_RELAY);
+  /** Returns the indexes of the held {@code addresses}. A second salt removes false matches. */
+  private IntStream findHeld(long[] addresses) {
+    int[] matches = offerAddresses(addresses);
+    long[] matched = Arrays.stream(matches).mapToLong(i -> addresses[i]).toArray();
+    return Arrays.stream(offerAddresses(matched)).map(i -> matches[i]);
+  }
+
+  /** Offers {@code addresses} on a new link, and returns the indexes of the "held" answers. */
+  private int[] offerAddresses(long[] addresses) {
+    IntArrayList heldIndexes = new IntArrayList();
+    if (addresses.length == 0) {
+      return heldIndexes.toArray();
+    }
+    try (ProbeLink link = openLink(channel.phone, FULL_CLAIM)) {
+      AddressPrf salt = new AddressPrf(Salt.deriveAnnouncementSalt(link.handshakeHash, true, 0));
+      for (int start = 0; start < addresses.length; start += Offer.MAX_ENTRY_COUNT) {
+        int end = Math.min(addresses.length, start + Offer.MAX_ENTRY_COUNT);
+        byte[] shares = new byte[end - start];
+        Arrays.fill(shares, Share.NONE.encode(random));
+        int[] values = Offer.computeValues(salt, Arrays.copyOfRange(addresses, start, end));
+        Offer.Encoded offer = new Offer(values, shares).encode();
+        link.outgoing.add(offer.record());
+        List<ByteBuffer> bodies = link.exchangeRecords(RecordKind.OFFER_ANSWER);
+        byte[] answers = bodies.isEmpty() ? new byte[0] : offer.decodeAnswers(bodies.get(0));
+        for (int i = 0; i < answers.length; i++) {
+          if (answers[i] == Offer.HELD || answers[i] == Offer.HELD_AT_RELAY) {
+            heldIndexes.add(start + i);
+          }
+        }
+      }
+    }
+    return heldIndexes.toArray();
   }
 
   /** The answer "vaccinated" leaves the weights of the other entries as they are. */

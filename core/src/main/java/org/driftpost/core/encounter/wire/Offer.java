@@ -1,22 +1,21 @@
 package org.driftpost.core.encounter.wire;
 
 import java.nio.ByteBuffer;
+import org.driftpost.core.carry.SaltedLookup;
 import org.driftpost.core.carry.Share;
 import org.driftpost.core.crypto.AddressPrf;
-import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.filter.RicePage;
 
 /**
  * Asks whether the peer lacks some envelopes: the salted value of each address, and its {@link
  * Share}.
  */
 public record Offer(int[] values, byte[] shares) {
-  public static final int MAX_ENTRY_COUNT = 1024;
-  public static final int VALUE_BITS = Integer.SIZE;
+  public static final int MAX_ENTRY_COUNT = RicePage.MAX_VALUES;
+  public static final int VALUE_BITS = SaltedLookup.VALUE_BITS;
 
   /** Bounds the memory and the work of a round. */
   public static final int MAX_COUNT_PER_ROUND = 128;
-
-  public static final int ENTRY_BYTES = Integer.BYTES + 1;
 
   // The answers, 2 bits for each entry.
   public static final int WANTED = 0;
@@ -28,6 +27,20 @@ public record Offer(int[] values, byte[] shares) {
 
   private static final int ANSWERS_PER_BYTE = 4;
 
+  /** A record, which lists the entries by value, and the index of each entry in its offer. */
+  public record Encoded(byte[] record, char[] order) {
+    /** Decodes what follows the kind byte of the answer, into the order of the offer's entries. */
+    public byte[] decodeAnswers(ByteBuffer body) {
+      byte[] answers = new byte[order.length];
+      int packed = 0;
+      for (int i = 0; i < order.length; i++) {
+        packed = i % ANSWERS_PER_BYTE == 0 ? body.get() : packed >> 2;
+        answers[order[i]] = (byte) (packed & 3);
+      }
+      return answers;
+    }
+  }
+
   /**
    * Returns the value by which an offer names each of {@code addresses}: the low bits of its hash,
    * which are independent of the top bits that a query or an announcement with this salt has.
@@ -37,26 +50,29 @@ public record Offer(int[] values, byte[] shares) {
     salt.apply(addresses, 0, addresses.length, hashes, 0);
     int[] values = new int[hashes.length];
     for (int i = 0; i < values.length; i++) {
-      values[i] = (int) hashes[i];
+      values[i] = SaltedLookup.toValue(hashes[i]);
     }
     return values;
   }
 
-  public byte[] encode() {
-    ByteBuffer record = ByteBuffer.allocate(1 + values.length * ENTRY_BYTES);
-    record.put(RecordKind.OFFER).put(shares).asIntBuffer().put(values);
-    return record.array();
+  /** The record's length depends only on the number of entries. */
+  public Encoded encode() {
+    char[] order = RicePage.sortIndexes(values, VALUE_BITS);
+    byte[] page = RicePage.encode(values, order, VALUE_BITS);
+    int maxPageBytes = RicePage.getMaxEncodedBytes(values.length, VALUE_BITS);
+    ByteBuffer record = ByteBuffer.allocate(1 + Short.BYTES + maxPageBytes + shares.length);
+    record.put(RecordKind.OFFER).putShort((short) page.length).put(page);
+    for (char index : order) {
+      record.put(shares[index]);
+    }
+    return new Encoded(record.array(), order);
   }
 
   /** Decodes what follows the kind byte. */
   public static Offer decode(ByteBuffer body) {
-    if (body.remaining() % ENTRY_BYTES != 0) {
-      throw new MalformedDataException("offer of " + body.remaining() + " bytes has a part entry");
-    }
-    int[] values = new int[body.remaining() / ENTRY_BYTES];
-    byte[] shares = RecordKind.readBytes(body, values.length);
-    body.asIntBuffer().get(values);
-    return new Offer(values, shares);
+    byte[] page = RecordKind.readBytes(body, body.getShort() & 0xffff);
+    int[] values = RicePage.decode(ByteBuffer.wrap(page), VALUE_BITS);
+    return new Offer(values, RecordKind.readBytes(body, values.length));
   }
 
   public static byte[] encodeAnswers(byte[] answers) {
@@ -66,16 +82,5 @@ public record Offer(int[] values, byte[] shares) {
       record[1 + i / ANSWERS_PER_BYTE] |= (byte) (answers[i] << (2 * (i % ANSWERS_PER_BYTE)));
     }
     return record;
-  }
-
-  /** Decodes the answers to an offer of {@code entryCount} entries, after the kind byte. */
-  public static byte[] decodeAnswers(ByteBuffer body, int entryCount) {
-    byte[] answers = new byte[entryCount];
-    int packed = 0;
-    for (int i = 0; i < entryCount; i++) {
-      packed = i % ANSWERS_PER_BYTE == 0 ? body.get() : packed >> 2;
-      answers[i] = (byte) (packed & 3);
-    }
-    return answers;
   }
 }
