@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.driftpost.cli.demo.DemoCommand;
 import org.driftpost.cli.node.BackupCommand;
+import org.driftpost.cli.node.BridgeCommand;
 import org.driftpost.cli.node.ChatCommand;
 import org.driftpost.cli.node.ClockCommand;
 import org.driftpost.cli.node.ContactCommand;
@@ -70,6 +71,7 @@ public final class Main {
     MessageCommand.class,
     ConversationCommand.class,
     CursorCommand.class,
+    BridgeCommand.class,
     StatusCommand.class,
     SettingsCommand.class,
     ChatCommand.class,

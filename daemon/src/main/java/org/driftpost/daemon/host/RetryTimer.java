@@ -21,12 +21,16 @@ public final class RetryTimer {
     if (remainingMillis <= 0) {
       return false;
     }
+    sleep(Math.min(INTERVAL_MILLIS, remainingMillis));
+    return true;
+  }
+
+  public static void sleep(long millis) throws InterruptedIOException {
     try {
-      Thread.sleep(Math.min(INTERVAL_MILLIS, remainingMillis));
+      Thread.sleep(millis);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting");
     }
-    return true;
   }
 }

@@ -53,6 +53,10 @@ public final class ApiError extends RuntimeException {
     return statusCode;
   }
 
+  public String getCode() {
+    return code;
+  }
+
   /** Returns whether the request was at fault or was refused, so that it changed nothing. */
   public boolean isRefusal() {
     return statusCode < 500;

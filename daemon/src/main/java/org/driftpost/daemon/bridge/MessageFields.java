@@ -1,0 +1,41 @@
+package org.driftpost.daemon.bridge;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import org.driftpost.host.api.Json;
+
+/** A received message as other systems get it, from the bridge and in a CSV file. */
+public final class MessageFields {
+  /** Without a prefix, a spreadsheet would round an ID that looks like a number. */
+  public static final String ID_PREFIX = "id:";
+
+  public static final List<String> NAMES =
+      List.of(
+          "id",
+          "sequence_number",
+          "created",
+          "delivered",
+          "from",
+          "name",
+          "author",
+          "text",
+          "urgent",
+          "alarm",
+          "latitude",
+          "longitude",
+          "possible_duplicate");
+
+  private MessageFields() {}
+
+  /** Converts an element of the API's inbox. */
+  public static ObjectNode convertMessage(JsonNode message) {
+    ObjectNode fields = Json.createObject();
+    NAMES.forEach(name -> fields.set(name, message.get(name)));
+    // Only first_id is the same after a resend or a restore, and only an ID survives a renaming.
+    return fields
+        .put("id", message.path("first_id").asText())
+        .put("from", ID_PREFIX + message.path("contact_id").asText())
+        .put("name", message.path("from").asText());
+  }
+}

@@ -1,0 +1,186 @@
+package org.driftpost.daemon.bridge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URLEncoder;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.host.api.Json;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request to the far end, in which each {@code {{field}}} stands for a field of a message. A
+ * value is encoded for its position, and is never scanned for placeholders.
+ *
+ * @param headers each as "Name: value"
+ * @param body JSON if it starts with a bracket or with a brace that opens no placeholder, and
+ *     otherwise a form. If null, a POST has all fields as JSON.
+ * @param successText must occur in a response that counts as an acceptance
+ */
+public record RequestTemplate(
+    Method method, String url, List<String> headers, @Nullable String body, String successText) {
+  private static final Pattern PLACEHOLDER = Pattern.compile("\\{\\{\\s*(\\w+)\\s*\\}\\}");
+  private static final Pattern JSON_START = Pattern.compile("\\s*(\\[|\\{(?!\\{))");
+  private static final Pattern HEADER = Pattern.compile("([\\w-]+):\\s*([ -~]*)");
+  private static final Pattern LOOPBACK_HOST =
+      Pattern.compile("(?i)localhost|127(\\.\\d+){3}|\\[::1\\]");
+  private static final int TIMEOUT_MILLIS = 30_000;
+  private static final int MAX_RESPONSE_BYTES = 16 * 1024;
+
+  /** These can concern one message only. Any other failure concerns all messages. */
+  private static final Set<Integer> REJECTION_STATUS_CODES = Set.of(400, 409, 413, 414, 422, 500);
+
+  public enum Method {
+    GET,
+    POST,
+    PUT
+  }
+
+  /** The far end has answered, and has not accepted this message. */
+  static final class RejectedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    RejectedException(String message) {
+      super(message);
+    }
+  }
+
+  /** Throws {@link MalformedDataException} for a fault. The URL's option is {@code urlKey}. */
+  public RequestTemplate validate(String urlKey, List<String> fieldNames, boolean allowsPlainHttp) {
+    String allText = String.join("\n", url, String.join("\n", headers), String.valueOf(body));
+    for (Matcher placeholder = PLACEHOLDER.matcher(allText); placeholder.find(); ) {
+      checkCondition(
+          fieldNames.contains(placeholder.group(1)),
+          "the request to %s has the unknown field %s; the fields are %s"
+              .formatted(urlKey, placeholder.group(), String.join(", ", fieldNames)));
+    }
+    validateUrl(urlKey, allowsPlainHttp);
+    checkCondition(
+        headers.stream().allMatch(header -> HEADER.matcher(header).matches()),
+        "each header must be 'Name: value', in ASCII");
+    checkCondition(body == null || method != Method.GET, "a GET request cannot have forward_body");
+    if (body != null && isJson()) {
+      try {
+        // An empty string inside quotes is a syntax error, which a number there would not be.
+        Json.getMapper().readTree(PLACEHOLDER.matcher(body).replaceAll("\"\""));
+      } catch (IOException e) {
+        throw new MalformedDataException(
+            "forward_body is not valid JSON; write each {{field}} without quotes");
+      }
+    }
+    return this;
+  }
+
+  private void validateUrl(String urlKey, boolean allowsPlainHttp) {
+    // In a path, even the encoded text ".." would select another resource.
+    checkCondition(
+        !PLACEHOLDER.matcher(url.split("\\?", 2)[0]).find(),
+        urlKey + " may have a {{field}} only after its '?'");
+    URI uri;
+    try {
+      uri = new URI(PLACEHOLDER.matcher(url).replaceAll("x"));
+    } catch (URISyntaxException e) {
+      throw new MalformedDataException(urlKey + " is not a URL: " + e.getReason());
+    }
+    boolean isPlain = "http".equalsIgnoreCase(uri.getScheme());
+    checkCondition(
+        (isPlain || "https".equalsIgnoreCase(uri.getScheme())) && uri.getHost() != null,
+        urlKey + " must start with https://HOST or http://HOST");
+    checkCondition(
+        uri.getUserInfo() == null,
+        urlKey + " must not have a user name; give an Authorization header instead");
+    checkCondition(
+        !isPlain || allowsPlainHttp || LOOPBACK_HOST.matcher(uri.getHost()).matches(),
+        urlKey + " would leave this host unencrypted; use https, or set allow_plain_http = true");
+  }
+
+  /** Returns once the far end has accepted the request. No exception's text holds a field. */
+  void send(JsonNode fields) throws IOException {
+    URI uri = URI.create(expand(url, fields, RequestTemplate::encodePercent));
+    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+    connection.setRequestMethod(method.name());
+    // A redirect would take the text and the credentials to a host that nobody has configured.
+    connection.setInstanceFollowRedirects(false);
+    connection.setConnectTimeout(TIMEOUT_MILLIS);
+    connection.setReadTimeout(TIMEOUT_MILLIS);
+    connection.setRequestProperty("Accept", "*/*");
+    if (method != Method.GET) {
+      connection.setRequestProperty(
+          "Content-Type", isJson() ? "application/json" : "application/x-www-form-urlencoded");
+    }
+    for (String header : headers) {
+      String[] parts = header.split(":\\s*", 2);
+      connection.setRequestProperty(
+          parts[0], expand(parts[1], fields, RequestTemplate::encodePercent));
+    }
+    if (method != Method.GET) {
+      connection.setDoOutput(true);
+      try (OutputStream output = connection.getOutputStream()) {
+        output.write(formatBody(fields).getBytes(UTF_8));
+      }
+    }
+    checkResponse(connection);
+  }
+
+  private void checkResponse(HttpURLConnection connection) throws IOException {
+    int statusCode = connection.getResponseCode();
+    if (statusCode / 100 != 2) {
+      connection.disconnect();
+      String problem = "HTTP status " + statusCode;
+      throw REJECTION_STATUS_CODES.contains(statusCode)
+          ? new RejectedException(problem)
+          : new IOException(problem);
+    }
+    try (InputStream input = connection.getInputStream()) {
+      if (!new String(input.readNBytes(MAX_RESPONSE_BYTES), UTF_8).contains(successText)) {
+        throw new RejectedException("HTTP status " + statusCode + " without success_text");
+      }
+    }
+  }
+
+  private boolean isJson() {
+    return body == null || JSON_START.matcher(body).lookingAt();
+  }
+
+  private String formatBody(JsonNode fields) {
+    return body == null
+        ? fields.toString()
+        : expand(body, fields, isJson() ? JsonNode::toString : RequestTemplate::encodePercent);
+  }
+
+  private static String expand(
+      String template, JsonNode fields, Function<JsonNode, String> encoder) {
+    return PLACEHOLDER
+        .matcher(template)
+        .replaceAll(
+            placeholder -> {
+              JsonNode value = fields.get(placeholder.group(1));
+              return Matcher.quoteReplacement(
+                  encoder.apply(value == null ? NullNode.getInstance() : value));
+            });
+  }
+
+  /** A plus sign means a space only in a form, and this result is also valid in a header. */
+  private static String encodePercent(JsonNode value) {
+    return URLEncoder.encode(value.asText(""), UTF_8).replace("+", "%20");
+  }
+
+  private static void checkCondition(boolean isValid, String problem) {
+    if (!isValid) {
+      throw new MalformedDataException(problem);
+    }
+  }
+}
