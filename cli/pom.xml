@@ -206,6 +206,17 @@
               <skip>${skipTests}</skip>
             </configuration>
           </execution>
+          <execution>
+            <id>bridge-test</id>
+            <phase>integration-test</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>${project.basedir}/../tools/bridge-test/run-tests</executable>
+              <skip>${skipTests}</skip>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
     </plugins>

@@ -45,7 +45,8 @@ public final class BridgeCommand extends CommandSupport implements Callable<Inte
   @Option(
       names = ConfigurationFile.OPTION_NAME,
       paramLabel = "FILE",
-      description = "Required. A TOML file of these options, such as forward_url = \"https://...\".")
+      description =
+          "Required. A TOML file of these options, such as forward_url = \"https://...\".")
   private @Nullable Path configurationFile;
 
   @Option(
@@ -57,7 +58,8 @@ public final class BridgeCommand extends CommandSupport implements Callable<Inte
   @Option(
       names = "--state-dir",
       paramLabel = "DIR",
-      description = "For the IDs of rejected messages and pending reports. Default: NAME.state beside FILE.")
+      description =
+          "For the IDs of rejected messages and pending reports. Default: NAME.state beside FILE.")
   private @Nullable Path stateDirectory;
 
   @Option(
@@ -168,8 +170,7 @@ public final class BridgeCommand extends CommandSupport implements Callable<Inte
             .formatted(bridgeName));
     Path directory =
         stateDirectory != null ? stateDirectory : file.resolveSibling(bridgeName + ".state");
-    BridgeSettings.Forwarding forwarding =
-        forwardUrl == null ? null : createForwarding(forwardUrl);
+    BridgeSettings.Forwarding forwarding = forwardUrl == null ? null : createForwarding(forwardUrl);
     BridgeSettings.Sending sending =
         listenAddress == null ? null : createSending(listenAddress, directory);
     return new BridgeSettings(bridgeName, directory, forwarding, sending);
@@ -178,7 +179,8 @@ public final class BridgeCommand extends CommandSupport implements Callable<Inte
   private BridgeSettings.Forwarding createForwarding(String url) {
     List<String> allHeaders = new ArrayList<>(List.of("Idempotency-Key: {{id}}"));
     allHeaders.addAll(headers);
-    RequestTemplate request = new RequestTemplate(method, url, allHeaders, forwardBody, successText);
+    RequestTemplate request =
+        new RequestTemplate(method, url, allHeaders, forwardBody, successText);
     return new BridgeSettings.Forwarding(
         request.validate("forward_url", MessageFields.NAMES, allowsPlainHttp), sameTextDelay);
   }

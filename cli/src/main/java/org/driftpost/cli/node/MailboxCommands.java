@@ -166,8 +166,13 @@ public final class MailboxCommands {
       name = "inbox",
       description =
           "Print the delivered messages, each contact's in the order of writing. Changes nothing.")
-  static void showInbox(@Mixin ListingSession node, @Mixin DuplicateOption duplicates)
+  static void showInbox(
+      @Mixin ListingSession node,
+      @Mixin DuplicateOption duplicates,
+      @Option(names = "--csv", description = "Print a table for a spreadsheet.") boolean csv)
       throws IOException {
+    node.checkUsage(!(csv && node.json), "give --csv or --json, not both");
+    node.csv = csv;
     String order = node.cursor == null ? "writing" : "delivery";
     node.listMessages(Route.LIST_INBOX, duplicates.createParameters().put("order", order));
   }
@@ -221,25 +226,32 @@ public final class MailboxCommands {
         description = "Only messages with a higher sequence_number, in that order. Start with 0.")
     private @Nullable Long cursor;
 
+    private boolean csv;
+
     void listMessages(Route route, ObjectNode parameters) throws IOException {
       checkUsage(limit == null || limit > 0, "--limit must be at least 1");
       checkUsage(cursor == null || cursor >= 0, "--after must not be negative");
       parameters.put("contact", contactName).put("limit", limit).put("after", cursor);
       MessageListing listing =
           MessageListing.open(new ApiRequest(route, parameters), page -> execute(route, page));
+      // A line takes a small part of the memory of its parsed message.
+      List<String> lines = new ArrayList<>(csv ? List.of(InboxTable.formatHeader()) : List.of());
       do {
         // A reader of the output may block for any time, and must not keep the node locked.
-        // A line takes a small part of the memory of its parsed message.
-        List<String> lines = new ArrayList<>();
         do {
           listing.readPage().forEach(message -> addLines(message, lines));
         } while (getClient().isLocal() && listing.hasNextPage());
         getClient().releaseNode();
-        lines.forEach(this::printLine);
+        lines.forEach(csv ? getCommandLine().getOut()::print : this::printLine);
+        lines.clear();
       } while (listing.hasNextPage() && !getCommandLine().getOut().checkError());
     }
 
     private void addLines(JsonNode message, List<String> lines) {
+      if (csv) {
+        lines.add(InboxTable.formatMessage(message));
+        return;
+      }
       String gap = OutputLines.formatGapBefore(message);
       if (gap != null && !json) {
         lines.add(gap);

@@ -6,7 +6,9 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.driftpost.daemon.bridge.RequestTemplate.RejectedException;
 import org.driftpost.daemon.host.RetryTimer;
@@ -30,6 +32,8 @@ public final class DeliveryReporter {
   private final BridgeSettings.Sending settings;
   private final TaskDirectory pendingReports;
   private final DaemonLog log;
+  private final Set<String> rejectedNames = new HashSet<>();
+  private long lastRetryNanos = System.nanoTime();
 
   DeliveryReporter(
       SharedNode node,
@@ -55,12 +59,20 @@ public final class DeliveryReporter {
   /** Makes one pass over the pending reports. Returns false, since no pass leaves work undone. */
   boolean sendReports() throws IOException {
     long startNanos = System.nanoTime();
+    if (startNanos - lastRetryNanos > InboxForwarder.RETRY_INTERVAL_NANOS) {
+      rejectedNames.clear();
+      lastRetryNanos = startNanos;
+    }
     for (String name : pendingReports.listTasks()) {
+      if (rejectedNames.contains(name)) {
+        continue;
+      }
       try {
         if (trySendReport(Json.getMapper().readTree(pendingReports.readTask(name)))) {
           pendingReports.removeTask(name);
         }
       } catch (RejectedException e) {
+        rejectedNames.add(name);
         log.logWarning("the far end rejects delivery reports (" + e.getMessage() + "); retrying");
       } catch (JsonProcessingException e) {
         log.logWarning(pendingReports.directory().resolve(name) + " is damaged; delete it");
@@ -86,7 +98,7 @@ public final class DeliveryReporter {
     }
     RequestTemplate report =
         state.equals(DELIVERED) ? settings.deliveredReport() : settings.failedReport();
-    if (report != null && task.has("id")) {
+    if (report != null) {
       ObjectNode fields = createObject().put("id", task.path("id").asText());
       report.send(fields.put("to", task.path("to").asText()).put("state", state));
     }

@@ -20,11 +20,13 @@ import org.driftpost.host.loop.DaemonLog;
 /**
  * Hands each message of the inbox to the far end, at least once and in the order of delivery. The
  * inbox is the queue: the named cursor passes a message once the far end has accepted it, or once
- * it is recorded as rejected. Only an accepted one is marked read, which lets a full inbox erase it.
+ * it is recorded as rejected. Only an accepted one is marked read, which lets a full inbox erase
+ * it.
  */
 final class InboxForwarder {
+  static final long RETRY_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private static final int PAGE_MESSAGE_COUNT = 100;
-  private static final long RETRY_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long RETRY_SLICE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private record RecentText(String id, long nanos) {}
@@ -132,7 +134,8 @@ final class InboxForwarder {
     }
     RecentText recent = recentTexts.get(key);
     long sinceNanos = recent == null || recent.id().equals(id) ? startNanos : recent.nanos();
-    RetryTimer.sleep(Math.max(0, TimeUnit.NANOSECONDS.toMillis(sinceNanos + delayNanos - nowNanos)));
+    RetryTimer.sleep(
+        Math.max(0, TimeUnit.NANOSECONDS.toMillis(sinceNanos + delayNanos - nowNanos)));
   }
 
   private JsonNode listMessages(long afterNumber, int maxCount) throws IOException {

@@ -57,7 +57,8 @@ final class SendServer implements Closeable {
     server.addBean(new NetworkConnectionLimit(MAX_CONNECTION_COUNT, server));
     server.setErrorHandler(
         (request, response, callback) -> {
-          String problem = "the request is not valid HTTP, or exceeds " + MAX_REQUEST_BYTES + " bytes";
+          String problem =
+              "the request is not valid HTTP, or exceeds " + MAX_REQUEST_BYTES + " bytes";
           sendError(new ApiError(response.getStatus(), "malformed", problem), response, callback);
           return true;
         });
@@ -97,8 +98,10 @@ final class SendServer implements Closeable {
   private void serveRequest(Request request, Response response, Callback callback) {
     try {
       checkRequest(request);
-      List<String> messageIds = sender.sendMessage(readParameters(request));
+      SendParameters parameters = readParameters(request);
+      List<String> messageIds = sender.sendMessage(parameters);
       ObjectNode result = Json.createObject().put("result", "accepted");
+      result.put("id", parameters.findValue("id"));
       messageIds.forEach(result.putArray("message_ids")::add);
       sendJson(200, result, response, callback);
     } catch (IOException | RuntimeException e) {

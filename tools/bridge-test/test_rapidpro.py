@@ -1,0 +1,146 @@
+"""The bridge as RapidPro's External API channel.
+
+The mock follows handlers/external/handler.go of nyaruka/courier, and the duplicate filter of its
+backend, which drops a text that repeats the sender's last one within 4 s.
+"""
+
+import datetime
+import json
+import time
+import urllib.error
+import urllib.parse
+import urllib.request
+
+from harness import APPLICATION_PORT, BRIDGE_PORT, SPECIAL_TEXTS
+from harness import BridgeTestCase, RecordingServer, open_url, wait_until
+
+DUPLICATE_WINDOW_SECONDS = 4
+
+
+class MockCourier:
+    def __init__(self):
+        self.messages, self.requests, self.statuses, self.last_by_sender = [], [], [], {}
+        self.fault = lambda text: None
+
+    def handle_request(self, path, query, headers, body):
+        is_form = headers.get("Content-Type") == "application/x-www-form-urlencoded"
+        form = dict(reversed(urllib.parse.parse_qsl(f"{body}&{query}" if is_form else query)))
+        action = path.removeprefix("/c/ex/CHANNEL/")
+        if action in ("delivered", "failed") and form.get("id", "").isdigit():
+            self.statuses.append((int(form["id"]), action))
+            return 200, json.dumps({"message": "Status Update Accepted"})
+        if action != "receive" or not form.get("from") or "X-Injected" in headers:
+            return 400, json.dumps({"message": "Error"})
+        datetime.datetime.strptime(form["date"], "%Y-%m-%dT%H:%M:%S%z")
+        sender, text = form["from"], form.get("text", "")
+        self.requests.append((headers["Idempotency-Key"], text))
+        if fault := self.fault(text):
+            return fault if isinstance(fault, tuple) else None
+        last_text, last_seconds = self.last_by_sender.get(sender, (None, 0))
+        if text != last_text or time.monotonic() - last_seconds > DUPLICATE_WINDOW_SECONDS:
+            self.messages.append((sender, text))
+            self.last_by_sender[sender] = (text, time.monotonic())
+        return 200, json.dumps({"message": "Message Accepted"})
+
+
+class RapidProTest(BridgeTestCase):
+    @classmethod
+    def setUpClass(cls):
+        super().setUpClass()
+        cls.courier = MockCourier()
+        cls.server = cls.start_service(RecordingServer(cls.courier.handle_request))
+        cls.start_bridge("rapidpro", {"https://rapidpro.example": f"http://127.0.0.1:{APPLICATION_PORT}"})
+
+    def setUp(self):
+        self.courier.messages.clear()
+        self.courier.requests.clear()
+        self.courier.fault = lambda text: None
+
+    def send_message(self, id, text, secret=None, **fields):
+        """Posts RapidPro's default body, and returns the status code and the JSON response."""
+        to = fields.pop("to", self.address)
+        form = {"id": id, "text": text, "to": to, "to_no_plus": to, "from": "office", "channel": "CHANNEL"}
+        request = urllib.request.Request(
+            f"http://127.0.0.1:{BRIDGE_PORT}/send",
+            urllib.parse.urlencode({**form, **fields}).encode(),
+            {"Authorization": f"Bearer {secret or self.secret}"},
+        )
+        try:
+            response = open_url(request)
+        except urllib.error.HTTPError as error:
+            response = error
+        with response:
+            return response.status, json.load(response)
+
+    def wait_for_courier(self, texts):
+        wait_until("the courier", lambda: len(self.courier.messages) >= len(texts))
+        self.assertEqual(self.courier.messages, [(self.address, text) for text in texts])
+
+    def test_backlog_arrives_in_order_after_an_outage(self):
+        self.server.kill()
+        texts = [*SPECIAL_TEXTS, "yes", "yes"]
+        for text in texts:
+            self.send_reports([text])
+        self.office.kill()
+        self.office.start()
+        self.server.start()
+        self.wait_for_courier(texts)
+        wait_until("the read marks", lambda: self.office.call_api("unread")["unread_count"] == 0)
+
+    def test_kill_before_the_response_repeats_the_same_id(self):
+        self.courier.fault = lambda text: self.bridge.kill() or "hang up"
+        (id,) = self.send_reports(["interrupted"])
+        wait_until("the kill", lambda: self.bridge.child is None)
+        self.courier.fault = lambda text: None
+        self.bridge.start()
+        self.wait_for_courier(["interrupted"])
+        self.assertEqual(self.courier.requests, [(id, "interrupted")] * 2)
+
+    def test_rejected_message_delays_no_other_and_is_retried(self):
+        self.courier.fault = lambda text: (400, "Error") if text == "poison" else None
+        self.send_reports(["poison"])
+        self.send_reports(["later"])
+        self.wait_for_courier(["later"])
+        wait_until("one unread message", lambda: self.office.call_api("unread")["unread_count"] == 1)
+        self.bridge.kill()
+        self.courier.fault = lambda text: None
+        self.bridge.start()
+        self.wait_for_courier(["later", "poison"])
+
+    def test_repeated_send_is_stored_once_and_reported(self):
+        first = [self.send_message(index + 1, text) for index, text in enumerate(SPECIAL_TEXTS)]
+        repeated = [self.send_message(index + 1, text) for index, text in enumerate(SPECIAL_TEXTS)]
+        self.assertEqual(repeated, first)
+        self.wait_for_worker(SPECIAL_TEXTS)
+        wait_until("the reports", lambda: {(1, "delivered"), (4, "delivered")} <= set(self.courier.statuses))
+
+    def test_send_is_stored_while_the_daemon_is_down_and_reported_after_a_kill(self):
+        self.office.kill()
+        self.assertEqual(self.send_message(20, "no daemon")[0], 200)
+        self.bridge.kill()
+        self.office.start()
+        self.wait_for_worker(["no daemon"])
+        self.bridge.start()
+        wait_until("the report", lambda: (20, "delivered") in self.courier.statuses)
+
+    def test_expired_message_is_reported_as_failed(self):
+        self.worker.kill()
+        self.addCleanup(self.worker.start)
+        self.assertEqual(self.send_message(30, "too late", ttl_seconds=1)[0], 200)
+        wait_until("the report", lambda: (30, "failed") in self.courier.statuses)
+
+    def test_bad_requests_store_nothing(self):
+        outbox = self.office.list_texts("outbox")
+        cases = [
+            (401, "retry", dict(text="a", secret="0" * 32)),
+            (409, "rejected", dict(text="a", to="Nobody")),
+            (409, "rejected", dict(text=" ")),
+            (400, "rejected", dict(text=b"\xff")),
+            (400, "rejected", dict(text="a", ttl_seconds="soon")),
+            (413, "rejected", dict(text="word " * 500)),
+            (413, "rejected", dict(text="a", padding="x" * 40_000)),
+        ]
+        for expected_status, expected_result, fields in cases:
+            status, response = self.send_message(40, **fields)
+            self.assertEqual((status, response["result"]), (expected_status, expected_result), response)
+        self.assertEqual(self.office.list_texts("outbox"), outbox)
