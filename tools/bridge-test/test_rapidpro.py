@@ -43,7 +43,7 @@ class MockCourier:
         return 200, json.dumps({"message": "Message Accepted"})
 
 
-class RapidProTest(BridgeTestCase):
+class RapidProTestCase(BridgeTestCase):
     @classmethod
     def setUpClass(cls):
         super().setUpClass()
@@ -76,6 +76,8 @@ class RapidProTest(BridgeTestCase):
         wait_until("the courier", lambda: len(self.courier.messages) >= len(texts))
         self.assertEqual(self.courier.messages, [(self.address, text) for text in texts])
 
+
+class ForwardingTest(RapidProTestCase):
     def test_backlog_arrives_in_order_after_an_outage(self):
         self.server.kill()
         texts = [*SPECIAL_TEXTS, "yes", "yes"]
@@ -107,6 +109,8 @@ class RapidProTest(BridgeTestCase):
         self.bridge.start()
         self.wait_for_courier(["later", "poison"])
 
+
+class SendingTest(RapidProTestCase):
     def test_repeated_send_is_stored_once_and_reported(self):
         first = [self.send_message(index + 1, text) for index, text in enumerate(SPECIAL_TEXTS)]
         repeated = [self.send_message(index + 1, text) for index, text in enumerate(SPECIAL_TEXTS)]

@@ -49,7 +49,8 @@ class BridgeCommandTest {
     TestNode office = TestNode.create(root, "office");
     TestNode worker = TestNode.create(root, "=worker");
     worker.establishWith(office);
-    List<String> texts = List.of("=1+1", " @SUM(A1)", "a;=1+1;", "\"x\", y\nनमस्ते", "\t=1\u001b[2J");
+    List<String> texts =
+        List.of("=1+1", " @SUM(A1)", "a;=1+1;", "\"x\", y\nनमस्ते", "\t=1\u001b[2J");
     texts.forEach(text -> worker.run("send", "office", text));
     worker.meetUntil(office, () -> office.runJson("inbox").size() == texts.size());
 

@@ -63,14 +63,10 @@ final class InboxForwarder {
     JsonNode page = listMessages(readCursor(), PAGE_MESSAGE_COUNT);
     for (JsonNode message : page) {
       long sequenceNumber = message.path("sequence_number").asLong();
-      boolean isAccepted = tryForward(message);
-      if (!isAccepted) {
+      if (!tryForward(message)) {
         rejectedMessages.putTask(String.format(Locale.ROOT, "%016d", sequenceNumber), new byte[0]);
       }
       storeCursor(sequenceNumber);
-      if (isAccepted) {
-        markRead(message);
-      }
     }
     return !page.isEmpty() || !dueRetries.isEmpty();
   }
@@ -97,7 +93,6 @@ final class InboxForwarder {
       rejectedMessages.removeTask(taskName);
     } else if (tryForward(message)) {
       rejectedMessages.removeTask(taskName);
-      markRead(message);
     }
   }
 
@@ -109,6 +104,8 @@ final class InboxForwarder {
     awaitSameTextDelay(key, id);
     try {
       settings.request().send(fields);
+      // Before the cursor moves, since after a kill nothing would return to this message.
+      markRead(message);
       return true;
     } catch (RejectedException e) {
       log.logWarning(

@@ -64,7 +64,7 @@ class RequestTemplateTest {
         .send(FIELDS);
 
     Received request = requests.get(0);
-    assertThat(request.header()).matches("[\\w%]+");
+    assertThat(request.header()).matches("[\\w%-]+");
     assertThat(URLDecoder.decode(request.header(), UTF_8)).isEqualTo(TEXT);
     assertThat(request.query()).isEqualTo("t=" + request.header());
     assertThat(Json.getMapper().readTree(request.body()).path("message"))
