@@ -364,6 +364,22 @@ public final class Node implements AutoCloseable {
     loaded.records.prepareSpace();
   }
 
+  /**
+   * Optional, for a host of many nodes: frees the hash tables over the carried copies, a quarter of
+   * their memory. The next encounter builds them again. It never changes what the node does.
+   */
+  public void releaseTables() {
+    loaded.copies.releaseTables();
+  }
+
+  /**
+   * Optional, for a host of many nodes: lets the next node that this thread opens reuse the memory
+   * of this one. It writes nothing. No call on the node or its encounters may follow.
+   */
+  public void releaseMemory() {
+    loaded.copies.releaseIndexes();
+  }
+
   public NetworkFile getNetwork() {
     return refreshNode().network;
   }
