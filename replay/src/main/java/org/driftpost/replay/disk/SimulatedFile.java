@@ -35,7 +35,10 @@ final class SimulatedFile {
     cacheFile = name.startsWith(SharedStorage.CACHE_PREFIX) && name.endsWith(".log");
     opaque = name.startsWith(SharedStorage.CACHE_PREFIX) && !cacheFile;
     items = pool.getItems();
-    tokens = new ChunkList(pool, opaque ? pool.coldMemoryBytes : pool.memoryBytes);
+    // A node reads these only when it starts.
+    boolean cold =
+        name.startsWith(SharedStorage.CACHE_PREFIX + "state") || name.endsWith(".headers");
+    tokens = new ChunkList(pool, cold);
   }
 
   void sync() {
@@ -74,7 +77,8 @@ final class SimulatedFile {
 
   /** Returns the length of the item at {@code start} if it is worth sharing, or else 0. */
   private int getItemLength(byte[] source, int offset, int start, int end) {
-    int length = CacheItem.getLength(source[start]);
+    int length =
+        cacheFile ? CacheItem.getStoredLength(source[start]) : CacheItem.getLength(source[start]);
     if (opaque || length < CacheItem.VACCINE_BYTES || length > end - start) {
       return 0;
     }
@@ -90,7 +94,9 @@ final class SimulatedFile {
   private int getLiteralLength(byte[] source, int offset, int start, int end) {
     int limit = Math.min(end, start + MAX_LITERAL_BYTES);
     int next =
-        opaque ? limit : start + (cacheFile ? Math.max(1, CacheItem.getLength(source[start])) : 1);
+        opaque
+            ? limit
+            : start + (cacheFile ? Math.max(1, CacheItem.getStoredLength(source[start])) : 1);
     while (next < limit && getItemLength(source, offset, next, end) == 0) {
       next++;
     }
@@ -134,7 +140,9 @@ final class SimulatedFile {
     int point = findSeekPoint((int) newSize);
     byte[] retained = new byte[(int) newSize - getPosition(point)];
     read(getPosition(point), retained, 0, retained.length);
-    TokenBuffer.load(tokens, getTokenOffset(point), tokens.size).releaseItems(items);
+    if (!opaque) {
+      TokenBuffer.load(tokens, getTokenOffset(point), tokens.size).releaseItems(items);
+    }
     tokens.truncate(getTokenOffset(point));
     size = getPosition(point);
     seekPoints.resize(point);
