@@ -30,6 +30,7 @@ import org.driftpost.cli.node.InviteCommand;
 import org.driftpost.cli.node.MailboxCommands;
 import org.driftpost.cli.node.MessageCommand;
 import org.driftpost.cli.node.NodeSession;
+import org.driftpost.cli.node.PassphraseCommand;
 import org.driftpost.cli.node.PositionCommand;
 import org.driftpost.cli.node.RunCommand;
 import org.driftpost.cli.node.SettingsCommand;
@@ -79,6 +80,7 @@ public final class Main {
     TripCommand.class,
     ClockCommand.class,
     BackupCommand.class,
+    PassphraseCommand.class,
     StoreCommand.class,
     WipeCommand.class,
     NetworkCommand.class,

@@ -71,11 +71,19 @@ public final class BackupCommand extends CommandSupport {
     printLine("Restored the node in " + options.getPath() + ". " + RESTORE_ADVICE);
   }
 
+  /** Returns the operator's directory whose node is at {@code nodePath}, or null. */
+  static @Nullable Path findOperatorDirectory(Path nodePath) {
+    Path path = nodePath.toAbsolutePath().normalize();
+    Path directory = path.resolveSibling(".").normalize();
+    return path.endsWith(NetworkDirectory.NODE_NAME) && OperatorState.existsIn(directory)
+        ? directory
+        : null;
+  }
+
   /** The operator's commands open operator.json and the node beside it with one secret. */
   private static void checkOperatorSecret(Path nodePath, byte[] secret) throws IOException {
-    Path directory = nodePath.toAbsolutePath().resolveSibling(".").normalize();
-    if (nodePath.toAbsolutePath().normalize().endsWith(NetworkDirectory.NODE_NAME)
-        && OperatorState.existsIn(directory)) {
+    Path directory = findOperatorDirectory(nodePath);
+    if (directory != null) {
       try {
         OperatorState.read(directory, () -> secret);
       } catch (RefusedException e) {

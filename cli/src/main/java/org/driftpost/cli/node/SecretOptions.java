@@ -7,10 +7,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.text.Normalizer;
 import java.util.Arrays;
 import org.driftpost.cli.CommandSupport;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.host.storage.PassphraseCipher;
 import org.driftpost.host.storage.SecretSource;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -18,6 +18,7 @@ import picocli.CommandLine.Option;
 /** The options that give the passphrase or key of an encrypted directory or backup. */
 public class SecretOptions implements SecretSource {
   private static final String PASSPHRASE_VARIABLE = "DRIFTPOST_PASSPHRASE";
+  private static final String NEW_PASSPHRASE_VARIABLE = "DRIFTPOST_NEW_PASSPHRASE";
   private static final int MIN_KEY_BYTES = 16;
   private static final int MAX_SECRET_BYTES = 4096;
 
@@ -37,11 +38,21 @@ public class SecretOptions implements SecretSource {
 
   private byte @Nullable [] secret;
 
+  /** Whether this is the replacement of another secret, and so has its own variable and prompt. */
+  private boolean isReplacement;
+
   static SecretOptions createFromFiles(@Nullable Path passphraseFile, @Nullable Path keyFile) {
     SecretOptions options = new SecretOptions();
     options.passphraseFile = passphraseFile;
     options.keyFile = keyFile;
     return options;
+  }
+
+  static byte[] loadReplacement(@Nullable Path passphraseFile, @Nullable Path keyFile)
+      throws IOException {
+    SecretOptions options = createFromFiles(passphraseFile, keyFile);
+    options.isReplacement = true;
+    return options.loadSecret(true);
   }
 
   /** Returns whether a passphrase or key is at hand without a prompt. */
@@ -84,8 +95,13 @@ public class SecretOptions implements SecretSource {
       // An editor may add a byte order mark and a line ending.
       return text.replaceAll("\\A\uFEFF|[\r\n]+\\z", "");
     }
-    String variable = System.getenv(PASSPHRASE_VARIABLE);
-    String passphrase = variable == null ? promptForPassphrase("Passphrase: ") : variable;
+    String variable = System.getenv(isReplacement ? NEW_PASSPHRASE_VARIABLE : PASSPHRASE_VARIABLE);
+    if (isReplacement && variable == null && !CommandSupport.isInteractive()) {
+      throw new RefusedException(
+          "give --new-passphrase-file, --new-key-file or $" + NEW_PASSPHRASE_VARIABLE);
+    }
+    String prompt = isReplacement ? "New passphrase: " : "Passphrase: ";
+    String passphrase = variable == null ? promptForPassphrase(prompt) : variable;
     // The JVM has replaced each invalid byte, so other passphrases would decrypt too.
     if (newSecret && passphrase.contains("\uFFFD")) {
       throw new RefusedException(
@@ -114,8 +130,7 @@ public class SecretOptions implements SecretSource {
     if (passphrase.isEmpty()) {
       throw new RefusedException("the passphrase is empty");
     }
-    // Keyboards differ in how they compose accented letters.
-    return Normalizer.normalize(passphrase, Normalizer.Form.NFC).getBytes(UTF_8);
+    return PassphraseCipher.encodePassphrase(passphrase);
   }
 
   static byte[] readSecretFile(Path file) throws IOException {

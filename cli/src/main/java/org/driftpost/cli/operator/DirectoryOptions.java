@@ -38,23 +38,7 @@ public final class DirectoryOptions extends SecretOptions {
       Path path, SecretSource secrets, boolean dryRun, Consumer<String> noticeListener)
       throws IOException {
     OperatorState.checkExists(path);
-    OperatorNode.Opener opener =
-        (state, secret) -> {
-          if (!NodeConnection.existsIn(path)) {
-            if (dryRun) {
-              return new MissingNode(state.network());
-            }
-            ChangeTimeMarker marker = new ChangeTimeMarker(path);
-            if (!marker.isPresent()) {
-              marker.markCopy();
-            }
-            NodeConnection.createNode(path, state, secret);
-            noticeListener.accept(
-                "created the missing node in %s; it has neither later updates nor the keys of earlier relays' reports: see Restore in the operator guide"
-                    .formatted(NodeConnection.getNodePath(path)));
-          }
-          return new NodeConnection(path, secrets);
-        };
+    OperatorNode.Opener opener = new NodeOpener(path, secrets, dryRun, noticeListener);
     NetworkDirectory directory = new NetworkDirectory(path, secrets, opener, noticeListener);
     try {
       directory.synchronize(dryRun);
@@ -77,6 +61,7 @@ public final class DirectoryOptions extends SecretOptions {
     if (!state.needsUpgrade()
         && state.hasNetwork(network)
         && NodeConnection.existsIn(path)
+        && !NetworkDirectory.isChangingSecret(path)
         && NetworkDirectory.findLaterFile(path, network) == null
         && (marker.isIntact() || !marker.isPresent())) {
       try (OperatorNode node = new NodeConnection(path, secrets)) {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.driftpost.cli.Main;
 import org.driftpost.cli.node.InvitationSession;
+import org.driftpost.cli.node.NewSecretOptions;
 import org.driftpost.cli.node.NodeSession;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.model.RefusedException;
@@ -180,6 +181,22 @@ public final class NetworkCommand extends OperatorSupport {
               : "The directory is at network file %s, and needs no confirmation.",
           directory.getState().network().getSerialNumber());
       directory.listProblems().forEach(this::printWarning);
+    }
+  }
+
+  @Command(
+      name = "passphrase",
+      description = "Change or set the passphrase of the operator's directory, and of its node.")
+  void changePassphrase(@Mixin DirectoryOptions options, @Mixin NewSecretOptions newSecret)
+      throws IOException {
+    // Both prompts precede the lock, and a wrong passphrase is refused before the second.
+    options.readState();
+    byte[] secret = newSecret.loadSecret();
+    try (NetworkDirectory directory = options.openDirectory(false, this::printDiagnostic)) {
+      printLine(
+          directory.changeSecret(secret)
+              ? "Changed the passphrase. Copies keep the old one, and have the same signing key: destroy them, and copy the directory again."
+              : "Encrypted operator.json; the node stays unencrypted. Earlier copies have the same signing key: destroy them, and copy the directory again.");
     }
   }
 

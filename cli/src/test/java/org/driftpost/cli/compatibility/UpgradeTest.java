@@ -22,6 +22,8 @@ import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.SecretSource;
 import org.driftpost.operator.directory.NetworkDirectory;
 import org.driftpost.operator.directory.OperatorNode;
+import org.driftpost.operator.directory.OperatorState;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,12 +111,20 @@ class UpgradeTest {
             client.close();
           }
         };
+    OperatorNode.Opener opener =
+        new OperatorNode.Opener() {
+          @Override
+          public OperatorNode openNode(OperatorState state, byte @Nullable [] secret) {
+            return failingNode;
+          }
+
+          @Override
+          public void changeSecret(byte[] oldSecret, byte[] newSecret) {
+            throw new AssertionError("the directory is not encrypted");
+          }
+        };
     try (NetworkDirectory directory =
-        new NetworkDirectory(
-            root.resolve("operator"),
-            SecretSource.NONE,
-            (state, secret) -> failingNode,
-            notice -> {})) {
+        new NetworkDirectory(root.resolve("operator"), SecretSource.NONE, opener, notice -> {})) {
       assertThatIOException().isThrownBy(directory::upgradeIfNeeded);
     }
 

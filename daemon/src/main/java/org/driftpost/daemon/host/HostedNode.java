@@ -1,14 +1,11 @@
 package org.driftpost.daemon.host;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BinaryNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.text.Normalizer;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -29,6 +26,7 @@ import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.DirectoryWiper;
 import org.driftpost.host.storage.KeyWrapper;
 import org.driftpost.host.storage.MixedStore;
+import org.driftpost.host.storage.PassphraseCipher;
 import org.driftpost.host.storage.SecretSource;
 import org.driftpost.host.storage.StoreFiles;
 import org.driftpost.host.storage.StoreSnapshot;
@@ -182,6 +180,7 @@ public final class HostedNode implements ApiHost, Closeable {
   public JsonNode executeHostRoute(Route route, Parameters parameters) throws IOException {
     return switch (route) {
       case SET_PEERS -> setPeers(parameters);
+      case CHANGE_PASSPHRASE -> changePassphrase(parameters);
       case WIPE_NODE -> wipeNode();
       case EXPORT_BACKUP -> new BinaryNode(Backup.createArchive(getStore()));
       case GET_METRICS ->
@@ -206,9 +205,19 @@ public final class HostedNode implements ApiHost, Closeable {
     }
     String time = Instant.ofEpochSecond(wallMillis / 1000).toString().replace(":", "");
     Path file = Path.of(directory + "-" + time + ".backup");
-    byte[] secret = Normalizer.normalize(passphrase, Normalizer.Form.NFC).getBytes(UTF_8);
-    Backup.writeFile(file, secret, snapshot);
+    Backup.writeFile(file, PassphraseCipher.encodePassphrase(passphrase), snapshot);
     return Json.createObject().put("file", file.toString());
+  }
+
+  /** The owner's token already gives all keys, so {@code forgotten} grants nothing new. */
+  private JsonNode changePassphrase(Parameters parameters) throws IOException {
+    byte[] newSecret = parameters.getSecret("new_passphrase", "new_key");
+    byte[] oldSecret =
+        parameters.getFlag("forgotten") ? null : parameters.getSecret("passphrase", "key");
+    boolean isReencrypted =
+        getStore()
+            .changeWrapper(createKeyWrapper(oldSecret), KeyWrapper.fromSecret(() -> newSecret));
+    return Json.createObject().put("reencrypted", isReencrypted);
   }
 
   /** The daemon sees its store disappear, and exits. */

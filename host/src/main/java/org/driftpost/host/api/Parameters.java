@@ -21,6 +21,7 @@ import org.driftpost.core.channel.api.MessageQuery;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.host.storage.PassphraseCipher;
 import org.jspecify.annotations.Nullable;
 
 /** A request's parameters. A missing, unknown or mistyped one is an error that names it. */
@@ -209,7 +210,7 @@ public final class Parameters {
   }
 
   /** Returns false if the parameter is absent. */
-  boolean getFlag(String name) {
+  public boolean getFlag(String name) {
     // A query string carries booleans as text.
     String text = has(name) ? values.path(name).asText() : "false";
     if (!text.equals("true") && !text.equals("false")) {
@@ -237,6 +238,19 @@ public final class Parameters {
       throw createError(name, expected);
     }
     return time.toInstant();
+  }
+
+  /** Returns the passphrase or the Base64 key that one of the two parameters gives. */
+  public byte[] getSecret(String passphraseName, String keyName) {
+    checkExclusive(passphraseName, keyName);
+    byte[] secret =
+        has(keyName)
+            ? getBytes(keyName)
+            : PassphraseCipher.encodePassphrase(getText(passphraseName));
+    if (secret.length == 0) {
+      throw createError(has(keyName) ? keyName : passphraseName, "a string that is not empty");
+    }
+    return secret;
   }
 
   byte[] getBytes(String name) {

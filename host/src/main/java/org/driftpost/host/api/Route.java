@@ -72,6 +72,7 @@ public enum Route {
   CREATE_ENROLLMENT_CODE(PAGE, "POST /v1/enrollment-codes", ""),
   CREATE_QR_CODE(PAGE, "POST /v1/qr-codes", "text"),
   SAVE_BACKUP(PAGE, "POST /v1/backups", "passphrase"),
+  CHANGE_PASSPHRASE(OWNER, "PUT /v1/passphrase", "passphrase key forgotten new_passphrase new_key"),
   WIPE_NODE(PAGE, "POST /v1/wipe", "confirm"),
   EXPORT_BACKUP(OWNER, "GET /v1/backup", ""),
   GET_METRICS(METRICS, "GET /metrics", "");

@@ -25,11 +25,11 @@ final class EncryptedStorage extends ForwardingStorage {
   private record Keystream(FileCipher cipher, byte[] nonce) {}
 
   private final FileStorage files;
-  private final KeyFile keyFile;
   private final NonceCopies nonceCopies;
   private final FileCipher cacheCipher;
   private final Map<String, Keystream> keystreams = new HashMap<>();
   private final Set<String> appendableNames = new HashSet<>();
+  private KeyFile keyFile;
   private StoreKeys keys;
   private FileCipher logCipher;
   private @Nullable FileCipher previousLogCipher;
@@ -108,10 +108,26 @@ final class EncryptedStorage extends ForwardingStorage {
     finishRotation();
     StoreKeys rotating = keys.beginRotation();
     keyFile.write(rotating);
+    startRotation(rotating);
+    finishRotation();
+  }
+
+  /**
+   * Moves the keys to {@code newKeyFile}'s wrapper. The same write starts a rotation, since an old
+   * copy of the key file would otherwise open the current log. Call {@link #finishRotation} next.
+   */
+  void changeKeyFile(KeyFile newKeyFile) throws IOException {
+    finishRotation();
+    StoreKeys rotating = keys.beginRotation();
+    newKeyFile.rewrap(rotating);
+    keyFile = newKeyFile;
+    startRotation(rotating);
+  }
+
+  private void startRotation(StoreKeys rotating) {
     keys = rotating;
     previousLogCipher = logCipher;
     logCipher = new FileCipher(keys.logKey());
-    finishRotation();
   }
 
   /** Re-encrypts the files that still use the previous key, and then discards it. */

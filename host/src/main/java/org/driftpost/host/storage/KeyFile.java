@@ -61,6 +61,22 @@ final class KeyFile {
     wrapper.handleStored(wrapped);
   }
 
+  /** Writes both files before it renames either, so that a full disk leaves the old wrapping. */
+  void rewrap(StoreKeys keys) throws IOException {
+    byte[] wrapped = wrapper.wrap(keys.encode());
+    Path newMirror = PrivateFiles.writeReplacement(mirror, mirror.getFileName() + ".new", wrapped);
+    try {
+      Path newPrimary =
+          PrivateFiles.writeReplacement(primary, primary.getFileName() + ".new", wrapped);
+      // Between the renames either wrapper opens the store, and the next reading keeps that one.
+      PrivateFiles.commitReplacement(newMirror, mirror);
+      PrivateFiles.commitReplacement(newPrimary, primary);
+    } finally {
+      Files.deleteIfExists(newMirror);
+    }
+    wrapper.handleStored(wrapped);
+  }
+
   private void writeWrapped(byte[] wrapped) throws IOException {
     for (Path file : List.of(mirror, primary)) {
       if (!Arrays.equals(PrivateFiles.readIfIntact(file), wrapped)) {

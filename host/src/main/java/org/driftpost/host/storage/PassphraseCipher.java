@@ -2,7 +2,9 @@ package org.driftpost.host.storage;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
+import java.text.Normalizer;
 import java.util.Arrays;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
@@ -46,6 +48,11 @@ public final class PassphraseCipher {
     byte[] keyBytes = new byte[KEY_BYTES];
     generator.generateBytes(secret, keyBytes);
     key = new SecretKeySpec(keyBytes, "AES");
+  }
+
+  /** Keyboards differ in how they compose accented letters, so the result is in NFC. */
+  public static byte[] encodePassphrase(String passphrase) {
+    return Normalizer.normalize(passphrase, Normalizer.Form.NFC).getBytes(StandardCharsets.UTF_8);
   }
 
   public static byte[] seal(byte[] secret, byte[] plaintext) {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.driftpost.core.Node;
 import org.driftpost.core.model.MixedStoreException;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StoreState;
 import org.driftpost.core.platform.Storage;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,30 @@ public final class StoreFiles implements Closeable {
 
   public boolean isEncrypted() {
     return encrypted != null;
+  }
+
+  /**
+   * Wraps the keys with {@code newWrapper}, and re-encrypts the log under a new key. Returns false
+   * if only the second step has failed, which the next opening then finishes.
+   *
+   * @param oldWrapper must open the keys, unless it is null
+   */
+  public boolean changeWrapper(@Nullable KeyWrapper oldWrapper, KeyWrapper newWrapper)
+      throws IOException {
+    if (encrypted == null) {
+      throw new RefusedException(
+          "not_encrypted", "the store is not encrypted; restore its backup with --encrypt");
+    }
+    if (oldWrapper != null) {
+      new KeyFile(directory, oldWrapper).read();
+    }
+    encrypted.changeKeyFile(new KeyFile(directory, newWrapper));
+    try {
+      encrypted.finishRotation();
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   /** Returns whether the directory is a copy of the one that the node last used. */

@@ -55,6 +55,7 @@ public final class NetworkDirectory implements Closeable {
   private final DirectoryLock lock;
   private final StateFile stateFile;
   private final OperatorNode node;
+  private final SecretChange secretChange;
   private final Consumer<String> noticeListener;
   private OperatorState state;
 
@@ -87,6 +88,8 @@ public final class NetworkDirectory implements Closeable {
     marker = new ChangeTimeMarker(path);
     try {
       state = stateFile.readState(secretSource);
+      secretChange = new SecretChange(path, opener);
+      secretChange.finishChange(stateFile.getSecret());
       node = opener.openNode(state, stateFile.getSecret());
     } catch (IOException | RuntimeException e) {
       lock.close();
@@ -375,6 +378,36 @@ public final class NetworkDirectory implements Closeable {
     PrivateFiles.replaceFile(path.resolve(LAST_FILE_NAME), state.network().encode());
     // Last, since a current network.dpn marks the publication as finished.
     PrivateFiles.replaceFile(path.resolve(NETWORK_FILE_NAME), state.network().encode());
+  }
+
+  /**
+   * Changes the secret of operator.json and of the node, or encrypts a plain operator.json. Close
+   * the directory next. Returns whether it was encrypted before.
+   */
+  public boolean changeSecret(byte[] newSecret) throws IOException {
+    byte[] oldSecret = stateFile.getSecret();
+    node.releaseNode();
+    if (oldSecret != null) {
+      secretChange.startChange(oldSecret, newSecret);
+    }
+    if (!unconfirmed) {
+      marker.renew(false);
+    }
+    stateFile.writeState(state, newSecret);
+    try {
+      secretChange.finishChange(newSecret);
+    } catch (IOException | RuntimeException e) {
+      noticeListener.accept(
+          StateFile.NAME
+              + " has the new passphrase, and the node may still have the old one; the next operator command, such as 'network health', changes that");
+      throw e;
+    }
+    return oldSecret != null;
+  }
+
+  /** Returns whether the node may still have the passphrase that operator.json had before. */
+  public static boolean isChangingSecret(Path directory) {
+    return Files.exists(directory.resolve(SecretChange.FILE_NAME));
   }
 
   void saveState(OperatorState newState) throws IOException {

@@ -21,6 +21,9 @@ public interface OperatorNode extends Closeable {
      * Creates a missing node for {@code state}, encrypted under {@code secret} if that is given.
      */
     OperatorNode openNode(OperatorState state, byte @Nullable [] secret) throws IOException;
+
+    /** Gives an encrypted node {@code newSecret}. It may already have it, or not exist. */
+    void changeSecret(byte[] oldSecret, byte[] newSecret) throws IOException;
   }
 
   JsonNode execute(Route route, ObjectNode parameters) throws IOException;

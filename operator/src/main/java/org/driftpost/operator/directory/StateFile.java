@@ -125,6 +125,11 @@ final class StateFile {
     return secret;
   }
 
+  void writeState(OperatorState state, byte[] newSecret) throws IOException {
+    new StateFile(file.resolveSibling("."), newSecret).writeState(state);
+    secret = newSecret;
+  }
+
   void writeState(OperatorState state) throws IOException {
     byte[] network = state.network().encode();
     Content content =
