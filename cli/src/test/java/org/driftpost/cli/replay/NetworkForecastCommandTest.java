@@ -242,8 +242,7 @@ class NetworkForecastCommandTest {
                     "network",
                     "forecast",
                     "--network-dir=" + directory.resolve("net"),
-                    "--out=" + directory.resolve("out"),
-                    "--threads=2"),
+                    "--out=" + directory.resolve("out")),
                 Stream.of(options))
             .toArray(String[]::new));
   }

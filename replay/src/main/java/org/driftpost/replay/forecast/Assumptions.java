@@ -95,6 +95,13 @@ public record Assumptions(
     return hardware == Hardware.SCENARIO && radio != RadioPreset.BLE;
   }
 
+  /** Returns the simulated residents of all villages, without the travellers. */
+  int countPhones(Deployment deployment) {
+    return createMap(deployment, 1).villages().stream()
+        .mapToInt(MapSpec.MapVillage::phoneCount)
+        .sum();
+  }
+
   /** Returns the sample of {@code deployment}, with {@code tripFactor} times the trips. */
   MapSpec createMap(Deployment deployment, double tripFactor) {
     RelayLayout layout = deployment.layout();

@@ -1,16 +1,21 @@
 package org.driftpost.replay.forecast;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.driftpost.replay.engine.EncounterHook;
 import org.driftpost.replay.engine.LocalReplay;
-import org.driftpost.replay.engine.ProgressListener;
 import org.driftpost.replay.engine.ReplayResult;
 import org.driftpost.replay.engine.RunSettings;
 import org.driftpost.replay.report.ReportWriter;
@@ -23,11 +28,16 @@ public final class Forecast {
   private static final double LOW_TRIP_FACTOR = 0.5;
   private static final double HIGH_TRIP_FACTOR = 2;
 
+  /** Concurrent runs have at most this many phones together, which one full sample has too. */
+  private static final int MAX_CONCURRENT_PHONE_COUNT = 1_500;
+
   private final Assumptions assumptions;
   private final LocalReplay replay;
   private final Path outputDirectory;
-  private final ObjectNode report = JsonNodeFactory.instance.objectNode();
-  private int finishedRunCount;
+
+  /** One replay. Runs with the same {@code seedIndex} have the same messages. */
+  private record Run(
+      Deployment deployment, Assumptions assumed, double tripFactor, int seedIndex) {}
 
   /** The listener of {@code replay} gets a progress of up to {@link #computeTotalSeconds}. */
   public Forecast(Assumptions assumptions, LocalReplay replay, Path outputDirectory) {
@@ -50,16 +60,27 @@ public final class Forecast {
       Deployment current, @Nullable Deployment changed, List<String> changes)
       throws IOException, InterruptedException {
     Files.createDirectories(outputDirectory);
-    PooledRuns expected = runReplicates(current);
+    List<Run> runs = new ArrayList<>();
+    runs.add(new Run(current, assumptions.withDoubleLoad(), LOW_TRIP_FACTOR, 0));
+    runs.add(new Run(current, assumptions, HIGH_TRIP_FACTOR, 0));
+    for (Deployment deployment : changed == null ? List.of(current) : List.of(current, changed)) {
+      for (int seedIndex = 0; seedIndex < Estimate.RUN_COUNT; seedIndex++) {
+        runs.add(new Run(deployment, assumptions, 1, seedIndex));
+      }
+    }
+    List<JsonNode> results = runReplays(runs);
+    ObjectNode report = summarizeViolations(results);
+    int variantIndex = 2 + Estimate.RUN_COUNT;
+    PooledRuns expected =
+        new PooledRuns(current.layout().getRows(), results.subList(2, variantIndex));
     report.setAll(expected.toJson());
     report.set("routes", expected.poolRoutes());
     current.listCutOffVillages().forEach(report.putArray("cut_off_villages")::add);
-    JsonNode low = runReplay(current, assumptions.withDoubleLoad(), LOW_TRIP_FACTOR, 0);
-    report.set("low", new PooledRuns(low, expected).toJson());
-    JsonNode high = runReplay(current, assumptions, HIGH_TRIP_FACTOR, 0);
-    report.set("high", new PooledRuns(high, expected).toJson());
+    report.set("low", new PooledRuns(results.get(0), expected).toJson());
+    report.set("high", new PooledRuns(results.get(1), expected).toJson());
     if (changed != null) {
-      PooledRuns variant = runReplicates(changed);
+      PooledRuns variant =
+          new PooledRuns(changed.layout().getRows(), results.subList(variantIndex, results.size()));
       ObjectNode whatIf = variant.toJson().set("gain", variant.computeGains(expected));
       changes.forEach(whatIf.putArray("changes")::add);
       changed.listCutOffVillages().forEach(whatIf.putArray("cut_off_villages")::add);
@@ -72,21 +93,68 @@ public final class Forecast {
     return report;
   }
 
-  private PooledRuns runReplicates(Deployment deployment) throws IOException, InterruptedException {
-    List<JsonNode> runs = new ArrayList<>();
-    while (runs.size() < Estimate.RUN_COUNT) {
-      runs.add(runReplay(deployment, assumptions, 1, runs.size()));
+  private static ObjectNode summarizeViolations(List<JsonNode> results) {
+    ObjectNode report = results.get(0).<ObjectNode>deepCopy().retain("version", "message_ttl_s");
+    report.put(
+        "promise_violations",
+        results.stream().mapToLong(run -> run.path("promise_violations").asLong()).sum());
+    ArrayNode violations = report.putArray("violations");
+    results.forEach(run -> run.path("violations").forEach(violations::add));
+    return report;
+  }
+
+  /** A small map's encounters depend on each other, so only concurrent runs use many threads. */
+  private List<JsonNode> runReplays(List<Run> runs) throws IOException, InterruptedException {
+    int phoneCount =
+        runs.stream()
+            .mapToInt(run -> run.assumed().countPhones(run.deployment()))
+            .max()
+            .orElseThrow();
+    int maxCount = Math.min(runs.size(), replay.threadCount());
+    int concurrentCount = Math.max(1, Math.min(maxCount, MAX_CONCURRENT_PHONE_COUNT / phoneCount));
+    int[] progressSeconds = new int[runs.size()];
+    ExecutorService executor = Executors.newFixedThreadPool(concurrentCount);
+    try {
+      List<Future<JsonNode>> futures = new ArrayList<>();
+      for (Run run : runs) {
+        int runIndex = futures.size();
+        LocalReplay share =
+            new LocalReplay(
+                (replay.threadCount() + concurrentCount - 1) / concurrentCount,
+                replay.memoryBytes() / concurrentCount,
+                replay.spillDirectory(),
+                seconds -> reportProgress(progressSeconds, runIndex, seconds));
+        futures.add(executor.submit(() -> runReplay(run, share)));
+      }
+      List<JsonNode> results = new ArrayList<>();
+      for (Future<JsonNode> future : futures) {
+        results.add(future.get());
+      }
+      return results;
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof IOException cause) {
+        throw cause;
+      }
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+    } finally {
+      executor.shutdownNow();
+      executor.awaitTermination(1, TimeUnit.MINUTES);
     }
-    return new PooledRuns(deployment.layout().getRows(), runs);
+  }
+
+  private synchronized void reportProgress(int[] progressSeconds, int runIndex, int seconds) {
+    progressSeconds[runIndex] = seconds;
+    replay.progress().onProgress(Arrays.stream(progressSeconds).sum());
   }
 
   /** Returns the run's report in the form that {@link PooledRuns} takes. */
-  ObjectNode runReplay(Deployment deployment, Assumptions assumed, double tripFactor, int runIndex)
-      throws IOException, InterruptedException {
-    long seed = assumed.seed() * Estimate.RUN_COUNT + runIndex;
+  private JsonNode runReplay(Run run, LocalReplay share) throws IOException, InterruptedException {
+    Deployment deployment = run.deployment();
+    Assumptions assumed = run.assumed();
+    long seed = assumed.seed() * Estimate.RUN_COUNT + run.seedIndex();
     try (TemporaryDirectory temporary = new TemporaryDirectory(outputDirectory, "scenario")) {
       Path directory = temporary.getPath();
-      MapGenerator.generate(assumed.createMap(deployment, tripFactor), seed, directory);
+      MapGenerator.generate(assumed.createMap(deployment, run.tripFactor()), seed, directory);
       Scenario generated = Scenario.load(directory);
       int firstRelay = generated.getNodeCount() - deployment.layout().getRows().size();
       List<Integer> gatewayRelays =
@@ -97,23 +165,14 @@ public final class Forecast {
           RunSettings.create(scenario, deployment.createReplayNetwork(scenario), seed)
               .withPeriodHours(MapGenerator.DURATION_SECONDS / 3600)
               .withDevices(assumed.createDeviceOptions(deployment));
-      int offsetSeconds = finishedRunCount++ * MapGenerator.DURATION_SECONDS;
-      ProgressListener progress = seconds -> replay.progress().onProgress(offsetSeconds + seconds);
-      ReplayResult result =
-          new LocalReplay(
-                  replay.threadCount(), replay.memoryBytes(), replay.spillDirectory(), progress)
-              .run(scenario, settings, EncounterHook.NONE);
-      ObjectNode run = ReportWriter.createReport(scenario, result);
-      report.setAll(run.deepCopy().retain("version", "message_ttl_s"));
-      report.put(
-          "promise_violations",
-          report.path("promise_violations").asLong() + result.getViolationCount());
-      report.withArrayProperty("violations").addAll(run.withArrayProperty("violations"));
-      ObjectNode villages = run.objectNode();
-      run.path("delivery_by_village")
+      ReplayResult result = share.run(scenario, settings, EncounterHook.NONE);
+      ObjectNode report = ReportWriter.createReport(scenario, result);
+      ObjectNode villages = report.objectNode();
+      report
+          .path("delivery_by_village")
           .forEach(row -> villages.set(row.path("village").asText(), row));
-      run.set("delivery_by_village", villages);
-      return run.set(
+      report.set("delivery_by_village", villages);
+      return report.set(
           "routes", RouteLosses.estimate(deployment.layout(), scenario, firstRelay, result));
     }
   }

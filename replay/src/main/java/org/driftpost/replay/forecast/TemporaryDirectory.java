@@ -12,8 +12,16 @@ final class TemporaryDirectory implements Closeable {
   private final Thread shutdownHook = new Thread(this::deleteAtShutdown);
 
   TemporaryDirectory(Path parent, String prefix) throws IOException {
-    path = Files.createTempDirectory(parent, prefix);
-    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    // During a shutdown the first call throws, so no directory is created without a hook.
+    synchronized (this) {
+      Runtime.getRuntime().addShutdownHook(shutdownHook);
+      try {
+        path = Files.createTempDirectory(parent, prefix);
+      } catch (IOException e) {
+        Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        throw e;
+      }
+    }
   }
 
   Path getPath() {
@@ -31,7 +39,7 @@ final class TemporaryDirectory implements Closeable {
     PrivateFiles.deleteTree(path);
   }
 
-  private void deleteAtShutdown() {
+  private synchronized void deleteAtShutdown() {
     try {
       // The other threads still run, and can add no file under the old name.
       PrivateFiles.deleteTree(Files.move(path, path.resolveSibling(path.getFileName() + ".old")));
