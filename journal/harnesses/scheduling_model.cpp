@@ -1,7 +1,7 @@
 // A discrete-event model of a distributed replay, without nodes (../replay-balance.md).
 //
 // usage: scheduling_model EVENTS PLAN|- [name=value...]
-// Both files are little-endian int32. EVENTS has the node count; for each node whether it is a relay,
+// Both files are little-endian int32. EVENTS has the node count; for each node its Kind,
 // its nearest relay and its area; and the time and the two nodes of each EncounterSlice.
 // PLAN has Placement.createPlan's result for each of 7 days.
 #include <algorithm>
@@ -10,6 +10,7 @@
 #include <cstdio>
 #include <fstream>
 #include <map>
+#include <numeric>
 #include <queue>
 #include <random>
 #include <string>
@@ -20,13 +21,18 @@ constexpr int kDayCount = 7;
 
 std::map<std::string, double> options = {
     {"workers", 20},     {"threads", 8},    {"encounter_ms", 11}, {"latency_ms", 60},
-    {"network_ms", 4},   {"sigma", 0.13},   {"backlog", 0.35},    {"longest_chain_first", 0}};
+    {"network_ms", 4},   {"sigma", 0.13},   {"backlog", 0.35},    {"longest_chain_first", 0},
+    // hub_mode 0: no connections; 1: in turn, serially; 2: in turn, as a batch; 3: at once, as a batch.
+    {"hub_mode", 3},     {"hub_ms", 50},    {"gateway_factor", 2}, {"cycle_s", 600}};
+
+enum Kind { kPhone, kRelay, kGateway, kHub };
 
 struct Task {
   int successors[2] = {-1, -1};
   int oldest_remote_dependent = INT_MAX;
   float seconds = 0;
   float chain_seconds = 0;
+  bool is_connection = false;
   unsigned char workers[2], day, blocker_count = 0, running_sides = 0;
   bool IsRemote() const { return workers[0] != workers[1]; }
 };
@@ -61,13 +67,38 @@ int AddTask(int first_worker, int second_worker, float cost, int day, int first_
 void BuildTasks(const std::vector<int>& input, const std::vector<int>& plan) {
   struct Batch { int start_seconds = INT_MIN / 2; std::vector<int> visits, visitors; };
   int node_count = input[0];
-  auto is_relay = [&](int node) { return input[1 + 3 * node]; };
+  auto get_kind = [&](int node) { return input[1 + 3 * node]; };
+  auto is_relay = [&](int node) { return get_kind(node) == kRelay; };
   std::vector<float> strangers(node_count), last_seconds(node_count);
   std::vector<int> last_task(node_count, -1);
   std::vector<Batch> batches(node_count);
   double total_cost = 0, encounter_count = 0;
+  std::vector<int> gateways;
+  for (int node = 0; node < node_count; node++) {
+    if (get_kind(node) == kGateway) gateways.push_back(node);
+  }
+  int hub_mode = gateways.empty() ? 0 : options["hub_mode"], hub = node_count - 1, cycle_seconds = options["cycle_s"];
+  double gateway_factor = options["gateway_factor"];
+  long turn = 0;
+  auto add_connections = [&](int until_seconds) {
+    for (long count = gateways.size(); hub_mode; turn++) {
+      int seconds = hub_mode == 3 ? turn / count * cycle_seconds : turn * cycle_seconds / count;
+      if (seconds > until_seconds) return;
+      int day = seconds / kDaySeconds, gateway = gateways[turn % count], hub_worker = plan[day * node_count + hub];
+      if (hub_mode == 1 || turn % count == 0) {
+        for (int visit : batches[hub].visits) last_task[hub] = AddTask(hub_worker, hub_worker, 0, day, last_task[hub], visit);
+        batches[hub] = {};
+      }
+      last_task[hub] = AddTask(hub_worker, hub_worker, 0, day, last_task[hub], -1);
+      last_task[gateway] = AddTask(plan[day * node_count + gateway], hub_worker, 0, day, last_task[gateway], last_task[hub]);
+      tasks.back().is_connection = true;
+      batches[hub].visits.push_back(last_task[gateway]);
+    }
+  };
   for (size_t offset = 1 + 3 * node_count; offset < input.size(); offset += 3, encounter_count++) {
     int seconds = input[offset], node = input[offset + 1], peer = input[offset + 2], day = seconds / kDaySeconds;
+    add_connections(seconds);
+    if (get_kind(peer) == kHub) continue;
     if (is_relay(node)) std::swap(node, peer);
     double cost = 0;
     for (int side : {node, peer}) {
@@ -76,6 +107,7 @@ void BuildTasks(const std::vector<int>& input, const std::vector<int>& plan) {
       last_seconds[side] = seconds;
       cost += is_relay(side) ? 0.7 : (0.3 + std::min(1., seconds / 260000.)) * (1 + std::log2(1 + strangers[side] / 10) / 2);
     }
+    cost *= get_kind(peer) == kGateway ? gateway_factor : 1;
     total_cost += cost;
     int worker = plan[day * node_count + node], peer_worker = plan[day * node_count + peer];
     if (!is_relay(peer)) {
@@ -94,7 +126,8 @@ void BuildTasks(const std::vector<int>& input, const std::vector<int>& plan) {
     batch.visitors.push_back(node);
   }
   double total_seconds = options["encounter_ms"] * encounter_count / 1e3;
-  for (Task& task : tasks) task.seconds *= total_seconds / total_cost;
+  float hub_seconds = options["hub_ms"] / 1e3;
+  for (Task& task : tasks) task.seconds = task.is_connection ? hub_seconds : task.seconds * total_seconds / total_cost;
   std::printf("ideal %.0f s, ", total_seconds / options["workers"] / options["threads"]);
 }
 

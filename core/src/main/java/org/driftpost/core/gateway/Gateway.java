@@ -102,6 +102,15 @@ public final class Gateway {
     hub = new Hub(this, new HubQueues(storage, capacityBytes, clock));
   }
 
+  /**
+   * For a replay that runs a hub's connections concurrently. A frozen hub defers the packets that
+   * arrive, and queues them by sender when it is unfrozen, so the connections' order has no effect.
+   * The host must not advance the clock in between.
+   */
+  public void setHubFrozen(boolean frozen) {
+    Objects.requireNonNull(hub, "the gateway has no hub").setFrozen(frozen);
+  }
+
   /** Returns whether the network file, or else the shared key, makes this node a gateway. */
   public boolean hasUplink() {
     refreshNode();

@@ -1,5 +1,8 @@
 package org.driftpost.core.gateway;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -29,6 +32,10 @@ final class Hub {
   /** With a shared key: the gateways that have connected since the start. */
   private final Map<Long, Member> unlistedMembers = new LinkedHashMap<>();
 
+  /** By sender, the packets that have arrived while {@link #frozen}. */
+  private final Map<Long, List<Runnable>> deferredAppends = new TreeMap<>();
+
+  private boolean frozen;
   private long sweepMillis;
   private long deliveredCount;
   private long droppedCount;
@@ -68,6 +75,13 @@ final class Hub {
     if (known == null || known.zone() != member.zone()) {
       sessionsById.values().forEach(other -> other.newMemberIds.add(member.getId()));
     }
+  }
+
+  /** See {@link Gateway#setHubFrozen}. */
+  void setFrozen(boolean newFrozen) {
+    frozen = newFrozen;
+    deferredAppends.values().forEach(appends -> appends.forEach(Runnable::run));
+    deferredAppends.clear();
   }
 
   /** Returns the next deadline. */
@@ -128,6 +142,16 @@ final class Hub {
       if (packet.length < Siv.OVERHEAD_BYTES) {
         throw body.createError("a packet has only " + packet.length + " bytes");
       }
+      if (frozen) {
+        deferredAppends
+            .computeIfAbsent(id, senderId -> new ArrayList<>())
+            .add(() -> appendPacket(recipientId, packet));
+      } else {
+        appendPacket(recipientId, packet);
+      }
+    }
+
+    private void appendPacket(long recipientId, byte[] packet) {
       if (!isMember(recipientId)
           || !queues.tryAppend(id, recipientId, packet, sessionsById.containsKey(recipientId))) {
         droppedCount++;

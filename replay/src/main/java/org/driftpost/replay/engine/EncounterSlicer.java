@@ -131,8 +131,11 @@ final class EncounterSlicer extends RowReader<Event.EncounterSlice> {
       // A long contact goes on once the device has restarted.
       continuations.add(new OpenSlice(row, slice.rowIndex, faultSeconds + SLICE_SECONDS));
     }
-    addOverlaps(slice, row.nodeA(), -1);
-    addOverlaps(slice, row.nodeB(), row.nodeA());
+    // Each gateway has its own link to the hub.
+    if (row.link() != LinkType.INTERNET) {
+      addOverlaps(slice, row.nodeA(), -1);
+      addOverlaps(slice, row.nodeB(), row.nodeA());
+    }
     window.add(slice);
   }
 

@@ -14,14 +14,17 @@ import org.driftpost.core.platform.Storage;
 public final class GatewayEncounter implements Encounter {
   private final Gateway gateway;
   private final GatewayConnection connection;
+  private final boolean frozen;
   private ByteBuffer output = ByteBuffer.allocate(0);
   private long deadlineMillis;
   private boolean drained;
 
-  public GatewayEncounter(Gateway gateway, boolean dialer) {
+  /** The clock of a {@code frozen} hub does not advance, so it has no timeouts. */
+  public GatewayEncounter(Gateway gateway, boolean dialer, boolean frozen) {
     this.gateway = gateway;
+    this.frozen = frozen;
     connection = dialer ? gateway.dialHub() : gateway.acceptConnection();
-    deadlineMillis = gateway.poll();
+    handleTimeout();
   }
 
   /** Makes {@code gateway} a hub, on a simulated disk. */
@@ -65,7 +68,7 @@ public final class GatewayEncounter implements Encounter {
 
   @Override
   public void handleTimeout() {
-    deadlineMillis = gateway.poll();
+    deadlineMillis = frozen ? Long.MAX_VALUE : gateway.poll();
   }
 
   @Override

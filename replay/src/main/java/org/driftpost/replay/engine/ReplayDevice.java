@@ -133,7 +133,7 @@ public final class ReplayDevice {
 
   /** Opens this gateway's or hub's end of a connection, or returns null if it has no uplink. */
   @Nullable Encounter openConnection() {
-    return gateway != null ? new GatewayEncounter(gateway, !isHub()) : null;
+    return gateway != null ? new GatewayEncounter(gateway, !isHub(), logFrozen) : null;
   }
 
   private void openGatewayIfListed(Node running) {
@@ -263,14 +263,21 @@ public final class ReplayDevice {
   void freezeLog(int timeSeconds) {
     clock.advanceTo(timeSeconds * 1000L);
     callNode(Node::runDueTasks);
-    callNode(running -> running.setRelayLogFrozen(true));
-    logFrozen = true;
+    setFrozen(true);
   }
 
   void unfreezeLog() {
-    logFrozen = false;
     linkRandom = null;
-    callNode(running -> running.setRelayLogFrozen(false));
+    setFrozen(false);
+  }
+
+  private void setFrozen(boolean frozen) {
+    logFrozen = frozen;
+    callNode(running -> running.setRelayLogFrozen(frozen));
+    if (gateway != null) {
+      gateway.poll();
+      gateway.setHubFrozen(frozen);
+    }
   }
 
   void sampleStorage() {

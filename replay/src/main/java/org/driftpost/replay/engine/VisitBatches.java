@@ -6,7 +6,8 @@ import java.util.Map;
 
 /**
  * Lets a blind relay's visits of a few minutes run at once. They see the log as it was before the
- * first, and their uploads are appended after the last, so their order has no effect.
+ * first, and their uploads are appended after the last, so their order has no effect. The same
+ * holds for the connections that all gateways make to the hub at one time, and its queues.
  *
  * <p>A visit's task holds a slot, which is an index of the scheduler above those of the nodes, in
  * place of the relay. The batches follow from the trace alone. Only for the submitting thread.
@@ -34,15 +35,16 @@ public final class VisitBatches {
   public int acquireIndex(Event.EncounterSlice slice, ReplayDevice device)
       throws InterruptedException {
     boolean batchable =
-        device.isPassiveRelay()
-            && slice.peer() == device.index
-            && !slice.peerCrashes()
-            && settings.scenario().getLink(slice.link()).dutyCycle() == 1;
+        device.isHub()
+            || (device.isPassiveRelay()
+                && slice.peer() == device.index
+                && !slice.peerCrashes()
+                && settings.scenario().getLink(slice.link()).dutyCycle() == 1);
     Batch batch = batches.get(device);
     if (batch != null
         && (!batchable
             || slice.timeSeconds() - batch.startSeconds >= BATCH_SECONDS
-            || batch.visitors.size() == MAX_VISIT_COUNT
+            || (batch.visitors.size() == MAX_VISIT_COUNT && !device.isHub())
             || batch.visitors.contains(slice.node()))) {
       endBatch(device);
       batch = null;

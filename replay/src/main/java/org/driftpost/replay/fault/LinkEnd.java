@@ -47,7 +47,7 @@ final class LinkEnd {
             Storage queues = new FaultyStorage(device.context, HUB_QUEUE_BYTES, false);
             GatewayEncounter.startHub(gateway, queues, HUB_QUEUE_BYTES);
           }
-          end.encounter = new GatewayEncounter(gateway, dialer);
+          end.encounter = new GatewayEncounter(gateway, dialer, false);
         });
     return end;
   }

@@ -16,7 +16,10 @@ final class GatewayEncounters extends RowReader<EncounterRow> {
   private static final int BYTES_PER_SECOND = 250_000;
   private static final int DAY_SECONDS = 86_400;
 
-  /** A real gateway stays connected, so its copies cross about this much sooner. */
+  /**
+   * All gateways dial at once, and get what the others sent in the previous cycle, so no connection
+   * depends on a concurrent one. A real gateway stays connected, and is 1.5 cycles faster.
+   */
   private static final int CYCLE_SECONDS = 600;
 
   private static final int MAX_ENCOUNTER_SECONDS = 30;
@@ -31,8 +34,7 @@ final class GatewayEncounters extends RowReader<EncounterRow> {
   private final Map<Integer, Integer> courierByRelay = new HashMap<>();
   private final ArrayDeque<EncounterRow> pendingRows = new ArrayDeque<>();
 
-  /** The gateways take turns. */
-  private long turnCount;
+  private int nextCycleSeconds;
 
   GatewayEncounters(Scenario scenario, double uptimeShare, RowReader<EncounterRow> listedRows) {
     super(listedRows::close);
@@ -58,8 +60,10 @@ final class GatewayEncounters extends RowReader<EncounterRow> {
   protected @Nullable EncounterRow computeNext() {
     EncounterRow row = pendingRows.isEmpty() ? listedRows.read() : null;
     if (row != null) {
-      while (gateways.length > 0 && getTurnSeconds(turnCount) <= row.startSeconds()) {
-        addConnection(turnCount++);
+      for (; nextCycleSeconds <= row.startSeconds(); nextCycleSeconds += CYCLE_SECONDS) {
+        for (int index = 0; index < gateways.length; index++) {
+          addConnection(index, nextCycleSeconds);
+        }
       }
       pendingRows.add(row);
       addVisit(row, row.nodeA(), row.nodeB());
@@ -68,14 +72,8 @@ final class GatewayEncounters extends RowReader<EncounterRow> {
     return pendingRows.poll();
   }
 
-  private int getTurnSeconds(long turn) {
-    return (int) (turn * CYCLE_SECONDS / gateways.length);
-  }
-
   /** A gateway has its signal in one period of each day. */
-  private void addConnection(long turn) {
-    int index = (int) (turn % gateways.length);
-    int startSeconds = getTurnSeconds(turn);
+  private void addConnection(int index, int startSeconds) {
     if (((double) startSeconds / DAY_SECONDS + index * PHASE_STEP) % 1 < uptimeShare) {
       int seconds = Math.max(1, Math.min(MAX_ENCOUNTER_SECONDS, CYCLE_SECONDS / gateways.length));
       pendingRows.add(
