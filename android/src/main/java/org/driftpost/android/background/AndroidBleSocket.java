@@ -11,7 +11,7 @@ import java.io.IOException;
 import org.driftpost.host.ble.ThreadedChannel;
 import org.jspecify.annotations.Nullable;
 
-/** An L2CAP socket, whose link gets long packets where that is safe to request. Thread-safe. */
+/** An L2CAP socket, whose link is made faster where that is safe to request. Thread-safe. */
 final class AndroidBleSocket implements ThreadedChannel.BlockingSocket {
   /** With L2CAP's header of 4 bytes, this is the link layer's largest payload. */
   private static final int GATT_MTU_BYTES = 247;
@@ -35,15 +35,18 @@ final class AndroidBleSocket implements ThreadedChannel.BlockingSocket {
       // Later stacks keep any peer's GATT database under its hash, and skip discovering a known
       // one. A relay could thus mark the phone, and recognize it elsewhere.
       if (Build.VERSION.SDK_INT <= Build.VERSION_CODES.R) {
-        requestLongPackets();
+        requestFastLink();
       }
     } catch (SecurityException e) {
       throw new IOException("the Bluetooth permission is missing", e);
     }
   }
 
-  /** Android raises a link's data length from 27 bytes only after a GATT client's MTU request. */
-  private synchronized void requestLongPackets() {
+  /**
+   * Only a GATT client can request the 2M PHY and a short connection interval, and Android raises a
+   * link's data length from 27 bytes only after its MTU request. A chip ignores what it lacks.
+   */
+  private synchronized void requestFastLink() {
     if (closed) {
       return;
     }
@@ -53,6 +56,11 @@ final class AndroidBleSocket implements ThreadedChannel.BlockingSocket {
           public void onConnectionStateChange(BluetoothGatt client, int status, int state) {
             if (state == BluetoothProfile.STATE_CONNECTED) {
               client.requestMtu(GATT_MTU_BYTES);
+              client.requestConnectionPriority(BluetoothGatt.CONNECTION_PRIORITY_HIGH);
+              client.setPreferredPhy(
+                  BluetoothDevice.PHY_LE_2M_MASK,
+                  BluetoothDevice.PHY_LE_2M_MASK,
+                  BluetoothDevice.PHY_OPTION_NO_PREFERRED);
             }
           }
         };

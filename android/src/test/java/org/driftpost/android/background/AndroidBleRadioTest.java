@@ -218,10 +218,10 @@ public class AndroidBleRadioTest {
 
   @Test
   @Config(shadows = {GattRecorder.class, DeviceSocket.class})
-  public void channelRequestsLongPacketsOnlyWhereNoGattCacheCanMarkThePhone() throws IOException {
+  public void channelRequestsAFastLinkOnlyWhereNoGattCacheCanMarkThePhone() throws IOException {
     assertThat(recordGattCalls()).isEmpty();
     setSdkVersion(Build.VERSION_CODES.R);
-    assertThat(recordGattCalls()).containsExactly("MTU 247", "close");
+    assertThat(recordGattCalls()).containsExactly("MTU 247", "priority 1", "PHY 2 2", "close");
   }
 
   private List<String> recordGattCalls() throws IOException {
@@ -256,6 +256,16 @@ public class AndroidBleRadioTest {
     @Implementation
     protected boolean requestMtu(int mtuBytes) {
       return CALLS.add("MTU " + mtuBytes);
+    }
+
+    @Implementation
+    protected boolean requestConnectionPriority(int priority) {
+      return CALLS.add("priority " + priority);
+    }
+
+    @Implementation
+    protected void setPreferredPhy(int transmitMask, int receiveMask, int options) {
+      CALLS.add("PHY " + transmitMask + " " + receiveMask);
     }
 
     @Override
