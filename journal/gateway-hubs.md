@@ -48,7 +48,36 @@ A late reply says nothing of other hubs, because a gateway that has just come on
 | 4,246 of a burst of 5,000 into 1 MB | The exit acknowledged, and evicted for the next arrivals | An arrival is protected until phones have taken it; a full exit refuses |
 
 The simulator found a fourth: an exit that loses its cache files after acknowledging. Voiding acknowledgments at every restart would cost about 0.8 MB each time, and phones restart daily.
-So a gateway sends a reset only if it starts with no arrival at all. The loss of some files, and an old disk image, are left to the authors' resends.
+At first a gateway sent a reset only if it started with no arrival at all, which missed the loss of some files and an old disk image.
+
+## Losses at an exit
+
+| Option | Why not |
+|---|---|
+| After each restart the origins list their acknowledged addresses | Exact and stateless, but three days of addresses are about an eighth of a day's traffic for each restart, and an exit that evicts would get its evicted copies again |
+| A sample of those addresses | 64 miss the loss of one file in 48 about a quarter of the time |
+| A reset after a long downtime | A night without power looks like an image of the evening |
+| A counter that the exit commits with each acknowledgment | A second sync for each batch |
+| The cache's own synced size as that counter, and a manifest of its files | Chosen. It adds about 5 bytes to an outcome, a sync for each cache file, and one a minute while acknowledgments arrive |
+
+Only a peer can recognize an old image, so the origin stores the last position. Three cases shaped the rest, and each has a test:
+
+- A restored gateway that boots twice may have grown past the lost position. So the position is frozen from the load until the gateway has read it, and belongs to an epoch.
+- An image can be older than an epoch in which nothing was acknowledged. So an intact restart moves the origin's claim to the new epoch, and does not clear it.
+- The first version voided everything if the origin had no stored position. An origin that was restarted within a minute of its first acknowledgment then repeated 500 copies; now only an empty history does that.
+
+Every start now sends a packet to each peer through each hub, which only a gateway without arrivals did before.
+
+## Two devices with one code
+
+| Option | Why not |
+|---|---|
+| A warning | The copies were still split |
+| The hub refuses the second | Two hubs may choose differently, and the refused device's own copies never cross |
+| An ID for each device | Every origin must learn and store them, and a cloned disk has the same one |
+| The hub passes each packet to every connected instance | Chosen. One that returns after another was active declares a loss, and so gets the backlog |
+
+A hub that restarts forgets which instances it has seen. So a device that stays up but offline across that restart misses what the other took meanwhile, until its own next start.
 
 ## Wrong guesses
 
@@ -57,14 +86,13 @@ So a gateway sends a reset only if it starts with no arrival at all. The loss of
 - **The proof used the shared key as an HMAC key,** which pads with zeros, so 16 and 32 zero bytes were one key. It is now a length-prefixed input.
 - **A heap of 96 MB** left a hub at 249 to 296 MB resident, of which the JVM had committed 127. The rest was malloc's arenas; with one arena and two compiler threads the saturation case fell from 265 to 171 MB.
 - **A full disk** stopped all forwarding, in silence, since every packet went through a file. Packets for connected gateways now fall back to 8 MB of the heap.
-- **Two devices with one code** displaced each other in silence, and each acknowledged a part of the copies. An independent test found it. The hub now tells the displaced instance, which only a running one can read.
+- **Two devices with one code** displaced each other in silence, and each acknowledged a part of the copies. An independent test found it.
 
 ## Placement
 
-`network plan` and the replay use the model's greedy k-median, with two changes that an operator's data forces: a site's visits are its workers plus its zone's trips, where the model counts encounters,
-and the cost without a gateway is the map's mean route cost, where the model has 60. Neither was compared with the model's placement.
+[gateway-placement.md](gateway-placement.md) has the planner.
 
-In a replay each gateway dials one hub every 10 minutes, with the real bytes. A connection that stayed open would tie all workers to one virtual time.
+In a replay each gateway dials one hub every 10 minutes, with the real bytes. A connection that stayed open would tie all workers to one virtual time; [replay-hub.md](replay-hub.md) has what the dials cost.
 
 ## Measurements
 

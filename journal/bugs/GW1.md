@@ -1,7 +1,8 @@
-# GW1: an exit that loses a part of its cache does not get those copies again (open)
+# GW1: an exit that loses a part of its cache does not get those copies again (fixed)
 
 - **Found by:** the fault simulator, for the loss of the whole cache; the rest by reasoning.
-- **Symptom:** The origin still holds a copy that the exit acknowledged and then lost. It crosses only as its author's resend.
-- **Cause:** An acknowledgment is stored for good. A gateway voids its acknowledgments only if it starts with no arrival at all, because it cannot tell a lost copy from an evicted or delivered one.
-- **Fix:** None. Voiding them at every restart would repeat about three days of copies each time; see [the hubs](../gateway-hubs.md). The cache could report a synced file that is missing.
-- **Test:** `CustodyTest.destinationWithAnEmptyDiskGetsTheAcknowledgedCopiesAgain` has the fixed case.
+- **Symptom:** The origin still held a copy that the exit had acknowledged and then lost. It crossed only as its author's resend.
+- **Cause:** A gateway voided its acknowledgments only if it started with no arrival at all, because it could not tell a lost copy from an evicted or delivered one.
+- **Fix:** The cache lists its synced files, and each acknowledgment states the cache's position, which the origin compares at the exit's next start; see [the hubs](../gateway-hubs.md#losses-at-an-exit).
+  An origin stores that position once a minute. So if it is killed, an exit's image from its last minute passes as current.
+- **Test:** `CacheLossTest`.

@@ -1,13 +1,17 @@
 package org.driftpost.cli.operator;
 
 import java.io.IOException;
-import java.util.ArrayList;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.driftpost.core.network.ZoneMap;
 import org.driftpost.host.api.Json;
 import org.driftpost.operator.directory.OperatorState;
-import org.driftpost.operator.directory.RelayEntry;
+import org.driftpost.operator.map.GatewayPlanPage;
 import org.driftpost.operator.plan.GatewayPlanner;
+import org.driftpost.operator.plan.RelayLayout;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -26,6 +30,9 @@ final class NetworkPlanCommand extends OperatorSupport implements Callable<Integ
       description = "How many villages to list. The best also suit stationary couriers.")
   private int gatewayCount;
 
+  @Option(names = "--map", paramLabel = "FILE", description = "Also write an HTML map of the plan.")
+  private @Nullable Path mapFile;
+
   @Option(names = "--json", description = "Print one JSON object per village.")
   private boolean json;
 
@@ -33,16 +40,16 @@ final class NetworkPlanCommand extends OperatorSupport implements Callable<Integ
   public Integer call() throws IOException {
     checkUsage(gatewayCount > 0, "--gateways must be at least 1, but is " + gatewayCount);
     OperatorState state = options.readState();
-    List<GatewayPlanner.Site> sites = new ArrayList<>();
-    for (RelayEntry relay : state.relays()) {
-      sites.add(
-          new GatewayPlanner.Site(sites.size(), state.findZone(relay), relay.row().workers()));
-    }
+    RelayLayout layout = state.createLayout();
+    ZoneMap map = state.network().getZoneMap();
     List<GatewayPlanner.Choice> choices =
-        new GatewayPlanner(state.network().getZoneMap(), sites).selectSites(gatewayCount);
+        GatewayPlanner.create(layout, map).selectSites(gatewayCount);
+    if (mapFile != null) {
+      Files.writeString(mapFile, GatewayPlanPage.renderHtml(layout, map, choices));
+    }
     for (int index = 0; index < choices.size(); index++) {
       GatewayPlanner.Choice choice = choices.get(index);
-      printChoice(index + 1, state.relays().get(choice.site().index()).name(), choice);
+      printChoice(index + 1, layout.getName(choice.site().index()), choice);
     }
     if (choices.size() < gatewayCount) {
       printWarning("only " + choices.size() + " zones have no gateway yet");
@@ -51,20 +58,19 @@ final class NetworkPlanCommand extends OperatorSupport implements Callable<Integ
   }
 
   private void printChoice(int rank, String village, GatewayPlanner.Choice choice) {
-    double gainPercent = Math.round(1000 * choice.gain()) / 10.0;
     if (json) {
       printLine(
           Json.createObject()
               .put("rank", rank)
               .put("village", village)
               .put("zone", choice.site().zone())
-              .put("gain_percent", gainPercent)
+              .put("gain_percent", choice.getGainPercent())
               .put("workers", choice.workerCount())
               .toString());
     } else {
       printFormatted(
           "%s. %s: shortens the mean route to a gateway by %s%%, and is the nearest for %s workers",
-          rank, village, gainPercent, choice.workerCount());
+          rank, village, choice.getGainPercent(), choice.workerCount());
     }
   }
 }

@@ -76,8 +76,18 @@ class GatewayTest {
             "name,latitude,longitude,workers\nEast,0,0.1,200\nWest,0,0,200\n");
     String network = root.resolve("net").toString();
     runCommand("network", "create", spreadsheet.toString(), "--out", network, "--no-encrypt");
-    assertThat(runCommand("network", "plan", "--network-dir", network, "--gateways=2", "--json"))
+    Path map = root.resolve("plan.html");
+    assertThat(
+            runCommand(
+                "network",
+                "plan",
+                "--network-dir",
+                network,
+                "--gateways=2",
+                "--json",
+                "--map=" + map))
         .contains("\"village\":\"East\"", "\"village\":\"West\"");
+    assertThat(map).content().contains("East: 200 workers, rank ", "West: 200 workers, rank ");
     Path hubCode = root.resolve("hub.code");
     runCommand(
         "network",

@@ -368,6 +368,10 @@ public final class CopyStore {
     return log.trySync();
   }
 
+  public CacheManifest getManifest() {
+    return log.manifest;
+  }
+
   /** Makes the next {@link #saveState} include every changed weight. */
   public void markWeightsUnsaved() {
     indexes.forEach(index -> index.unsavedSlots.moveFrom(index.reweightedSlots));

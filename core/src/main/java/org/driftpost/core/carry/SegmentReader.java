@@ -35,6 +35,7 @@ final class SegmentReader {
       return;
     }
     int verifiedBytes = readVerified(segment);
+    segment.intactSize = verifiedBytes;
     for (int offset = 0; offset < verifiedBytes; offset += CacheItem.getLength(buffer[offset])) {
       handler.handleItem(offset, buffer, offset, CacheItem.computeChecksum(buffer, offset));
     }

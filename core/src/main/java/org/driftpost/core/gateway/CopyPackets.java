@@ -79,11 +79,11 @@ final class CopyPackets {
   }
 
   /** Makes the copies durable, and returns the body that reports {@code outcomes}. */
-  static byte[] encodeOutcomes(NodeParts node, Map<Long, Outcome> outcomes) {
+  static byte[] encodeOutcomes(NodeParts node, EpochLedger epochs, Map<Long, Outcome> outcomes) {
     node.committer().commitIfDue();
     // First, because a failed write removes its copies from the index.
     boolean durable = node.copies().trySyncCache();
-    FieldWriter body = new FieldWriter();
+    FieldWriter body = new FieldWriter().writeUnsigned(epochs.reportPosition());
     outcomes.forEach(
         (address, outcome) -> {
           byte[] vaccine = findVaccine(node.copies(), address);
@@ -99,7 +99,9 @@ final class CopyPackets {
     return body.toByteArray();
   }
 
-  /** Applies the vaccines of {@code body}, and returns its outcomes by address. */
+  /**
+   * Applies the vaccines of {@code body} after its position, and returns its outcomes by address.
+   */
   static Map<Long, Outcome> readOutcomes(NodeParts node, FieldReader body) {
     Map<Long, Outcome> outcomes = new LinkedHashMap<>();
     while (body.hasRemaining()) {

@@ -42,8 +42,8 @@ record Frame(byte[] bytes, Consumer<Boolean> outcomeListener) {
   /** The sender closes the connection once both ends have answered and confirmed all frames. */
   static final byte FINISH = 11;
 
-  /** From a hub: another instance has connected with the receiver's key. The connection ends. */
-  static final byte REPLACED = 12;
+  /** From a hub: another instance uses the receiver's key, and may have had packets alone. */
+  static final byte CODE_SHARED = 12;
 
   Frame(byte[] bytes) {
     this(bytes, confirmed -> {});

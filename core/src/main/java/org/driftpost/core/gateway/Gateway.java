@@ -172,9 +172,13 @@ public final class Gateway {
     return gauges;
   }
 
-  /** Closes the connections, and deletes the hub's files that it no longer needs. */
+  /**
+   * Closes the connections, saves the uplink's state, and deletes the hub's files that it no longer
+   * needs.
+   */
   public void close() {
     closeConnections();
+    uplink.close();
     if (hub != null) {
       hub.close();
     }

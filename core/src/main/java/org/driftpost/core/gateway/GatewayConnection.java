@@ -25,8 +25,6 @@ public final class GatewayConnection {
     REFUSED,
     /** Another connection has the same two keys. */
     DUPLICATE,
-    /** Another device has connected to the hub with this node's code. */
-    REPLACED,
     TIMEOUT
   }
 
@@ -184,7 +182,7 @@ public final class GatewayConnection {
   }
 
   /** Ends the connection with a last frame of {@code kind}. */
-  void failWithNotice(byte kind, Failure cause) {
+  private void failWithNotice(byte kind, Failure cause) {
     queueFrame(Frame.start(kind));
     failure = cause;
     endSession();
@@ -322,7 +320,6 @@ public final class GatewayConnection {
       }
       case Frame.FINISH -> peerFinishing = true;
       case Frame.UNTRUSTED -> fail(Failure.REFUSED);
-      case Frame.REPLACED -> fail(Failure.REPLACED);
       case Frame.FILE_OFFER -> files.handleOffer(body);
       case Frame.FILE_PART -> files.handlePart(body);
       case Frame.FILE_REQUEST -> {

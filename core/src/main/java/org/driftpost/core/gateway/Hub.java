@@ -1,12 +1,14 @@
 package org.driftpost.core.gateway;
 
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.List;
-import java.util.TreeMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.gateway.Credentials.Member;
 import org.driftpost.core.network.FieldReader;
@@ -25,9 +27,30 @@ final class Hub {
   /** Bounds the gateways that only the shared key admits. */
   static final int MAX_UNLISTED_COUNT = 1024;
 
+  /** The devices that may be connected with one code. */
+  private static final int MAX_INSTANCE_COUNT = 4;
+
+  /** A connection that lags further behind a newer one of the same code is closed. */
+  private static final int MAX_MIRRORED_BYTES = FrameWindow.MAX_BYTES;
+
+  /** The instances that use one gateway's key. */
+  private static final class Recipient {
+    /** The newest first. */
+    final ArrayDeque<HubSession> sessions = new ArrayDeque<>(1);
+
+    /** First the one that last connected, or took a packet from the queues. */
+    final LongArrayList instanceIds = new LongArrayList();
+
+    void markActive(long instanceId) {
+      instanceIds.removeElement(instanceId);
+      instanceIds.insert(0, instanceId);
+      instanceIds.resize(Math.min(MAX_INSTANCE_COUNT, instanceIds.size()));
+    }
+  }
+
   private final Gateway gateway;
   private final HubQueues queues;
-  private final Map<Long, HubSession> sessionsById = new LinkedHashMap<>();
+  private final Map<Long, Recipient> recipientsById = new LinkedHashMap<>();
 
   /** With a shared key: the gateways that have connected since the start. */
   private final Map<Long, Member> unlistedMembers = new LinkedHashMap<>();
@@ -46,22 +69,32 @@ final class Hub {
     sweepMillis = gateway.getNowMillis() + IDLE_SWEEP_MILLIS;
   }
 
-  /** Replaces an earlier connection of the gateway, which has usually broken in silence. */
+  /**
+   * The newest connection of a gateway takes its packets from the queues. An earlier one has
+   * usually broken in silence, but it may be another device's with the same code, so it gets them
+   * too.
+   */
   Session startSession(GatewayConnection connection) {
     Member member = connection.getMember();
-    HubSession previous = sessionsById.get(member.getId());
-    if (previous != null
-        && previous.connection.getPeerInstanceId() != connection.getPeerInstanceId()) {
-      // After a restart nobody reads this. A gateway that does shares its code with another.
-      previous.connection.failWithNotice(Frame.REPLACED, GatewayConnection.Failure.DUPLICATE);
-    } else if (previous != null) {
-      previous.connection.fail(GatewayConnection.Failure.DUPLICATE);
+    long instanceId = connection.getPeerInstanceId();
+    Recipient recipient = recipientsById.computeIfAbsent(member.getId(), id -> new Recipient());
+    for (HubSession previous : new ArrayList<>(recipient.sessions)) {
+      if (previous.connection.getPeerInstanceId() == instanceId) {
+        previous.connection.fail(GatewayConnection.Failure.DUPLICATE);
+      }
     }
-    HubSession session = new HubSession(connection, member.getId());
+    if (recipient.sessions.size() == MAX_INSTANCE_COUNT) {
+      recipient.sessions.getLast().connection.fail(GatewayConnection.Failure.DUPLICATE);
+    }
+    recipient.sessions.forEach(HubSession::handleOtherInstance);
+    HubSession session = new HubSession(connection, member.getId(), recipient);
+    // A process that has restarted has a new ID, so one that returns was not replaced.
+    session.sharingDetected = recipient.instanceIds.indexOf(instanceId) > 0;
+    recipient.markActive(instanceId);
     if (gateway.credentials.usesSharedKey()) {
       introduceMember(member, session);
     }
-    sessionsById.put(member.getId(), session);
+    recipient.sessions.addFirst(session);
     return session;
   }
 
@@ -73,7 +106,9 @@ final class Hub {
     }
     unlistedMembers.put(member.getId(), member);
     if (known == null || known.zone() != member.zone()) {
-      sessionsById.values().forEach(other -> other.newMemberIds.add(member.getId()));
+      for (Recipient other : recipientsById.values()) {
+        other.sessions.forEach(each -> each.newMemberIds.add(member.getId()));
+      }
     }
   }
 
@@ -88,6 +123,7 @@ final class Hub {
   long runTimers(long nowMillis) {
     if (nowMillis >= sweepMillis) {
       queues.deleteUnusedSegments();
+      recipientsById.keySet().removeIf(id -> !isMember(id) && !isConnected(id));
       sweepMillis = nowMillis + IDLE_SWEEP_MILLIS;
     }
     return sweepMillis;
@@ -98,7 +134,7 @@ final class Hub {
   }
 
   void addGauges(Map<String, Long> gauges) {
-    gauges.put("hub_gateways", (long) sessionsById.size());
+    gauges.put("hub_gateways", recipientsById.keySet().stream().filter(this::isConnected).count());
     gauges.put("hub_queued_packets", queues.getPacketCount());
     gauges.put("hub_queue_bytes", queues.getDiskBytes());
     gauges.put("hub_queue_age_hours", (long) queues.getOldestAgeHours());
@@ -109,6 +145,11 @@ final class Hub {
 
   private void scheduleSweep() {
     sweepMillis = Math.min(sweepMillis, gateway.getNowMillis() + SWEEP_MILLIS);
+  }
+
+  private boolean isConnected(long id) {
+    Recipient recipient = recipientsById.get(id);
+    return recipient != null && !recipient.sessions.isEmpty();
   }
 
   private boolean isMember(long id) {
@@ -125,11 +166,42 @@ final class Hub {
     final Set<Long> newMemberIds = new LinkedHashSet<>();
     private final Set<Long> droppedRecipientIds = new LinkedHashSet<>();
     private final long id;
+    private final Recipient recipient;
+
+    /** The packets from the queues that are unconfirmed, oldest first. */
+    private final ArrayDeque<HubQueues.Packet> sentPackets = new ArrayDeque<>();
+
+    /** The frames of packets that a newer connection has taken from the queues. */
+    private final ArrayDeque<byte[]> mirroredFrames = new ArrayDeque<>();
+
+    boolean sharingDetected;
+    private int mirroredBytes;
     private boolean drained;
 
-    HubSession(GatewayConnection connection, long id) {
+    HubSession(GatewayConnection connection, long id, Recipient recipient) {
       this.connection = connection;
       this.id = id;
+      this.recipient = recipient;
+    }
+
+    /** After a restart of the gateway nobody reads this connection, so no packet waits for it. */
+    void handleOtherInstance() {
+      sharingDetected = true;
+      requeueSentPackets();
+    }
+
+    private void requeueSentPackets() {
+      while (!sentPackets.isEmpty()) {
+        queues.handleOutcome(sentPackets.removeLast(), false);
+      }
+    }
+
+    private void addMirroredFrame(byte[] frame) {
+      mirroredFrames.add(frame);
+      mirroredBytes += frame.length;
+      if (mirroredBytes > MAX_MIRRORED_BYTES) {
+        connection.fail(GatewayConnection.Failure.DUPLICATE);
+      }
     }
 
     @Override
@@ -153,7 +225,7 @@ final class Hub {
 
     private void appendPacket(long recipientId, byte[] packet) {
       if (!isMember(recipientId)
-          || !queues.tryAppend(id, recipientId, packet, sessionsById.containsKey(recipientId))) {
+          || !queues.tryAppend(id, recipientId, packet, isConnected(recipientId))) {
         droppedCount++;
         // The next sweep lets a disk that has failed be tried again.
         scheduleSweep();
@@ -178,26 +250,47 @@ final class Hub {
         return new Frame(
             Frame.encode(Frame.DROPPED, removeFirstId(droppedRecipientIds), new byte[0]));
       }
-      HubQueues.Packet packet = queues.pollPacket(id);
+      if (sharingDetected) {
+        sharingDetected = false;
+        return new Frame(new byte[] {Frame.CODE_SHARED});
+      }
+      if (!mirroredFrames.isEmpty()) {
+        mirroredBytes -= mirroredFrames.getFirst().length;
+        return new Frame(mirroredFrames.removeFirst());
+      }
+      HubQueues.Packet packet = recipient.sessions.peek() == this ? queues.pollPacket(id) : null;
       if (packet != null) {
-        return new Frame(
-            Frame.encode(Frame.PACKET, packet.senderId(), packet.bytes()),
-            delivered -> handleOutcome(packet, delivered));
+        return createPacketFrame(packet);
       }
       boolean wasDrained = drained;
       drained = true;
       return wasDrained ? null : new Frame(new byte[] {Frame.DRAINED});
     }
 
-    private void handleOutcome(HubQueues.Packet packet, boolean delivered) {
-      queues.handleOutcome(packet, delivered);
-      deliveredCount += delivered ? 1 : 0;
-      scheduleSweep();
+    private Frame createPacketFrame(HubQueues.Packet packet) {
+      byte[] frame = Frame.encode(Frame.PACKET, packet.senderId(), packet.bytes());
+      for (HubSession other : new ArrayList<>(recipient.sessions)) {
+        if (other != this) {
+          other.addMirroredFrame(frame);
+        }
+      }
+      sentPackets.add(packet);
+      return new Frame(
+          frame,
+          confirmed -> {
+            if (confirmed && sentPackets.remove(packet)) {
+              queues.handleOutcome(packet, true);
+              recipient.markActive(connection.getPeerInstanceId());
+              deliveredCount++;
+              scheduleSweep();
+            }
+          });
     }
 
     @Override
     public void handleClose() {
-      sessionsById.remove(id, this);
+      requeueSentPackets();
+      recipient.sessions.remove(this);
     }
   }
 

@@ -11,7 +11,7 @@ final class PacketCipher {
   /** Envelopes, each after its urgent flag and its hint. */
   static final byte COPIES = 0;
 
-  /** What has become of each envelope of a packet of copies. */
+  /** The cache's position, and what has become of each envelope of a packet of copies. */
   static final byte OUTCOMES = 1;
 
   static final byte PROBE = 2;
@@ -19,8 +19,8 @@ final class PacketCipher {
   /** The IDs of the hubs from which the sender is receiving packets. */
   static final byte PROBE_REPLY = 3;
 
-  /** The sender has started without the copies that it may have acknowledged. */
-  static final byte RESET = 4;
+  /** The sender has started an epoch of its {@link EpochLedger}. */
+  static final byte EPOCH = 4;
 
   private static final byte[] EMPTY = {};
 

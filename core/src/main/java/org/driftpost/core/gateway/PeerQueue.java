@@ -91,7 +91,6 @@ final class PeerQueue {
   /** The hubs that have dropped a packet for this peer since the last answered probe. */
   private final Set<Long> droppingHubIds = new HashSet<>();
 
-  private long resetInstanceId;
   private boolean resetPending;
   private long nextResetMillis = Long.MIN_VALUE;
 
@@ -137,10 +136,9 @@ final class PeerQueue {
     retryMillisByAddress.put(address, ACKNOWLEDGED);
   }
 
-  /** Notes that the peer has lost its copies. The same notice comes through each hub. */
-  void handleReset(long instanceId) {
-    resetPending |= instanceId != resetInstanceId;
-    resetInstanceId = instanceId;
+  /** Notes that the peer has lost copies that it acknowledged. */
+  void requestReset() {
+    resetPending = true;
   }
 
   /** Forgets the peer's acknowledgments if a reset is due, and returns whether it was. */

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -63,14 +64,18 @@ final class PeerTable {
     return offIds.size();
   }
 
-  /** Adds and removes peers after a change of the network file or of this gateway's zone. */
-  void applyCredentials() {
+  /** Follows a change of the network file or of this gateway's zone, and returns the new peers. */
+  List<PeerQueue> applyCredentials() {
+    List<PeerQueue> added = new ArrayList<>();
     Credentials credentials = gateway.credentials;
     if (!credentials.usesSharedKey()) {
       peersById.keySet().retainAll(credentials.getListedGateways().keySet());
-      credentials.getListedGateways().values().forEach(this::addMember);
+      for (Member member : credentials.getListedGateways().values()) {
+        Optional.ofNullable(addMember(member)).ifPresent(added::add);
+      }
     }
     targets = null;
+    return added;
   }
 
   /** Returns the new peer, or null if {@code member} is known or is this gateway. */

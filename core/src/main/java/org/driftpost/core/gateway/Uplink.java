@@ -43,6 +43,8 @@ final class Uplink {
    */
   private static final long BURST_MILLIS = 30 * 60_000;
 
+  private static final long SHARED_CODE_REPORT_MILLIS = 24 * 3_600_000;
+
   /** The body is built when it leaves, so that one sync covers all the copies that have arrived. */
   private record Reply(PeerQueue peer, byte kind, long number, Supplier<byte[]> body) {}
 
@@ -55,13 +57,15 @@ final class Uplink {
   /** The peers with queued copies. Among equal ranks, the first has the next turn. */
   private final Set<PeerQueue> waitingPeers = new LinkedHashSet<>();
 
-  /**
-   * A gateway that starts without any peer's copy may have lost those that it acknowledged. Until
-   * they have expired, it tells each peer through each hub.
-   */
-  private final long resetEndMillis;
+  private final EpochLedger epochs;
 
-  private final Map<Long, Set<PeerQueue>> resetPeersByHub = new HashMap<>();
+  /** By hub, the peers that have not been told the current epoch through it. */
+  private final Map<Long, Set<PeerQueue>> uninformedPeersByHub = new HashMap<>();
+
+  /** When the copies of earlier epochs have expired. From then on, only a reply needs the epoch. */
+  private long announcementEndMillis;
+
+  private long sharedCodeMillis = Long.MIN_VALUE;
   private int scannedChangeCount;
 
   /** Set if copies may have to leave again, which does not wait for the send interval. */
@@ -76,21 +80,42 @@ final class Uplink {
     this.gateway = gateway;
     this.sendIntervalMillis = sendIntervalMillis;
     peers = new PeerTable(gateway);
-    resetEndMillis =
-        gateway.hasUplink() && !gateway.getCustody().hasArrivals()
-            ? gateway.getNowMillis() + Envelope.MAX_REMAINING_SECONDS * 1000L
-            : Long.MIN_VALUE;
+    epochs = new EpochLedger(gateway);
+    announceEpoch();
   }
 
   /** Call it after each reload of the node, and each change of the credentials. */
   void handleReload() {
-    peers.applyCredentials();
+    peers.applyCredentials().forEach(this::announceEpochTo);
     if (gateway.credentials.isGateway()) {
       // From its first sync, the cache gives up no copy to compact a full disk.
       gateway.node.copies().trySyncCache();
+      epochs.handleReload();
+      saveEpochs();
     }
     waitingPeers.clear();
     scanDue = true;
+  }
+
+  void close() {
+    if (epochs.getSaveMillis() != Long.MAX_VALUE) {
+      saveEpochs();
+    }
+  }
+
+  private void saveEpochs() {
+    if (epochs.save(id -> peers.findPeer(id) != null)) {
+      announceEpoch();
+    }
+  }
+
+  private void announceEpoch() {
+    announcementEndMillis = gateway.getNowMillis() + Envelope.MAX_REMAINING_SECONDS * 1000L;
+    uninformedPeersByHub.values().forEach(each -> each.addAll(peers.getPeers()));
+  }
+
+  private void announceEpochTo(PeerQueue peer) {
+    uninformedPeersByHub.values().forEach(each -> each.add(peer));
   }
 
   /** Returns null if a working connection leads to the same hub. */
@@ -108,9 +133,7 @@ final class Uplink {
     if (!instanceId.equals(instanceIdsByHub.put(hubId, instanceId))) {
       // The hub may have lost packets, and the probes behind them.
       peers.getPeers().forEach(PeerQueue::resetProbeTimer);
-      if (gateway.getNowMillis() < resetEndMillis) {
-        session.resetPeers.addAll(peers.getPeers());
-      }
+      session.uninformedPeers.addAll(peers.getPeers());
     }
     sessionsByHub.put(hubId, session);
     scanDue = true;
@@ -120,6 +143,8 @@ final class Uplink {
   void addGauges(Map<String, Long> gauges) {
     gauges.put("gateway_pending_copies", (long) peers.getPendingCount());
     gauges.put("gateway_peers_off", (long) peers.getOffCount());
+    boolean shared = sharedCodeMillis > gateway.getNowMillis() - SHARED_CODE_REPORT_MILLIS;
+    gauges.put("gateway_code_shared", shared ? 1L : 0L);
   }
 
   /** Scans the store and starts probes if that is due, and returns the next deadline. */
@@ -136,7 +161,10 @@ final class Uplink {
     if (nowMillis >= getScanMillis()) {
       scanStore(nowMillis, caughtUp);
     }
-    long deadlineMillis = getScanMillis();
+    if (nowMillis >= epochs.getSaveMillis()) {
+      saveEpochs();
+    }
+    long deadlineMillis = Math.min(getScanMillis(), epochs.getSaveMillis());
     if (!caughtUp) {
       return sessionsByHub.isEmpty() ? deadlineMillis : Math.min(deadlineMillis, caughtUpMillis);
     }
@@ -228,14 +256,14 @@ final class Uplink {
     long caughtUpMillis;
 
     private final ArrayDeque<Reply> replies = new ArrayDeque<>();
-    private final Set<PeerQueue> resetPeers;
+    private final Set<PeerQueue> uninformedPeers;
 
     private long lastPacketMillis = Long.MIN_VALUE;
 
     HubSession(GatewayConnection connection, long hubId) {
       this.connection = connection;
       this.hubId = hubId;
-      resetPeers = resetPeersByHub.computeIfAbsent(hubId, id -> new LinkedHashSet<>());
+      uninformedPeers = uninformedPeersByHub.computeIfAbsent(hubId, id -> new LinkedHashSet<>());
       caughtUpMillis = gateway.getNowMillis() + connection.getTimeoutMillis();
     }
 
@@ -244,6 +272,10 @@ final class Uplink {
       if (kind == Frame.DRAINED) {
         caughtUpMillis = Long.MIN_VALUE;
         scanDue = true;
+      } else if (kind == Frame.CODE_SHARED) {
+        // The other device may have acknowledged copies that this one lacks.
+        epochs.recordLoss();
+        sharedCodeMillis = gateway.getNowMillis();
       } else if (kind == Frame.MEMBER && gateway.credentials.usesSharedKey()) {
         handleMember(gateway.credentials.readZone(body), body.readBytes(X25519.KEY_BYTES));
       } else if (kind == Frame.DROPPED || kind == Frame.PACKET) {
@@ -263,9 +295,7 @@ final class Uplink {
               ? peers.addMember(new Credentials.Member(publicKey, zone))
               : null;
       if (added != null) {
-        if (gateway.getNowMillis() < resetEndMillis) {
-          resetPeersByHub.values().forEach(each -> each.add(added));
-        }
+        announceEpochTo(added);
         // The peer may replace one whose zone has changed.
         waitingPeers.clear();
         scanDue = true;
@@ -291,17 +321,20 @@ final class Uplink {
       switch (kind) {
         case PacketCipher.COPIES -> handleCopies(peer, number, body.readRemaining());
         case PacketCipher.OUTCOMES -> {
+          epochs.handleAcknowledgment(peer.id, hubId, body.readLong());
           Map<Long, Outcome> outcomes = CopyPackets.readOutcomes(gateway.node, body);
           peer.handleOutcomes(number, outcomes);
           outcomes.keySet().forEach(peers::releaseIfAcknowledged);
           scanDue |= outcomes.containsValue(Outcome.FULL);
           pendingCountChanged = true;
         }
-        case PacketCipher.RESET -> {
-          peer.handleReset(number);
-          // At once, so that the outcomes which follow stay valid.
-          peers.applyResetIfDue(peer);
-          scanDue = true;
+        case PacketCipher.EPOCH -> {
+          if (epochs.handleEpoch(peer.id, hubId, number, body)) {
+            peer.requestReset();
+            // At once, so that the outcomes which follow stay valid.
+            peers.applyResetIfDue(peer);
+            scanDue = true;
+          }
         }
         case PacketCipher.PROBE ->
             replies.add(
@@ -332,7 +365,7 @@ final class Uplink {
               peer,
               PacketCipher.OUTCOMES,
               number,
-              () -> CopyPackets.encodeOutcomes(gateway.node, outcomes)));
+              () -> CopyPackets.encodeOutcomes(gateway.node, epochs, outcomes)));
     }
 
     @Override
@@ -341,9 +374,9 @@ final class Uplink {
       if (reply == null) {
         return null;
       }
-      // A reset that followed an outcome would void it.
-      if (resetPeers.contains(reply.peer())) {
-        return createResetFrame(reply.peer());
+      // The peer attributes an outcome to the last epoch that preceded it through the same hub.
+      if (uninformedPeers.contains(reply.peer())) {
+        return createEpochFrame(reply.peer());
       }
       replies.remove();
       return new Frame(
@@ -367,18 +400,21 @@ final class Uplink {
           waitingPeers.add(peer);
         }
       }
-      return frame != null || resetPeers.isEmpty()
+      return frame != null
+              || uninformedPeers.isEmpty()
+              || gateway.getNowMillis() >= announcementEndMillis
           ? frame
-          : createResetFrame(resetPeers.iterator().next());
+          : createEpochFrame(uninformedPeers.iterator().next());
     }
 
-    private Frame createResetFrame(PeerQueue peer) {
-      resetPeers.remove(peer);
+    private Frame createEpochFrame(PeerQueue peer) {
+      uninformedPeers.remove(peer);
       return new Frame(
-          peer.getCipher().sealPacket(PacketCipher.RESET, gateway.instanceId, new byte[0]),
+          peer.getCipher()
+              .sealPacket(PacketCipher.EPOCH, epochs.getEpochId(), epochs.encodeHistory()),
           confirmed -> {
             if (!confirmed) {
-              resetPeers.add(peer);
+              uninformedPeers.add(peer);
             }
           });
     }

@@ -175,12 +175,15 @@ public final class NetworkBuilder {
     }
   }
 
-  /** Makes the zones of two added relays adjoin. Trips of repeated routes add up. */
+  /**
+   * Makes the zones of two added relays adjoin. Trips of repeated routes add up, and 0 in all marks
+   * a gap, which only couriers may cross.
+   */
   public NetworkBuilder addRoute(int relayIndexA, int relayIndexB, int dailyTrips) {
     int first = relayZones.get(relayIndexA);
     int second = relayZones.get(relayIndexB);
     if (first != second) {
-      Zone.connectZones(zones, first, second, Math.max(1, dailyTrips));
+      Zone.connectZones(zones, first, second, dailyTrips);
     }
     return this;
   }

@@ -100,6 +100,27 @@ public final class ZoneMap {
     return neighbors[zone];
   }
 
+  /** Returns for each zone the lowest one that routes with trips connect it to. */
+  public int[] findComponents() {
+    int[] components = new int[neighbors.length];
+    Arrays.fill(components, -1);
+    IntArrayList pending = new IntArrayList();
+    for (int root = 0; root < components.length; root++) {
+      for (pending.add(root); !pending.isEmpty(); ) {
+        int zone = pending.removeLast();
+        if (components[zone] < 0) {
+          components[zone] = root;
+          for (int i = 0; i < neighbors[zone].length; i++) {
+            if (dailyTrips[zone][i] > 0) {
+              pending.add(neighbors[zone][i]);
+            }
+          }
+        }
+      }
+    }
+    return components;
+  }
+
   /** Returns the operator's estimate of the trips a day between two zones; 0 unless they adjoin. */
   public int getDailyTrips(int zone, int neighbor) {
     int index = Arrays.binarySearch(neighbors[zone], neighbor);

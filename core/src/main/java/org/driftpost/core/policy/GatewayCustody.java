@@ -4,7 +4,6 @@ import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
 
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
-import org.driftpost.core.carry.Label;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.network.NetworkFile;
@@ -77,7 +76,11 @@ public final class GatewayCustody {
 
   /** Returns the exits if only {@code gatewayZones} had gateways. */
   public GatewayExits computeExits(int[] gatewayZones) {
-    return new GatewayExits(movement.getRoutes().getOverland(), gatewayZones, getOwnZone());
+    return new GatewayExits(
+        movement.getRoutes().getOverland(),
+        network.getZoneMap().findComponents(),
+        gatewayZones,
+        getOwnZone());
   }
 
   /** Returns the exits by the network file. */
@@ -99,24 +102,9 @@ public final class GatewayCustody {
 
   /** Returns whether this gateway has acknowledged the copy, and few phones have had it since. */
   boolean isAwaitingPickup(CopyIndex index, int slot) {
-    return isArrival(index, slot) && index.getWeight(slot) >= MIN_PROTECTED_WEIGHT;
-  }
-
-  /** Returns whether the store has a copy for this exit that another gateway knows to be here. */
-  public boolean hasArrivals() {
-    for (Label label : Label.VALUES) {
-      CopyIndex index = copies.getCopies(label);
-      for (int slot = 0; slot < index.getSize(); slot++) {
-        if (isArrival(index, slot)) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  private boolean isArrival(CopyIndex index, int slot) {
-    return index.isAcknowledged(slot) && getExits().isExitHere(index.getZone(slot));
+    return index.isAcknowledged(slot)
+        && getExits().isExitHere(index.getZone(slot))
+        && index.getWeight(slot) >= MIN_PROTECTED_WEIGHT;
   }
 
   /** Returns whether eviction must spare the copy. */

@@ -13,13 +13,22 @@ public final class GatewayExits {
   /** Just below the cost of a route between gateways. */
   private static final float MIN_PROGRESS = 0.9f;
 
+  /** Above any route's cost, so that a copy exits beyond a gap only if its side has no gateway. */
+  private static final float GAP_COST = 10_000;
+
   final int ownZone;
+  private final RouteTable overlandRoutes;
+
+  /** By zone, a number that those with a route between them share. */
+  private final int[] components;
 
   /** By destination. */
   private final int[] exitZones;
 
   /** Without an {@code ownZone}, every gateway's zone is nearer. */
-  GatewayExits(RouteTable overlandRoutes, int[] gatewayZones, int ownZone) {
+  GatewayExits(RouteTable overlandRoutes, int[] components, int[] gatewayZones, int ownZone) {
+    this.overlandRoutes = overlandRoutes;
+    this.components = components;
     this.ownZone = ownZone;
     exitZones = new int[overlandRoutes.getZoneCount()];
     Arrays.fill(exitZones, ownZone);
@@ -28,17 +37,22 @@ public final class GatewayExits {
       costsToBeat[destination] =
           ownZone == NO_ZONE
               ? Float.POSITIVE_INFINITY
-              : overlandRoutes.getCosts(ownZone)[destination] - MIN_PROGRESS;
+              : getCost(ownZone, destination) - MIN_PROGRESS;
     }
     for (int zone : gatewayZones) {
-      float[] costs = overlandRoutes.getCosts(zone);
-      for (int destination = 0; destination < costs.length; destination++) {
-        if (costs[destination] < costsToBeat[destination]) {
-          costsToBeat[destination] = costs[destination];
+      for (int destination = 0; destination < exitZones.length; destination++) {
+        float cost = getCost(zone, destination);
+        if (cost < costsToBeat[destination]) {
+          costsToBeat[destination] = cost;
           exitZones[destination] = zone;
         }
       }
     }
+  }
+
+  private float getCost(int zone, int destination) {
+    boolean gap = components[zone] != components[overlandRoutes.resolveZone(destination)];
+    return overlandRoutes.getCosts(zone)[destination] + (gap ? GAP_COST : 0);
   }
 
   int getZoneCount() {

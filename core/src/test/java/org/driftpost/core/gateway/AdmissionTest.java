@@ -56,13 +56,13 @@ class AdmissionTest extends GatewayFixture {
 
   @Test
   void gatewayLearnsThatAnotherDeviceHasItsCode() {
-    Stream first = connect(source, hub);
+    connect(source, hub);
     runFor(1);
 
     connect(addGateway(SOURCE_SITE, STORAGE_BYTES), hub);
     runFor(1);
 
-    assertThat(first.ends.get(0).getFailure()).isEqualTo(Failure.REPLACED);
+    assertThat(source.getGauge("gateway_code_shared")).isOne();
   }
 
   @Test

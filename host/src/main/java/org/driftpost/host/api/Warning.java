@@ -43,7 +43,7 @@ enum Warning {
           + " If you agree, ask the operator for a courier's code for this route: %s."),
   GATEWAY_REFUSED("The hubs refuse this gateway. Its code is revoked, or its key file differs."),
   GATEWAY_CODE_SHARED(
-      "Another device uses this gateway's code, and each gets only a part of the messages. Give each its own code."),
+      "Another device uses this gateway's code, so both receive messages several times, at a cost in data. Give each its own code."),
   CONTACT_NEEDS_DECISION("%s of your contacts need a decision. Run 'driftpost contact list'."),
   MESSAGES_REFUSED(
       "%s of your messages are missing on a recipient's device, which may have shown them earlier."

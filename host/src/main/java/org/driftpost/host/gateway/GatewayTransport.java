@@ -71,7 +71,6 @@ public final class GatewayTransport implements Transport {
   private long checkedCommitCount;
   private boolean online = true;
   private long refusedMillis = Long.MIN_VALUE;
-  private long replacedMillis = Long.MIN_VALUE;
 
   /** Call it on the loop's thread, or before the loop starts. */
   public GatewayTransport(EventLoop loop, GatewaySettings settings, Path dataDirectory)
@@ -189,7 +188,6 @@ public final class GatewayTransport implements Transport {
       long sinceMillis = loop.getClock().getMonotonicMillis() - FAILURE_REPORT_MILLIS;
       gauges.put(
           "gateway_refused", refusedMillis > sinceMillis && countEstablished() == 0 ? 1L : 0L);
-      gauges.put("gateway_code_shared", replacedMillis > sinceMillis ? 1L : 0L);
     }
     return gauges;
   }
@@ -347,9 +345,6 @@ public final class GatewayTransport implements Transport {
     } else if (failure == GatewayConnection.Failure.PEER_UNTRUSTED) {
       loop.getLog()
           .logWarning(peer + " is not in the network file, or did not prove the gateway key");
-    } else if (failure == GatewayConnection.Failure.REPLACED) {
-      replacedMillis = loop.getClock().getMonotonicMillis();
-      loop.getLog().logWarning("another device uses this gateway's code, and takes its copies");
     } else if (failure == GatewayConnection.Failure.REFUSED) {
       refusedMillis = socket.dialed ? loop.getClock().getMonotonicMillis() : refusedMillis;
       loop.getLog()

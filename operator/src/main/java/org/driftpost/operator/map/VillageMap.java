@@ -47,13 +47,14 @@ public final class VillageMap {
   private static final double MAX_ROUTE_PIXELS = 6;
 
   private static final Set<String> URGENT_CLASSES =
-      Set.of("weak", "silent", "warning", "band-0", "band-50");
+      Set.of("planned", "weak", "silent", "warning", "band-0", "band-50");
 
   private final List<Site> sites;
   private final List<SiteRoute> routes;
   private final Set<SiteRoute> closedRoutes = new HashSet<>();
   private final List<List<Integer>> courierStops;
   private final List<Integer> gatewaySites;
+  private final Map<String, Integer> ranksByName = new TreeMap<>();
   private final @Nullable ZoneMap zones;
   private final StringBuilder legend = new StringBuilder();
   private final StringBuilder svg = new StringBuilder();
@@ -93,6 +94,13 @@ public final class VillageMap {
             site.name.equals(name)
                 ? new Site(name, site.position, site.workers, styleClass, remark)
                 : site);
+  }
+
+  /** Draws {@code rank} in the marker of the village at {@code index}. */
+  void markRank(int index, int rank) {
+    String name = sites.get(index).name();
+    markVillage(name, "planned", "rank " + rank);
+    ranksByName.put(name, rank);
   }
 
   /** Draws the map with north up. Call it once. */
@@ -220,10 +228,12 @@ public final class VillageMap {
   }
 
   private void drawMarker(Site site) {
+    Integer rank = ranksByName.get(site.name());
     append(
-        "<g class='site %s' transform='translate(%s)'><circle r='4'/><title>%s: %d workers%s</title></g>\n",
+        "<g class='site %s' transform='translate(%s)'><circle r='4'/>%s<title>%s: %d workers%s</title></g>\n",
         site.styleClass(),
         formatPoint(toCoordinate(site)),
+        rank == null ? "" : "<text y='4'>" + rank + "</text>",
         escape(site.name()),
         site.workers(),
         site.remark().isEmpty() ? "" : ", " + escape(site.remark()));

@@ -133,7 +133,7 @@ public final class ZonePage {
         .collect(Collectors.joining(", "));
   }
 
-  /** The network file cannot tell these cases apart, since it gives every route at least 1 trip. */
+  /** The network file cannot tell these cases apart. */
   private String formatTrips(List<SiteRoute> routes) {
     long dailyTrips = routes.stream().mapToLong(SiteRoute::dailyTrips).sum();
     if (dailyTrips > 0) {

@@ -165,10 +165,19 @@ public final class RelayLayout {
 
   /** Returns the parts that open routes, couriers and gateways connect. */
   DisjointSets findConnectedParts() {
+    return findParts(listCourierLinks());
+  }
+
+  /** Returns the parts that open routes and couriers connect. */
+  DisjointSets findOverlandParts() {
+    return findParts(courierStops);
+  }
+
+  private DisjointSets findParts(List<List<Integer>> links) {
     DisjointSets parts = new DisjointSets(rows.size());
     (hasListedRoutes() ? listedRoutes : connectSites())
         .forEach(route -> parts.join(route.first(), route.second()));
-    listCourierLinks().forEach(link -> link.forEach(relay -> parts.join(relay, link.get(0))));
+    links.forEach(link -> link.forEach(relay -> parts.join(relay, link.get(0))));
     return parts;
   }
 
@@ -196,7 +205,7 @@ public final class RelayLayout {
     for (int index = 0; index < rows.size(); index++) {
       builder.addRelay(toSite(index), map.findZone(positions.get(index)));
     }
-    connectSites().forEach(r -> builder.addRoute(r.first(), r.second(), r.dailyTrips()));
+    ZonePlanner.addRoutes(builder, connectSites());
   }
 
   private RelaySite toSite(int index) {

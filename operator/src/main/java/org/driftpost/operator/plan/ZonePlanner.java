@@ -61,8 +61,14 @@ public final class ZonePlanner {
     for (int relay = 0; relay < relays.size(); relay++) {
       builder.addRelay(relays.get(relay), zones[relay]);
     }
-    edges.forEach(edge -> builder.addRoute(edge.first(), edge.second(), edge.dailyTrips()));
+    addRoutes(builder, edges);
     return builder;
+  }
+
+  /** If no route has trips, they are unknown, and each counts as one. */
+  static void addRoutes(NetworkBuilder builder, List<SiteRoute> edges) {
+    boolean known = edges.stream().anyMatch(edge -> edge.dailyTrips() > 0);
+    edges.forEach(e -> builder.addRoute(e.first(), e.second(), known ? e.dailyTrips() : 1));
   }
 
   private boolean isInsidePreviousZone(SiteRoute edge) {

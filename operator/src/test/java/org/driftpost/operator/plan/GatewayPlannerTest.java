@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.RelaySite;
@@ -11,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Villages in rows of five, between which there is at most a poor route. */
 class GatewayPlannerTest {
@@ -19,6 +19,7 @@ class GatewayPlannerTest {
 
   private final NetworkBuilder builder = new NetworkBuilder(new byte[32], new byte[32]);
   private final List<GatewayPlanner.Site> sites = new ArrayList<>();
+  private final List<GatewayPlanner.Site> placedSites = new ArrayList<>();
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -38,32 +39,42 @@ class GatewayPlannerTest {
   @Test
   void existingGatewayCountsAsPlaced() {
     addRows(2, true);
-    builder.addGateway(2);
+    placedSites.add(sites.get(2));
 
     assertThat(selectSites(1).get(0).site().index()).isGreaterThanOrEqualTo(ROW_LENGTH);
     assertThat(selectSites(100)).hasSize(2 * ROW_LENGTH - 1);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "OP77: the planner counts a gap between villages as a route",
-      withExceptions = AssertionError.class)
-  void gatewayDoesNotCountWorkersBeyondAGap() {
-    int[] workerCounts = {240, 140, 140, 140};
-    for (int index = 0; index < workerCounts.length; index++) {
-      Position position = new Position(index * 10_000, 0);
-      builder.addRelay(new RelaySite("village" + index, position, workerCounts[index]));
-      sites.add(new GatewayPlanner.Site(index, index, workerCounts[index]));
-    }
-    builder.addRoute(0, 1, 4);
-    builder.addRoute(1, 2, 2);
-    // RelayLayout joins the parts of a map by a route without trips.
-    builder.addRoute(2, 3, 0);
+  void villageBeyondAGapGetsItsOwnGatewayAndCountsForNoOther() {
+    List<RelayRow> rows =
+        List.of(
+            new RelayRow("Market", 0, 0, 240, Map.of("Ford", 4)),
+            new RelayRow("Ford", 0, 0.1, 140, Map.of("Mill", 2)),
+            new RelayRow("Mill", 0, 0.2, 140, Map.of()),
+            new RelayRow("Far", 0, 0.3, 140, Map.of()));
+    RelayLayout layout = new RelayLayout(rows, RelayLayout.chooseProjection(rows));
+    layout.planZones(builder);
+    GatewayPlanner planner = GatewayPlanner.create(layout, builder.buildZoneMap());
 
-    assertThat(selectSites(4))
-        .filteredOn(choice -> choice.site().index() == 2)
+    assertThat(planner.selectSites(2))
+        .extracting(choice -> layout.getName(choice.site().index()))
+        .containsExactlyInAnyOrder("Market", "Far");
+    assertThat(planner.selectSites(4))
+        .filteredOn(choice -> choice.site().index() >= 2)
         .extracting(GatewayPlanner.Choice::workerCount)
-        .containsExactly(140L);
+        .containsExactly(140L, 140L);
+    assertThat(builder.buildZoneMap().findComponents()).containsExactly(0, 0, 0, 3);
+  }
+
+  @Test
+  void centralVillageLosesItsGatewayOnceEachDistrictHasOne() {
+    // The first greedy choice is at the poor route between the two rows.
+    addRows(2, true);
+
+    assertThat(selectSites(2))
+        .extracting(choice -> choice.site().index())
+        .containsExactlyInAnyOrder(2, ROW_LENGTH + 2);
   }
 
   @Test
@@ -80,7 +91,7 @@ class GatewayPlannerTest {
   private void addRows(int rowCount, boolean joined) {
     for (int index = 0; index < rowCount * ROW_LENGTH; index++) {
       builder.addRelay(new RelaySite("village" + index, new Position(index * 3000, 0), 100));
-      sites.add(new GatewayPlanner.Site(index, index, 100));
+      sites.add(new GatewayPlanner.Site(index, index, joined ? 0 : index / ROW_LENGTH, 100));
       if (index % ROW_LENGTH > 0 || (joined && index > 0)) {
         builder.addRoute(index - 1, index, index % ROW_LENGTH > 0 ? 50 : 1);
       }
@@ -88,6 +99,6 @@ class GatewayPlannerTest {
   }
 
   private List<GatewayPlanner.Choice> selectSites(int count) {
-    return new GatewayPlanner(builder.buildZoneMap(), sites).selectSites(count);
+    return new GatewayPlanner(builder.buildZoneMap(), sites, placedSites).selectSites(count);
   }
 }
