@@ -52,3 +52,8 @@ The forecast's trips are made by 230 regular travellers, mostly in the morning, 
 
 Two seeds of 0.2.0 moved the median village by 33 points. A run's messages share a few travellers, so the unit of chance is the run: five runs give Student's t interval, and a what-if is
 paired by seed. A village is named as worse only after Bonferroni's correction, with the mean variance of all villages as a lower bound, since five runs of a small village often agree by chance.
+
+## Small maps
+
+A forecast of three villages took minutes, and its tests 6 of the CI's 20. Such a map has 23 nodes and 8,800 encounters a run, which depend on each other in one chain: 7 runs on 2 threads took 130 s and 210 s of CPU on an overloaded machine.
+The runs are independent, so they now run concurrently, as far as they have 1,500 phones together. That bounds the heap by that of one full sample. The CPU time is unchanged; 18% of it sorts a relay's log at each visit, and 12% makes ephemeral keys.

@@ -23,7 +23,9 @@ std::map<std::string, double> options = {
     {"workers", 20},     {"threads", 8},    {"encounter_ms", 11}, {"latency_ms", 60},
     {"network_ms", 4},   {"sigma", 0.13},   {"backlog", 0.35},    {"longest_chain_first", 0},
     // hub_mode 0: no connections; 1: in turn, serially; 2: in turn, as a batch; 3: at once, as a batch.
-    {"hub_mode", 3},     {"hub_ms", 50},    {"gateway_factor", 2}, {"cycle_s", 600}};
+    {"hub_mode", 3},     {"hub_ms", 50},    {"gateway_factor", 2}, {"cycle_s", 600},
+    // Stands in for a placement by measured CPU time: each day's work takes all workers equally long.
+    {"balanced", 0}};
 
 enum Kind { kPhone, kRelay, kGateway, kHub };
 
@@ -131,6 +133,19 @@ void BuildTasks(const std::vector<int>& input, const std::vector<int>& plan) {
   std::printf("ideal %.0f s, ", total_seconds / options["workers"] / options["threads"]);
 }
 
+void BalanceTasks() {
+  int worker_count = options["workers"];
+  std::vector<double> loads(kDayCount * worker_count), day_loads(kDayCount);
+  for (const Task& task : tasks) {
+    for (int worker : task.workers) loads[task.day * worker_count + worker] += task.seconds / 2;
+    day_loads[task.day] += task.seconds;
+  }
+  for (Task& task : tasks) {
+    const double* load = &loads[task.day * worker_count];
+    task.seconds *= 2 * day_loads[task.day] / worker_count / (load[task.workers[0]] + load[task.workers[1]]);
+  }
+}
+
 void ComputePriorities(double latency_seconds) {
   float longest_seconds = 0;
   for (int index = tasks.size() - 1; index >= 0; index--) {
@@ -229,6 +244,7 @@ int main(int argument_count, char** arguments) {
   }
   std::vector<int> input = ReadInts(arguments[1]);
   BuildTasks(input, arguments[2][0] == '-' ? std::vector<int>(kDayCount * input[0]) : ReadInts(arguments[2]));
+  if (options["balanced"]) BalanceTasks();
   ComputePriorities(options["latency_ms"] / 1e3);
   RunTasks(options["latency_ms"] / 1e3);
 }

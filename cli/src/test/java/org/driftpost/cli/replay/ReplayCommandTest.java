@@ -111,6 +111,22 @@ class ReplayCommandTest {
   }
 
   @Test
+  void concurrentConnectionsToTheHubGiveOneResultInOneProcessAndOnWorkers() throws IOException {
+    String gateways = "--gateway-count=2";
+    String zones = "--set=min_zone_population=1";
+    assertThat(runReplay(output, notices::add, gateways, zones, "--threads=1")).isZero();
+    String expected = Files.readString(output.resolve("deliveries.csv"));
+    JsonNode expectedBytes = readReport(output).at("/gateway_bytes_per_day/mean");
+    assertThat(expectedBytes.asDouble()).isPositive();
+
+    assertThat(runReplay(output, notices::add, gateways, zones, "--local-workers=2", "--threads=4"))
+        .isZero();
+
+    assertThat(output.resolve("deliveries.csv")).hasContent(expected);
+    assertThat(readReport(output).at("/gateway_bytes_per_day/mean")).isEqualTo(expectedBytes);
+  }
+
+  @Test
   void restartedCoordinatorResumesFromTheCheckpoint() {
     Consumer<String> canceller =
         line -> {

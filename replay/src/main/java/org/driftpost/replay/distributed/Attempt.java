@@ -96,7 +96,7 @@ final class Attempt implements AutoCloseable {
 
   private void startWorkers(Coordinator coordinator, int[] workerByNode, Checkpoint checkpoint)
       throws FailedException, InterruptedException {
-    int[] relays = run.scenario().listNodes(run.scenario()::isRelay);
+    int[] relays = run.scenario().listNodes(run.scenario()::isStationary);
     int[] holders = checkpoint.findHolders(workerByNode.length);
     long attemptId = new SecureRandom().nextLong();
     callAll(

@@ -7,7 +7,7 @@ import org.driftpost.replay.scenario.LinkType;
 /**
  * Estimates of the work for an event, in units of one side of a local radio encounter between
  * phones. An encounter's sides are its nodes. The estimates only guide the placement, and {@link
- * LoadEstimator} corrects them for each node.
+ * LoadEstimator} corrects them for each node. Every stationary node counts as a relay.
  */
 enum EventCost {
   /** Between neighbours, its turns share packets with those of many other encounters. */

@@ -164,10 +164,10 @@ final class PeriodPlanner implements AutoCloseable {
     if (otherWorker != worker) {
       appendEvent(otherWorker, event, worker);
     }
-    EventCost cost = EventCost.classify(event, run.scenario()::isRelay);
+    EventCost cost = EventCost.classify(event, run.scenario()::isStationary);
     if (event instanceof Event.EncounterSlice slice) {
       for (int node : new int[] {slice.node(), slice.peer()}) {
-        loads.addPendingCost(node, cost.getSideCost(run.scenario().isRelay(node)));
+        loads.addPendingCost(node, cost.getSideCost(run.scenario().isStationary(node)));
       }
     }
     return cost.getTotalCost(otherWorker != worker);

@@ -93,9 +93,9 @@ final class Placement implements AutoCloseable {
     int second = workerCount + slice.peer();
     boolean visit =
         scenario.getNearestRelay(slice.node()) != scenario.getNearestRelay(slice.peer());
-    EventCost cost = EventCost.classify(slice, scenario::isRelay);
-    graph.vertexWeights[first] += cost.getSideCost(scenario.isRelay(slice.node()));
-    graph.vertexWeights[second] += cost.getSideCost(scenario.isRelay(slice.peer()));
+    EventCost cost = EventCost.classify(slice, scenario::isStationary);
+    graph.vertexWeights[first] += cost.getSideCost(scenario.isStationary(slice.node()));
+    graph.vertexWeights[second] += cost.getSideCost(scenario.isStationary(slice.peer()));
     long networkCost = cost.networkCost + (visit ? VISITOR_NETWORK_COST : 0L);
     graph.addEdge(first, second, networkCost * EventCost.NOMINAL_MICROS);
   }

@@ -182,6 +182,11 @@ public final class Scenario {
     return getNode(node).kind() == DeviceKind.RELAY;
   }
 
+  /** Returns whether the node is a relay, a stationary courier or the hub. */
+  public boolean isStationary(int node) {
+    return !isPhone(node);
+  }
+
   /** Returns the nodes that have a channel with {@code node}, ascending. The array is shared. */
   public int[] getContacts(int node) {
     return contacts[node];
