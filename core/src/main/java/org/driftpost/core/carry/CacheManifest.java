@@ -17,6 +17,7 @@ import org.driftpost.core.network.FieldWriter;
  */
 public final class CacheManifest {
   private static final String FILE_NAME = SharedStorage.CACHE_PREFIX + "manifest";
+  private static final int SIZE_BITS = 24;
   private static final long NO_POSITION = -1;
   private static final byte[] EMPTY = {};
 
@@ -71,7 +72,7 @@ public final class CacheManifest {
     position = reader.readLong();
     frozenPosition = reader.readLong();
     listedPositions = reader.readAll(FieldReader::readLong).stream().mapToLong(p -> p).toArray();
-    return (position >>> CacheLog.OFFSET_BITS) + 1;
+    return (position >>> SIZE_BITS) + 1;
   }
 
   /** Compares the file with the segments, which have been loaded. */
@@ -79,7 +80,7 @@ public final class CacheManifest {
     int intactCount = 0;
     for (Segment segment : segments) {
       for (long listed : listedPositions) {
-        if (listed >>> CacheLog.OFFSET_BITS == segment.sequence) {
+        if (listed >>> SIZE_BITS == segment.sequence) {
           segment.listedSize = segment.size;
           intactCount += getPosition(segment) >= listed ? 1 : 0;
           position = Math.max(position, getPosition(segment));
@@ -101,7 +102,7 @@ public final class CacheManifest {
     // The peers, who are told the position, cover the growth of the last segment.
     boolean current = positions.length == listedPositions.length;
     for (int i = 0; current && i < positions.length; i++) {
-      int ignoredBits = i == positions.length - 1 ? CacheLog.OFFSET_BITS : 0;
+      int ignoredBits = i == positions.length - 1 ? SIZE_BITS : 0;
       current = positions[i] >>> ignoredBits == listedPositions[i] >>> ignoredBits;
     }
     if (!current) {
@@ -126,7 +127,7 @@ public final class CacheManifest {
 
   private static long getPosition(Segment segment) {
     int size = Math.min(segment.intactSize, Math.max(segment.listedSize, segment.syncedSize));
-    return segment.sequence << CacheLog.OFFSET_BITS | size;
+    return segment.sequence << SIZE_BITS | size;
   }
 
   private void writeFile(long[] positions) {
