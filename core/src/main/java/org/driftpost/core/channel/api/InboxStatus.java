@@ -8,8 +8,9 @@ package org.driftpost.core.channel.api;
  * @param possibleDuplicateCount the unexpired possible duplicates that {@code receive} has not
  *     returned, and that have no read mark
  * @param blockingCursor the named cursor that keeps the most messages from being freed, or ""
+ * @param openAlarmCount the alarms that await an acknowledgment
  */
-public record InboxStatus(double usedShare, int possibleDuplicateCount, String blockingCursor) {
+public record InboxStatus(double usedShare, int possibleDuplicateCount, String blockingCursor, int openAlarmCount) {
   /** The {@link #usedShare} from which {@code status} warns. */
   public static final double WARNING_SHARE = 0.5;
 

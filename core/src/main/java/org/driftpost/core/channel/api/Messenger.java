@@ -22,6 +22,11 @@ public interface Messenger {
 
   int MAX_URGENT_PER_DAY = 3;
 
+  /** Further alarms in 24 hours are not flooded. Each contact or group counts once. */
+  int MAX_FLOODED_ALARMS_PER_DAY = 12;
+
+  int MAX_ALARM_RECIPIENT_COUNT = 4;
+
   int DEFAULT_TTL_SECONDS = 72 * 3600;
 
   /** No envelope lives beyond the default TTL, so the node sends such a message repeatedly. */
@@ -154,11 +159,33 @@ public interface Messenger {
   }
 
   /**
-   * An {@code urgent} message is flooded as well. Refuses one to a group, and more than {@link
-   * #MAX_URGENT_PER_DAY} in 24 hours. A resend counts too, and is ordinary beyond that limit.
+   * An {@code urgent} message is flooded as well. Refuses more than {@link
+   * #MAX_URGENT_PER_DAY} in 24 hours; one to a group counts once. A resend counts too, and is ordinary beyond that limit.
    */
   long send(
       String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, boolean urgent);
+
+  /**
+   * Sends an urgent message that each recipient shows until a person acknowledges it. No rate limit
+   * refuses it, and a full outbox has a reserve for it.
+   */
+  long sendAlarm(
+      String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, Alarm alarm);
+
+  /** Marks a received alarm as acknowledged and read, and tells its author. It may be repeated. */
+  void acknowledgeAlarm(long messageId);
+
+  /** Returns the {@code maxCount} oldest received alarms that await an acknowledgment. */
+  List<ReceivedMessage> listOpenAlarms(int maxCount);
+
+  /** Returns the latest attempt of each own alarm that has not expired, oldest first. */
+  List<SentMessage> listSentAlarms();
+
+  /** Returns the contacts and groups that the owner has chosen for alarms, unless removed since. */
+  List<Contact> listAlarmRecipients();
+
+  /** Refuses more than {@link #MAX_ALARM_RECIPIENT_COUNT}, and one that cannot be written to. */
+  void setAlarmRecipients(List<Long> contactIds);
 
   /**
    * Sends an unconfirmed, refused or cancelled message again, and returns the new message's ID; a

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.api;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /**
@@ -15,6 +16,9 @@ import java.util.List;
  *     from}
  * @param firstId the same in every arrival of the message, also after a restore
  * @param possibleDuplicate whether the disk that a restore replaced may have handed it out
+ * @param urgent also true for each alarm
+ * @param alarm null unless it is one
+ * @param acknowledged whether the owner has acknowledged the alarm
  */
 public record ReceivedMessage(
     long id,
@@ -32,7 +36,9 @@ public record ReceivedMessage(
     String author,
     long firstId,
     boolean possibleDuplicate,
-    boolean urgent) {
+    boolean urgent,
+    @Nullable Alarm alarm,
+    boolean acknowledged) {
   /** Returns {@code messages} with each contact's in the order of writing, at their indexes. */
   public static List<ReceivedMessage> sortByWriting(List<ReceivedMessage> messages) {
     return WritingOrder.sortWithinContacts(

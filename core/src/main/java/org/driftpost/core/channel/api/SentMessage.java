@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param canResend whether it needs a resend that only a lack of space or an untrusted clock would
  *     prevent
  * @param firstId the ID of the first send, under which the recipient lists the message
+ * @param alarm null unless it is one; it is {@code urgent} only within the daily allowance
+ * @param acknowledgedCount at how many recipients a person has acknowledged the alarm
  */
 public record SentMessage(
     long id,
@@ -36,13 +38,16 @@ public record SentMessage(
     boolean hasLeft,
     int missedCount,
     boolean canResend,
-    long firstId) {
+    long firstId,
+    @Nullable Alarm alarm,
+    int acknowledgedCount) {
   /**
    * The state of a message for one contact.
    *
    * @param lost whether it was delivered, and the contact has since restored a backup without it
+   * @param acknowledged whether a person there has acknowledged the alarm
    */
-  public record Recipient(long contactId, String name, State state, boolean lost) {}
+  public record Recipient(long contactId, String name, State state, boolean lost, boolean acknowledged) {}
 
   /** What the sender knows about a message. */
   public enum State {

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.mailbox;
 
+import org.driftpost.core.channel.api.Alarm;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -44,24 +45,21 @@ record Composer(
   /** Older attempts of a message are no longer listed. */
   private static final int MAX_ATTEMPT_COUNT = 64;
 
-  /** Returns the message's ID. */
-  long send(long id, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, boolean urgent) {
+  /** Returns the message's ID. An {@code alarm} beyond its allowance loses {@code urgent}. */
+  long send(long id, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, boolean urgent, @Nullable Alarm alarm) {
     Kind kind = directory.getKind(id);
-    if (urgent && kind != Kind.PRIVATE) {
-      throw new RefusedException(
-          "urgent_to_group",
-          "'" + directory.getName(id) + "' is a group; an urgent message goes to one contact");
-    }
     directory.checkWritable(id);
     GroupHead head = kind == Kind.PRIVATE ? null : directory.getHead(id);
     int recipientCount = head == null ? 1 : directory.listRecipients(id, head).size();
     outbox.requireQuota(
         RECORD_OVERHEAD_BYTES + text.length + recipientCount,
         Outbox.computeCopyBytes(kind, recipientCount, text.length),
+        alarm != null,
         null);
-    requireStoreSpace(kind, recipientCount, text.length);
-    if (urgent) {
-      state.takeUrgentAllowance(clock.getNowSeconds());
+    requireStoreSpace(kind, recipientCount, text.length, alarm != null);
+    boolean isFlooded = urgent && state.tryTakeAllowance(alarm != null, clock.getNowSeconds());
+    if (urgent && !isFlooded && alarm == null) {
+      throw state.createUrgentRefusal(clock.getNowSeconds());
     }
 
     OutboxEntry.Header header = createHeader(id, head, text);
@@ -72,7 +70,7 @@ record Composer(
             header.position(),
             nowSeconds,
             nowSeconds + ttlSeconds,
-            urgent,
+            isFlooded,
             head,
             null);
     OutboxEntry entry =
@@ -84,6 +82,7 @@ record Composer(
             OutboxEntry.hashKey(idempotencyKey),
             0,
             0);
+    entry.setAlarm(alarm);
     outbox.saveAttempt(entry, text);
     markDue(entry);
     return header.id();
@@ -143,15 +142,17 @@ record Composer(
     long id = directory.resolveAlias(entry.getConversationId());
     Kind kind = directory.getKind(id);
     byte[] text = entry.readText(store);
+    boolean isAlarm = entry.getAlarm() != null;
     // A retained message has its share already, so a full outbox accepts its resend.
     if (!outbox.isRetained(entry, clock.getEvictionSeconds())) {
       outbox.requireQuota(
           entry.getRecordBytes(store),
           Outbox.computeCopyBytes(kind, recipients.size(), text.length),
+          isAlarm,
           entry);
     }
 
-    requireStoreSpace(kind, recipients.size(), entry.getRecordBytes(store));
+    requireStoreSpace(kind, recipients.size(), entry.getRecordBytes(store), isAlarm);
     if (entry.isToGroup()) {
       addSlots(entry, recipients);
     }
@@ -167,7 +168,7 @@ record Composer(
             state.takeListNumber(),
             nowSeconds,
             expirySeconds,
-            previous.urgent() && state.tryTakeUrgentAllowance(clock.getNowSeconds()),
+            (isAlarm || previous.urgent()) && state.tryTakeAllowance(isAlarm, clock.getNowSeconds()),
             entry.isToGroup() ? directory.getHead(id) : null,
             null);
     markDue(entry);
@@ -339,10 +340,19 @@ record Composer(
     }
   }
 
-  /** A list's copies wait for their share of the store, so its send reserves one. */
-  private void requireStoreSpace(Kind kind, int recipientCount, int bodyLength) {
-    int itemCount = kind == Kind.TEAM ? recipientCount : 1;
-    store.requireSpace(2 * RECORD_OVERHEAD_BYTES + bodyLength + itemCount * Dispatcher.ITEM_BYTES);
+  /**
+   * A list's copies wait for their share of the store, so its send reserves one. So does an alarm's,
+   * which may take the space that others leave free.
+   */
+  private void requireStoreSpace(Kind kind, int recipientCount, int bodyLength, boolean isAlarm) {
+    int recordBytes = 2 * RECORD_OVERHEAD_BYTES + bodyLength;
+    if (isAlarm) {
+      store.requireBytes(recordBytes + Dispatcher.ITEM_BYTES);
+    } else {
+      int itemCount = kind == Kind.TEAM ? recipientCount : 1;
+      store.requireSpace(
+          recordBytes + itemCount * Dispatcher.ITEM_BYTES + Dispatcher.ALARM_RESERVE_BYTES);
+    }
   }
 
   private long drawId() {

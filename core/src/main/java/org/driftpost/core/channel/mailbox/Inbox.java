@@ -1,5 +1,8 @@
 package org.driftpost.core.channel.mailbox;
 
+import org.driftpost.core.channel.protocol.Dispatcher;
+import java.util.Arrays;
+import org.driftpost.core.channel.api.Alarm;
 import com.carrotsearch.hppc.BitMixer;
 import com.carrotsearch.hppc.LongHashSet;
 import java.util.ArrayList;
@@ -58,6 +61,9 @@ final class Inbox {
   /** All entries, in the order of arrival. Removed ones are dropped daily. */
   private final Map<Long, List<InboxEntry>> byDevice = new HashMap<>(0);
 
+  /** The part of {@link #byDevice} that has ever been an alarm. */
+  private final Map<Long, List<InboxEntry>> alarmsByDevice = new HashMap<>(0);
+
   /** Those that may be receivable. Others are dropped daily. */
   private final List<InboxEntry> possibleDuplicates = new ArrayList<>(0);
 
@@ -105,12 +111,14 @@ final class Inbox {
   }
 
   /** Stages an unread message, and returns false if there is no space for it. */
-  boolean tryAdd(InboxEntry.Header header, int flags, byte[] text) {
-    int bodyLength = new InboxEntry(header, 0, 0).encode(text).length;
+  boolean tryAdd(InboxEntry.Header header, int flags, byte[] text, @Nullable Alarm alarm) {
+    ReceivedAlarm received = alarm == null ? null : new ReceivedAlarm(alarm, ReceivedAlarm.NONE);
+    int bodyLength = new InboxEntry(header, 0, 0).encode(text, received).length;
     boolean isInQuota = freeSpace(header, RecordStore.getRecordBytes(bodyLength));
     boolean isInReserve =
-        !isInQuota && (flags & InboxEntry.URGENT) != 0 && quota.hasReserve(header.deviceId());
-    if (!(isInQuota || isInReserve) || !store.reserveSpace(bodyLength)) {
+        !isInQuota && quota.hasReserve(header.deviceId(), flags);
+    int freeBytes = alarm == null ? Dispatcher.ALARM_RESERVE_BYTES : 0;
+    if (!(isInQuota || isInReserve) || !store.reserveSpace(bodyLength + freeBytes)) {
       return false;
     }
     int allFlags =
@@ -119,7 +127,7 @@ final class Inbox {
             | (isInReserve ? InboxEntry.IN_RESERVE : 0)
             | (isLate(header) ? InboxEntry.LATE : 0);
     InboxEntry entry = new InboxEntry(header, state.takeListNumber(), allFlags);
-    entry.save(store, text);
+    entry.save(store, text, received);
     index(entry);
     markChanged(entry);
     return true;
@@ -145,9 +153,34 @@ final class Inbox {
 
   /** Returns the device's entries in the order of arrival, also those without a text. */
   List<InboxEntry> listEntries(long deviceId) {
+    return selectStored(byDevice, deviceId, entry -> true);
+  }
+
+  /** As {@link #listEntries}, for the alarms that the owner has acknowledged. */
+  List<InboxEntry> listAcknowledgedAlarms(long deviceId) {
+    return selectStored(
+        alarmsByDevice, deviceId, entry -> entry.hasAnyFlag(InboxEntry.ACKNOWLEDGED_ALARM));
+  }
+
+  /** Returns the alarms for which {@link #isOpenAlarm} holds, oldest first. */
+  List<InboxEntry> listOpenAlarms() {
+    List<InboxEntry> open = new ArrayList<>(0);
+    alarmsByDevice.keySet().forEach(id -> open.addAll(selectStored(alarmsByDevice, id, this::isOpenAlarm)));
+    open.sort(Comparator.comparingLong(InboxEntry::getListNumber));
+    return open;
+  }
+
+  /** Such an alarm outlasts the retention. Removing its contact or group ends that. */
+  boolean isOpenAlarm(InboxEntry entry) {
+    return entry.hasAnyFlag(InboxEntry.OPEN_ALARM)
+        && !directory.isRemoved(directory.resolveAlias(entry.getHeader().conversationId()));
+  }
+
+  private static List<InboxEntry> selectStored(
+      Map<Long, List<InboxEntry>> index, long deviceId, Predicate<InboxEntry> filter) {
     List<InboxEntry> entries =
-        new ArrayList<>(byDevice.getOrDefault(deviceId, Collections.emptyList()));
-    entries.removeIf(entry -> !entry.isStored());
+        new ArrayList<>(index.getOrDefault(deviceId, Collections.emptyList()));
+    entries.removeIf(entry -> !entry.isStored() || !filter.test(entry));
     return entries;
   }
 
@@ -193,6 +226,13 @@ final class Inbox {
     consume(entry, 0, InboxEntry.UNREAD);
   }
 
+  /** Changes only the state word, so it works on a full disk. */
+  void acknowledgeAlarm(InboxEntry entry) {
+    consume(entry, InboxEntry.ACKNOWLEDGED_ALARM, InboxEntry.OPEN_ALARM | InboxEntry.UNREAD);
+    changes.markDevice(entry.getHeader().deviceId());
+    markChanged(entry);
+  }
+
   /** A merge joins two conversations' orders. */
   void handleConversationChanged(long conversationId) {
     if (receiveQueue != null
@@ -217,17 +257,23 @@ final class Inbox {
             possibleDuplicates.stream()
                 .filter(entry -> entry.isReceivable(clock.getNowSeconds()) && !entry.isConsumed())
                 .count(),
-        bytesBehindCursors > 0 ? cursors.getSlowestName() : "");
+        bytesBehindCursors > 0 ? cursors.getSlowestName() : "",
+        listOpenAlarms().size());
   }
 
   /** Erases the text, and the record too once no attempt of the message can arrive. */
   void delete(InboxEntry entry) {
     quota.subtract(entry);
-    entry.changeFlags(store, InboxEntry.DELETED, InboxEntry.UNREAD);
+    entry.changeFlags(store, InboxEntry.DELETED, InboxEntry.UNREAD | InboxEntry.OPEN_ALARM);
     if (entry.getObsoleteSeconds() <= clock.getConfirmedSeconds()) {
       forget(entry);
     } else {
-      entry.save(store, NO_TEXT);
+      // An acknowledgment may still be due. The position is erased with the text.
+      ReceivedAlarm alarm =
+          entry.isAlarm()
+              ? new ReceivedAlarm(Alarm.WITHOUT_POSITION, entry.readAlarm(store).informedIncarnation())
+              : null;
+      entry.save(store, NO_TEXT, alarm);
       quota.add(entry);
     }
     messages.handleRemoval();
@@ -248,10 +294,12 @@ final class Inbox {
 
     long limitSeconds = state.getLimitSeconds(clock.getConfirmedSeconds());
     store.removeInParts(
-        messages.select(entry -> entry.getHeader().deliveredSeconds() < limitSeconds), this::evict);
+        messages.select(entry -> entry.getHeader().deliveredSeconds() < limitSeconds && !isOpenAlarm(entry)), this::evict);
 
-    byDevice.values().forEach(entries -> entries.removeIf(entry -> !entry.isStored()));
-    byDevice.values().removeIf(List::isEmpty);
+    for (Map<Long, List<InboxEntry>> index : Arrays.asList(byDevice, alarmsByDevice)) {
+      index.values().forEach(entries -> entries.removeIf(entry -> !entry.isStored()));
+      index.values().removeIf(List::isEmpty);
+    }
     possibleDuplicates.removeIf(entry -> !entry.isReceivable(clock.getConfirmedSeconds()));
     quota.compact();
     receiveQueue = null;
@@ -285,7 +333,7 @@ final class Inbox {
    * corrected, so no more go than a new message needs.
    */
   private boolean tryEvictOutdated(NumberedList<InboxEntry> list) {
-    InboxEntry oldest = list.findFirst();
+    InboxEntry oldest = list.findFirst(entry -> !isOpenAlarm(entry));
     boolean isOutdated =
         oldest != null
             && oldest.getHeader().deliveredSeconds()
@@ -317,6 +365,9 @@ final class Inbox {
     identityKeys.remove(computeIdentityKey(header.deviceId(), header.firstId()));
     state.raiseFloors(header.expirySeconds(), header.writtenSeconds());
     state.handleRemoval(entry.getListNumber());
+    if (entry.isAlarm()) {
+      changes.markDevice(header.deviceId());
+    }
   }
 
   private void consume(InboxEntry entry, int setFlags, int clearedFlags) {
@@ -336,6 +387,9 @@ final class Inbox {
     History history = getHistory(entry);
     history.latestKey = Math.max(history.latestKey, header.orderKey());
     byDevice.computeIfAbsent(header.deviceId(), id -> new ArrayList<>(1)).add(entry);
+    if (entry.isAlarm()) {
+      alarmsByDevice.computeIfAbsent(header.deviceId(), id -> new ArrayList<>(1)).add(entry);
+    }
     if (!entry.isListed()) {
       return;
     }

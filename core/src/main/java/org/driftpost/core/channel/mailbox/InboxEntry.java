@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.mailbox;
 
+import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import org.driftpost.core.channel.state.ChannelStore;
@@ -28,6 +29,11 @@ public final class InboxEntry implements NumberedList.Element {
 
   /** It was admitted to a full inbox, as an urgent message. */
   static final int IN_RESERVE = 128;
+
+  /** It is an alarm that awaits a person's acknowledgment. */
+  static final int OPEN_ALARM = 256;
+
+  static final int ACKNOWLEDGED_ALARM = 512;
 
   private static final int FLAG_BITS = 10;
   private static final int VERSION = 1;
@@ -190,6 +196,10 @@ public final class InboxEntry implements NumberedList.Element {
             < getDeadlineSeconds(Integer.toUnsignedLong(attemptSeconds), getExpirySeconds());
   }
 
+  boolean isAlarm() {
+    return hasAnyFlag(OPEN_ALARM | ACKNOWLEDGED_ALARM);
+  }
+
   /** Returns whether the owner or a program has had it. */
   boolean isConsumed() {
     return hasAnyFlag(RETURNED) || !hasAnyFlag(UNREAD);
@@ -212,7 +222,12 @@ public final class InboxEntry implements NumberedList.Element {
 
   /** Stages the record. The caller has reserved space, unless the text only gets shorter. */
   public void save(ChannelStore store, byte[] text) {
-    recordId = store.put(recordId, RecordType.RECEIVED_MESSAGE, encode(text), state);
+    save(store, text, null);
+  }
+
+  /** {@code alarm} is null unless {@link #isAlarm}. */
+  void save(ChannelStore store, byte[] text, @Nullable ReceivedAlarm alarm) {
+    recordId = store.put(recordId, RecordType.RECEIVED_MESSAGE, encode(text, alarm), state);
   }
 
   void remove(ChannelStore store) {
@@ -224,11 +239,14 @@ public final class InboxEntry implements NumberedList.Element {
     return store.getRecordBytes(recordId);
   }
 
-  byte[] encode(byte[] text) {
+  byte[] encode(byte[] text, @Nullable ReceivedAlarm alarm) {
     return Fields.encode(
         output -> {
           Fields.putVariable(output.put((byte) VERSION), text);
           getHeader().encode(output);
+          if (alarm != null) {
+            alarm.encode(output);
+          }
         });
   }
 
@@ -239,6 +257,15 @@ public final class InboxEntry implements NumberedList.Element {
     entry.state = store.records.getState(recordId);
     entry.recordId = recordId;
     return entry;
+  }
+
+  /** The entry must be an alarm. */
+  ReceivedAlarm readAlarm(ChannelStore store) {
+    ByteBuffer input = store.readBody(recordId);
+    input.get();
+    Fields.getVariable(input);
+    Header.decode(input);
+    return ReceivedAlarm.decode(input);
   }
 
   byte[] readText(ChannelStore store) {

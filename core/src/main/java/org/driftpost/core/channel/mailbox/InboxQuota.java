@@ -23,17 +23,17 @@ final class InboxQuota {
   /** In a full inbox, expired entries without a text take at most one part in this many. */
   private static final int TOMBSTONE_QUOTA_DIVISOR = 8;
 
-  private static final int RESERVE_MESSAGE_COUNT = Messenger.MAX_URGENT_PER_DAY;
 
   private final ChannelStore store;
   private final NodeClock clock;
   private final Cursors cursors;
   private long usedBytes;
 
-  /** By device: the bytes of its pinned entries, and its messages in the reserve. */
+  /** By device: the bytes of its pinned entries, and its messages and open alarms in the reserve. */
   private final LongLongHashMap pinnedBytes = new LongLongHashMap(0);
 
   private final LongIntHashMap reserveCounts = new LongIntHashMap(0);
+  private final LongIntHashMap alarmReserveCounts = new LongIntHashMap(0);
 
   // An entry is pinned unless it is released or an expired tombstone. Those that have been deleted
   // or removed leave the queues lazily.
@@ -56,6 +56,7 @@ final class InboxQuota {
     boolean isExpired = entry.getExpirySeconds() <= clock.getEvictionSeconds();
     boolean awaitsExpiry =
         !isExpired
+            && !entry.hasAnyFlag(InboxEntry.OPEN_ALARM)
             && (!entry.isListed()
                 || (entry.isConsumed()
                     && entry.hasAnyFlag(InboxEntry.POSSIBLE_DUPLICATE)
@@ -67,7 +68,7 @@ final class InboxQuota {
     } else if (!entry.isListed()) {
       claim = InboxEntry.Claim.EXPIRED_TOMBSTONE;
     } else {
-      claim = entry.isConsumed() ? InboxEntry.Claim.RELEASED : InboxEntry.Claim.PINNED;
+      claim = entry.isConsumed() && !entry.hasAnyFlag(InboxEntry.OPEN_ALARM) ? InboxEntry.Claim.RELEASED : InboxEntry.Claim.PINNED;
     }
     entry.setClaim(claim);
     if (claim != previous && claim != InboxEntry.Claim.PINNED) {
@@ -90,7 +91,7 @@ final class InboxQuota {
       case PINNED, UNTIL_EXPIRY -> pinnedBytes.addTo(deviceId, bytes);
     }
     if (entry.getClaim() == InboxEntry.Claim.PINNED && entry.hasAnyFlag(InboxEntry.IN_RESERVE)) {
-      reserveCounts.addTo(deviceId, sign);
+      (entry.isAlarm() ? alarmReserveCounts : reserveCounts).addTo(deviceId, sign);
     }
   }
 
@@ -103,8 +104,12 @@ final class InboxQuota {
     return usedBytes + recordBytes <= getQuotaBytes();
   }
 
-  boolean hasReserve(long deviceId) {
-    return reserveCounts.get(deviceId) < RESERVE_MESSAGE_COUNT;
+  /** Returns whether a full inbox admits a message with {@code flags} from the device. */
+  boolean hasReserve(long deviceId, int flags) {
+    return (flags & InboxEntry.OPEN_ALARM) != 0
+        ? alarmReserveCounts.get(deviceId) < Messenger.MAX_FLOODED_ALARMS_PER_DAY
+        : (flags & InboxEntry.URGENT) != 0
+            && reserveCounts.get(deviceId) < Messenger.MAX_URGENT_PER_DAY;
   }
 
   /** Returns the entry that the caller must delete or remove next to free space, or null. */

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.mailbox;
 
+import org.driftpost.core.channel.state.Carrier.Priority;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -62,6 +63,12 @@ public record ListMessages(
       }
     }
     return deviceIds;
+  }
+
+  /** An urgent message's shared envelopes are flooded. Its copies for single members are not. */
+  public Priority getPriority(long messageId) {
+    OutboxEntry entry = outbox.findById(messageId);
+    return entry != null && entry.getLatest().urgent() ? Priority.URGENT : Priority.ORDINARY;
   }
 
   public Packet createSharedPacket(long messageId, long sealedSeconds) {

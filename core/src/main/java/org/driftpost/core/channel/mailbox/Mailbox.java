@@ -31,6 +31,7 @@ public final class Mailbox implements Reconcilable {
   private final Composer composer;
   private final Conversations conversations;
   private final MessageCommands commands;
+  private final AlarmCommands alarms;
   private final ListMessages listMessages;
   private final List<Traffic> traffic;
 
@@ -65,29 +66,36 @@ public final class Mailbox implements Reconcilable {
         new Composer(
             store, clock, random, identity, changes, directory, state, orders, outbox, inbox);
     MessageViews views =
-        new MessageViews(store, clock, carrier, devices, directory, state, gaps, outbox, composer);
+        new MessageViews(store, clock, carrier, devices, directory, state, gaps, inbox, outbox, composer);
     conversations =
         new Conversations(clock, changes, directory, inbox, outbox, gaps, drafts, views);
     commands =
         new MessageCommands(
             store, changes, directory, state, inbox, outbox, gaps, drafts, composer, views);
+    alarms = new AlarmCommands(clock, directory, state, inbox, outbox, views);
     Routes routes = new Routes(directory);
     listMessages = new ListMessages(store, clock, directory, routes, outbox, orders, receiver);
+    MessageTraffic messages = new MessageTraffic(
+                store, clock, changes, directory, routes, outbox, inbox, receiver, coverage);
     traffic =
         Arrays.asList(
-            new MessageTraffic(
-                store, clock, changes, directory, routes, outbox, inbox, receiver, coverage),
+            messages,
+            new AlarmAcknowledgments(store, clock, changes, directory, routes, outbox, inbox, messages),
             new Voids(changes, directory, routes, outbox),
             new LossQueries(clock, changes, receipts, routes, outbox, inbox));
   }
 
-  /** Returns the sources of messages, of voids and of loss queries. */
+  /** Returns the sources of messages, and of the notices about them. */
   public List<Traffic> listTraffic() {
     return traffic;
   }
 
   public MessageCommands getCommands() {
     return commands;
+  }
+
+  public AlarmCommands getAlarms() {
+    return alarms;
   }
 
   public Conversations getConversations() {

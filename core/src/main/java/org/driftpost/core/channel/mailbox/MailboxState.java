@@ -39,8 +39,9 @@ public final class MailboxState {
   /** The latest date that the owner has confirmed, or 0. */
   private long confirmedDateSeconds;
 
-  /** When the latest urgent messages were written, unsigned; 0 for none. */
-  private int[] urgentSeconds = new int[Messenger.MAX_URGENT_PER_DAY];
+  private DailyAllowance urgentAllowance = new DailyAllowance(new int[Messenger.MAX_URGENT_PER_DAY]);
+  private DailyAllowance alarmAllowance = new DailyAllowance(new int[Messenger.MAX_FLOODED_ALARMS_PER_DAY]);
+  private long[] alarmRecipientIds = Fields.NO_LONGS;
 
   /** The latest expiry and time of writing of a message whose ID has been forgotten. */
   private long expiryFloorSeconds;
@@ -73,7 +74,7 @@ public final class MailboxState {
     state.restoreListNumber = restoreListNumber;
     state.retentionDays = retentionDays;
     state.lostDiskSeconds = lostDiskSeconds;
-    state.urgentSeconds = urgentSeconds.clone();
+    state.urgentAllowance = new DailyAllowance(urgentSeconds.clone());
     state.raiseFloors(expiryFloorSeconds, writingFloorSeconds);
     state.save();
   }
@@ -177,37 +178,33 @@ public final class MailboxState {
     return true;
   }
 
-  /** Stages that an urgent message is written, or returns false at the limit. */
-  boolean tryTakeUrgentAllowance(long nowSeconds) {
-    for (int index = 0; index < urgentSeconds.length; index++) {
-      long ageSeconds = nowSeconds - Integer.toUnsignedLong(urgentSeconds[index]);
-      // A time from a clock that was far ahead must not block urgent messages until that date.
-      if (Math.abs(ageSeconds) >= Epochs.EPOCH_SECONDS) {
-        urgentSeconds[index] = (int) nowSeconds;
-        save();
-        return true;
-      }
+  /** Stages that an urgent message or an alarm is flooded, or returns false at its limit. */
+  boolean tryTakeAllowance(boolean isAlarm, long nowSeconds) {
+    boolean isTaken = (isAlarm ? alarmAllowance : urgentAllowance).tryTake(nowSeconds);
+    if (isTaken) {
+      save();
     }
-    return false;
+    return isTaken;
   }
 
-  /** As {@link #tryTakeUrgentAllowance}, but refuses at the limit. */
-  void takeUrgentAllowance(long nowSeconds) {
-    if (tryTakeUrgentAllowance(nowSeconds)) {
-      return;
-    }
-    long waitSeconds = Long.MAX_VALUE;
-    for (int seconds : urgentSeconds) {
-      long ageSeconds = nowSeconds - Integer.toUnsignedLong(seconds);
-      waitSeconds = Math.min(waitSeconds, Epochs.EPOCH_SECONDS - ageSeconds);
-    }
-    throw new RefusedException(
+  RefusedException createUrgentRefusal(long nowSeconds) {
+    return new RefusedException(
         "urgent_limit",
         "the limit is "
-            + urgentSeconds.length
+            + Messenger.MAX_URGENT_PER_DAY
             + " urgent messages in 24 h, and the next is allowed in "
-            + ((waitSeconds - 1) / Durations.HOUR_SECONDS + 1)
+            + ((urgentAllowance.getWaitSeconds(nowSeconds) - 1) / Durations.HOUR_SECONDS + 1)
             + " h; send this one as an ordinary message");
+  }
+
+  long[] getAlarmRecipientIds() {
+    return alarmRecipientIds;
+  }
+
+  void setAlarmRecipientIds(long[] ids) {
+    store.requireSpace(0);
+    alarmRecipientIds = ids;
+    save();
   }
 
   private void save() {
@@ -222,7 +219,9 @@ public final class MailboxState {
   private void encode(ByteBuffer output) {
     output.put((byte) VERSION).putLong(lastListNumber).putLong(restoreListNumber);
     output.putShort((short) retentionDays).putInt((int) confirmedDateSeconds);
-    output.put(Pack.intToBigEndian(urgentSeconds)).putInt((int) lostDiskSeconds);
+    output.put(Pack.intToBigEndian(urgentAllowance.eventSeconds())).putInt((int) lostDiskSeconds);
+    Fields.putIntList(output, alarmAllowance.eventSeconds());
+    Fields.putLongList(output, alarmRecipientIds);
   }
 
   private long encodeState() {
@@ -235,8 +234,10 @@ public final class MailboxState {
     restoreListNumber = input.getLong();
     retentionDays = Fields.getUnsignedShort(input);
     confirmedDateSeconds = Fields.getSeconds(input);
-    urgentSeconds = Fields.getInts(input, urgentSeconds.length);
+    urgentAllowance = new DailyAllowance(Fields.getInts(input, Messenger.MAX_URGENT_PER_DAY));
     lostDiskSeconds = Fields.getSeconds(input);
+    alarmAllowance = new DailyAllowance(Fields.getIntList(input));
+    alarmRecipientIds = Fields.getLongList(input);
     long state = store.records.getState(id);
     expiryFloorSeconds = state >>> Integer.SIZE;
     writingFloorSeconds = Integer.toUnsignedLong((int) state);

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.mailbox;
 
+import org.driftpost.core.channel.api.Alarm;
 import com.carrotsearch.hppc.LongHashSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,8 +51,8 @@ public record MessageCommands(
   }
 
   public long send(
-      long id, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, boolean urgent) {
-    return composer.send(id, text, ttlSeconds, idempotencyKey, urgent);
+      long id, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, boolean urgent, @Nullable Alarm alarm) {
+    return composer.send(id, text, ttlSeconds, idempotencyKey, urgent, alarm);
   }
 
   public long resend(long messageId) {

@@ -22,11 +22,12 @@ record MessageViews(
     Directory directory,
     MailboxState state,
     Gaps gaps,
+    Inbox inbox,
     Outbox outbox,
     Composer composer) {
   /** Returns false if it is past the retention by the date that the owner has confirmed. */
   boolean isShown(InboxEntry entry) {
-    return entry.getHeader().deliveredSeconds() >= state.getListingLimitSeconds(clock);
+    return entry.getHeader().deliveredSeconds() >= state.getListingLimitSeconds(clock) || inbox.isOpenAlarm(entry);
   }
 
   boolean isShown(OutboxEntry entry) {
@@ -56,7 +57,9 @@ record MessageViews(
             : directory.getAuthorName(id, header.deviceId()),
         header.firstId(),
         entry.hasAnyFlag(InboxEntry.POSSIBLE_DUPLICATE),
-        entry.hasAnyFlag(InboxEntry.URGENT));
+        entry.hasAnyFlag(InboxEntry.URGENT),
+        entry.isAlarm() ? entry.readAlarm(store).alarm() : null,
+        entry.hasAnyFlag(InboxEntry.ACKNOWLEDGED_ALARM));
   }
 
   State getState(Outbox.Row row) {
@@ -90,7 +93,9 @@ record MessageViews(
         current != State.CANCELLED && entry.hasEverLeft(),
         progress.countMissed(),
         row.isLatest() && composer.canResend(progress),
-        entry.getId());
+        entry.getId(),
+        entry.getAlarm(),
+        progress.count(member -> entry.isAcknowledgedBy(member.subject())));
   }
 
   /** Returns the states of the message's latest attempt, unless this one never left. */
@@ -104,7 +109,8 @@ record MessageViews(
               member.contactId(),
               member.name(),
               isCancelled ? State.CANCELLED : progress.getState(member),
-              !isCancelled && progress.isLost(member)));
+              !isCancelled && progress.isLost(member),
+ row.entry().isAcknowledgedBy(member.subject())));
     }
     return recipients;
   }

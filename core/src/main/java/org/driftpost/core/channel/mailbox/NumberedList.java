@@ -52,6 +52,14 @@ final class NumberedList<E extends NumberedList.Element> {
     return firstIndex < elements.size() ? elements.get(firstIndex) : null;
   }
 
+  /** Returns the oldest element that matches, or null. */
+  @Nullable E findFirst(Predicate<E> filter) {
+    E first = findFirst();
+    List<E> page =
+        first == null ? List.of() : selectPage(first.getListNumber() - 1, true, 1, filter);
+    return page.isEmpty() ? null : page.get(0);
+  }
+
   /** Returns a copy of the elements that match, oldest first. */
   List<E> select(Predicate<E> filter) {
     return selectPage(Long.MIN_VALUE, true, Integer.MAX_VALUE, filter);

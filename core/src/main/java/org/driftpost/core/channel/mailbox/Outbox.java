@@ -33,6 +33,9 @@ final class Outbox {
   /** A full outbox frees one part in this many at once, so that scans are rare. */
   private static final int FREED_QUOTA_DIVISOR = 16;
 
+  /** Alarms may exceed the quota by one part in this many. */
+  private static final int ALARM_RESERVE_DIVISOR = 4;
+
   /** What the quota charges for the dispatcher's record of one pending copy. */
   private static final int TRANSMISSION_BYTES = RecordStore.getRecordBytes(48);
 
@@ -93,6 +96,8 @@ final class Outbox {
 
   /** Those with a delivery that their record lacks, for lack of space. */
   private final Set<OutboxEntry> unsaved = new LinkedHashSet<>(0);
+
+  private final Set<OutboxEntry> alarms = new LinkedHashSet<>(0);
 
   // Neither map is iterated. The first has the low 32 bits of each message's and attempt's ID.
   private final IntObjectHashMap<OutboxEntry> byShortId = new IntObjectHashMap<>();
@@ -216,6 +221,13 @@ final class Outbox {
     return entries;
   }
 
+  /** Returns the listed alarms, by the list number of their latest attempts. */
+  List<OutboxEntry> listAlarms() {
+    List<OutboxEntry> entries = new ArrayList<>(alarms);
+    entries.sort(ORDER);
+    return entries;
+  }
+
   List<OutboxEntry> listVoided(long conversationId) {
     List<OutboxEntry> entries = select(conversationId, history -> history.voided);
     entries.removeIf(entry -> !entry.hasVoid());
@@ -241,12 +253,13 @@ final class Outbox {
   }
 
   /** Frees the quota for a message with {@code addedBytes} and its copies, or refuses. */
-  void requireQuota(int addedBytes, long addedCopyBytes, @Nullable OutboxEntry resent) {
+  void requireQuota(int addedBytes, long addedCopyBytes, boolean isAlarm, @Nullable OutboxEntry resent) {
     long neededBytes = addedBytes + addedCopyBytes;
     long quotaBytes = getQuotaBytes();
     if (recordBytes + copyBytes + neededBytes > quotaBytes) {
       List<OutboxEntry> history = new ArrayList<>();
-      if (countRetainedBytes(history) + neededBytes > quotaBytes) {
+      long reserveBytes = isAlarm ? quotaBytes / ALARM_RESERVE_DIVISOR : 0;
+      if (countRetainedBytes(history) + neededBytes > quotaBytes + reserveBytes) {
         throw new RefusedException(
             "store_full",
             "the store is full: "
@@ -303,15 +316,18 @@ final class Outbox {
     return findRetainedProgress(entry, seconds) != null;
   }
 
-  /** A refused message stays until it expires, because its entry is the only report of the loss. */
+  /**
+   * A refused message stays until it expires, because its entry is the only report of the loss. So
+   * does a delivered alarm, until a person has acknowledged it.
+   */
   private @Nullable Progress findRetainedProgress(OutboxEntry entry, long seconds) {
     if (!entry.isListed()
         || entry.getLatest().expirySeconds() <= seconds
-        || (!entry.isToGroup() && entry.getDeliveries().isHeldBy(RecipientTable.CONTACT))) {
+        || (!entry.isToGroup() && !entry.isOpenAlarm() && entry.getDeliveries().isHeldBy(RecipientTable.CONTACT))) {
       return null;
     }
     Progress progress = computeProgress(entry, seconds);
-    return progress.isPending() || progress.countRefusals() > 0 || entry.awaitsOwner()
+    return progress.isPending() || progress.countRefusals() > 0 || entry.awaitsOwner() || (entry.isOpenAlarm() && progress.countDelivered() > 0)
         ? progress
         : null;
   }
@@ -379,6 +395,7 @@ final class Outbox {
     }
     removeOldAttempts(entry, 1);
     entry.addFlags(OutboxEntry.DELETED);
+    entry.setAlarm(null);
     handleUnlisted(entry);
     saveBody(entry, new byte[0]);
     updateSets(entry);
@@ -442,6 +459,7 @@ final class Outbox {
   }
 
   private void handleUnlisted(OutboxEntry entry) {
+    alarms.remove(entry);
     rows.handleRemoval();
     getHistory(entry).listed.handleRemoval();
     byIdempotencyHash.remove(entry.getIdempotencyHash());
@@ -464,6 +482,9 @@ final class Outbox {
     byShortId.put((int) attempt.id(), entry);
     if (entry.isListed()) {
       rows.add(Row.create(entry, attempt));
+      if (entry.getAlarm() != null) {
+        alarms.add(entry);
+      }
       if (entry.getIdempotencyHash() != 0) {
         byIdempotencyHash.put(entry.getIdempotencyHash(), entry);
       }

@@ -1,5 +1,8 @@
 package org.driftpost.core.channel.mailbox;
 
+import java.util.BitSet;
+import java.util.Arrays;
+import org.driftpost.core.channel.api.Alarm;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -122,6 +125,7 @@ public final class OutboxEntry implements NumberedList.Element {
   /** The state of the group whose members the message is for; null in a private one. */
   private final @Nullable GroupHead audience;
 
+  private @Nullable SentAlarm sentAlarm;
   private long idempotencyHash;
   private int flags;
   private int textLength;
@@ -174,6 +178,32 @@ public final class OutboxEntry implements NumberedList.Element {
 
   Deliveries getDeliveries() {
     return deliveries;
+  }
+
+  @Nullable Alarm getAlarm() {
+    return sentAlarm == null ? null : sentAlarm.alarm();
+  }
+
+  void setAlarm(@Nullable Alarm alarm) {
+    sentAlarm = alarm == null ? null : new SentAlarm(alarm, new BitSet(0));
+  }
+
+  /** Returns whether it is an alarm that no person has acknowledged. */
+  boolean isOpenAlarm() {
+    return sentAlarm != null && sentAlarm.acknowledgedSlots().isEmpty();
+  }
+
+  /** Returns whether a person has acknowledged the alarm on a device of {@code subject}. */
+  boolean isAcknowledgedBy(long subject) {
+    SentAlarm sent = sentAlarm;
+    return sent != null
+        && Arrays.stream(deliveries.getTable().getIndexes(subject))
+            .anyMatch(sent.acknowledgedSlots()::get);
+  }
+
+  /** The caller saves the body. */
+  void markAcknowledged(int slotIndex) {
+    Objects.requireNonNull(sentAlarm, "the message is no alarm").acknowledgedSlots().set(slotIndex);
   }
 
   /** Returns a copy, oldest first. */
@@ -299,6 +329,7 @@ public final class OutboxEntry implements NumberedList.Element {
         attempt.expirySeconds(),
         hasEarlierCopy,
         attempt.urgent(),
+        getAlarm(),
         group);
   }
 
@@ -393,6 +424,7 @@ public final class OutboxEntry implements NumberedList.Element {
           Attempt.encodeHead(audience, output);
           Fields.putVarints(output, idempotencyHash, earlier.size() + 1);
           getAttempts().forEach(attempt -> attempt.encode(output, header));
+          SentAlarm.encode(sentAlarm, output);
           deliveries.encodeBody(output);
         });
   }
@@ -410,6 +442,7 @@ public final class OutboxEntry implements NumberedList.Element {
       attempts.add(Attempt.decode(input, header));
     } while (attempts.size() < attemptCount);
 
+    SentAlarm sentAlarm = SentAlarm.decode(input);
     long state = store.records.getState(recordId);
     Deliveries deliveries = new Deliveries(tables.apply(header.conversationId()));
     deliveries.decode(input, state >>> (VOID_COUNTER_BITS + FLAG_BITS));
@@ -418,6 +451,7 @@ public final class OutboxEntry implements NumberedList.Element {
     OutboxEntry entry =
         new OutboxEntry(
             header, attempts, audience, deliveries, idempotencyHash, flags, voidCounter);
+    entry.sentAlarm = sentAlarm;
     entry.recordId = recordId;
     entry.textLength = textLength;
     return entry;

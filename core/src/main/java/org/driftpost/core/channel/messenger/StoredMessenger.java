@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.messenger;
 
+import org.driftpost.core.channel.api.Alarm;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -201,13 +202,24 @@ public record StoredMessenger(
   @Override
   public long send(
       String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, boolean urgent) {
+    return send(name, text, ttlSeconds, idempotencyKey, urgent, null);
+  }
+
+  @Override
+  public long sendAlarm(
+      String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, Alarm alarm) {
+    return send(name, text, ttlSeconds, idempotencyKey, true, alarm);
+  }
+
+  private long send(
+      String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, boolean urgent, @Nullable Alarm alarm) {
     SentMessage existing = getMessages().findSent(idempotencyKey);
     if (existing != null) {
       return existing.id();
     }
     MessageCommands.checkMessage(text, ttlSeconds);
     return call(
-        () -> getMessages().send(getWritableId(name), text, ttlSeconds, idempotencyKey, urgent));
+        () -> getMessages().send(getWritableId(name), text, ttlSeconds, idempotencyKey, urgent, alarm));
   }
 
   private long getWritableId(String name) {
@@ -222,6 +234,41 @@ public record StoredMessenger(
               + "': an internal error has suspended it");
     }
     return id;
+  }
+
+  @Override
+  public void acknowledgeAlarm(long messageId) {
+    refresh();
+    mailbox.getAlarms().acknowledge(messageId);
+    commit();
+  }
+
+  @Override
+  public List<ReceivedMessage> listOpenAlarms(int maxCount) {
+    return mailbox.getAlarms().listOpen(maxCount);
+  }
+
+  @Override
+  public List<SentMessage> listSentAlarms() {
+    clock.update();
+    return mailbox.getAlarms().listSent();
+  }
+
+  @Override
+  public List<Contact> listAlarmRecipients() {
+    List<Contact> recipients = new ArrayList<>();
+    for (long id : mailbox.getAlarms().listRecipientIds()) {
+      recipients.add(Objects.requireNonNull(views.findContact(id)));
+    }
+    return recipients;
+  }
+
+  @Override
+  public void setAlarmRecipients(List<Long> contactIds) {
+    List<Long> ids = new ArrayList<>(contactIds);
+    ids.replaceAll(views::getId);
+    mailbox.getAlarms().setRecipientIds(ids);
+    store.commit();
   }
 
   @Override

@@ -37,6 +37,9 @@ public record Dispatcher(
       2 * RecordStore.getRecordBytes(Envelope.MAX_BYTES)
           + RecordStore.getRecordBytes(Transmission.TYPICAL_BYTES);
 
+  /** The space that ordinary messages leave free, so that a full store can still send an alarm. */
+  public static final int ALARM_RESERVE_BYTES = 4096;
+
   /** The place of an item's latest envelope. */
   public record Position(int space, int index, boolean hasLeft) {}
 
@@ -206,7 +209,7 @@ public record Dispatcher(
   /** Returns the IDs of what may pass to the device directly: the due items, then the covered. */
   public List<Long> listDirectIds(Device device) {
     List<Long> ids = new ArrayList<>();
-    transmissions.getAll(device).forEach(transmission -> ids.add(transmission.item.id()));
+    transmissions.getAll(device).stream().sorted(Transmission.URGENT_FIRST).forEachOrdered(transmission -> ids.add(transmission.item.id()));
     traffics.forEachCovered(device, (traffic, item) -> ids.add(item.id()));
     return ids;
   }

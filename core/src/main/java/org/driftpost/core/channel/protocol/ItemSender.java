@@ -112,6 +112,7 @@ public final class ItemSender {
     boolean isScan = queue.scanSeconds <= nowSeconds;
     List<Transmission> examined = new ArrayList<>(isScan ? queue.getAll() : queue.added);
     queue.added.clear();
+    examined.sort(Transmission.URGENT_FIRST);
     Run run = new Run(channel, queue);
     examined.removeIf(transmission -> !run.examine(transmission));
     run.flush();

@@ -118,7 +118,7 @@ public record MarkerSender(
             Math.min(clock.getNowSeconds(), (epoch + 1L) * Epochs.EPOCH_SECONDS - 1));
     for (int zone : destinations) {
       if (signatureKey != null) {
-        sealer.sendShared(chain.keys, packet, 0, epoch, zone, index);
+        sealer.sendShared(chain.keys, packet, 0, epoch, zone, index, Priority.ORDINARY);
       } else {
         int zoneSpace = AddressSpace.pack(epoch, zones.getSpaceZone(zone));
         sealer.sendAt(

@@ -58,6 +58,9 @@ public record Sealer(
     }
   }
 
+  /** Every urgent envelope has this class, so its length tells carriers nothing about an alarm. */
+  static final int URGENT_SIZE_CLASS = Envelope.SIZE_CLASS_COUNT - 1;
+
   static int getCapacityBytes(int sizeClass) {
     return Envelope.getSizeClassBytes(sizeClass) - OVERHEAD_BYTES;
   }
@@ -132,12 +135,15 @@ public record Sealer(
 
   /** Sends on a {@link SharedChannel}, whose addresses have no vaccine, and returns the address. */
   public long sendShared(
-      KeyChain keys, Packet packet, long defaultStream, int epoch, int zone, int index) {
+      KeyChain keys, Packet packet, long defaultStream, int epoch, int zone, int index, Priority priority) {
     byte[] epochKey = keys.deriveEpochKey(epoch);
     long address =
         computeSecret(epochKey, AddressSpace.pack(epoch, zones.getSpaceZone(zone)), index);
-    carrier.addOwnEnvelope(
-        encrypt(new Payload(packet, defaultStream), epochKey, address, zone), Priority.ORDINARY);
+    Payload payload =
+        priority == Priority.URGENT
+            ? new Payload(List.of(packet), URGENT_SIZE_CLASS, defaultStream)
+            : new Payload(packet, defaultStream);
+    carrier.addOwnEnvelope(encrypt(payload, epochKey, address, zone), priority);
     return address;
   }
 

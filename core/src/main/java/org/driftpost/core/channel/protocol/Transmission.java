@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.protocol;
 
+import java.util.Comparator;
 import com.carrotsearch.hppc.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -20,6 +21,10 @@ final class Transmission {
 
   /** The length of a record with envelopes to two zones. */
   static final int TYPICAL_BYTES = 84;
+
+  /** For a stable sort, so that no backlog holds an urgent message back. */
+  static final Comparator<Transmission> URGENT_FIRST =
+      Comparator.comparing(transmission -> !transmission.isUrgent());
 
   /** No chain has this number. */
   static final int NO_CHAIN = Integer.MAX_VALUE;
@@ -102,8 +107,12 @@ final class Transmission {
     return addresses.lastIndexOf(address) >= Math.max(0, addresses.size() - latestCount);
   }
 
+  boolean isUrgent() {
+    return item.kind() == Item.Kind.URGENT_MESSAGE;
+  }
+
   Priority getPriority() {
-    return item.kind() == Item.Kind.URGENT_MESSAGE ? Priority.URGENT : Priority.ORDINARY;
+    return isUrgent() ? Priority.URGENT : Priority.ORDINARY;
   }
 
   /** Returns whether its record counts toward the share of notices and list copies. */

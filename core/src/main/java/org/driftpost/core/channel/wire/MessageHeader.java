@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.wire;
 
+import org.driftpost.core.channel.api.Alarm;
 import java.nio.ByteBuffer;
 import org.driftpost.core.channel.api.Messenger;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param attemptSeconds when the owner sent or resent it
  * @param expirySeconds the end of that attempt, which may follow the end of the packet
  * @param hasEarlierCopy whether a copy may have left for another incarnation of the recipient
+ * @param alarm null unless it is one
  * @param group null in a private message, and in a list's shared envelope
  */
 public record MessageHeader(
@@ -25,6 +27,7 @@ public record MessageHeader(
     long expirySeconds,
     boolean hasEarlierCopy,
     boolean urgent,
+    @Nullable Alarm alarm,
     @Nullable GroupOption group) {
   /** The largest {@link #sequence}, which takes 4 bytes. */
   public static final int MAX_SEQUENCE = (1 << 28) - 1;
@@ -55,6 +58,7 @@ public record MessageHeader(
         expirySeconds,
         hasEarlierCopy,
         urgent,
+        alarm,
         option);
   }
 

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.wire;
 
+import org.driftpost.core.channel.api.Alarm;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -104,7 +105,13 @@ final class PacketDecoder {
         expirySeconds,
         has(PacketOption.EARLIER_COPY),
         has(PacketOption.URGENT),
+        has(PacketOption.ALARM) ? readAlarm() : null,
         group);
+  }
+
+  private Alarm readAlarm() {
+    ByteBuffer position = values.get(PacketOption.POSITION);
+    return new Alarm(position == null ? null : AlarmFields.getPosition(position));
   }
 
   private boolean isValid(Packet packet) {

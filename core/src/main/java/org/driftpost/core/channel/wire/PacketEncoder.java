@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.wire;
 
+import org.driftpost.core.channel.api.Alarm;
 import java.nio.ByteBuffer;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.envelope.Envelope;
@@ -71,6 +72,13 @@ final class PacketEncoder {
     }
     putFlag(PacketOption.EARLIER_COPY, message.hasEarlierCopy(), output);
     putFlag(PacketOption.URGENT, message.urgent(), output);
+    Alarm alarm = message.alarm();
+    putFlag(PacketOption.ALARM, alarm != null, output);
+    Alarm.Coordinates position = alarm == null ? null : alarm.position();
+    if (position != null) {
+      AlarmFields.putPosition(
+          PacketOption.POSITION.putPrefix(output, AlarmFields.POSITION_BYTES), position);
+    }
   }
 
   private static void encodeChannelOptions(Packet packet, ByteBuffer output) {

@@ -29,9 +29,8 @@ enum PacketOption {
   URGENT,
   /** The ID of the latest text table that the sender has. */
   TEXT_TABLE,
-  /** Reserved. A reader that skips it shows an urgent message. */
   ALARM,
-  /** Reserved. */
+  /** Of an alarm's author. */
   POSITION,
   /** Stands for each higher tag. */
   UNKNOWN;
