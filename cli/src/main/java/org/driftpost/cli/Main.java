@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.driftpost.cli.demo.DemoCommand;
+import org.driftpost.cli.node.AlarmCommand;
 import org.driftpost.cli.node.BackupCommand;
 import org.driftpost.cli.node.ChatCommand;
 import org.driftpost.cli.node.ClockCommand;
@@ -68,6 +69,7 @@ public final class Main {
     GroupCommand.class,
     MailboxCommands.class,
     MessageCommand.class,
+    AlarmCommand.class,
     ConversationCommand.class,
     CursorCommand.class,
     StatusCommand.class,

@@ -66,10 +66,15 @@ public final class MailboxCommands {
               description =
                   "Makes a repeat of this command print the first ID and send nothing new.")
           @Nullable String key,
+      @Option(names = "--urgent", description = "Also flood the message. At most 3 in 24 hours.")
+          boolean urgent,
       @Option(
-              names = "--urgent",
-              description = "Also flood the message. At most 3 in 24 hours, each to one contact.")
-          boolean urgent) {
+              names = "--alarm",
+              description =
+                  "An urgent message that sounds, and stays on top until a person acknowledges it.")
+          boolean alarm,
+      @Mixin AlarmCommand.PositionOption position) {
+    node.checkUsage(alarm || !position.isSet(), "--position needs --alarm");
     boolean batch = recipients != null || recipientFiles != null;
     List<String> words = operands == null ? List.of() : operands;
     node.checkUsage(
@@ -84,7 +89,7 @@ public final class MailboxCommands {
         createObject().put("text", words.get(batch ? 0 : 1)).put("ttl_seconds", ttlSeconds);
     // With a key, the client can safely repeat a request whose answer was lost.
     request.put("idempotency_key", key == null ? UUID.randomUUID().toString() : key);
-    request.put("urgent", urgent);
+    position.addParameters(request.put("urgent", urgent).put("alarm", alarm));
     if (!batch) {
       request.put("to", words.get(0));
       node.printFields(node.execute(Route.SEND_MESSAGE, request), "%s", "id");
@@ -153,6 +158,7 @@ public final class MailboxCommands {
       node.printRecord(
           message,
           OutputLines.formatSender(message)
+              + OutputLines.formatUrgency(message)
               + OutputLines.formatDuplicateMark(message)
               + ": "
               + message.path("text").asText());

@@ -13,7 +13,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "message", description = "Delete, cancel and resend messages.")
+@Command(name = "message", description = "Delete, cancel, resend and acknowledge messages.")
 public final class MessageCommand {
   private static final String ID_HELP = "The message's ID, as 'inbox' and 'outbox' show it.";
 
@@ -52,8 +52,16 @@ public final class MessageCommand {
     JsonNode recipients = node.execute(Route.LIST_RECIPIENTS, createObject().put("id", id));
     for (JsonNode recipient : recipients) {
       String note = recipient.path("lost").asBoolean() ? OutputLines.LOST_NOTE : "";
+      note += recipient.path("acknowledged").asBoolean() ? " (acknowledged)" : "";
       node.printFields(recipient, "%s  %s" + note, "name", "state");
     }
+  }
+
+  @Command(name = "acknowledge", description = "Tell an alarm's sender that a person has seen it.")
+  void acknowledgeAlarm(
+      @Mixin NodeSession node, @Parameters(paramLabel = "ID", description = ID_HELP) String id) {
+    node.executeAndPrint(
+        Route.ACKNOWLEDGE_ALARM, createObject().put("id", id), "Acknowledged the alarm.");
   }
 
   @Command(name = "cancel", description = "Withdraw a queued message, of which no copy has left.")

@@ -59,9 +59,12 @@ final class OutputLines {
         message.has("from")
             ? "from "
                 + formatSender(message)
+                + formatUrgency(message)
                 + formatDuplicateMark(message)
                 + (message.path("late").asBoolean() ? " (late)" : "")
-            : formatFields(message, "%-11s  to %s", "state", "to") + describeProgress(message);
+            : formatFields(message, "%-11s  to %s", "state", "to")
+                + formatUrgency(message)
+                + describeProgress(message);
     return formatFields(message, "%s  %s  ", "id", "created")
         + party
         + formatFields(message, ": %s", "text");
@@ -76,6 +79,29 @@ final class OutputLines {
   static @Nullable String formatGapBefore(JsonNode message) {
     long count = message.path("missing_before_count").asLong();
     return count == 0 ? null : formatGap(count, message.path("from").asText());
+  }
+
+  /** Returns the mark of an alarm or of another urgent message, or the empty string. */
+  static String formatUrgency(JsonNode message) {
+    if (!message.path("alarm").asBoolean()) {
+      return message.path("urgent").asBoolean() ? " (urgent)" : "";
+    }
+    String position =
+        message.hasNonNull("latitude")
+            ? String.format(
+                Locale.ROOT,
+                " at %.6f,%.6f",
+                message.path("latitude").asDouble(),
+                message.path("longitude").asDouble())
+            : "";
+    int count = message.path("acknowledged_count").asInt();
+    String state =
+        count > 0 && message.path("recipient_count").asInt() > 1
+            ? "acknowledged by " + count
+            : count > 0 || message.path("acknowledged").asBoolean()
+                ? "acknowledged"
+                : "not acknowledged";
+    return " (ALARM" + position + ", " + state + ")";
   }
 
   static String formatDuplicateMark(JsonNode message) {

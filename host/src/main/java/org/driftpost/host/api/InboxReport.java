@@ -10,6 +10,7 @@ record InboxReport(InboxStatus status) {
     return Json.createObject()
         .put("used_percent", getUsedPercent())
         .put("possible_duplicate_count", status.possibleDuplicateCount())
+        .put("open_alarm_count", status.openAlarmCount())
         .put("blocking_cursor", status.blockingCursor().isEmpty() ? null : status.blockingCursor());
   }
 
@@ -20,6 +21,7 @@ record InboxReport(InboxStatus status) {
   }
 
   void addWarnings(ArrayNode warnings) {
+    Warning.ALARMS_OPEN.addIf(status.openAlarmCount() > 0, warnings, status.openAlarmCount());
     String cursor = status.blockingCursor();
     String advice =
         cursor.isEmpty()

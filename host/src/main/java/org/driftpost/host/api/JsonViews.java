@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.AbstractList;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.bouncycastle.util.Pack;
 import org.bouncycastle.util.encoders.Hex;
 import org.driftpost.core.Node;
 import org.driftpost.core.NodeStatus;
+import org.driftpost.core.channel.api.Alarm;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Conversation;
 import org.driftpost.core.channel.api.ReceivedMessage;
@@ -159,7 +161,22 @@ public final class JsonViews {
         .put("first_id", formatId(message.firstId()))
         .put("possible_duplicate", message.possibleDuplicate())
         .put("urgent", message.urgent())
-        .put("author", message.author().equals(message.from()) ? null : message.author());
+        .put("author", message.author().equals(message.from()) ? null : message.author())
+        .put("acknowledged", message.acknowledged())
+        .setAll(describeAlarm(message.alarm()));
+  }
+
+  private static ObjectNode describeAlarm(@Nullable Alarm alarm) {
+    Alarm.Coordinates position = alarm == null ? null : alarm.position();
+    return Json.createObject()
+        .put("alarm", alarm != null)
+        .put("latitude", position == null ? null : toDecimal(position.latitudeMicrodegrees()))
+        .put("longitude", position == null ? null : toDecimal(position.longitudeMicrodegrees()));
+  }
+
+  /** A double near 0 would be written with an exponent. */
+  private static BigDecimal toDecimal(int microdegrees) {
+    return BigDecimal.valueOf(microdegrees, 6);
   }
 
   static ObjectNode toJson(SentMessage message) {
@@ -182,7 +199,9 @@ public final class JsonViews {
         .put("urgent", message.urgent())
         .put("has_left", message.hasLeft())
         .put("can_cancel", message.state() == SentMessage.State.QUEUED && !message.resent())
-        .put("can_resend", message.canResend());
+        .put("can_resend", message.canResend())
+        .put("acknowledged_count", message.acknowledgedCount())
+        .setAll(describeAlarm(message.alarm()));
   }
 
   static ObjectNode toJson(SentMessage.Recipient recipient) {
@@ -190,7 +209,8 @@ public final class JsonViews {
         .put("contact_id", formatId(recipient.contactId()))
         .put("name", recipient.name())
         .put("state", formatName(recipient.state()))
-        .put("lost", recipient.lost());
+        .put("lost", recipient.lost())
+        .put("acknowledged", recipient.acknowledged());
   }
 
   static ObjectNode toJson(Conversation conversation) {

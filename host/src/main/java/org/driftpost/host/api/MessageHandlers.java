@@ -23,6 +23,7 @@ import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,7 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
       Arrays.asList("unknown_contact", "contact_blocked", "resend_too_late");
 
   /** A key that is reused for another contact or text must not make that message vanish. */
-  private static String scopeKey(long contactId, String key, String text) {
+  static String scopeKey(long contactId, String key, String text) {
     // No name is empty, so this differs from every key that is scoped by name.
     return String.join("\0", "", formatId(contactId), key, text);
   }
@@ -61,8 +62,14 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
             "ttl_seconds", Messenger.MAX_TTL_SECONDS, Messenger.DEFAULT_TTL_SECONDS);
     String key = parameters.getIdempotencyKey();
     Contact contact = parameters.getContact(messenger, "to", "contact_id");
-    byte[] bytes = MessageText.encodeForSending(text);
     boolean urgent = parameters.getFlag("urgent");
+    if (parameters.getFlag("alarm")) {
+      return new AlarmHandlers(messenger, parameters).sendAlarm(contact, ttlSeconds);
+    }
+    if (parameters.has("latitude") || parameters.has("longitude")) {
+      throw new MalformedDataException("parameters 'latitude' and 'longitude' need 'alarm'");
+    }
+    byte[] bytes = MessageText.encodeForSending(text);
     if (key == null) {
       return describeSend(
           messenger.send(contact.name(), bytes, ttlSeconds, null, urgent), contact.name());
@@ -213,7 +220,7 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
     return message;
   }
 
-  private static ObjectNode describeSend(long id, String name) {
+  static ObjectNode describeSend(long id, String name) {
     return Json.createObject().put("id", formatId(id)).put("to", name);
   }
 }

@@ -72,6 +72,7 @@ public final class NodeApi {
     Messenger messenger = node.getMessenger();
     ContactHandlers contacts = new ContactHandlers(messenger, parameters);
     MessageHandlers messages = new MessageHandlers(messenger, parameters);
+    AlarmHandlers alarms = new AlarmHandlers(messenger, parameters);
     ConversationHandlers conversations = new ConversationHandlers(messenger, parameters);
     CursorHandlers cursors = new CursorHandlers(messenger, parameters);
     return switch (route) {
@@ -97,6 +98,10 @@ public final class NodeApi {
           toArray(messenger.listRecipients(parameters.getId("id")), JsonViews::toJson);
       case LIST_GROUP_MEMBERS -> contacts.listGroupMembers();
       case SEND_MESSAGE -> messages.sendMessage();
+      case ACKNOWLEDGE_ALARM -> alarms.acknowledgeAlarm();
+      case LIST_ALARMS -> alarms.listAlarms();
+      case RAISE_ALARM -> alarms.raiseAlarm();
+      case SET_ALARM_RECIPIENTS -> alarms.setRecipients();
       case DELETE_MESSAGE -> messages.deleteMessage();
       case CANCEL_MESSAGE -> messages.cancelMessage();
       case RESEND_MESSAGES -> messages.resendMessages();

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 
 /** A condition that needs the owner's attention. Its lower-case name is its code in the API. */
 enum Warning {
+  ALARMS_OPEN(
+      "Alarms await an acknowledgment: %s. Run 'driftpost alarm list', and 'driftpost message acknowledge ID'."),
   OUTBOX_FULL("The outbox is nearly full. New messages may be refused."),
   INBOX_FULL(
       "The inbox is %s%% full, and at 100%% new messages wait in the network until they expire."

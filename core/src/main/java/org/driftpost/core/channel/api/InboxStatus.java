@@ -10,7 +10,8 @@ package org.driftpost.core.channel.api;
  * @param blockingCursor the named cursor that keeps the most messages from being freed, or ""
  * @param openAlarmCount the alarms that await an acknowledgment
  */
-public record InboxStatus(double usedShare, int possibleDuplicateCount, String blockingCursor, int openAlarmCount) {
+public record InboxStatus(
+    double usedShare, int possibleDuplicateCount, String blockingCursor, int openAlarmCount) {
   /** The {@link #usedShare} from which {@code status} warns. */
   public static final double WARNING_SHARE = 0.5;
 

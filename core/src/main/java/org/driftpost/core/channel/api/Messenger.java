@@ -159,8 +159,8 @@ public interface Messenger {
   }
 
   /**
-   * An {@code urgent} message is flooded as well. Refuses more than {@link
-   * #MAX_URGENT_PER_DAY} in 24 hours; one to a group counts once. A resend counts too, and is ordinary beyond that limit.
+   * An {@code urgent} message is flooded as well. Refuses more than {@link #MAX_URGENT_PER_DAY} in
+   * 24 hours; one to a group counts once. A resend counts too, and is ordinary beyond that limit.
    */
   long send(
       String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, boolean urgent);

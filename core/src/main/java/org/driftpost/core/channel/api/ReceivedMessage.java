@@ -1,7 +1,7 @@
 package org.driftpost.core.channel.api;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message in the inbox. Times are Unix seconds.

@@ -47,7 +47,8 @@ public record SentMessage(
    * @param lost whether it was delivered, and the contact has since restored a backup without it
    * @param acknowledged whether a person there has acknowledged the alarm
    */
-  public record Recipient(long contactId, String name, State state, boolean lost, boolean acknowledged) {}
+  public record Recipient(
+      long contactId, String name, State state, boolean lost, boolean acknowledged) {}
 
   /** What the sender knows about a message. */
   public enum State {

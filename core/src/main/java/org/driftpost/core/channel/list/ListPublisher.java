@@ -295,7 +295,15 @@ public record ListPublisher(
     Map<Integer, Long> timeoutsByZone = computeTimeouts(readers, message.endSeconds());
     List<SharedEnvelopes.ZoneEnvelope> envelopes = new ArrayList<>();
     for (int zone : destinations) {
-      long address = sealer.sendShared(chain.keys, signed, key.stream(), epoch, zone, index, messages.getPriority(message.id()));
+      long address =
+          sealer.sendShared(
+              chain.keys,
+              signed,
+              key.stream(),
+              epoch,
+              zone,
+              index,
+              messages.getPriority(message.id()));
       long timeoutSeconds = timeoutsByZone.getOrDefault(zones.getSpaceZone(zone), Epochs.NEVER);
       envelopes.add(new SharedEnvelopes.ZoneEnvelope(zone, address, timeoutSeconds));
       listener.onEnvelopeCreated(packet.getId(), address, zone);

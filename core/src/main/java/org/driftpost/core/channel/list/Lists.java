@@ -77,7 +77,8 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
     for (OwnedList list : owned.values()) {
       for (SharedEnvelopes shared : list.listEnvelopes()) {
         for (SharedEnvelopes.ZoneEnvelope envelope : shared.envelopes()) {
-          if (!carrier.reloadOwnEnvelope(envelope.address(), messages.getPriority(shared.itemId()))) {
+          if (!carrier.reloadOwnEnvelope(
+              envelope.address(), messages.getPriority(shared.itemId()))) {
             erasedItemIds.add(shared.itemId());
           }
         }

@@ -1,9 +1,9 @@
 package org.driftpost.core.channel.mailbox;
 
-import org.driftpost.core.channel.api.Alarm;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.driftpost.core.channel.api.Alarm;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.channel.contact.Directory;
@@ -46,7 +46,13 @@ record Composer(
   private static final int MAX_ATTEMPT_COUNT = 64;
 
   /** Returns the message's ID. An {@code alarm} beyond its allowance loses {@code urgent}. */
-  long send(long id, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, boolean urgent, @Nullable Alarm alarm) {
+  long send(
+      long id,
+      byte[] text,
+      int ttlSeconds,
+      @Nullable String idempotencyKey,
+      boolean urgent,
+      @Nullable Alarm alarm) {
     Kind kind = directory.getKind(id);
     directory.checkWritable(id);
     GroupHead head = kind == Kind.PRIVATE ? null : directory.getHead(id);
@@ -168,7 +174,8 @@ record Composer(
             state.takeListNumber(),
             nowSeconds,
             expirySeconds,
-            (isAlarm || previous.urgent()) && state.tryTakeAllowance(isAlarm, clock.getNowSeconds()),
+            (isAlarm || previous.urgent())
+                && state.tryTakeAllowance(isAlarm, clock.getNowSeconds()),
             entry.isToGroup() ? directory.getHead(id) : null,
             null);
     markDue(entry);
@@ -341,8 +348,8 @@ record Composer(
   }
 
   /**
-   * A list's copies wait for their share of the store, so its send reserves one. So does an alarm's,
-   * which may take the space that others leave free.
+   * A list's copies wait for their share of the store, so its send reserves one. So does an
+   * alarm's, which may take the space that others leave free.
    */
   private void requireStoreSpace(Kind kind, int recipientCount, int bodyLength, boolean isAlarm) {
     int recordBytes = 2 * RECORD_OVERHEAD_BYTES + bodyLength;

@@ -1,11 +1,9 @@
 package org.driftpost.core.channel.mailbox;
 
-import org.driftpost.core.channel.protocol.Dispatcher;
-import java.util.Arrays;
-import org.driftpost.core.channel.api.Alarm;
 import com.carrotsearch.hppc.BitMixer;
 import com.carrotsearch.hppc.LongHashSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,8 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.driftpost.core.channel.api.Alarm;
 import org.driftpost.core.channel.api.InboxStatus;
 import org.driftpost.core.channel.contact.Directory;
+import org.driftpost.core.channel.protocol.Dispatcher;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
@@ -115,8 +115,7 @@ final class Inbox {
     ReceivedAlarm received = alarm == null ? null : new ReceivedAlarm(alarm, ReceivedAlarm.NONE);
     int bodyLength = new InboxEntry(header, 0, 0).encode(text, received).length;
     boolean isInQuota = freeSpace(header, RecordStore.getRecordBytes(bodyLength));
-    boolean isInReserve =
-        !isInQuota && quota.hasReserve(header.deviceId(), flags);
+    boolean isInReserve = !isInQuota && quota.hasReserve(header.deviceId(), flags);
     int freeBytes = alarm == null ? Dispatcher.ALARM_RESERVE_BYTES : 0;
     if (!(isInQuota || isInReserve) || !store.reserveSpace(bodyLength + freeBytes)) {
       return false;
@@ -165,7 +164,9 @@ final class Inbox {
   /** Returns the alarms for which {@link #isOpenAlarm} holds, oldest first. */
   List<InboxEntry> listOpenAlarms() {
     List<InboxEntry> open = new ArrayList<>(0);
-    alarmsByDevice.keySet().forEach(id -> open.addAll(selectStored(alarmsByDevice, id, this::isOpenAlarm)));
+    alarmsByDevice
+        .keySet()
+        .forEach(id -> open.addAll(selectStored(alarmsByDevice, id, this::isOpenAlarm)));
     open.sort(Comparator.comparingLong(InboxEntry::getListNumber));
     return open;
   }
@@ -271,7 +272,8 @@ final class Inbox {
       // An acknowledgment may still be due. The position is erased with the text.
       ReceivedAlarm alarm =
           entry.isAlarm()
-              ? new ReceivedAlarm(Alarm.WITHOUT_POSITION, entry.readAlarm(store).informedIncarnation())
+              ? new ReceivedAlarm(
+                  Alarm.WITHOUT_POSITION, entry.readAlarm(store).informedIncarnation())
               : null;
       entry.save(store, NO_TEXT, alarm);
       quota.add(entry);
@@ -294,7 +296,9 @@ final class Inbox {
 
     long limitSeconds = state.getLimitSeconds(clock.getConfirmedSeconds());
     store.removeInParts(
-        messages.select(entry -> entry.getHeader().deliveredSeconds() < limitSeconds && !isOpenAlarm(entry)), this::evict);
+        messages.select(
+            entry -> entry.getHeader().deliveredSeconds() < limitSeconds && !isOpenAlarm(entry)),
+        this::evict);
 
     for (Map<Long, List<InboxEntry>> index : Arrays.asList(byDevice, alarmsByDevice)) {
       index.values().forEach(entries -> entries.removeIf(entry -> !entry.isStored()));

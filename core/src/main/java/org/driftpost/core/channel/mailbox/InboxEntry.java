@@ -1,12 +1,12 @@
 package org.driftpost.core.channel.mailbox;
 
-import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.MessageHeader;
 import org.driftpost.core.store.RecordType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A received message and its record, which is also its deduplication entry. The text stays on disk.

@@ -23,13 +23,14 @@ final class InboxQuota {
   /** In a full inbox, expired entries without a text take at most one part in this many. */
   private static final int TOMBSTONE_QUOTA_DIVISOR = 8;
 
-
   private final ChannelStore store;
   private final NodeClock clock;
   private final Cursors cursors;
   private long usedBytes;
 
-  /** By device: the bytes of its pinned entries, and its messages and open alarms in the reserve. */
+  /**
+   * By device: the bytes of its pinned entries, and its messages and open alarms in the reserve.
+   */
   private final LongLongHashMap pinnedBytes = new LongLongHashMap(0);
 
   private final LongIntHashMap reserveCounts = new LongIntHashMap(0);
@@ -68,7 +69,10 @@ final class InboxQuota {
     } else if (!entry.isListed()) {
       claim = InboxEntry.Claim.EXPIRED_TOMBSTONE;
     } else {
-      claim = entry.isConsumed() && !entry.hasAnyFlag(InboxEntry.OPEN_ALARM) ? InboxEntry.Claim.RELEASED : InboxEntry.Claim.PINNED;
+      claim =
+          entry.isConsumed() && !entry.hasAnyFlag(InboxEntry.OPEN_ALARM)
+              ? InboxEntry.Claim.RELEASED
+              : InboxEntry.Claim.PINNED;
     }
     entry.setClaim(claim);
     if (claim != previous && claim != InboxEntry.Claim.PINNED) {

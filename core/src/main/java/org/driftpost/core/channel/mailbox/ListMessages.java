@@ -1,6 +1,5 @@
 package org.driftpost.core.channel.mailbox;
 
-import org.driftpost.core.channel.state.Carrier.Priority;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.driftpost.core.channel.device.SendStream;
 import org.driftpost.core.channel.mailbox.RecipientTable.Slot;
 import org.driftpost.core.channel.protocol.Item;
 import org.driftpost.core.channel.protocol.Outcome;
+import org.driftpost.core.channel.state.Carrier.Priority;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.GroupOption;
 import org.driftpost.core.channel.wire.MessageHeader;

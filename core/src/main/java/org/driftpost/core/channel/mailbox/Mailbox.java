@@ -66,7 +66,8 @@ public final class Mailbox implements Reconcilable {
         new Composer(
             store, clock, random, identity, changes, directory, state, orders, outbox, inbox);
     MessageViews views =
-        new MessageViews(store, clock, carrier, devices, directory, state, gaps, inbox, outbox, composer);
+        new MessageViews(
+            store, clock, carrier, devices, directory, state, gaps, inbox, outbox, composer);
     conversations =
         new Conversations(clock, changes, directory, inbox, outbox, gaps, drafts, views);
     commands =
@@ -75,12 +76,14 @@ public final class Mailbox implements Reconcilable {
     alarms = new AlarmCommands(clock, directory, state, inbox, outbox, views);
     Routes routes = new Routes(directory);
     listMessages = new ListMessages(store, clock, directory, routes, outbox, orders, receiver);
-    MessageTraffic messages = new MessageTraffic(
-                store, clock, changes, directory, routes, outbox, inbox, receiver, coverage);
+    MessageTraffic messages =
+        new MessageTraffic(
+            store, clock, changes, directory, routes, outbox, inbox, receiver, coverage);
     traffic =
         Arrays.asList(
             messages,
-            new AlarmAcknowledgments(store, clock, changes, directory, routes, outbox, inbox, messages),
+            new AlarmAcknowledgments(
+                store, clock, changes, directory, routes, outbox, inbox, messages),
             new Voids(changes, directory, routes, outbox),
             new LossQueries(clock, changes, receipts, routes, outbox, inbox));
   }

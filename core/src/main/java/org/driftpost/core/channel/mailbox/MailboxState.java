@@ -39,8 +39,10 @@ public final class MailboxState {
   /** The latest date that the owner has confirmed, or 0. */
   private long confirmedDateSeconds;
 
-  private DailyAllowance urgentAllowance = new DailyAllowance(new int[Messenger.MAX_URGENT_PER_DAY]);
-  private DailyAllowance alarmAllowance = new DailyAllowance(new int[Messenger.MAX_FLOODED_ALARMS_PER_DAY]);
+  private DailyAllowance urgentAllowance =
+      new DailyAllowance(new int[Messenger.MAX_URGENT_PER_DAY]);
+  private DailyAllowance alarmAllowance =
+      new DailyAllowance(new int[Messenger.MAX_FLOODED_ALARMS_PER_DAY]);
   private long[] alarmRecipientIds = Fields.NO_LONGS;
 
   /** The latest expiry and time of writing of a message whose ID has been forgotten. */

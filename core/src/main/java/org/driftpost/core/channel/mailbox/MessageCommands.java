@@ -1,6 +1,5 @@
 package org.driftpost.core.channel.mailbox;
 
-import org.driftpost.core.channel.api.Alarm;
 import com.carrotsearch.hppc.LongHashSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import org.driftpost.core.channel.api.Alarm;
 import org.driftpost.core.channel.api.InboxStatus;
 import org.driftpost.core.channel.api.MessageQuery;
 import org.driftpost.core.channel.api.Messenger;
@@ -51,7 +51,12 @@ public record MessageCommands(
   }
 
   public long send(
-      long id, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, boolean urgent, @Nullable Alarm alarm) {
+      long id,
+      byte[] text,
+      int ttlSeconds,
+      @Nullable String idempotencyKey,
+      boolean urgent,
+      @Nullable Alarm alarm) {
     return composer.send(id, text, ttlSeconds, idempotencyKey, urgent, alarm);
   }
 

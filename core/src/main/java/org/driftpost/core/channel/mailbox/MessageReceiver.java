@@ -114,9 +114,12 @@ record MessageReceiver(
       int flags =
           (mayRepeat ? InboxEntry.POSSIBLE_DUPLICATE : 0)
               | (message.urgent() ? InboxEntry.URGENT : 0)
- | (message.alarm() != null ? InboxEntry.URGENT | InboxEntry.OPEN_ALARM : 0);
+              | (message.alarm() != null ? InboxEntry.URGENT | InboxEntry.OPEN_ALARM : 0);
       if (!inbox.tryAdd(
-          createHeader(author, conversationId, kind, message), flags, packet.body(), message.alarm())) {
+          createHeader(author, conversationId, kind, message),
+          flags,
+          packet.body(),
+          message.alarm())) {
         return Outcome.DEFERRED;
       }
       listener.onMessageDelivered(message.id());

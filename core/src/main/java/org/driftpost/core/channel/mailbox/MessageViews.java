@@ -27,7 +27,8 @@ record MessageViews(
     Composer composer) {
   /** Returns false if it is past the retention by the date that the owner has confirmed. */
   boolean isShown(InboxEntry entry) {
-    return entry.getHeader().deliveredSeconds() >= state.getListingLimitSeconds(clock) || inbox.isOpenAlarm(entry);
+    return entry.getHeader().deliveredSeconds() >= state.getListingLimitSeconds(clock)
+        || inbox.isOpenAlarm(entry);
   }
 
   boolean isShown(OutboxEntry entry) {
@@ -110,7 +111,7 @@ record MessageViews(
               member.name(),
               isCancelled ? State.CANCELLED : progress.getState(member),
               !isCancelled && progress.isLost(member),
- row.entry().isAcknowledgedBy(member.subject())));
+              row.entry().isAcknowledgedBy(member.subject())));
     }
     return recipients;
   }

@@ -253,7 +253,8 @@ final class Outbox {
   }
 
   /** Frees the quota for a message with {@code addedBytes} and its copies, or refuses. */
-  void requireQuota(int addedBytes, long addedCopyBytes, boolean isAlarm, @Nullable OutboxEntry resent) {
+  void requireQuota(
+      int addedBytes, long addedCopyBytes, boolean isAlarm, @Nullable OutboxEntry resent) {
     long neededBytes = addedBytes + addedCopyBytes;
     long quotaBytes = getQuotaBytes();
     if (recordBytes + copyBytes + neededBytes > quotaBytes) {
@@ -323,11 +324,16 @@ final class Outbox {
   private @Nullable Progress findRetainedProgress(OutboxEntry entry, long seconds) {
     if (!entry.isListed()
         || entry.getLatest().expirySeconds() <= seconds
-        || (!entry.isToGroup() && !entry.isOpenAlarm() && entry.getDeliveries().isHeldBy(RecipientTable.CONTACT))) {
+        || (!entry.isToGroup()
+            && !entry.isOpenAlarm()
+            && entry.getDeliveries().isHeldBy(RecipientTable.CONTACT))) {
       return null;
     }
     Progress progress = computeProgress(entry, seconds);
-    return progress.isPending() || progress.countRefusals() > 0 || entry.awaitsOwner() || (entry.isOpenAlarm() && progress.countDelivered() > 0)
+    return progress.isPending()
+            || progress.countRefusals() > 0
+            || entry.awaitsOwner()
+            || (entry.isOpenAlarm() && progress.countDelivered() > 0)
         ? progress
         : null;
   }

@@ -1,16 +1,16 @@
 package org.driftpost.core.channel.mailbox;
 
-import java.util.BitSet;
-import java.util.Arrays;
-import org.driftpost.core.channel.api.Alarm;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongFunction;
+import org.driftpost.core.channel.api.Alarm;
 import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.channel.contact.GroupHead;
 import org.driftpost.core.channel.mailbox.RecipientTable.Slot;

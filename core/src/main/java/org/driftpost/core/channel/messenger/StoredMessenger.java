@@ -1,12 +1,12 @@
 package org.driftpost.core.channel.messenger;
 
-import org.driftpost.core.channel.api.Alarm;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.driftpost.core.channel.api.Alarm;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Conversation;
 import org.driftpost.core.channel.api.InboxStatus;
@@ -212,14 +212,21 @@ public record StoredMessenger(
   }
 
   private long send(
-      String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, boolean urgent, @Nullable Alarm alarm) {
+      String name,
+      byte[] text,
+      int ttlSeconds,
+      @Nullable String idempotencyKey,
+      boolean urgent,
+      @Nullable Alarm alarm) {
     SentMessage existing = getMessages().findSent(idempotencyKey);
     if (existing != null) {
       return existing.id();
     }
     MessageCommands.checkMessage(text, ttlSeconds);
     return call(
-        () -> getMessages().send(getWritableId(name), text, ttlSeconds, idempotencyKey, urgent, alarm));
+        () ->
+            getMessages()
+                .send(getWritableId(name), text, ttlSeconds, idempotencyKey, urgent, alarm));
   }
 
   private long getWritableId(String name) {

@@ -104,8 +104,10 @@ public final class BundleSealer {
     }
     store.commitIfStagingIsFull();
     int recordBytes = RecordStore.getRecordBytes(Transmission.TYPICAL_BYTES);
-    int reserveBytes = bundle.getLast().transmission().isUrgent() ? 0 : Dispatcher.ALARM_RESERVE_BYTES;
-    if (!sealer.canSend(chain, bundle.destinations, (bundle.entries.size() - 1) * recordBytes + reserveBytes)) {
+    int reserveBytes =
+        bundle.getLast().transmission().isUrgent() ? 0 : Dispatcher.ALARM_RESERVE_BYTES;
+    if (!sealer.canSend(
+        chain, bundle.destinations, (bundle.entries.size() - 1) * recordBytes + reserveBytes)) {
       return false;
     }
     boolean keepsAddresses = keepsAddresses(chain, bundle);
@@ -237,7 +239,10 @@ public final class BundleSealer {
             && bundle.destinations.length == zones.getDestinations(channel).length;
     boolean grows = withReceipts && !receipts.isLatestCarried(device);
     int earlierBytes = bundle.getPacketBytes() - last.packetBytes() - 1;
-    int sizeClass = last.transmission().isUrgent() ? Sealer.URGENT_SIZE_CLASS : packets.selectSizeClass(channel, earlierBytes, packet, grows);
+    int sizeClass =
+        last.transmission().isUrgent()
+            ? Sealer.URGENT_SIZE_CLASS
+            : packets.selectSizeClass(channel, earlierBytes, packet, grows);
     int maxBytes = Sealer.getCapacityBytes(sizeClass) - earlierBytes;
     Receipts.Filled filled = packets.fillPacket(channel, packet, maxBytes, withReceipts);
     // An envelope with a shorter lifetime may expire on a route that a receipt would complete.

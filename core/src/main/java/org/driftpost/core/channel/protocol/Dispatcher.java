@@ -209,7 +209,9 @@ public record Dispatcher(
   /** Returns the IDs of what may pass to the device directly: the due items, then the covered. */
   public List<Long> listDirectIds(Device device) {
     List<Long> ids = new ArrayList<>();
-    transmissions.getAll(device).stream().sorted(Transmission.URGENT_FIRST).forEachOrdered(transmission -> ids.add(transmission.item.id()));
+    transmissions.getAll(device).stream()
+        .sorted(Transmission.URGENT_FIRST)
+        .forEachOrdered(transmission -> ids.add(transmission.item.id()));
     traffics.forEachCovered(device, (traffic, item) -> ids.add(item.id()));
     return ids;
   }

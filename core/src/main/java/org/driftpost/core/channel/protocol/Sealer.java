@@ -135,7 +135,13 @@ public record Sealer(
 
   /** Sends on a {@link SharedChannel}, whose addresses have no vaccine, and returns the address. */
   public long sendShared(
-      KeyChain keys, Packet packet, long defaultStream, int epoch, int zone, int index, Priority priority) {
+      KeyChain keys,
+      Packet packet,
+      long defaultStream,
+      int epoch,
+      int zone,
+      int index,
+      Priority priority) {
     byte[] epochKey = keys.deriveEpochKey(epoch);
     long address =
         computeSecret(epochKey, AddressSpace.pack(epoch, zones.getSpaceZone(zone)), index);

@@ -1,9 +1,9 @@
 package org.driftpost.core.channel.protocol;
 
-import java.util.Comparator;
 import com.carrotsearch.hppc.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.driftpost.core.channel.device.Channels;
 import org.driftpost.core.channel.device.Device;

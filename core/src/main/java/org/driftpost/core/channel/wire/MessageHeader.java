@@ -1,7 +1,7 @@
 package org.driftpost.core.channel.wire;
 
-import org.driftpost.core.channel.api.Alarm;
 import java.nio.ByteBuffer;
+import org.driftpost.core.channel.api.Alarm;
 import org.driftpost.core.channel.api.Messenger;
 import org.jspecify.annotations.Nullable;
 

@@ -69,7 +69,10 @@ public record Packet(
     }
   }
 
-  /** The longest message with every option that it cannot do without, unless it is signed or a list's alarm. */
+  /**
+   * The longest message with every option that it cannot do without, unless it is signed or a
+   * list's alarm.
+   */
   public static final int MAX_BYTES = 299;
 
   public static final int TEXT_TABLE_OPTION_BYTES =

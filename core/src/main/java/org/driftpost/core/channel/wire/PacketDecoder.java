@@ -1,6 +1,5 @@
 package org.driftpost.core.channel.wire;
 
-import org.driftpost.core.channel.api.Alarm;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.driftpost.core.channel.api.Alarm;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.envelope.Envelope;

@@ -1,8 +1,8 @@
 package org.driftpost.core.channel.wire;
 
-import org.driftpost.core.channel.api.Alarm;
 import java.nio.ByteBuffer;
 import org.bouncycastle.util.Pack;
+import org.driftpost.core.channel.api.Alarm;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.text.NetworkTable;
 import org.driftpost.core.text.TextCodec;

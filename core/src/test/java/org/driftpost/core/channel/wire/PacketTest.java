@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.driftpost.core.channel.api.Alarm;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.envelope.Envelope;
@@ -20,6 +21,8 @@ class PacketTest {
   private static final long NOW_SECONDS = 1_800_000_000;
   private static final long STREAM = 0xabcdef012345L;
   private static final int OVERHEAD_BYTES = Envelope.HEADER_BYTES + Siv.OVERHEAD_BYTES;
+
+  private static final Alarm.Coordinates POSITION = Alarm.Coordinates.fromDegrees(-3.37, 179.5);
 
   @Test
   void firstSendTakesFourBytesBesideItsText() {
@@ -43,11 +46,48 @@ class PacketTest {
   void longestTextWithAllMandatoryOptionsFitsAnEnvelopeAndADirectSlot() {
     MessageHeader header =
         new MessageHeader(
-            1, 2, MessageHeader.MAX_SEQUENCE, 3, 4, 5, 9, true, true, new GroupOption(1, 1, 1));
+            1,
+            2,
+            MessageHeader.MAX_SEQUENCE,
+            3,
+            4,
+            5,
+            9,
+            true,
+            true,
+            null,
+            new GroupOption(1, 1, 1));
     Packet packet = Packet.createMessage(header, new byte[Messenger.MAX_MESSAGE_BYTES], 6);
 
     assertThat(packet.getEncodedBytes(STREAM)).isLessThanOrEqualTo(Packet.MAX_BYTES);
     assertThat(OVERHEAD_BYTES + Packet.MAX_BYTES).isLessThanOrEqualTo(Envelope.MAX_BYTES);
+  }
+
+  @Test
+  void longestAlarmFitsAnEnvelopeAndExceptInAListADirectSlot() {
+    GroupOption group = new GroupOption(1, 1, 1);
+
+    assertThat(getAlarmBytes(MessageHeader.MAX_SEQUENCE, null)).isLessThan(Packet.MAX_BYTES);
+    assertThat(getAlarmBytes(0, group)).isLessThan(Packet.MAX_BYTES);
+    assertThat(OVERHEAD_BYTES + getAlarmBytes(MessageHeader.MAX_SEQUENCE, group))
+        .isLessThan(Envelope.MAX_BYTES);
+  }
+
+  @Test
+  void alarmWithAPositionOutOfRangeArrivesWithoutIt() {
+    Packet packet = createFirstSend(new byte[] {42});
+    byte[] encoded =
+        Fields.encode(
+            output -> {
+              packet.encode(output, packet.getEndSeconds(), STREAM);
+              PacketOption.ALARM.putPrefix(output, 0);
+              PacketOption.POSITION.putPrefix(output, 8).putInt(90_000_001).putInt(0);
+            });
+
+    Packet decoded =
+        Packet.decode(ByteBuffer.wrap(encoded), packet.getEndSeconds(), STREAM, BUILT_IN);
+
+    assertThat(decoded.getMessage().alarm()).isEqualTo(Alarm.WITHOUT_POSITION);
   }
 
   @Test
@@ -123,6 +163,13 @@ class PacketTest {
     }
   }
 
+  private static int getAlarmBytes(int sequence, GroupOption group) {
+    MessageHeader header =
+        new MessageHeader(1, 2, sequence, 3, 4, 5, 900_000, true, true, new Alarm(POSITION), group);
+    return Packet.createMessage(header, new byte[Messenger.MAX_MESSAGE_BYTES], 6)
+        .getEncodedBytes(STREAM);
+  }
+
   private static Packet createFirstSend(byte[] text) {
     long id = MessageHeader.computeId(STREAM, 1, null, NOW_SECONDS, text);
     long expirySeconds = NOW_SECONDS + Messenger.DEFAULT_TTL_SECONDS;
@@ -137,6 +184,7 @@ class PacketTest {
             expirySeconds,
             false,
             false,
+            null,
             null);
     return Packet.createMessage(header, text, NOW_SECONDS);
   }
@@ -164,6 +212,7 @@ class PacketTest {
             attemptSeconds + ttlSeconds,
             random.nextBoolean(),
             random.nextBoolean(),
+            random.nextBoolean() ? null : new Alarm(random.nextBoolean() ? null : POSITION),
             group);
     int zones = Zones.pack(random.nextInt(9), random.nextInt(3) - 1);
     return Packet.createMessage(header, text, attemptSeconds + drawOrZero(random, ttlSeconds))

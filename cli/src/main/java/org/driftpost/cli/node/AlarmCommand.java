@@ -1,0 +1,85 @@
+package org.driftpost.cli.node;
+
+import static org.driftpost.host.api.Json.createObject;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.UUID;
+import org.driftpost.host.api.Route;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "alarm", description = "Choose who gets your alarms, raise one, and list them.")
+public final class AlarmCommand {
+  static final class PositionOption {
+    @Option(
+        names = "--position",
+        paramLabel = "LAT,LON",
+        description = "Where help is needed, in decimal degrees north and east.")
+    private Converters.@Nullable Coordinates position;
+
+    boolean isSet() {
+      return position != null;
+    }
+
+    void addParameters(ObjectNode request) {
+      if (position != null) {
+        request.put("latitude", position.latitude()).put("longitude", position.longitude());
+      }
+    }
+  }
+
+  @Command(
+      name = "recipients",
+      description = "Choose up to 4 contacts or groups for 'alarm raise', and print them.")
+  void setRecipients(
+      @Mixin NodeSession node,
+      @Parameters(paramLabel = "NAME", description = "Without a name, the choice stays.")
+          @Nullable List<String> names,
+      @Option(names = "--clear", description = "Choose nobody.") boolean clears) {
+    node.checkUsage(names == null || !clears, "give either names or --clear");
+    ObjectNode request = createObject();
+    (names == null ? List.<String>of() : names).forEach(request.putArray("names")::add);
+    JsonNode recipients =
+        names == null && !clears
+            ? node.execute(Route.LIST_ALARMS).path("recipients")
+            : node.execute(Route.SET_ALARM_RECIPIENTS, request);
+    recipients.forEach(contact -> node.printFields(contact, "%s", "name"));
+  }
+
+  @Command(
+      name = "raise",
+      description = "Send an alarm to the chosen recipients, and print the IDs.")
+  int raiseAlarm(
+      @Mixin NodeSession node,
+      @Parameters(paramLabel = "TEXT", description = "What has happened.") String text,
+      @Mixin PositionOption position) {
+    // With a key, the client can safely repeat a request whose answer was lost.
+    ObjectNode request =
+        createObject().put("text", text).put("idempotency_key", UUID.randomUUID().toString());
+    position.addParameters(request);
+    JsonNode result = node.execute(Route.RAISE_ALARM, request);
+    result.path("sent").forEach(message -> node.printFields(message, "%s  %s", "id", "to"));
+    for (JsonNode refusal : result.path("refused")) {
+      node.printDiagnostic(OutputLines.formatFields(refusal, "%s: %s", "to", "error"));
+    }
+    return result.path("refused").isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  @Command(
+      name = "list",
+      description = "Print the alarms that await your acknowledgment, and your own unexpired ones.")
+  void listAlarms(@Mixin NodeSession node) {
+    JsonNode alarms = node.execute(Route.LIST_ALARMS);
+    for (String direction : List.of("received", "sent")) {
+      alarms
+          .path(direction)
+          .forEach(alarm -> node.printRecord(alarm, OutputLines.formatMessage(alarm)));
+    }
+  }
+}
