@@ -43,7 +43,7 @@
   <string name="bluetooth_title">Bluetooth activado</string>
   <string name="bluetooth_reason">Los mensajes viajan por Bluetooth. Déjelo activado y rechace las solicitudes de vinculación que no espere.</string>
   <string name="location_title">Ubicación precisa</string>
-  <string name="location_reason">Para saber en qué zona está y qué mensajes llevar. Su posición se queda en este teléfono.</string>
+  <string name="location_reason">Para saber en qué zona está y qué mensajes llevar. Su posición se queda en este teléfono, salvo que dé la alarma.</string>
   <string name="background_title">Ubicación todo el tiempo</string>
   <string name="background_reason">Para seguir funcionando tras reiniciar el teléfono. Elija «Permitir todo el tiempo».</string>
   <string name="gps_title">Ubicación activada</string>
@@ -96,4 +96,7 @@
   <string name="service_stopped">Driftpost se detuvo. Toque para iniciarlo.</string>
   <string name="messages_channel">Mensajes nuevos</string>
   <string name="new_message">Mensaje nuevo</string>
+  <string name="alarms_channel">Alarmas</string>
+  <string name="alarm_received">¡Alarma! Toque para ver quién necesita ayuda.</string>
+  <string name="alarm_acknowledged">Alguien confirmó su alarma</string>
 </resources>

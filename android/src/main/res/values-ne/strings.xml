@@ -43,7 +43,7 @@
   <string name="bluetooth_title">ब्लुटुथ खुला</string>
   <string name="bluetooth_reason">सन्देश ब्लुटुथबाट जान्छन्। यसलाई खुला राख्नुहोस् र नचिनेको पेयरिङ अनुरोध अस्वीकार गर्नुहोस्।</string>
   <string name="location_title">सटीक लोकेसन</string>
-  <string name="location_reason">तपाईं कुन क्षेत्रमा हुनुहुन्छ र कुन सन्देश बोक्ने भनेर थाहा पाउन। तपाईंको स्थान यही फोनमा रहन्छ।</string>
+  <string name="location_reason">तपाईं कुन क्षेत्रमा हुनुहुन्छ र कुन सन्देश बोक्ने भनेर थाहा पाउन। तपाईंको स्थान यही फोनमा रहन्छ। अलार्म पठाउँदा मात्र यो सँगै जान्छ।</string>
   <string name="background_title">लोकेसन सधैँ</string>
   <string name="background_reason">फोन पुनः सुरु भएपछि पनि काम गरिरहन। “सधैँ अनुमति दिनुहोस्” रोज्नुहोस्।</string>
   <string name="gps_title">लोकेसन खुला</string>
@@ -96,4 +96,7 @@
   <string name="service_stopped">Driftpost रोकियो। सुरु गर्न थिच्नुहोस्।</string>
   <string name="messages_channel">नयाँ सन्देश</string>
   <string name="new_message">नयाँ सन्देश</string>
+  <string name="alarms_channel">अलार्म</string>
+  <string name="alarm_received">अलार्म! कसलाई मद्दत चाहियो, हेर्न थिच्नुहोस्।</string>
+  <string name="alarm_acknowledged">कसैले तपाईंको अलार्म पुष्टि गर्नुभयो</string>
 </resources>

@@ -43,7 +43,7 @@
   <string name="bluetooth_title">Bluetooth on</string>
   <string name="bluetooth_reason">Messages travel by Bluetooth. Leave it on, and refuse pairing requests that you do not expect.</string>
   <string name="location_title">Precise location</string>
-  <string name="location_reason">To know which area you are in, and so which messages to carry. Your position stays on this phone.</string>
+  <string name="location_reason">To know which area you are in, and so which messages to carry. Your position stays on this phone, unless you raise an alarm.</string>
   <string name="background_title">Location all the time</string>
   <string name="background_reason">To keep working after the phone restarts. Choose “Allow all the time”.</string>
   <string name="gps_title">Location on</string>
@@ -96,4 +96,7 @@
   <string name="service_stopped">Driftpost has stopped. Tap to start it.</string>
   <string name="messages_channel">New messages</string>
   <string name="new_message">New message</string>
+  <string name="alarms_channel">Alarms</string>
+  <string name="alarm_received">Alarm! Tap to see who needs help.</string>
+  <string name="alarm_acknowledged">Someone has acknowledged your alarm</string>
 </resources>

@@ -1,5 +1,12 @@
 package org.driftpost.android.background;
 
+import org.driftpost.host.api.PageBridge.Response;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.List;
+import java.util.Arrays;
+import android.provider.Settings;
+import android.media.AudioAttributes;
 import android.app.Notification;
 import android.app.NotificationChannel;
 import android.app.NotificationManager;
@@ -14,21 +21,26 @@ import org.driftpost.android.R;
 import org.driftpost.android.node.PhoneNode;
 import org.driftpost.host.api.Json;
 
-/** Posts the notifications. Running it updates the one for unread messages. Thread-safe. */
+/** Posts the notifications. Running it updates those for messages and alarms. Thread-safe. */
 public final class Notifier implements Runnable {
   static final int SERVICE_ID = 1;
   static final int MESSAGES_ID = 2;
   static final int STOPPED_ID = 3;
+  static final int ALARM_ID = 4;
+  static final int ACKNOWLEDGED_ID = 5;
 
   private static final String SERVICE_CHANNEL = "service";
   private static final String MESSAGES_CHANNEL = "messages";
+  private static final String ALARMS_CHANNEL = "alarms";
 
   private final Context context;
   private final AppContext app;
   private final NotificationManager notifications;
 
-  /** Used only on the controller's thread. */
+  // These are used only on the controller's thread.
   private int lastUnreadCount;
+  private List<String> openAlarmIds = List.of();
+  private Map<String, Integer> acknowledgedCountsById = Map.of();
 
   Notifier(Context context, AppContext app) {
     this.context = context;
@@ -47,11 +59,24 @@ public final class Notifier implements Runnable {
             MESSAGES_CHANNEL,
             getText(R.string.messages_channel),
             NotificationManager.IMPORTANCE_HIGH));
+    notifications.createNotificationChannel(createAlarmChannel());
     return createBuilder(SERVICE_CHANNEL)
         .setContentTitle(getText(R.string.service_running))
         .setVisibility(Notification.VISIBILITY_SECRET)
         .setOngoing(true)
         .build();
+  }
+
+  /** It has the alarm clock's sound and volume, which a muted ringer does not silence. */
+  private NotificationChannel createAlarmChannel() {
+    NotificationChannel channel =
+        new NotificationChannel(
+            ALARMS_CHANNEL, getText(R.string.alarms_channel), NotificationManager.IMPORTANCE_HIGH);
+    channel.setSound(
+        Settings.System.DEFAULT_ALARM_ALERT_URI,
+        new AudioAttributes.Builder().setUsage(AudioAttributes.USAGE_ALARM).build());
+    channel.enableVibration(true);
+    return channel;
   }
 
   /** Asks the owner to open the app, which starts the service. */
@@ -73,6 +98,60 @@ public final class Notifier implements Runnable {
   @Override
   public void run() {
     app.controller.submitAndLogFailure(this::updateNotification);
+    app.controller.submitAndLogFailure(this::updateAlarms);
+  }
+
+  /** Returns whether the node has answered. */
+  private boolean updateAlarms(PhoneNode node) throws IOException {
+    Response response = node.handleRequest("GET", "/v1/alarms", "{}");
+    if (response.statusCode() != 200) {
+      return false;
+    }
+    JsonNode alarms = Json.getMapper().readTree(response.body());
+    updateOpenAlarms(alarms.path("received").findValuesAsText("id"));
+    Map<String, Integer> countsById = new HashMap<>();
+    for (JsonNode alarm : alarms.path("sent")) {
+      String id = alarm.path("first_id").asText();
+      int count = alarm.path("acknowledged_count").asInt();
+      countsById.put(id, count);
+      if (count > acknowledgedCountsById.getOrDefault(id, count)) {
+        notifications.notify(
+            ACKNOWLEDGED_ID,
+            createBuilder(MESSAGES_CHANNEL)
+                .setContentTitle(getText(R.string.alarm_acknowledged))
+                .setAutoCancel(true)
+                .build());
+      }
+    }
+    acknowledgedCountsById = countsById;
+    return true;
+  }
+
+  private void updateOpenAlarms(List<String> ids) {
+    if (ids.isEmpty()) {
+      notifications.cancel(ALARM_ID);
+    } else if (!openAlarmIds.containsAll(ids)
+        || Arrays.stream(notifications.getActiveNotifications())
+            .noneMatch(shown -> shown.getId() == ALARM_ID)) {
+      notifications.notify(ALARM_ID, createAlarmNotification());
+    }
+    openAlarmIds = ids;
+  }
+
+  /** From Android 14 an ongoing notification can be dismissed, so that runs this again. */
+  private Notification createAlarmNotification() {
+    Intent service = new Intent(context, NodeService.class);
+    Notification notification =
+        createBuilder(ALARMS_CHANNEL)
+            .setContentTitle(getText(R.string.alarm_received))
+            .setCategory(Notification.CATEGORY_ALARM)
+            .setVisibility(Notification.VISIBILITY_PUBLIC)
+            .setOngoing(true)
+            .setDeleteIntent(
+                PendingIntent.getForegroundService(context, 0, service, PendingIntent.FLAG_IMMUTABLE))
+            .build();
+    notification.flags |= Notification.FLAG_INSISTENT;
+    return notification;
   }
 
   private int updateNotification(PhoneNode node) throws IOException {

@@ -1,5 +1,6 @@
 package org.driftpost.android.background;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -24,11 +25,16 @@ public final class PositionTracker implements Transport {
   /** A phone that moves after a night indoors may be setting out, so its backoff is shorter. */
   static final long MAX_MOVING_RETRY_MILLIS = 8 * 60_000;
 
+  /** After more travel, the last fix could send helpers to the wrong place. */
+  static final long MAX_RECENT_TRAVEL_MILLIS = 5 * 60_000;
+
   private final PositionSensors sensors;
   private final MotionDetector motion;
   private final Runnable wakeUp;
   private final Queue<CompletableFuture<Boolean>> requests = new ConcurrentLinkedQueue<>();
 
+  private volatile @Nullable Fix recentFix;
+  private long travelSinceFixMillis;
   private boolean receiving;
   private boolean receiverUnavailable;
   private long lastReportMillis = Long.MAX_VALUE;
@@ -48,6 +54,11 @@ public final class PositionTracker implements Transport {
     requests.add(request);
     wakeUp.run();
     return request;
+  }
+
+  /** Returns the last fix, unless the phone has travelled far since. Thread-safe. */
+  @Nullable Fix getRecentFix() {
+    return recentFix;
   }
 
   boolean isMoving() {
@@ -102,6 +113,10 @@ public final class PositionTracker implements Transport {
       node.recordSensedMotion(true, travelMillis);
       node.recordSensedMotion(false, nowMillis - lastReportMillis - travelMillis);
     }
+    travelSinceFixMillis += lastReportMillis < nowMillis ? travelMillis : 0;
+    if (travelSinceFixMillis > MAX_RECENT_TRAVEL_MILLIS) {
+      recentFix = null;
+    }
     lastReportMillis = nowMillis;
   }
 
@@ -141,6 +156,8 @@ public final class PositionTracker implements Transport {
       }
       retryMillis = Math.min(MAX_RETRY_MILLIS, 2 * retryMillis);
     } else {
+      recentFix = fix;
+      travelSinceFixMillis = 0;
       retryMillis = FIX_INTERVAL_MILLIS;
       node.setPosition(
           node.getNetwork().getProjection().toPosition(fix.latitude(), fix.longitude()));

@@ -1,5 +1,7 @@
 package org.driftpost.android.ui;
 
+import org.driftpost.android.background.AlarmSender;
+import org.driftpost.host.api.Json;
 import android.content.Intent;
 import android.os.Bundle;
 import android.view.ViewGroup;
@@ -153,6 +155,10 @@ public final class ChatActivity extends LockableActivity {
   }
 
   private CompletableFuture<Response> executeRequest(PageRequest request) throws IOException {
+    if (request.method().equals("POST") && request.path().equals(AppRoutes.PREFIX + "alarm")) {
+      String text = Json.getMapper().readTree(request.parametersJson()).path("text").asText();
+      return new AlarmSender(app, text).raiseAlarm();
+    }
     if (request.path().startsWith(AppRoutes.PREFIX)) {
       return appRoutes.execute(request).thenApply(body -> new Response(200, body.toString()));
     }

@@ -69,6 +69,19 @@ class PositionTrackerTest implements PositionSensors, Clock {
   }
 
   @Test
+  void fixStaysRecentAtRestButNotAfterTravelWithoutSatellites() {
+    runMinutes(10);
+    skyVisible = false;
+    runMinutes(12 * 60);
+    assertThat(tracker.getRecentFix()).isNotNull();
+
+    moving = true;
+    runMinutes(8);
+
+    assertThat(tracker.getRecentFix()).isNull();
+  }
+
+  @Test
   void phoneWithoutMotionSensorNeverTrustsOldFix() {
     hasMotionSensor = false;
     runMinutes(39);

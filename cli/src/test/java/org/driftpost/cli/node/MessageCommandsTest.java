@@ -42,6 +42,41 @@ class MessageCommandsTest {
   }
 
   @Test
+  void alarmToTheChosenRecipientsIsListedUntilItIsAcknowledged() throws Exception {
+    a.checkFailure(1, "alarm recipients", "alarm", "raise", "help");
+    assertThat(a.run("alarm", "recipients", "b")).isEqualTo("b");
+    a.run("alarm", "raise", "help", "--position", "-0.0001,36.68");
+    a.run("send", "b", "hurry", "--urgent");
+    deliverMessages(2);
+
+    assertThat(b.tryRun("receive"))
+        .satisfies(
+            result -> {
+              assertThat(result.out())
+                  .contains("a (ALARM at -0.000100,36.680000, not acknowledged): help")
+                  .contains("a (urgent): hurry");
+              assertThat(result.err()).contains("Alarms await an acknowledgment: 1");
+            });
+    b.run("message", "acknowledge", b.listField("id", "alarm", "list").get(0));
+
+    assertThat(b.run("alarm", "list")).isEmpty();
+    a.meetUntil(b, () -> a.run("alarm", "list").contains(", acknowledged)"));
+    assertThat(a.run("alarm", "recipients", "--clear")).isEmpty();
+  }
+
+  @Test
+  void positionNeedsAnAlarmAndARepeatedKeySendsOneAlarm() throws Exception {
+    a.checkFailure(2, "--position needs --alarm", "send", "b", "x", "--position=1,2");
+    a.checkFailure(1, "from -90 to 90", "send", "b", "x", "--alarm", "--position=91,2");
+    String ordinaryId = a.run("send", "b", "x", "--idempotency-key=k");
+
+    String id = a.run("send", "b", "x", "--idempotency-key=k", "--alarm");
+
+    assertThat(a.run("send", "b", "x", "--idempotency-key=k", "--alarm")).isEqualTo(id);
+    assertThat(a.listField("id", "outbox")).containsExactly(ordinaryId, id);
+  }
+
+  @Test
   void missingMessageShowsAsAGapUntilItArrivesLate() throws Exception {
     a.run("send", "b", "first");
     deliverMessages(1);

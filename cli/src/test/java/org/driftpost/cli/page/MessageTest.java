@@ -187,7 +187,7 @@ class MessageTest extends PageFixture {
     page.tap("#send", "");
 
     page.waitForText(".outgoing .text", "fourth");
-    assertThat(page.listTexts(".meta").stream().map(meta -> meta.contains("Urgent")))
+    assertThat(page.listTexts(".message").stream().map(message -> message.contains("Urgent")))
         .containsExactly(true, true, true, false);
   }
 

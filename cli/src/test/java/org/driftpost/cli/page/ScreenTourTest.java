@@ -59,7 +59,30 @@ class ScreenTourTest extends PageFixture {
     createConversations(nurse, clinic, sita);
     visitChatScreens();
     visitGroupScreens();
+    visitAlarmScreens(nurse, clinic);
     visitFaultScreens(nurse, clinic);
+  }
+
+  private void visitAlarmScreens(TestPhone nurse, TestPhone clinic) throws Exception {
+    page.tapButtons("alarm.title", "alarm.recipients");
+    page.tap(".choice", "Vaccination");
+    checkScreen("alarm-recipients");
+    page.tapButtons("rename.submit", "alarm.raise.title");
+    page.type("coordinates", "28.01, 84.02");
+    checkScreen("alarm-raise");
+    page.tapButtons("alarm.raise.submit");
+    page.waitForText(".sent-alarms", "Vaccination");
+    checkScreen("alarm");
+    leaveScreens(1);
+    clinic.getCommands().run("send", "Nurse", "Landslide at the bridge", "--alarm", "--position=28,84");
+    clinic.meet(nurse);
+    page.waitForText("#alarms", "Landslide");
+    checkScreen("alarm-received");
+    page.openChat("District clinic");
+    checkScreen("chat-alarm");
+    page.tapButtons("alarm.acknowledge");
+    page.waitForAbsence("#alarms article");
+    leaveScreens(1);
   }
 
   private void visitGroupScreens() throws Exception {

@@ -166,6 +166,18 @@ final class TestPage {
     tapAt(point, Map.of("timestamp", (tapMillis + 150) / 1000));
   }
 
+  /** Holds a finger on {@code selector} until {@code condition} holds. */
+  void holdUntil(String selector, Callable<Boolean> condition) throws Exception {
+    waitForText(selector, "");
+    List<?> point = (List<?>) runScript(TARGET_SCRIPT + POINT_SCRIPT, selector, "");
+    List<?> points = List.of(Map.of("x", point.get(0), "y", point.get(1)));
+    browser.executeCdpCommand(
+        "Input.dispatchTouchEvent", Map.of("type", "touchStart", "touchPoints", points));
+    waitUntil("the effect of a long press on " + selector, condition);
+    browser.executeCdpCommand(
+        "Input.dispatchTouchEvent", Map.of("type", "touchEnd", "touchPoints", List.of()));
+  }
+
   /** Replaces the text of the field named {@code fieldName}. */
   void type(String fieldName, String text) throws Exception {
     String selector = "[name='" + fieldName + "']";

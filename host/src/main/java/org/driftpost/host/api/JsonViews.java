@@ -216,6 +216,7 @@ public final class JsonViews {
   static ObjectNode toJson(Conversation conversation) {
     return toJson(conversation.contact())
         .put("unread_count", conversation.unreadCount())
+        .put("urgent_count", conversation.urgentCount())
         .put("refused_count", conversation.refusedCount())
         .put("draft", Draft.decode(conversation.draft()).text())
         .set("last_message", describeLastMessage(conversation.lastItem()));

@@ -6,11 +6,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The summary of the messages exchanged with one contact.
  *
+ * @param urgentCount the unread messages that are urgent
  * @param refusedCount the refused messages that have not been sent again
  * @param lastItem the latest message, or null
  */
 public record Conversation(
-    Contact contact, int unreadCount, int refusedCount, @Nullable Item lastItem, byte[] draft) {
+    Contact contact, int unreadCount, int urgentCount, int refusedCount, @Nullable Item lastItem, byte[] draft) {
   /**
    * Conversations, the most recently active first.
    *

@@ -125,10 +125,12 @@ public final class Conversations {
   private Summary summarize(Contact contact) {
     boolean isTeam = directory.getKind(contact.id()) == Directory.Kind.TEAM;
     int unreadCount = 0;
+    int urgentCount = 0;
     long activity = Long.MIN_VALUE;
     InboxEntry lastReceived = null;
     for (InboxEntry entry : listReceived(contact.id())) {
       unreadCount += entry.hasAnyFlag(InboxEntry.UNREAD) ? 1 : 0;
+      urgentCount += entry.hasAnyFlag(InboxEntry.UNREAD) && entry.hasAnyFlag(InboxEntry.URGENT) ? 1 : 0;
       activity = Math.max(activity, entry.getListNumber());
       if (lastReceived == null || entry.getOrderKey() >= lastReceived.getOrderKey()) {
         lastReceived = entry;
@@ -155,6 +157,7 @@ public final class Conversations {
         new Conversation(
             contact,
             unreadCount,
+            urgentCount,
             refusedCount,
             last == null ? null : readItem(last),
             drafts.readDraft(contact.id())),

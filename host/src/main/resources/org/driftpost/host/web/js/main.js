@@ -4,6 +4,8 @@
 // elements, an optional function that runs at once and after each change of the store, and an
 // optional function that runs when the screen is left. It returns null if the parameters do not fit.
 
+import { startAlarmBanner } from './alarm/banner.js';
+import { createAlarmRecipientsScreen, createAlarmScreen } from './alarm/screen.js';
 import { connectionChanged, getConnectionError, startClient } from './api/client.js';
 import { createChatScreen } from './chat/screen.js';
 import { setChildren } from './dom.js';
@@ -39,6 +41,8 @@ const SCREENS = new Map([
   ...CONTACT_SCREENS,
   ['accept', createAcceptScreen],
   ['add', createAddScreen],
+  ['alarm', createAlarmScreen],
+  ['alarm-recipients', createAlarmRecipientsScreen],
   ['backup', createBackupScreen],
   ['blocked', createBlockedScreen],
   ['colleague', createColleagueScreen],
@@ -123,6 +127,7 @@ async function startPage() {
   home = createHomeScreen();
   setChildren(document.getElementById('home'), home.content);
   storeChanged.addListener(updateScreens);
+  startAlarmBanner(document.getElementById('alarms'));
   startRouter(showScreen);
 }
 

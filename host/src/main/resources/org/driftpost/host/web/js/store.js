@@ -8,8 +8,8 @@ import { Signal, coalesceCalls } from './tasks.js';
 // The poll finds a hung node. Expiry raises no event, so every few polls refresh everything.
 const POLL_INTERVAL_MILLIS = 5000;
 const POLLS_PER_REFRESH = 6;
-// The conversations themselves show these.
-const CONTACT_WARNING_CODES = ['messages_refused', 'contact_needs_decision'];
+// The conversations and the pinned alarms show these.
+const CONTACT_WARNING_CODES = ['messages_refused', 'contact_needs_decision', 'alarms_open'];
 const nameCollator = new Intl.Collator(undefined, { numeric: true });
 
 /** Notified when `getStatus` or `listConversations` may have changed. */
@@ -20,6 +20,7 @@ export const messagesChanged = new Signal();
 let status = null;
 let revision = null;
 let conversations = [];
+let alarms = null;
 const conversationsById = new Map();
 
 /** Returns null until the first response. */
@@ -27,7 +28,12 @@ export function getStatus() {
   return status;
 }
 
-/** Returns the conversations: those that need a decision, then the most recent. */
+/** Returns the result of `GET /v1/alarms`, or null until the first response. */
+export function getAlarms() {
+  return alarms;
+}
+
+/** Returns the conversations: those with an unread urgent message, those that need a decision, then the most recent. */
 export function listConversations() {
   return conversations;
 }
@@ -55,6 +61,7 @@ function compareConversations(first, second) {
   const getTime = ({ last_message: message }) => (message ? message.stored : '');
   const [firstTime, secondTime] = [getTime(first), getTime(second)];
   return (
+    (second.urgent_count > 0) - (first.urgent_count > 0) ||
     needsDecision(second) - needsDecision(first) ||
     (secondTime > firstTime) - (secondTime < firstTime) ||
     compareNames(first, second)
@@ -92,11 +99,13 @@ async function fetchStatus() {
 export const refreshStore = coalesceCalls(async () => {
   messagesChanged.notifyListeners();
   try {
-    const [newStatus, result] = await Promise.all([
+    const [newStatus, result, newAlarms] = await Promise.all([
       fetchStatus(),
       callApi('GET', '/v1/conversations', revision ? { since: revision } : {}),
+      callApi('GET', '/v1/alarms'),
     ]);
     status = newStatus;
+    alarms = newAlarms;
     applyConversations(result);
   } catch (error) {
     return ignoreApiError(error);

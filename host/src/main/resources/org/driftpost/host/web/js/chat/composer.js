@@ -40,7 +40,7 @@ function describeOutcome(draft) {
 }
 
 export class Composer {
-  constructor(draft, canBeUrgent, onSent) {
+  constructor(draft, onSent) {
     const label = translate('composer.placeholder');
     this.draft = draft;
     this.onSent = onSent;
@@ -58,13 +58,7 @@ export class Composer {
     this.counter = createElement('p.remaining');
     this.urgentButton = createIconButton('composer.urgent', 'urgent', () => draft.toggleUrgent());
     this.urgentNote = createElement('p.urgent-note');
-    const row = createElement(
-      'div',
-      {},
-      canBeUrgent && this.urgentButton,
-      this.input,
-      this.sendButton,
-    );
+    const row = createElement('div', {}, this.urgentButton, this.input, this.sendButton);
     const notes = [this.outcome, this.error, this.urgentNote, this.counter];
     this.element = createElement('form.composer', {}, notes, row);
 

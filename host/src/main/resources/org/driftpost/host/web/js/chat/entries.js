@@ -1,5 +1,6 @@
 // The lines of a history: messages, gaps and changes of members from the node, and the labels between them.
 
+import { createPositionLine, describeAcknowledgment } from '../alarm/details.js';
 import { createElement, createUserText } from '../dom.js';
 import { formatDay, formatDayAndTime, formatTime, translate } from '../i18n.js';
 import { getConversation } from '../store.js';
@@ -47,6 +48,11 @@ export function listEntries(page, dividerCursor) {
   return page.has_later ? entries : [...entries, ...changes];
 }
 
+function createUrgencyLabel({ alarm, urgent }) {
+  const [icon, key] = alarm ? ['alarm', 'alarm.title'] : ['urgent', 'composer.urgent'];
+  return (alarm || urgent) && createElement('p.urgency', {}, createIcon(icon), translate(key));
+}
+
 function createMessage(message) {
   const state = getShownState(message);
   const isGroup = Boolean((getConversation(message.contact_id) || {}).group);
@@ -64,13 +70,15 @@ function createMessage(message) {
     });
   const time = (message.hasOwnDay ? formatDayAndTime : formatTime)(message.created);
   const mark = message.possible_duplicate && translate('chat.possible_duplicate');
-  const urgency = message.urgent && translate('composer.urgent');
-  const meta = [time, urgency, label, mark, progress].filter(Boolean).join(' · ');
+  const acknowledgment = message.alarm && describeAcknowledgment(message);
+  const meta = [time, label, mark, progress, acknowledgment].filter(Boolean).join(' · ');
   const element = createElement(
     isOutgoing ? `li.message.outgoing.${state}` : 'li.message.incoming',
     { onclick: (event) => event.target.closest('button.secondary') || openMessageMenu(message) },
     message.author && createUserText('p.author', message.author),
+    createUrgencyLabel(message),
     createUserText('p.text', message.text),
+    message.alarm && createPositionLine(message),
     // A button, so that a keyboard and a screen reader reach the menu too.
     createElement(
       'button.meta',
@@ -83,6 +91,8 @@ function createMessage(message) {
       createButton(getResendKey(message), () => resendMessage(message), { icon: 'repeat' }),
   );
   element.classList.toggle('failed', isFailed);
+  element.classList.toggle('urgent', message.urgent);
+  element.classList.toggle('alarm', message.alarm);
   return element;
 }
 

@@ -49,8 +49,9 @@ export function getResendKey({ delivered_count: deliveredCount, recipient_count:
   return recipientCount > 1 && deliveredCount > 0 ? 'message.resend_others' : 'message.resend';
 }
 
-function createRecipientRow({ name, state }) {
-  const stateLine = createElement('small', {}, translate(`state.${state}`));
+function createRecipientRow({ name, state, acknowledged }) {
+  const stateKey = acknowledged ? 'alarm.acknowledged' : `state.${state}`;
+  const stateLine = createElement('small', {}, translate(stateKey));
   return createElement(
     'div.row',
     {},
@@ -61,7 +62,7 @@ function createRecipientRow({ name, state }) {
 
 /** Shows a group message's members in `list`, those that lack it first, and returns its element. */
 function renderRecipients(list, members) {
-  const recipients = members.map(({ name, state, lost }) => ({ name, state: lost ? 'refused' : state }));
+  const recipients = members.map((member) => ({ ...member, state: member.lost ? 'refused' : member.state }));
   const hasMessage = ({ state }) => state === 'delivered';
   list.setItems([...recipients.filter((each) => !hasMessage(each)), ...recipients.filter(hasMessage)]);
   return list.element;

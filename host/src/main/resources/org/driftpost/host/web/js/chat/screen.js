@@ -15,9 +15,7 @@ import { canWriteTo, isReadOnlyList } from './states.js';
 
 export function createChatScreen(contactId) {
   const history = new History(contactId, updateJumpButtons);
-  const composer = new Composer(getDraft(contactId), !getConversation(contactId).group, () =>
-    history.jumpTo('end'),
-  );
+  const composer = new Composer(getDraft(contactId), () => history.jumpTo('end'));
   const title = createActionButton('button.chat-title', () => openScreen('contact', contactId));
   title.title = translate('contact.details');
   const notices = createElement('div.notices');

@@ -27,7 +27,9 @@ function checkGroupSize(memberIds, isAnnounceOnly) {
   }
 }
 
-function createPickerScreen(titleKey, submitKey, initialIds, action) {
+/** Unless `isGroup`, the selection may be empty, and has no "Select all". */
+export function createPickerScreen(titleKey, submitKey, initialIds, action, options = {}) {
+  const { candidates = listConnectedPeople(), isGroup = true } = options;
   const selectedIds = new Set(initialIds);
   const counter = createElement('p');
   const allCheckbox = createElement('input', { type: 'checkbox', name: 'all' });
@@ -55,7 +57,7 @@ function createPickerScreen(titleKey, submitKey, initialIds, action) {
     return createElement('label.row.choice', {}, checkbox, createUserText('span.name', name));
   };
   const submitMembers = () => {
-    if (selectedIds.size === 0) {
+    if (isGroup && selectedIds.size === 0) {
       throw new ApiError('group_empty');
     }
     return action([...selectedIds]);
@@ -64,14 +66,14 @@ function createPickerScreen(titleKey, submitKey, initialIds, action) {
   list.search.addEventListener('input', renderCounter);
   // A member that has a problem now must still be removable.
   const members = initialIds.map(getConversation);
-  list.setItems([...new Set([...members, ...listConnectedPeople()])]);
+  list.setItems([...new Set([...members, ...candidates])]);
   renderCounter();
   return {
     content: createListPage(
       translate(titleKey),
       createForm(submitKey, submitMembers, [
         counter,
-        createChoice(allCheckbox, translate('group.select_all')),
+        isGroup && createChoice(allCheckbox, translate('group.select_all')),
       ]),
       list.element,
     ),

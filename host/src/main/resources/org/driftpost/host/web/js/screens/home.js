@@ -1,5 +1,6 @@
 // The conversation list. It stays alive below the other screens, with its search and scroll position.
 
+import { createAlarmButton, describeOwnAlarm } from '../alarm/screen.js';
 import { MESSAGE_STATE_ICONS, canWriteTo, getCondition, isFailedState } from '../chat/states.js';
 import { createElement, createRenderer, createUserText } from '../dom.js';
 import { formatDigits, formatTimeOrDay, translate } from '../i18n.js';
@@ -42,10 +43,11 @@ function getPreview(conversation) {
   if (!message) {
     return { text: translate('home.no_messages') };
   }
+  const isUrgent = conversation.urgent_count > 0;
   return {
-    icon: MESSAGE_STATE_ICONS[message.state],
+    icon: isUrgent ? 'urgent' : MESSAGE_STATE_ICONS[message.state],
     text: message.text,
-    isProblem: isFailedState(message.state),
+    isProblem: isUrgent || isFailedState(message.state),
   };
 }
 
@@ -80,11 +82,17 @@ function createRow(conversation) {
   return row;
 }
 
-function createSummary([warningCodes, tripText, needsCarryChoice]) {
+function createSummary([alarmText, warningCodes, tripText, needsCarryChoice]) {
   const moreCount = warningCodes.length - 1;
   const detail = moreCount > 0 && translate('home.more_warnings', { count: moreCount });
   const openWarnings = () => openTopScreen('warnings');
   return [
+    alarmText &&
+      createElement(
+        'div.own-alarm',
+        {},
+        createMenuItem('home.alarm', 'alarm', () => openTopScreen('alarm'), { detail: alarmText }),
+      ),
     warningCodes.length > 0 &&
       createElement(
         'div.warnings',
@@ -109,6 +117,7 @@ export function createHomeScreen() {
     'header',
     {},
     createElement('h1', {}, 'Driftpost'),
+    createAlarmButton(),
     createIconButton('menu.language', 'language', openLanguageDialog),
     createIconButton('menu.title', 'menu', () => openTopScreen('menu')),
   );
@@ -123,6 +132,7 @@ export function createHomeScreen() {
     update(openContactId) {
       const { trip, settings } = getStatus();
       renderSummary([
+        describeOwnAlarm(),
         listOpenWarnings().map(({ code }) => code),
         trip && describeTrip(trip),
         settings.carry_choice_needed,

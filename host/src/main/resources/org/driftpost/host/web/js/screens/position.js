@@ -29,18 +29,20 @@ function showResult() {
   return goBack();
 }
 
+/** Returns `{latitude, longitude}`, or throws if `text` is not two such numbers. */
+export function parseCoordinates(text) {
+  const [latitude, longitude, ...rest] = parseNumbers(text);
+  if (rest.length > 0 || !(Math.abs(latitude) <= 90 && Math.abs(longitude) <= 180)) {
+    throw new ApiError('coordinates_invalid');
+  }
+  return { latitude, longitude };
+}
+
 function openCoordinatesDialog() {
   const input = createInput('coordinates', { placeholder: '27.71, 85.32' });
-  const setCoordinates = () => {
-    const [latitude, longitude, ...rest] = parseNumbers(input.value);
-    if (rest.length > 0 || !(Math.abs(latitude) <= 90 && Math.abs(longitude) <= 180)) {
-      throw new ApiError('coordinates_invalid');
-    }
-    return setPosition({ latitude, longitude });
-  };
   openFormDialog('coordinates', {
     children: createField('coordinates.field', input),
-    action: setCoordinates,
+    action: () => setPosition(parseCoordinates(input.value)),
     onDone: showResult,
   });
 }

@@ -4,6 +4,7 @@ const SVG_NAMESPACE = 'http://www.w3.org/2000/svg';
 const CIRCLE = 'M12 3a9 9 0 1 0 0 18a9 9 0 1 0 0-18';
 const PATHS = {
   add: 'M12 5v14M5 12h14',
+  alarm: 'M6 17v-6a6 6 0 0 1 12 0v6l2 2H4zM10 22h4M3 6l2-3M21 6l-2-3',
   back: 'M20 12H5M11 5l-7 7l7 7',
   backup: 'M12 4v11M7 11l5 5l5-5M5 20h14',
   cancel: `${CIRCLE}M6 6l12 12`,
