@@ -58,7 +58,9 @@ class AlarmPageTest extends PageFixture {
             method.call(this);
           };
         }""");
-    nurse.getCommands().run("send", "Clinic", "<b>fell</b>", "--alarm", "--position", "-3.37,36.68");
+    nurse
+        .getCommands()
+        .run("send", "Clinic", "<b>fell</b>", "--alarm", "--position", "-3.37,36.68");
     nurse.meet(clinic);
 
     page.waitForText("#alarms", "Alarm from Nurse");
@@ -90,6 +92,7 @@ class AlarmPageTest extends PageFixture {
     page.waitForTexts("#home .name", "Nurse", "Driver");
     page.openChat("Nurse");
     page.waitForTexts(".incoming .urgency", "Urgent");
+    page.waitUntil("the read mark", () -> clinic.getUnreadCount() == 1);
     page.tapButtons("action.back");
     page.waitForTexts("#home .name", "Driver", "Nurse");
   }

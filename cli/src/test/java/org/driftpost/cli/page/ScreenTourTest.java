@@ -74,7 +74,9 @@ class ScreenTourTest extends PageFixture {
     page.waitForText(".sent-alarms", "Vaccination");
     checkScreen("alarm");
     leaveScreens(1);
-    clinic.getCommands().run("send", "Nurse", "Landslide at the bridge", "--alarm", "--position=28,84");
+    clinic
+        .getCommands()
+        .run("send", "Nurse", "Landslide at the bridge", "--alarm", "--position=28,84");
     clinic.meet(nurse);
     page.waitForText("#alarms", "Landslide");
     checkScreen("alarm-received");
@@ -83,6 +85,9 @@ class ScreenTourTest extends PageFixture {
     page.tapButtons("alarm.acknowledge");
     page.waitForAbsence("#alarms article");
     leaveScreens(1);
+    String id = nurse.execute(Route.LIST_ALARMS).at("/sent/0/id").asText();
+    nurse.execute(Route.DELETE_MESSAGE, "id", id);
+    page.waitForAbsence(".own-alarm");
   }
 
   private void visitGroupScreens() throws Exception {

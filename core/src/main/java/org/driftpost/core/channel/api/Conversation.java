@@ -11,7 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param lastItem the latest message, or null
  */
 public record Conversation(
-    Contact contact, int unreadCount, int urgentCount, int refusedCount, @Nullable Item lastItem, byte[] draft) {
+    Contact contact,
+    int unreadCount,
+    int urgentCount,
+    int refusedCount,
+    @Nullable Item lastItem,
+    byte[] draft) {
   /**
    * Conversations, the most recently active first.
    *

@@ -130,7 +130,8 @@ public final class Conversations {
     InboxEntry lastReceived = null;
     for (InboxEntry entry : listReceived(contact.id())) {
       unreadCount += entry.hasAnyFlag(InboxEntry.UNREAD) ? 1 : 0;
-      urgentCount += entry.hasAnyFlag(InboxEntry.UNREAD) && entry.hasAnyFlag(InboxEntry.URGENT) ? 1 : 0;
+      urgentCount +=
+          entry.hasAnyFlag(InboxEntry.UNREAD) && entry.hasAnyFlag(InboxEntry.URGENT) ? 1 : 0;
       activity = Math.max(activity, entry.getListNumber());
       if (lastReceived == null || entry.getOrderKey() >= lastReceived.getOrderKey()) {
         lastReceived = entry;
