@@ -20,6 +20,7 @@ from text import read_body
 RECEIPT, MESSAGE, NOTICE, HANDSHAKE = range(4)
 PADDING, NEXT_PACKET, STATUS, REPLY_REQUESTED, ACKNOWLEDGED, REFUSED = range(6)
 TTL, REMAINING_TTL, SEALING_TIME, WRITING_TIME, ORDER_SECOND, MESSAGE_ID, STREAM = range(8, 15)
+URGENT, ALARM, POSITION = 17, 19, 20
 # The length of an option's value, by the low three bits of its first byte. After 7, a byte has it.
 OPTION_BYTES_BY_CODE = [0, 1, 3, 4, 6, 8, 64]
 NO_RECENT_RESTORE = 1 << 31

@@ -3,17 +3,18 @@
 import json
 import os
 import re
+import struct
 import time
 
 from channel import (
-    ACKNOWLEDGED, FIRST_MARKER_INDEX, HANDSHAKE, MESSAGE, NOTICE, RECEIPT, SEALING_TIME, STATUS, TTL,
-    Packet, Session, compute_zone_digest, decode_uri,
+    ACKNOWLEDGED, ALARM, FIRST_MARKER_INDEX, HANDSHAKE, MESSAGE, NOTICE, POSITION, RECEIPT,
+    SEALING_TIME, STATUS, TTL, URGENT, Packet, Session, compute_zone_digest, decode_uri,
 )  # fmt: skip
 from direct import DirectDelivery
 from fixtures import DaemonTestCase
 from primitives import compute_sha256, encode_integer, encode_uint
 
-VOID, CONTACT_FACT = b"\0", b"\x13"
+VOID, ALARM_ACKNOWLEDGMENT, CONTACT_FACT = b"\0", b"\2", b"\x13"
 BIND = b"\0"
 UNKNOWN_TAG = 31
 
@@ -196,6 +197,28 @@ class ChannelTest(DaemonTestCase):
             self.session.receive_chain,
             lambda each: void_id[4:] in each.options.get(ACKNOWLEDGED, b""),
         )
+
+    def test_daemon_shows_an_alarm_and_sends_its_acknowledgment(self):
+        self.connect_by_envelopes()
+        alarm = self.create_packet(MESSAGE, b"help", number=1)
+        alarm.options.update({ALARM: b"", POSITION: struct.pack(">ii", -3_370_000, 36_680_000)})
+        self.hand_off_packets(self.session.send_chain, alarm)
+        [shown] = self.list_records("inbox")
+        self.assertEqual((shown["alarm"], shown["latitude"], shown["longitude"]), (True, -3.37, 36.68))
+        self.call_api("POST", "messages/acknowledge", id=shown["id"])
+        notice = ALARM_ACKNOWLEDGMENT + bytes.fromhex(shown["id"])
+        self.take_packet(self.session.receive_chain, lambda each: each.body == notice)
+
+    def test_daemon_sends_an_alarm_and_shows_its_acknowledgment(self):
+        self.connect_by_envelopes()
+        message_id = self.send_text("help", alarm=True, latitude=-3.37, longitude=36.68)
+        alarm = self.take_packet(self.session.receive_chain, lambda each: ALARM in each.options)
+        self.assertIn(URGENT, alarm.options)
+        self.assertEqual(struct.unpack(">ii", alarm.options[POSITION]), (-3_370_000, 36_680_000))
+        notice = Packet(NOTICE, ALARM_ACKNOWLEDGMENT + message_id)
+        self.hand_off_packets(self.session.send_chain, notice)
+        [sent] = self.list_records("outbox")
+        self.assertEqual((sent["state"], sent["acknowledged_count"]), ("delivered", 1))
 
     def test_accepted_introduction_starts_a_pair_handshake(self):
         self.connect_by_envelopes()

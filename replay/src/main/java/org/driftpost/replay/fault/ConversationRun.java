@@ -72,6 +72,7 @@ final class ConversationRun {
   private final List<Device> carriers = new ArrayList<>();
   private final List<Phone> phones;
   private final ConversationChecker checker;
+  private final AlarmChecker alarms;
   private final Trips trips;
   private final Set<Device> poweredOff = new HashSet<>();
   private long firstStepMillis = SimulationContext.START_MILLIS;
@@ -110,6 +111,8 @@ final class ConversationRun {
     phones = owners.phones;
     checker = new ConversationChecker(context, phones, owners.postsByText);
     convergence = new ConvergenceChecker(context, owners);
+    owners.sendsAlarms = kind == Simulator.Kind.ALARMS;
+    alarms = new AlarmChecker(context, owners);
     trips = new Trips(context, topology);
   }
 
@@ -163,6 +166,7 @@ final class ConversationRun {
       trips.startStatedTrip(context.drawElement(phones).device, 2 * SimulationContext.DAY_MILLIS);
       runRoundTrip();
     }
+    phones.forEach(alarms::acknowledgeAlarms);
     sendProbes();
     converge(firstProbeIndex);
     advanceTime(SimulationContext.DAY_MILLIS);
@@ -206,12 +210,20 @@ final class ConversationRun {
     } else {
       runAction(context.drawElement(actions), phone, group);
     }
+    alarms.acknowledgeAlarms(phone);
     faulty.endDiskFault();
     checkReconciliation();
+    checkAlarms();
     checker.checkChangedPhones();
     // Some faults need an action to have taken effect everywhere before the next one.
     if (context.drawChance(draw < 66 ? 0.01 : isDense ? 0.07 : 0.12)) {
       converge(Integer.MAX_VALUE);
+    }
+  }
+
+  private void checkAlarms() {
+    if (owners.sendsAlarms) {
+      phones.forEach(alarms::checkPhone);
     }
   }
 
@@ -370,12 +382,12 @@ final class ConversationRun {
     for (int roundTrip = 1; ; roundTrip++) {
       context.count(Statistic.ROUND_TRIPS_TO_CONVERGE);
       runRoundTrip();
-      List<Violation> pending = convergence.listPending(firstProbeIndex);
+      List<Violation> pending = listPending(firstProbeIndex);
       // After one round trip, a change may still be on its way from a member to the others.
       if (pending.isEmpty() && (roundTrip > 1 || firstProbeIndex < Integer.MAX_VALUE)) {
         convergence.recordConvergence();
         // That may add expected channels, and with them members whose rosters must converge too.
-        pending = convergence.listPending(firstProbeIndex);
+        pending = listPending(firstProbeIndex);
         if (pending.isEmpty()) {
           return;
         }
@@ -391,6 +403,11 @@ final class ConversationRun {
     }
   }
 
+  private List<Violation> listPending(int firstProbeIndex) {
+    List<Violation> pending = convergence.listPending(firstProbeIndex);
+    return pending.isEmpty() && owners.sendsAlarms ? alarms.listPending() : pending;
+  }
+
   /** In each direction, a carrier collects from every phone, and then delivers to every phone. */
   private void runRoundTrip() {
     context.log("a round trip starts");
@@ -401,6 +418,7 @@ final class ConversationRun {
       }
       meetPeers();
       checkReconciliation();
+      checkAlarms();
       advanceTime(ONE_WAY_MILLIS);
     }
   }

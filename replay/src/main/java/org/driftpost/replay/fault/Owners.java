@@ -1,5 +1,6 @@
 package org.driftpost.replay.fault;
 
+import org.driftpost.core.channel.api.Alarm;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ final class Owners {
   final List<GroupModel> groups = new ArrayList<>();
   final Map<String, Post> postsByText = new LinkedHashMap<>();
   int postCount;
+  boolean sendsAlarms;
   private int invitationCount;
 
   private final SimulationContext context;
@@ -296,15 +298,25 @@ final class Owners {
     }
     byte[] text = post.text.getBytes(UTF_8);
     String name = author.getContactName(target);
+    Alarm alarm = sendsAlarms && context.drawChance(0.6) ? createAlarm(post.index) : null;
+    post.alarm = alarm;
+    int ttlSeconds = Messenger.DEFAULT_TTL_SECONDS;
     if (!author.change(
         messenger ->
-            post.id = messenger.send(name, text, Messenger.DEFAULT_TTL_SECONDS, post.text))) {
+            post.id =
+                alarm == null
+                    ? messenger.send(name, text, ttlSeconds, post.text)
+                    : messenger.sendAlarm(name, text, ttlSeconds, post.text, alarm))) {
       return null;
     }
     context.recordEvent(
         Statistic.ACKNOWLEDGED_SENDS, "%s is sent, for %s", post, post.requiredReaders);
     postsByText.put(post.text, post);
     return post;
+  }
+
+  private static Alarm createAlarm(int index) {
+    return new Alarm(index % 3 == 0 ? null : new Alarm.Coordinates(-index, index));
   }
 
   /** Returns the devices that the author of {@code post} now knows to be removed or replaced. */

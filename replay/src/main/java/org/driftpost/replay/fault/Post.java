@@ -1,5 +1,6 @@
 package org.driftpost.replay.fault;
 
+import org.driftpost.core.channel.api.Alarm;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -35,6 +36,11 @@ final class Post {
   final Map<Phone, Set<Long>> expiriesInTransit = new HashMap<>();
 
   final Set<Phone> readers = new HashSet<>();
+
+  @Nullable Alarm alarm;
+
+  /** For each phone whose owner has acknowledged the alarm, the disk that it had then. */
+  final Map<Phone, FaultyStorage> acknowledgingDisks = new HashMap<>();
 
   /** The ID of the latest send. */
   long id;

@@ -37,12 +37,15 @@ public final class Simulator {
      * A conversation with more restores and other actions or, for a last digit of 0 or 1, a storage
      * run with more clock faults and data losses.
      */
-    DENSE
+    DENSE,
+    /** A conversation in which most messages are alarms, and their readers acknowledge some. */
+    ALARMS
   }
 
   public static final long FIRST_RESTORES_SEED = 1_000_000_000_000L;
   public static final long FIRST_EXTENDED_SEED = 2 * FIRST_RESTORES_SEED;
   public static final long FIRST_DENSE_SEED = 3 * FIRST_RESTORES_SEED;
+  public static final long FIRST_ALARMS_SEED = 4 * FIRST_RESTORES_SEED;
 
   /** The totals of a set of runs, and why each failed seed failed. */
   public record Result(Map<Statistic, Long> statistics, SortedMap<Long, Throwable> failures) {}
@@ -107,7 +110,7 @@ public final class Simulator {
 
   private static Kind getKind(long seed) {
     if (seed >= FIRST_DENSE_SEED) {
-      return Kind.DENSE;
+      return seed < FIRST_ALARMS_SEED ? Kind.DENSE : Kind.ALARMS;
     }
     if (seed >= FIRST_RESTORES_SEED) {
       return seed < FIRST_EXTENDED_SEED ? Kind.RESTORES : Kind.EXTENDED;

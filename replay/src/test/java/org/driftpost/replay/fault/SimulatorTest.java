@@ -41,6 +41,7 @@ class SimulatorTest {
             case RESTORES -> runSeeds(kind, Simulator.FIRST_RESTORES_SEED, 100);
             case EXTENDED -> runSeeds(kind, Simulator.FIRST_EXTENDED_SEED, 60);
             case DENSE -> runSeeds(kind, Simulator.FIRST_DENSE_SEED, 30);
+            case ALARMS -> runSeeds(kind, Simulator.FIRST_ALARMS_SEED, 30);
             default -> runSeeds(kind, 1, 800);
           });
     }
