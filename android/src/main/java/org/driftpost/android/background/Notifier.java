@@ -1,25 +1,25 @@
 package org.driftpost.android.background;
 
-import org.driftpost.host.api.PageBridge.Response;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
-import java.util.Arrays;
-import android.provider.Settings;
-import android.media.AudioAttributes;
 import android.app.Notification;
 import android.app.NotificationChannel;
 import android.app.NotificationManager;
 import android.app.PendingIntent;
 import android.content.Context;
 import android.content.Intent;
+import android.media.AudioAttributes;
+import android.provider.Settings;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.driftpost.android.AppContext;
 import org.driftpost.android.AppSettings.Flag;
 import org.driftpost.android.R;
 import org.driftpost.android.node.PhoneNode;
 import org.driftpost.host.api.Json;
+import org.driftpost.host.api.PageBridge.Response;
 
 /** Posts the notifications. Running it updates those for messages and alarms. Thread-safe. */
 public final class Notifier implements Runnable {
@@ -148,7 +148,8 @@ public final class Notifier implements Runnable {
             .setVisibility(Notification.VISIBILITY_PUBLIC)
             .setOngoing(true)
             .setDeleteIntent(
-                PendingIntent.getForegroundService(context, 0, service, PendingIntent.FLAG_IMMUTABLE))
+                PendingIntent.getForegroundService(
+                    context, 0, service, PendingIntent.FLAG_IMMUTABLE))
             .build();
     notification.flags |= Notification.FLAG_INSISTENT;
     return notification;

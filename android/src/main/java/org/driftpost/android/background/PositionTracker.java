@@ -1,6 +1,5 @@
 package org.driftpost.android.background;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -8,6 +7,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.driftpost.android.background.PositionSensors.Fix;
 import org.driftpost.core.Node;
 import org.driftpost.host.loop.Transport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the node when the phone moves, and uses the satellite receiver only after it has. The node

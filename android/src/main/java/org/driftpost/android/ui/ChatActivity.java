@@ -1,7 +1,5 @@
 package org.driftpost.android.ui;
 
-import org.driftpost.android.background.AlarmSender;
-import org.driftpost.host.api.Json;
 import android.content.Intent;
 import android.os.Bundle;
 import android.view.ViewGroup;
@@ -12,9 +10,11 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.driftpost.android.AppSettings.Flag;
 import org.driftpost.android.R;
+import org.driftpost.android.background.AlarmSender;
 import org.driftpost.android.background.NodeService;
 import org.driftpost.android.ui.PageView.PageRequest;
 import org.driftpost.host.api.ApiError;
+import org.driftpost.host.api.Json;
 import org.driftpost.host.api.PageBridge.Response;
 import org.jspecify.annotations.Nullable;
 

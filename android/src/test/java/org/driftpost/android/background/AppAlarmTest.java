@@ -37,7 +37,11 @@ public class AppAlarmTest {
     String uri = bob.getPage().call("POST", "/v1/invitations", "name", "Alice").get("uri").asText();
     alice.getPage().call("POST", "/v1/contacts", "name", "Bob", "uri", uri);
     String recipients = "{\"names\":[\"Bob\"]}";
-    alice.getApp().controller.submit(node -> node.handleRequest("PUT", "/v1/alarms/recipients", recipients)).join();
+    alice
+        .getApp()
+        .controller
+        .submit(node -> node.handleRequest("PUT", "/v1/alarms/recipients", recipients))
+        .join();
   }
 
   @Test
@@ -55,7 +59,11 @@ public class AppAlarmTest {
     Notification notification = shadowOf(notifications).getNotification(Notifier.ALARM_ID);
     int flags = Notification.FLAG_INSISTENT | Notification.FLAG_ONGOING_EVENT;
     assertThat(notification.flags & flags).isEqualTo(flags);
-    assertThat(notifications.getNotificationChannel(notification.getChannelId()).getAudioAttributes().getUsage())
+    assertThat(
+            notifications
+                .getNotificationChannel(notification.getChannelId())
+                .getAudioAttributes()
+                .getUsage())
         .isEqualTo(AudioAttributes.USAGE_ALARM);
 
     notifications.cancel(Notifier.ALARM_ID);
@@ -78,7 +86,8 @@ public class AppAlarmTest {
 
     phones.runUntil("the second alarm", 10, () -> listAlarms(alice, "sent").size() == 2);
 
-    assertThat(listAlarms(alice, "sent").at("/1/latitude").asDouble()).isEqualTo(TestValley.LATITUDE);
+    assertThat(listAlarms(alice, "sent").at("/1/latitude").asDouble())
+        .isEqualTo(TestValley.LATITUDE);
   }
 
   private static JsonNode listAlarms(InstalledApp phone, String direction) {

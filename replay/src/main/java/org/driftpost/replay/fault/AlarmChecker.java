@@ -69,7 +69,9 @@ record AlarmChecker(SimulationContext context, Owners owners) {
     for (Phone phone : owners.phones) {
       for (ReceivedMessage message : phone.getMessenger().listInbox(null, Integer.MAX_VALUE)) {
         Post post = getPost(message.text());
-        if (message.acknowledged() && phone.peers.contains(post.author) && lacksAcknowledgment(post, phone)) {
+        if (message.acknowledged()
+            && phone.peers.contains(post.author)
+            && lacksAcknowledgment(post, phone)) {
           pending.add(new Violation("alarm", "%s lacks the acknowledgment of %s", post, phone));
         }
       }
@@ -83,9 +85,11 @@ record AlarmChecker(SimulationContext context, Owners owners) {
     }
     List<SentMessage.Recipient> recipients =
         post.author.getMessenger().listRecipients(post.id).stream()
-            .filter(each -> post.group == null || Phone.getBaseName(each.name()).equals(reader.owner))
+            .filter(
+                each -> post.group == null || Phone.getBaseName(each.name()).equals(reader.owner))
             .toList();
-    return !recipients.isEmpty() && recipients.stream().noneMatch(SentMessage.Recipient::acknowledged);
+    return !recipients.isEmpty()
+        && recipients.stream().noneMatch(SentMessage.Recipient::acknowledged);
   }
 
   private Post getPost(byte[] text) {

@@ -1,11 +1,11 @@
 package org.driftpost.replay.fault;
 
-import org.driftpost.core.channel.api.Alarm;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.driftpost.core.channel.api.Alarm;
 import org.jspecify.annotations.Nullable;
 
 /** A message of a {@link ConversationRun}, with who must and who must not read it. */
