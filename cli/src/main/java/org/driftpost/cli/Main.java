@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import org.driftpost.cli.demo.DemoCommand;
 import org.driftpost.cli.node.AlarmCommand;
 import org.driftpost.cli.node.BackupCommand;
+import org.driftpost.cli.node.BridgeCommand;
 import org.driftpost.cli.node.ChatCommand;
 import org.driftpost.cli.node.ClockCommand;
 import org.driftpost.cli.node.ContactCommand;
@@ -72,6 +73,7 @@ public final class Main {
     AlarmCommand.class,
     ConversationCommand.class,
     CursorCommand.class,
+    BridgeCommand.class,
     StatusCommand.class,
     SettingsCommand.class,
     ChatCommand.class,
