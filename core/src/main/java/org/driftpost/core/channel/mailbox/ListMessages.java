@@ -11,6 +11,7 @@ import org.driftpost.core.channel.device.SendStream;
 import org.driftpost.core.channel.mailbox.RecipientTable.Slot;
 import org.driftpost.core.channel.protocol.Item;
 import org.driftpost.core.channel.protocol.Outcome;
+import org.driftpost.core.channel.state.Carrier.Priority;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.GroupOption;
 import org.driftpost.core.channel.wire.MessageHeader;
@@ -62,6 +63,12 @@ public record ListMessages(
       }
     }
     return deviceIds;
+  }
+
+  /** An urgent message's shared envelopes are flooded. Its copies for single members are not. */
+  public Priority getPriority(long messageId) {
+    OutboxEntry entry = outbox.findById(messageId);
+    return entry != null && entry.getLatest().urgent() ? Priority.URGENT : Priority.ORDINARY;
   }
 
   public Packet createSharedPacket(long messageId, long sealedSeconds) {

@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.driftpost.core.channel.api.Alarm;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.envelope.Envelope;
@@ -104,7 +105,13 @@ final class PacketDecoder {
         expirySeconds,
         has(PacketOption.EARLIER_COPY),
         has(PacketOption.URGENT),
+        has(PacketOption.ALARM) ? readAlarm() : null,
         group);
+  }
+
+  private Alarm readAlarm() {
+    ByteBuffer position = values.get(PacketOption.POSITION);
+    return new Alarm(position == null ? null : AlarmFields.getPosition(position));
   }
 
   private boolean isValid(Packet packet) {
