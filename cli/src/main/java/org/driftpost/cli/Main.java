@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.driftpost.cli.demo.DemoCommand;
+import org.driftpost.cli.node.AlarmCommand;
 import org.driftpost.cli.node.BackupCommand;
 import org.driftpost.cli.node.BridgeCommand;
 import org.driftpost.cli.node.ChatCommand;
@@ -30,6 +31,7 @@ import org.driftpost.cli.node.InviteCommand;
 import org.driftpost.cli.node.MailboxCommands;
 import org.driftpost.cli.node.MessageCommand;
 import org.driftpost.cli.node.NodeSession;
+import org.driftpost.cli.node.PassphraseCommand;
 import org.driftpost.cli.node.PositionCommand;
 import org.driftpost.cli.node.RunCommand;
 import org.driftpost.cli.node.SettingsCommand;
@@ -69,6 +71,7 @@ public final class Main {
     GroupCommand.class,
     MailboxCommands.class,
     MessageCommand.class,
+    AlarmCommand.class,
     ConversationCommand.class,
     CursorCommand.class,
     BridgeCommand.class,
@@ -79,6 +82,7 @@ public final class Main {
     TripCommand.class,
     ClockCommand.class,
     BackupCommand.class,
+    PassphraseCommand.class,
     StoreCommand.class,
     WipeCommand.class,
     NetworkCommand.class,
