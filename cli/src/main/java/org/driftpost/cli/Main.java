@@ -15,7 +15,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.driftpost.cli.demo.DemoCommand;
+import org.driftpost.cli.node.AlarmCommand;
 import org.driftpost.cli.node.BackupCommand;
+import org.driftpost.cli.node.BridgeCommand;
 import org.driftpost.cli.node.ChatCommand;
 import org.driftpost.cli.node.ClockCommand;
 import org.driftpost.cli.node.ContactCommand;
@@ -29,6 +31,7 @@ import org.driftpost.cli.node.InviteCommand;
 import org.driftpost.cli.node.MailboxCommands;
 import org.driftpost.cli.node.MessageCommand;
 import org.driftpost.cli.node.NodeSession;
+import org.driftpost.cli.node.PassphraseCommand;
 import org.driftpost.cli.node.PositionCommand;
 import org.driftpost.cli.node.RunCommand;
 import org.driftpost.cli.node.SettingsCommand;
@@ -70,8 +73,10 @@ public final class Main {
     StaffCommand.class,
     MailboxCommands.class,
     MessageCommand.class,
+    AlarmCommand.class,
     ConversationCommand.class,
     CursorCommand.class,
+    BridgeCommand.class,
     StatusCommand.class,
     SettingsCommand.class,
     ChatCommand.class,
@@ -79,6 +84,7 @@ public final class Main {
     TripCommand.class,
     ClockCommand.class,
     BackupCommand.class,
+    PassphraseCommand.class,
     StoreCommand.class,
     WipeCommand.class,
     NetworkCommand.class,

@@ -67,10 +67,15 @@ public final class MailboxCommands {
               description =
                   "Makes a repeat of this command print the first ID and send nothing new.")
           @Nullable String key,
+      @Option(names = "--urgent", description = "Also flood the message. At most 3 in 24 hours.")
+          boolean urgent,
       @Option(
-              names = "--urgent",
-              description = "Also flood the message. At most 3 in 24 hours, each to one contact.")
-          boolean urgent) {
+              names = "--alarm",
+              description =
+                  "An urgent message that sounds, and stays on top until a person acknowledges it.")
+          boolean alarm,
+      @Mixin AlarmCommand.PositionOption position) {
+    node.checkUsage(alarm || !position.isSet(), "--position needs --alarm");
     boolean batch = recipients != null || recipientFiles != null;
     List<String> words = operands == null ? List.of() : operands;
     node.checkUsage(
@@ -85,7 +90,7 @@ public final class MailboxCommands {
         createObject().put("text", words.get(batch ? 0 : 1)).put("ttl_seconds", ttlSeconds);
     // With a key, the client can safely repeat a request whose answer was lost.
     request.put("idempotency_key", key == null ? UUID.randomUUID().toString() : key);
-    request.put("urgent", urgent);
+    position.addParameters(request.put("urgent", urgent).put("alarm", alarm));
     List<String> names = !batch ? words.subList(0, 1) : recipients == null ? List.of() : recipients;
     if (!batch && trySend(node, request, names.get(0))) {
       return ExitCode.OK;
@@ -168,6 +173,7 @@ public final class MailboxCommands {
       node.printRecord(
           message,
           OutputLines.formatSender(message)
+              + OutputLines.formatUrgency(message)
               + OutputLines.formatDuplicateMark(message)
               + ": "
               + message.path("text").asText());
@@ -181,8 +187,13 @@ public final class MailboxCommands {
       name = "inbox",
       description =
           "Print the delivered messages, each contact's in the order of writing. Changes nothing.")
-  static void showInbox(@Mixin ListingSession node, @Mixin DuplicateOption duplicates)
+  static void showInbox(
+      @Mixin ListingSession node,
+      @Mixin DuplicateOption duplicates,
+      @Option(names = "--csv", description = "Print a table for a spreadsheet.") boolean csv)
       throws IOException {
+    node.checkUsage(!(csv && node.json), "give --csv or --json, not both");
+    node.csv = csv;
     String order = node.cursor == null ? "writing" : "delivery";
     node.listMessages(Route.LIST_INBOX, duplicates.createParameters().put("order", order));
   }
@@ -236,25 +247,32 @@ public final class MailboxCommands {
         description = "Only messages with a higher sequence_number, in that order. Start with 0.")
     private @Nullable Long cursor;
 
+    private boolean csv;
+
     void listMessages(Route route, ObjectNode parameters) throws IOException {
       checkUsage(limit == null || limit > 0, "--limit must be at least 1");
       checkUsage(cursor == null || cursor >= 0, "--after must not be negative");
       parameters.put("contact", contactName).put("limit", limit).put("after", cursor);
       MessageListing listing =
           MessageListing.open(new ApiRequest(route, parameters), page -> execute(route, page));
+      // A line takes a small part of the memory of its parsed message.
+      List<String> lines = new ArrayList<>(csv ? List.of(InboxTable.formatHeader()) : List.of());
       do {
         // A reader of the output may block for any time, and must not keep the node locked.
-        // A line takes a small part of the memory of its parsed message.
-        List<String> lines = new ArrayList<>();
         do {
           listing.readPage().forEach(message -> addLines(message, lines));
         } while (getClient().isLocal() && listing.hasNextPage());
         getClient().releaseNode();
-        lines.forEach(this::printLine);
+        lines.forEach(csv ? getCommandLine().getOut()::print : this::printLine);
+        lines.clear();
       } while (listing.hasNextPage() && !getCommandLine().getOut().checkError());
     }
 
     private void addLines(JsonNode message, List<String> lines) {
+      if (csv) {
+        lines.add(InboxTable.formatMessage(message));
+        return;
+      }
       String gap = OutputLines.formatGapBefore(message);
       if (gap != null && !json) {
         lines.add(gap);

@@ -49,12 +49,12 @@ public final class ApiError extends RuntimeException {
     return new ApiError(507, "storage_failed", "cannot save the backup: " + exception);
   }
 
-  public String getCode() {
-    return code;
-  }
-
   public int getStatusCode() {
     return statusCode;
+  }
+
+  public String getCode() {
+    return code;
   }
 
   /** Returns whether the request was at fault or was refused, so that it changed nothing. */

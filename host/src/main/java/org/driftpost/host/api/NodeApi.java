@@ -72,6 +72,7 @@ public final class NodeApi {
     Messenger messenger = node.getMessenger();
     ContactHandlers contacts = new ContactHandlers(messenger, parameters);
     MessageHandlers messages = new MessageHandlers(messenger, parameters);
+    AlarmHandlers alarms = new AlarmHandlers(messenger, parameters);
     ConversationHandlers conversations = new ConversationHandlers(messenger, parameters);
     CursorHandlers cursors = new CursorHandlers(messenger, parameters);
     StaffHandlers staff = new StaffHandlers(messenger, parameters);
@@ -105,6 +106,10 @@ public final class NodeApi {
       case FINISH_STAFF_SYNC -> staff.finishSync();
       case GET_STAFF_STATUS -> new StaffReport(messenger, host.getWallMillis() / 1000).toJson();
       case SEND_MESSAGE -> messages.sendMessage();
+      case ACKNOWLEDGE_ALARM -> alarms.acknowledgeAlarm();
+      case LIST_ALARMS -> alarms.listAlarms();
+      case RAISE_ALARM -> alarms.raiseAlarm();
+      case SET_ALARM_RECIPIENTS -> alarms.setRecipients();
       case DELETE_MESSAGE -> messages.deleteMessage();
       case CANCEL_MESSAGE -> messages.cancelMessage();
       case RESEND_MESSAGES -> messages.resendMessages();

@@ -43,7 +43,13 @@ public enum Route {
   UNBLOCK_CONTACT(PAGE, "DELETE /v1/blocks", "name contact_id"),
   LIST_RECIPIENTS(PAGE, "GET /v1/messages/recipients", "id"),
   SEND_MESSAGE(
-      PAGE, "POST /v1/messages", "to contact_id staff_id text ttl_seconds idempotency_key urgent"),
+      PAGE,
+      "POST /v1/messages",
+      "to contact_id staff_id text ttl_seconds idempotency_key urgent alarm latitude longitude"),
+  ACKNOWLEDGE_ALARM(PAGE, "POST /v1/messages/acknowledge", "id"),
+  LIST_ALARMS(PAGE, "GET /v1/alarms", ""),
+  RAISE_ALARM(PAGE, "POST /v1/alarms", "text latitude longitude idempotency_key"),
+  SET_ALARM_RECIPIENTS(PAGE, "PUT /v1/alarms/recipients", "names contact_ids"),
   DELETE_MESSAGE(PAGE, "DELETE /v1/messages", "id"),
   CANCEL_MESSAGE(PAGE, "POST /v1/messages/cancel", "id"),
   RESEND_MESSAGES(PAGE, "POST /v1/messages/resend", "id contact contact_id include_unconfirmed"),
@@ -80,6 +86,7 @@ public enum Route {
   CREATE_ENROLLMENT_CODE(PAGE, "POST /v1/enrollment-codes", ""),
   CREATE_QR_CODE(PAGE, "POST /v1/qr-codes", "text"),
   SAVE_BACKUP(PAGE, "POST /v1/backups", "passphrase"),
+  CHANGE_PASSPHRASE(OWNER, "PUT /v1/passphrase", "passphrase key forgotten new_passphrase new_key"),
   WIPE_NODE(PAGE, "POST /v1/wipe", "confirm"),
   EXPORT_BACKUP(OWNER, "GET /v1/backup", ""),
   GET_METRICS(METRICS, "GET /metrics", "");

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  *     from}
  * @param firstId the same in every arrival of the message, also after a restore
  * @param possibleDuplicate whether the disk that a restore replaced may have handed it out
+ * @param urgent also true for each alarm
+ * @param alarm null unless it is one
+ * @param acknowledged whether the owner has acknowledged the alarm
  * @param staffId at an office, the ID in the sender's row; otherwise null
  */
 public record ReceivedMessage(
@@ -35,6 +38,8 @@ public record ReceivedMessage(
     long firstId,
     boolean possibleDuplicate,
     boolean urgent,
+    @Nullable Alarm alarm,
+    boolean acknowledged,
     @Nullable String staffId) {
   /** Returns {@code messages} with each contact's in the order of writing, at their indexes. */
   public static List<ReceivedMessage> sortByWriting(List<ReceivedMessage> messages) {
