@@ -1,5 +1,6 @@
 package org.driftpost.core.policy;
 
+import java.util.function.IntToDoubleFunction;
 import java.util.function.Supplier;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyIndex;
@@ -32,6 +33,14 @@ final class CacheBudget {
   private static final float ADMISSION_FACTOR = 4;
 
   private static final float ADMISSION_DECAY_PER_SWEEP = 0.7f;
+
+  /**
+   * A label with more copies than {@link #LARGE_LABEL_COUNT} keeps none below this value. No link
+   * would carry them, and memory and CPU time follow the number of copies.
+   */
+  private static final float MIN_KEPT_VALUE = 0.0003f;
+
+  private static final int LARGE_LABEL_COUNT = 8192;
 
   private final CopyStore copies;
   private final GatewayCustody custody;
@@ -116,6 +125,15 @@ final class CacheBudget {
     evictedValue *= ADMISSION_DECAY_PER_SWEEP;
   }
 
+  void evictLowValueCopies() {
+    for (Label label : Label.VALUES) {
+      CopyIndex index = copies.getCopies(label);
+      if (index.getSize() > LARGE_LABEL_COUNT) {
+        ValueEviction.evictBelow(copies, index, MIN_KEPT_VALUE, createValueFunction(index));
+      }
+    }
+  }
+
   void handleStayEnded() {
     evictedValue = 0;
     limitVaccines(Label.PRIVATE, copies.getNominalBudgetBytes());
@@ -154,22 +172,22 @@ final class CacheBudget {
 
   private float evictCopies(Label label, long bytes) {
     CopyIndex index = copies.getCopies(label);
-    if (index.getCacheBytes() == 0) {
-      return 0;
-    }
+    return index.getCacheBytes() == 0
+        ? 0
+        : ValueEviction.evict(copies, index, bytes, createValueFunction(index));
+  }
+
+  /** Returns, by slot, the value of a copy to this node. */
+  private IntToDoubleFunction createValueFunction(CopyIndex index) {
     Valuation valuation = valuations.get();
     Claim own =
         new Claim(
             Claim.Kind.PHONE, movement.isInReceivingZone(), movement.predictHeadings(), 0, 0, 0);
     Utilities utilities = new Utilities(valuation, own);
-    return ValueEviction.evict(
-        copies,
-        index,
-        bytes,
-        slot ->
-            custody.isProtected(index, slot)
-                ? ValueEviction.PROTECTED
-                : computeValue(index, slot, valuation, utilities));
+    return slot ->
+        custody.isProtected(index, slot)
+            ? ValueEviction.PROTECTED
+            : computeValue(index, slot, valuation, utilities);
   }
 
   private float computeValue(CopyIndex index, int slot, Valuation valuation, Utilities utilities) {

@@ -15,6 +15,16 @@ final class ValueEviction {
 
   private ValueEviction() {}
 
+  /** Evicts every cache copy whose value is below {@code minValue}. */
+  static void evictBelow(
+      CopyStore copies, CopyIndex index, float minValue, IntToDoubleFunction values) {
+    for (int slot = index.getSize() - 1; slot >= 0; slot--) {
+      if (values.applyAsDouble(slot) < minValue && !index.hasFlag(slot, CopyIndex.COUNTED)) {
+        copies.remove(index, slot, RemovalReason.EVICTED);
+      }
+    }
+  }
+
   /** Frees at least {@code bytes} if it can, and returns the highest value that it evicted. */
   static float evict(CopyStore copies, CopyIndex index, long bytes, IntToDoubleFunction values) {
     char[] buckets = new char[index.getSize()];

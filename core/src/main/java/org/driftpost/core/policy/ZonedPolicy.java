@@ -215,6 +215,9 @@ final class ZonedPolicy implements RoutingPolicy {
       WeightAging.sweep(copies, createValuation());
       cacheBudget.handleSweep();
     }
+    if (currentSweep > sweepNumber) {
+      cacheBudget.evictLowValueCopies();
+    }
     sweepNumber = currentSweep;
   }
 
