@@ -65,7 +65,11 @@ public final class InviteCommand {
     ObjectNode parameters =
         createObject().put("name", operands.size() == 2 ? operands.get(0) : null).put("uri", uri);
     JsonNode contact = node.execute(Route.ACCEPT_INVITATION, parameters);
-    printAccepted(node, parameters.path("name").asText(contact.path("name").asText()), contact);
+    if (operands.size() == 2) {
+      printAccepted(node, operands.get(0), contact);
+    } else {
+      node.printFields(contact, "Your office is %s.", "name");
+    }
   }
 
   private static void printAccepted(NodeSession node, String name, JsonNode contact) {

@@ -80,6 +80,10 @@ final class StaffSync implements Callable<Integer> {
       node.printRecord(summary, "This was a dry run: " + counts + ", had it been applied.");
       return ExitCode.OK;
     }
+    if (office.path("state").asText().equals("awaiting_sync")) {
+      node.printDiagnostic(
+          "warning: this office has restored a backup; run 'contact replace' again for each phone or card that was lost or stolen since");
+    }
     confirmPlan(plan, counts);
     CardFiles cardFiles = cardDirectory == null ? null : new CardFiles(cardDirectory);
     if (!plan.isEmpty() || !office.path("state").asText().equals("active")) {

@@ -68,7 +68,7 @@ class StaffCommandsTest {
         .containsExactly("All", "Leads", "Ram (2)", "Ram (3)", "Red", "Sita");
     TestNode phone = TestNode.create(root, "phone");
 
-    assertThat(phone.run("invite", "accept", readCard("2"))).isEqualTo("Added Office.");
+    assertThat(phone.run("invite", "accept", readCard("2"))).isEqualTo("Your office is Office.");
     phone.run("send", "Office", "report");
     office.run("send", "Ram (2)", "task");
     office.meetUntil(

@@ -10,6 +10,7 @@ import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.HandoffLedger;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.channel.state.Carrier;
+import org.driftpost.core.channel.state.Carrier.Priority;
 import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.model.RemovalReason;
 import org.driftpost.core.model.Role;

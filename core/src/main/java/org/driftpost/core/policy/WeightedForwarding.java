@@ -10,6 +10,7 @@ import org.driftpost.core.carry.Share;
 import org.driftpost.core.carry.Weight;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.network.Setting;
+import org.driftpost.core.policy.RelayVisit.Listing;
 
 /**
  * Weighted replication between two phones: offer while a copy's value exceeds the link's price.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.List;
+import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Office;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.testing.MemoryStorage;
@@ -88,22 +89,53 @@ class DepartureTest extends OfficeFixture {
   }
 
   @Test
-  void phoneOfADepartedWorkerPassesToTheSuccessor() {
+  void whatADepartedWorkerWroteNeverArrivesAsTheSuccessors() {
     removeRow(north, "asha");
     putRows(north, createRow("Dev", "Red", "sita"));
+    settle();
+    sendToAll(asha, "from the departed");
+    assertThatThrownBy(() -> scanCard(asha, north, "dev")).hasMessageContaining("wipe it");
+
+    // Without its office's contact, the phone no longer knows whose it is.
+    asha.getMessenger().removeContact("North");
     scanCard(asha, north, "dev");
     settle();
+
+    assertThatThrownBy(() -> north.confirmContact("Dev")).hasMessageContaining("another worker");
+    assertIsolated(asha, north, sita, bina);
+  }
+
+  @Test
+  void newCardReplacesOneThatIsStillConnecting() {
+    putRows(north, createRow("Dev", "Red", ""));
+    TestEndpoint dev = scanCard(createPhone(), north, "dev");
+    north.getMessenger().replaceContact("Dev");
+
+    scanCard(dev, north, "dev");
     settle();
 
-    asha.send("Sita", "hello");
-    asha.send("North", "hello");
-    bina.send("Red", "welcome");
+    assertThat(describeContacts(dev)).contains("North", "Red", "Asha");
+  }
+
+  @Test
+  void restoredOfficeLearnsFromColleaguesThatAPhoneWithoutATeamWasReplaced() {
+    MemoryStorage backup = north.storage.copy();
+    north.getMessenger().replaceContact("Sita");
+    TestEndpoint newPhone = scanCard(createPhone(), north, "sita");
+    settle();
+    restore(north, backup);
+
+    TestEndpoint dev = hire("Dev", "", "sita");
+    exchangeAll(SETTLE_HOURS, asha, bina, chet);
     settle();
 
-    assertThat(describeContacts(bina)).contains("Asha DEPARTED", "Dev");
-    assertThat(describeInbox(sita)).containsExactly("Dev: hello");
-    assertThat(describeInbox(north)).containsExactly("Dev: hello");
-    assertThat(describeInbox(asha)).containsExactly("Red: welcome");
+    assertThat(north.getContact("Sita").problem()).isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
+    assertThat(north.getContact("Sita").replacementReportedBy()).isIn("Asha", "Bina", "Chet");
+    assertThat(describeContacts(dev)).contains("Sita REPLACEMENT_REPORTED");
+    north.confirmContact("Sita");
+    exchangeAll(4 * 24);
+    assertIsolated(sita, north, newPhone, asha, dev);
+    assertThat(describeContacts(dev)).containsExactly("All", "North", "Sita");
   }
 
   @Test

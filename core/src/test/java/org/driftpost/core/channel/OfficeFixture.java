@@ -82,7 +82,11 @@ abstract class OfficeFixture extends GroupFixture {
   /** Exchanges all envelopes for long enough, and checks that no change was left unmarked. */
   void settle(TestEndpoint... offline) {
     exchangeAll(SETTLE_HOURS, offline);
-    endpoints.forEach(endpoint -> assertThat(endpoint.endpoint.checkReconciled()).isTrue());
+    endpoints.forEach(
+        endpoint ->
+            assertThat(endpoint.endpoint.checkReconciled())
+                .as(() -> "reconciliation of " + describeContacts(endpoint))
+                .isTrue());
   }
 
   /** Returns each contact's name, with its problem or an open question. */

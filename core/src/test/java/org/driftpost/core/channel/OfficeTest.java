@@ -216,6 +216,8 @@ class OfficeTest extends OfficeFixture {
     putRows(north, createRow("Bina", "Blue", ""));
     settle();
 
+    assertThatThrownBy(() -> scanCard(asha, north, "bina")).hasMessageContaining("another worker");
+    asha.getMessenger().removeContact("North");
     scanCard(asha, north, "bina");
     settle();
     chet.getMessenger()
@@ -228,6 +230,52 @@ class OfficeTest extends OfficeFixture {
     settle();
 
     assertThat(describeContacts(chet)).contains("Bina");
+  }
+
+  @Test
+  void earlierContactBecomesTheWorkerUnderItsName() {
+    TestEndpoint asha = createPhone();
+    connect(north, "dispatcher", asha, "Asha");
+    putRows(north, createRow("Asha", "Red", ""));
+
+    scanCard(asha, north, "asha");
+    settle();
+
+    assertThat(describeContacts(north)).containsExactly("All", "Asha", "Red");
+    assertThat(describeContacts(asha)).containsExactly("All", "Red", "dispatcher");
+  }
+
+  @Test
+  void teamWhoseLogIsFullMovesToASuccessor() {
+    TestEndpoint bina = hire("Bina", "Red", "");
+    TestEndpoint.exchangeDirectly(north, bina);
+    // Each round adds two facts, of the 768 after which a team takes nobody.
+    for (int round = 0; round < 383; round++) {
+      putRows(north, createRow("Bina", "", ""));
+      putRows(north, createRow("Bina", "Red", ""));
+      TestEndpoint.exchangeDirectly(north, bina);
+    }
+    TestEndpoint asha = hire("Asha", "Red", "");
+    TestEndpoint.exchangeDirectly(north, asha);
+    putRows(north, createRow("Bina", "", ""));
+    putRows(north, createRow("Bina", "Red", ""));
+    meetAll();
+
+    asha.send("Red (2)", "text");
+    meetAll();
+
+    assertThat(describeInbox(bina)).containsExactly("Red (2): text");
+    assertThat(north.getContact("Red (1)").group().memberIds()).isEmpty();
+  }
+
+  @Test
+  void syncIsNotFinishedWhileATeamIsTooLarge() {
+    StaffEntry[] rows =
+        IntStream.rangeClosed(0, Office.MAX_TEAM_MEMBERS)
+            .mapToObj(index -> createRow("W" + index, "Red", ""))
+            .toArray(StaffEntry[]::new);
+
+    assertThatThrownBy(() -> putRows(north, rows)).hasMessageContaining("more than 64");
   }
 
   @Test

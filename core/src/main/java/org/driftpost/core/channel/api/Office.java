@@ -54,6 +54,7 @@ public interface Office {
 
   /**
    * States that the rows are those of the current sheet, which ends {@link State#AWAITING_SYNC}.
+   * Refuses while a team has too many.
    */
   void finishSync();
 }

@@ -158,6 +158,10 @@ record ContactBinder(
             ? holder
             : contact;
     String nextName = name == null || name.isEmpty() ? contact.name : name;
+    if (contact.staffEntry != null && primary.name.equals(contact.staffEntry.name())) {
+      // The row's namesake was the worker's own earlier contact.
+      nextName = primary.name;
+    }
     if (!primary.equals(contact)) {
       merge(contact, primary);
     }
@@ -217,6 +221,12 @@ record ContactBinder(
       blocked.subjects.clear();
     }
     contacts.save(blocked);
+  }
+
+  /** As {@link #retireDevice}, on the owner's word that the device or the invitation is void. */
+  void voidDevice(ContactRecord contact) {
+    retireDevice(contact);
+    contact.replacementIncarnation = identity.getIncarnation();
   }
 
   /** Records the contact's device as replaced, and withdraws its invitations. */
@@ -286,7 +296,11 @@ record ContactBinder(
   /** A worker's invitation is a card. */
   private @Nullable String findUri(ContactRecord contact, PendingInvitation open) {
     return invitations.findUri(
-        open, contact.staffEntry == null ? "" : rules.offices().getName(rules.ownId()));
+        open,
+        contact.staffEntry == null
+            ? new byte[0]
+            : new CardSuffix((int) contact.getSubject(), rules.offices().getName(rules.ownId()))
+                .encode());
   }
 
   /** The names that programs may still use go on finding the contact. */
@@ -315,8 +329,10 @@ record ContactBinder(
     boolean takesRow = primary.staffEntry == null && duplicate.staffEntry != null;
     primary.staffEntry = takesRow ? duplicate.staffEntry : primary.staffEntry;
     primary.subjects.addAll(takesRow ? 0 : primary.subjects.size(), duplicate.subjects);
-    primary.officeDeviceId =
-        primary.officeDeviceId != 0 ? primary.officeDeviceId : duplicate.officeDeviceId;
+    if (primary.officeDeviceId == 0) {
+      primary.officeDeviceId = duplicate.officeDeviceId;
+      primary.workerTag = duplicate.workerTag;
+    }
     primary.dismissedFactIds.addAll(duplicate.dismissedFactIds);
     primary.formerNames.addAll(duplicate.formerNames);
     if (duplicate.isListed()) {

@@ -177,9 +177,11 @@ public final class ContactBook {
             new OfficeFollower(store, contacts, rules, groups, commands),
             new StaffReconciler(
                 office,
+                identity,
                 rules,
                 groups,
                 commands,
+                groupReconciler,
                 staffGroups,
                 new StaffIntroductions(store, contacts, groups, facts, rules, signer)));
 

@@ -59,10 +59,10 @@ public record ContactCommands(
     return binder.invite(contact);
   }
 
-  /** Returns null unless {@code uri} is a card. Refuses that of a revoked office. */
+  /** Returns null unless {@code uri} is a card. Refuses a revoked office's, or another worker's. */
   public @Nullable Card inspectCard(String uri) {
     long deviceId = Device.computeId(Invitation.parse(uri).staticKey());
-    String statedName = Invitation.parseOfficeName(uri);
+    CardSuffix suffix = CardSuffix.parse(uri);
     Offices offices = rules.offices();
     if (offices.isRevoked(deviceId)) {
       throw new RefusedException(
@@ -71,12 +71,21 @@ public record ContactCommands(
               + offices.getName(deviceId)
               + "'; ask for a new card");
     }
-    return statedName.isEmpty()
+    ContactRecord known = rules.findContact(deviceId);
+    if (suffix != null
+        && known != null
+        && known.hasAcceptedCard()
+        && known.workerTag != suffix.workerTag()) {
+      throw new RefusedException(
+          "card_other_worker",
+          "this phone has used another worker's card, and has that person's messages and colleagues; wipe it before it passes to someone else");
+    }
+    return suffix == null
         ? null
         : new Card(
             offices.isListed(deviceId)
                 ? offices.getName(deviceId)
-                : HeaderReceiver.toValidName(statedName, "office"),
+                : HeaderReceiver.toValidName(suffix.officeName(), "office"),
             offices.isAuthorized(deviceId));
   }
 
@@ -105,7 +114,12 @@ public record ContactCommands(
       throw new RefusedException(
           "invitation_used", "the invitation was already accepted as '" + holder.name + "'");
     }
-    if (holder != null && device != null && device.hasAcceptedInvitation() && !device.hasKeys()) {
+    // An office issues a new card only after it has voided the earlier one.
+    if (card == null
+        && holder != null
+        && device != null
+        && device.hasAcceptedInvitation()
+        && !device.hasKeys()) {
       throw new RefusedException(
           "contact_connecting",
           "another invitation of this device was accepted as '"
@@ -125,7 +139,11 @@ public record ContactCommands(
     }
     contact.namesByInvitationId.put(
         invitations.accept(contact.id, invitation).getId(), name.equals(contact.name) ? "" : name);
-    contact.officeDeviceId = card != null ? deviceId : contact.officeDeviceId;
+    CardSuffix suffix = CardSuffix.parse(uri);
+    if (suffix != null) {
+      contact.officeDeviceId = deviceId;
+      contact.workerTag = suffix.workerTag();
+    }
     contacts.releaseFormerName(name, contact);
     contacts.save(contact);
     return contact.id;
@@ -178,14 +196,14 @@ public record ContactCommands(
   void remove(ContactRecord contact) {
     store.reserveSpaceForDeletion();
     if (contact.staffEntry != null) {
-      // The facts of a departure retire the phone, which may then pass to another worker.
-      binder.retireDevice(contact);
+      // The facts of a departure retire the phone.
+      binder.voidDevice(contact);
     }
     // The holder of a used invitation has never had a channel to the inviter's device.
     if (binder.findRejectedInvitation(contact) != null) {
       contact.deviceId = 0;
     }
-    if (isUnknownClaimant(contact)) {
+    if (isUnknownClaimant(contact) && contact.staffEntry == null) {
       // The invitation stays, so that the device is still unconfirmed after an unblock.
       contact.claimantId = rules.getClaimantId(contact);
       contact.deviceId = contact.claimantId;
@@ -233,7 +251,7 @@ public record ContactCommands(
     invitations.requireReplacement();
     // The owner knows better than whoever has named another device so far.
     contact.dismiss(rules.listSuccessors(contact));
-    binder.retireDevice(contact);
+    binder.voidDevice(contact);
     contact.status = Status.ACCEPTED;
     return binder.invite(contact);
   }
@@ -314,7 +332,7 @@ public record ContactCommands(
       throw Refusals.create(
           "contact_blocked",
           contact,
-          "cannot have the phone of another worker; decline it, or first replace that worker's phone");
+          "cannot have a phone that is or was another worker's; decline it, and have the phone wiped");
     } else if (contact.claimantId != 0) {
       binder.confirmClaimant(contact);
     } else if (bind != null) {

@@ -78,7 +78,7 @@ record ContactReconciler(
     if (rules.isBlockedItself(contact.deviceId)) {
       receiver.discardEarlyNotices(contact.deviceId);
     } else {
-      receiver.releaseEarlyHeaders(contact.deviceId);
+      receiver.releaseNoticesOf(contact.deviceId);
     }
   }
 
@@ -89,7 +89,6 @@ record ContactReconciler(
       receiver.releaseEarlyNotices(group);
       follower.reconcileGroup(group);
       staff.reconcileGroup(group);
-      groupReconciler.reconcile(group);
     }
   }
 

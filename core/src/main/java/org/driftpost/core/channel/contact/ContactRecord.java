@@ -91,8 +91,14 @@ final class ContactRecord {
   /** The device whose card the owner has accepted for this contact, or 0. */
   long officeDeviceId;
 
+  /** The {@link CardSuffix#workerTag} of that card. */
+  int workerTag;
+
   /** At an office, the worker's row. It stays after a departure. */
   @Nullable StaffEntry staffEntry;
+
+  /** The office's incarnation when it last voided the worker's phone or card. */
+  long replacementIncarnation;
 
   ContactRecord(long id, Status status, String name) {
     this.id = id;
@@ -168,6 +174,9 @@ final class ContactRecord {
     List<String> row = staffEntry == null ? List.of() : staffEntry.toFields();
     Fields.putVarints(output, idempotencyKeyHash, officeDeviceId, row.size());
     row.forEach(field -> Fields.putString(output, field));
+    if (officeDeviceId != 0 || staffEntry != null) {
+      Fields.putVarints(output.putInt(workerTag), replacementIncarnation);
+    }
     if (origin != null) {
       origin.encodeStored(output);
     }
@@ -201,6 +210,10 @@ final class ContactRecord {
       row.add(Fields.getString(input));
     }
     contact.staffEntry = row.isEmpty() ? null : StaffEntry.fromFields(row);
+    if (contact.officeDeviceId != 0 || contact.staffEntry != null) {
+      contact.workerTag = input.getInt();
+      contact.replacementIncarnation = Fields.getLongVarint(input);
+    }
     contact.origin = input.hasRemaining() ? Fact.decodeStored(input) : null;
     return contact;
   }

@@ -19,6 +19,7 @@ import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.fact.Fact;
+import org.driftpost.core.channel.fact.LogId;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
@@ -301,8 +302,10 @@ public record ContactViews(
         || contact.status == ContactRecord.Status.REMOVED) {
       return null;
     }
-    ContactRecord issuer = rules.findContact(causes.get(0).getLog().issuerId());
-    GroupRecord group = groups.find(causes.get(0).getLog());
+    LogId log = causes.get(0).getLog();
+    GroupRecord group = groups.find(log);
+    boolean isReturned = group == null && log.issuerId() == rules.ownId();
+    ContactRecord issuer = rules.findContact(isReturned ? log.id() : log.issuerId());
     return issuer != null || group == null ? issuer : contacts.find(group.id);
   }
 

@@ -3,6 +3,7 @@ package org.driftpost.core.channel.contact;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.driftpost.core.channel.fact.Fact;
@@ -52,6 +53,17 @@ record Dependents(
       if (named != null && !fact.isLocal()) {
         markContact(named);
       }
+    }
+    if (group != null
+        && group.isManaged
+        && !group.isList
+        && id.issuerId() == ownId
+        && !added.get(0).isLocal()) {
+      // A lost disk's member is one more teammate to whom the office reports each end.
+      facts.getLog(id).getMembers().stream()
+          .map(member -> contacts.findBySubject(member.getSubject()))
+          .filter(Objects::nonNull)
+          .forEach(this::markContact);
     }
     markLog(id);
     if (id.issuerId() == ownId && added.stream().allMatch(Fact::isLocal)) {
@@ -126,6 +138,9 @@ record Dependents(
       ContactRecord named = contacts.find(id.id());
       for (ContactRecord recipient : named != null ? List.of(named) : contacts.listUsers(id.id())) {
         changes.markDevice(recipient.deviceId);
+        if (recipient.staffEntry != null) {
+          changes.markContact(recipient.id);
+        }
       }
     }
   }

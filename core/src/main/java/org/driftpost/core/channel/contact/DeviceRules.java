@@ -70,11 +70,11 @@ record DeviceRules(FactIndex facts, ContactStore contacts, Offices offices, long
                         && facts.getMember(hold).getStatus() == Member.Status.OUT);
   }
 
-  /** Returns whether binding the device to {@code contact} would merge two of an office's rows. */
+  /** A phone has one row for life: what one worker has written must not arrive as another's. */
   boolean isOtherWorkersDevice(ContactRecord contact, long deviceId) {
     return contact.staffEntry != null
-        && contacts.listByDevice(deviceId).stream()
-            .anyMatch(other -> !other.equals(contact) && other.findPresentEntry() != null);
+        && contacts.listUsers(deviceId).stream()
+            .anyMatch(other -> !other.equals(contact) && other.staffEntry != null);
   }
 
   /** Returns the Bind facts that name another device for the contact, whoever has issued them. */

@@ -74,10 +74,15 @@ record FactReceiver(
     early.release(notice -> getLogId(notice) == group.logId.id(), this::release);
   }
 
-  /** Applies the headers that waited for their sender to become a contact. */
-  void releaseEarlyHeaders(long senderId) {
+  /**
+   * Applies the headers and the returned facts that waited for their sender to become a contact.
+   */
+  void releaseNoticesOf(long senderId) {
     early.release(
-        notice -> notice.senderId() == senderId && notice.body()[0] == NoticeCodes.HEADER,
+        notice ->
+            notice.senderId() == senderId
+                && (notice.body()[0] == NoticeCodes.HEADER
+                    || notice.body()[0] == NoticeCodes.RETURNED_FACT),
         this::release);
   }
 
@@ -115,6 +120,8 @@ record FactReceiver(
         inventories.handleHeaderRequest(device, (int) input.getLong());
       } else if (code == NoticeCodes.CONTACT_FACT) {
         applyContactFact(device, notice);
+      } else if (code == NoticeCodes.RETURNED_FACT) {
+        return applyReturnedFact(device, notice);
       } else if (group == null
           || (code == NoticeCodes.GROUP_FACT && group.signatureKey.length == 0)) {
         return false;
@@ -161,7 +168,34 @@ record FactReceiver(
             && count < 2 * MAX_UNREQUESTED_FACTS
             && rules.findContact(fact.getDeviceId()) != null)) {
       facts.add(List.of(fact));
+      if (rules.isOffice(device.getId())
+          && notice.arrival().peerIncarnation() == device.getPeerIncarnation()) {
+        inventories.recordPossession(device, fact);
+      }
     }
+  }
+
+  /** Nothing proves it, so it is only taken for the sender's own log, and counts as its report. */
+  private boolean applyReturnedFact(Device device, Notice notice) {
+    Fact fact = Fact.decode(rules.ownId(), getPayload(notice), false);
+    ContactRecord sender = rules.findContact(device.getId());
+    if (sender == null || sender.staffEntry == null) {
+      // The backup may lack the sender's phone, which the office has yet to accept.
+      return false;
+    }
+    if (fact == null
+        || !sender.listDeviceIds().contains(fact.getLog().id())
+        || fact.isProvisional()
+        || fact.getKind() == Fact.Kind.LEAVE
+        || Position.getIncarnation(fact.getPosition()) >= identity.getIncarnation()) {
+      return true;
+    }
+    FactLog log = rules.facts().getLog(fact.getLog());
+    if (!log.contains(fact) && log.getFacts().size() < MAX_UNREQUESTED_FACTS) {
+      facts.add(List.of(fact));
+    }
+    inventories.recordPossession(device, fact);
+    return true;
   }
 
   private long countUnrequestedFacts(long deviceId) {

@@ -58,6 +58,7 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
       }
     }
     collectContactFacts(device, due);
+    collectReturnedFacts(device, due);
     return due;
   }
 
@@ -314,6 +315,24 @@ record FactSender(Identity identity, GroupStore groups, PeerLogStore peers, Devi
               && isCurrent(fact)) {
             due.add(createFactNotice(NoticeCodes.CONTACT_FACT, fact, fact.isRetire(), peer));
           }
+        }
+      }
+    }
+  }
+
+  /** A restored office must learn whom its lost disk has introduced, in order to retire them. */
+  private void collectReturnedFacts(Device device, List<DueNotice> due) {
+    if (device.getPeerIncarnation() == 0 || !rules.isOffice(device.getId())) {
+      return;
+    }
+    for (LogId id : rules.facts().listIssuedLogs(device.getId())) {
+      PeerLog peer = peers.get(device, id);
+      for (Fact fact :
+          groups.find(id) == null ? rules.facts().getLog(id).getFacts() : List.<Fact>of()) {
+        Member member = rules.facts().getMember(fact);
+        if (!peer.acknowledged.contains(fact)
+            && (member.getHeads().contains(fact) || member.getRetirements().contains(fact))) {
+          due.add(createFactNotice(NoticeCodes.RETURNED_FACT, fact, false, peer));
         }
       }
     }

@@ -45,7 +45,7 @@ record FactTraffic(FactSender sender, InventoryReceiver inventories, FactReceive
   @Override
   public @Nullable Outcome handlePacket(Device device, Packet packet, Arrival arrival) {
     int code = packet.getNoticeCode();
-    return code >= NoticeCodes.HEADER && code <= NoticeCodes.INVENTORY_REPLY
+    return code >= NoticeCodes.HEADER && code <= NoticeCodes.RETURNED_FACT
         ? receiver.handleNotice(device, packet.body(), arrival)
         : null;
   }

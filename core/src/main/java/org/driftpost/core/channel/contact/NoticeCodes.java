@@ -12,5 +12,8 @@ final class NoticeCodes {
   static final int INVENTORY_REQUEST = 20;
   static final int INVENTORY_REPLY = 21;
 
+  /** An unsigned fact of the recipient, which is a restored office. */
+  static final int RETURNED_FACT = 22;
+
   private NoticeCodes() {}
 }

@@ -180,6 +180,25 @@ public record StaffCommands(
     return wasWaiting;
   }
 
+  /** Single changes may exceed the limit, because a sync moves workers in several steps. */
+  public void checkTeamSizes() {
+    Map<String, Integer> countsByTeam = new HashMap<>();
+    for (ContactRecord contact : contacts.getAll()) {
+      StaffEntry entry = contact.findPresentEntry();
+      if (entry != null
+          && !entry.team().isEmpty()
+          && countsByTeam.merge(entry.team(), 1, Integer::sum) > Office.MAX_TEAM_MEMBERS) {
+        throw new RefusedException(
+            "staff_invalid",
+            "the team '"
+                + entry.team()
+                + "' has more than "
+                + Office.MAX_TEAM_MEMBERS
+                + " rows, and takes no further member");
+      }
+    }
+  }
+
   private void requireAuthorization() {
     if (getState() == Office.State.REVOKED) {
       throw new RefusedException("office_revoked", "the operator has revoked this office");

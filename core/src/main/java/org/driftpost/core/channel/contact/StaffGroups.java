@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * A list has the worker from the start, as a member that awaits a device.
  */
 final class StaffGroups {
-  /** A team or a list as the sheet names it. A list can have several parts. */
+  /** A team or a list as the sheet names it. Each can have several parts. */
   private record SheetGroup(boolean isList, String name) {}
 
   private final ChannelStore store;
@@ -95,12 +95,14 @@ final class StaffGroups {
     }
   }
 
-  void reconcileGroup(GroupRecord group) {
+  void removeExcessMembers(GroupRecord group) {
     FactIssuer issuer = signer.createIssuer(group);
     for (Member member : rules.facts().getLog(group.logId).getMembers()) {
       ContactRecord contact = contacts.findBySubject(member.getSubject());
       if (isExcess(group, member, contact)) {
         retireIfUnknown(issuer, group, member, contact);
+        // This may end the offer of a lost disk's Bind, which has held the contact.
+        changes.markContact(contact == null ? 0 : contact.id);
         issuer.remove(member.getSubject());
       } else if (contact != null && member.getStatus() == Member.Status.OUT) {
         // A fact of a lost disk may have ended a membership that the row has.
@@ -108,11 +110,17 @@ final class StaffGroups {
       }
     }
     facts.add(issuer.getIssued());
+  }
+
+  void addJoiningMembers(GroupRecord group) {
     SheetGroup sheetGroup = getSheetGroup(group);
     Set<Long> contactIds = joiningIds.get(sheetGroup);
     if (contactIds != null) {
-      addMembers(sheetGroup, contactIds);
-      joiningIds.remove(sheetGroup);
+      Deque<ContactRecord> joining = selectJoining(sheetGroup, contactIds);
+      addMembers(sheetGroup, joining);
+      contactIds.clear();
+      // A later batch of the same sync may free a full team's slots.
+      joining.forEach(contact -> contactIds.add(contact.id));
     }
   }
 
@@ -138,7 +146,8 @@ final class StaffGroups {
   Map<String, List<String>> listSplitLists() {
     Map<String, List<String>> namesBySheetName = new TreeMap<>();
     for (List<GroupRecord> listParts : parts.values()) {
-      for (GroupRecord part : listParts.size() > 1 ? listParts : List.<GroupRecord>of()) {
+      for (GroupRecord part :
+          listParts.size() > 1 && listParts.get(0).isList ? listParts : List.<GroupRecord>of()) {
         ContactRecord label = contacts.find(part.id);
         if (label != null
             && contacts.find(part.sheetName) == null
@@ -177,18 +186,22 @@ final class StaffGroups {
         && member.getHeads().get(0).getDeviceId() == contact.deviceId;
   }
 
-  private static boolean isExcess(
-      GroupRecord group, Member member, @Nullable ContactRecord contact) {
+  private boolean isExcess(GroupRecord group, Member member, @Nullable ContactRecord contact) {
     return member.getStatus() != Member.Status.OUT
-        && (contact == null || !listSheetGroups(contact).contains(getSheetGroup(group)));
+        && (contact == null
+            || !listSheetGroups(contact).contains(getSheetGroup(group))
+            || hasSuccessor(group));
+  }
+
+  private boolean hasSuccessor(GroupRecord group) {
+    return !group.isList && group.partNumber < getParts(getSheetGroup(group)).size();
   }
 
   private boolean canBind(ContactRecord contact) {
     return signer.canName(contact) && !rules.isDisputed(contact);
   }
 
-  /** A full team takes nobody, and a full list gets another part. */
-  private void addMembers(SheetGroup sheetGroup, Set<Long> contactIds) {
+  private Deque<ContactRecord> selectJoining(SheetGroup sheetGroup, Set<Long> contactIds) {
     Deque<ContactRecord> joining = new ArrayDeque<>();
     for (long contactId : contactIds) {
       ContactRecord contact = contacts.find(contactId);
@@ -199,9 +212,24 @@ final class StaffGroups {
         joining.add(contact);
       }
     }
+    return joining;
+  }
+
+  /**
+   * A full list gets another part. A team whose log is full gets a successor, to which all move.
+   */
+  private void addMembers(SheetGroup sheetGroup, Deque<ContactRecord> joining) {
     List<GroupRecord> existing = getParts(sheetGroup);
-    for (int index = 0; !joining.isEmpty() && (sheetGroup.isList() || index == 0); index++) {
-      fillPart(index < existing.size() ? existing.get(index) : addPart(sheetGroup), joining);
+    for (int index = sheetGroup.isList() ? 0 : existing.size() - 1; !joining.isEmpty(); index++) {
+      GroupRecord part = index < existing.size() ? existing.get(index) : addPart(sheetGroup);
+      fillPart(part, joining);
+      if (!part.isList) {
+        if (rules.facts().getLog(part.logId).getFacts().size()
+            < GroupCommands.getMaxFactCount(part)) {
+          return;
+        }
+        changes.markGroup(joining.isEmpty() ? 0 : part.id);
+      }
     }
   }
 

@@ -1,13 +1,17 @@
 package org.driftpost.core.channel.contact;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
 import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.FactIssuer;
+import org.driftpost.core.channel.fact.LogId;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.state.ChannelStore;
 
@@ -24,25 +28,34 @@ record StaffIntroductions(
     GroupSigner signer) {
 
   void reconcileContact(ContactRecord worker) {
-    Set<Long> recipientIds = new TreeSet<>();
+    // For each recipient, the worker's devices that it may know.
+    Map<Long, Set<Long>> knownDeviceIds = new TreeMap<>();
+    LongFunction<Set<Long>> addRecipient =
+        id -> knownDeviceIds.computeIfAbsent(id, key -> new LinkedHashSet<>());
     for (Member member : rules.facts().listSubjects(rules.ownId(), worker.subjects)) {
       GroupRecord group = groups.find(member.getLog());
       if (group == null) {
-        recipientIds.add(member.getLog().id());
-      } else if (!group.isList && worker.deviceId == 0) {
-        // A team's log does not reach its former members.
-        collectTeammates(member, recipientIds);
+        addRecipient.apply(member.getLog().id()).addAll(listBoundDevices(member));
+      } else if (!group.isList) {
+        for (Fact bind : listBinds(member)) {
+          // A team's log does not reach its former members.
+          if (bind.getDeviceId() != worker.deviceId) {
+            listTeammates(member, bind)
+                .forEach(id -> addRecipient.apply(id).add(bind.getDeviceId()));
+          }
+        }
       }
     }
     if (canIntroduce(worker)) {
       for (ContactRecord colleague : listSupervisorAndSupervised(worker)) {
         if (canIntroduce(colleague)) {
-          recipientIds.add(colleague.deviceId);
-          updateLog(worker.deviceId, colleague);
+          addRecipient.apply(colleague.deviceId);
+          updateLog(worker.deviceId, colleague, Set.of());
         }
       }
     }
-    recipientIds.forEach(recipientId -> updateLog(recipientId, worker));
+    knownDeviceIds.forEach((recipientId, deviceIds) -> updateLog(recipientId, worker, deviceIds));
+    worker.listDeviceIds().forEach(this::retireUnknownSubjects);
   }
 
   private boolean canIntroduce(ContactRecord worker) {
@@ -60,52 +73,78 @@ record StaffIntroductions(
     return colleagues;
   }
 
-  /** Collects the latest device of each member whose membership has overlapped the worker's. */
-  private void collectTeammates(Member worker, Set<Long> deviceIds) {
+  /** Returns each device that was in the team together with that of {@code workerBind}. */
+  private List<Long> listTeammates(Member worker, Fact workerBind) {
+    List<Long> deviceIds = new ArrayList<>();
+    long startPosition = workerBind.getPosition();
+    long endPosition = findEndPosition(worker, workerBind);
     for (Member other : rules.facts().getLog(worker.getLog()).getMembers()) {
-      ContactRecord contact = contacts.findBySubject(other.getSubject());
-      if (contact != null
-          && !other.equals(worker)
-          && startsBeforeEnd(other, worker)
-          && startsBeforeEnd(worker, other)) {
-        contact.listDeviceIds().stream().limit(1).forEach(deviceIds::add);
+      for (Fact bind : listBinds(other)) {
+        if (!other.equals(worker)
+            && bind.getPosition() < endPosition
+            && findEndPosition(other, bind) > startPosition) {
+          deviceIds.add(bind.getDeviceId());
+        }
       }
     }
+    return deviceIds;
   }
 
-  private static boolean startsBeforeEnd(Member first, Member second) {
-    List<Fact> secondFacts = second.getFacts();
-    return first.findLatestBind() != null
-        && (second.findBind() != null
-            || first.getFacts().get(0).getPosition()
-                < secondFacts.get(secondFacts.size() - 1).getPosition());
+  private static long findEndPosition(Member member, Fact bind) {
+    return member.select(fact -> fact.getKind() != Fact.Kind.LEAVE && fact.hasParent(bind)).stream()
+        .mapToLong(Fact::getPosition)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Makes the recipient's log state the worker's present device, its retirement, or the end. */
-  private void updateLog(long recipientId, ContactRecord worker) {
-    FactIssuer issuer = signer.createIssuer(recipientId);
+  private void updateLog(long recipientId, ContactRecord worker, Set<Long> knownDeviceIds) {
+    FactIssuer issuer = signer.createIssuer(recipientId).supersedeEarlierIncarnations();
     long subject = worker.getSubject();
     Member member = issuer.findMember(subject);
     if (worker.listDeviceIds().contains(recipientId)
         || issuer.getFactCount() >= FactReceiver.MAX_OFFICE_FACTS) {
       return;
     }
-    if (canIntroduce(worker)) {
-      if (member == null || !member.isActiveOn(worker.deviceId)) {
-        signer.bind(issuer, null, subject, worker);
-      }
-    } else if (worker.deviceId == 0) {
-      for (long formerId : GroupSigner.listFormerDevices(worker)) {
-        if (member == null || !member.isRetired(formerId)) {
-          signer.retire(issuer, subject, worker, formerId);
+    boolean hasDeparted = worker.findPresentEntry() == null;
+    if (hasDeparted || !rules.isHeld(worker)) {
+      for (long deviceId : knownDeviceIds) {
+        if (deviceId != worker.deviceId && (member == null || !member.isRetired(deviceId))) {
+          signer.retire(issuer, subject, worker, deviceId);
         }
       }
-      Member retired = issuer.findMember(subject);
-      if (worker.findPresentEntry() == null && retired != null && retired.isPresent()) {
-        issuer.remove(subject);
-      }
+    } else if (member != null && member.isActiveOn(worker.deviceId) && rules.isDisputed(worker)) {
+      signer.suspend(issuer, subject, worker);
+    }
+    Member updated = issuer.findMember(subject);
+    if (canIntroduce(worker) && (updated == null || !updated.isActiveOn(worker.deviceId))) {
+      signer.bind(issuer, null, subject, worker);
+    } else if (hasDeparted && updated != null && updated.isPresent()) {
+      issuer.remove(subject);
     }
     store.commitIfStagingIsFull();
     facts.add(issuer.getIssued());
+  }
+
+  /** Retires whom a lost disk has introduced to the device, and no row has now. */
+  private void retireUnknownSubjects(long recipientId) {
+    FactIssuer issuer = signer.createIssuer(recipientId).supersedeEarlierIncarnations();
+    for (Member member : rules.facts().getLog(new LogId(rules.ownId(), recipientId)).getMembers()) {
+      if (member.isPresent() && contacts.findBySubject(member.getSubject()) == null) {
+        listBoundDevices(member).forEach(id -> issuer.retire(member.getSubject(), id));
+        issuer.remove(member.getSubject());
+      }
+    }
+    facts.add(issuer.getIssued());
+  }
+
+  private static Set<Long> listBoundDevices(Member member) {
+    Set<Long> deviceIds = new LinkedHashSet<>();
+    listBinds(member).forEach(bind -> deviceIds.add(bind.getDeviceId()));
+    return deviceIds;
+  }
+
+  private static List<Fact> listBinds(Member member) {
+    return member.select(fact -> fact.getKind() == Fact.Kind.BIND);
   }
 }

@@ -1,14 +1,19 @@
 package org.driftpost.core.channel.contact;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.Member;
+import org.driftpost.core.channel.state.Identity;
 
-/** The part of the reconciliation that only an office runs. It precedes that of the groups. */
+/** The part of the reconciliation that only an office runs. It surrounds that of a group. */
 record StaffReconciler(
     OfficeState state,
+    Identity identity,
     DeviceRules rules,
     GroupStore groups,
     ContactCommands commands,
+    GroupReconciler groupReconciler,
     StaffGroups staffGroups,
     StaffIntroductions introductions) {
 
@@ -20,9 +25,13 @@ record StaffReconciler(
     }
   }
 
+  /**
+   * A worker joins after every end is signed, and so counts as no teammate of those who have gone.
+   */
   void reconcileGroup(GroupRecord group) {
     Roster roster = Roster.of(group, rules);
-    if (roster.isOwnStaffGroup() && state.isActive()) {
+    boolean isManaging = roster.isOwnStaffGroup() && state.isActive();
+    if (isManaging) {
       for (Member member : roster.log().getMembers()) {
         Fact bind = member.findBind();
         ContactRecord contact =
@@ -33,20 +42,48 @@ record StaffReconciler(
           recoverDevice(contact);
         }
       }
-      staffGroups.reconcileGroup(group);
+      staffGroups.removeExcessMembers(group);
+    }
+    groupReconciler.reconcile(group);
+    if (isManaging) {
+      staffGroups.addJoiningMembers(group);
     }
   }
 
   /** Accepts the device that a lost disk has bound, once no later fact of that disk is awaited. */
   private void recoverDevice(ContactRecord worker) {
+    if (worker.replacementIncarnation == identity.getIncarnation()) {
+      dismissLostFacts(worker);
+      return;
+    }
     Fact offer = worker.findPresentEntry() == null ? null : rules.findOffer(worker);
-    GroupRecord group = offer == null ? null : groups.find(offer.getLog());
-    if (offer != null
-        && group != null
-        && offer.getLog().issuerId() == rules.ownId()
-        && !group.isCatchingUp()
-        && !rules.isOtherWorkersDevice(worker, offer.getDeviceId())) {
-      commands.acceptIfConnectable(worker, offer);
+    if (offer == null
+        || !rules.facts().listRetirements(offer.getDeviceId()).isEmpty()
+        || rules.isOtherWorkersDevice(worker, offer.getDeviceId())) {
+      return;
+    }
+    // Only a group's fact has this node's signature.
+    for (Fact bind : rules.listSuccessors(worker)) {
+      GroupRecord group = groups.find(bind.getLog());
+      if (group != null
+          && bind.getLog().issuerId() == rules.ownId()
+          && bind.getDeviceId() == offer.getDeviceId()
+          && !group.isCatchingUp()) {
+
+        commands.acceptIfConnectable(worker, bind);
+        return;
+      }
+    }
+  }
+
+  /** A replacement since the restore is later than anything that the lost disk has done. */
+  private void dismissLostFacts(ContactRecord worker) {
+    List<Fact> lost = new ArrayList<>(rules.listHolds(worker));
+    lost.addAll(rules.listSuccessors(worker));
+    lost.removeIf(fact -> fact.getLog().issuerId() != rules.ownId());
+    if (!lost.isEmpty()) {
+      worker.dismiss(lost);
+      rules.contacts().save(worker);
     }
   }
 }

@@ -68,13 +68,12 @@ public record Invitations(
     return invitation;
   }
 
-  /** Returns the URI of an open invitation, or null. With an {@code officeName} it is a card. */
-  public @Nullable String findUri(PendingInvitation invitation, String officeName) {
+  /** Returns the URI of an open invitation, or null. A card has a {@code suffix}. */
+  public @Nullable String findUri(PendingInvitation invitation, byte[] suffix) {
     Session session = invitation.getSession();
     return session.invitationSecret == null || session.invitationEpoch == 0
         ? null
-        : describe(invitation, session.invitationSecret, session.invitationEpoch)
-            .toCardUri(officeName);
+        : describe(invitation, session.invitationSecret, session.invitationEpoch).toUri(suffix);
   }
 
   /** Refuses an invitation that this node cannot accept. It changes nothing. */

@@ -1,6 +1,7 @@
 package org.driftpost.core.channel.fact;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,6 +25,8 @@ public final class FactIssuer {
   /** {@link Position#PROVISIONAL} for ever if the facts are provisional. */
   private long nextPosition;
 
+  private boolean namesEarlierIncarnations;
+
   private FactIssuer(FactLog log, long nextPosition, byte @Nullable [] privateKey) {
     this.log = log;
     this.nextPosition = nextPosition;
@@ -46,6 +49,15 @@ public final class FactIssuer {
 
   public static FactIssuer createProvisional(FactLog log) {
     return new FactIssuer(log, Position.PROVISIONAL, null);
+  }
+
+  /**
+   * Makes the facts of earlier incarnations parents too, as far as they fit. An unsigned log's
+   * superseded facts are never sent, so a recipient may lack any link of a chain of parents.
+   */
+  public FactIssuer supersedeEarlierIncarnations() {
+    namesEarlierIncarnations = true;
+    return this;
   }
 
   /** Returns the size of the log with the facts that were issued so far. */
@@ -94,6 +106,12 @@ public final class FactIssuer {
       parents.addAll(boundDeviceId == 0 ? List.of() : member.listOverlookedLeaves());
     }
     long position = nextPosition;
+    if (member != null && namesEarlierIncarnations) {
+      List<Fact> earlier =
+          member.select(fact -> fact.getPosition() < position - Position.getNumber(position));
+      Collections.reverse(earlier);
+      parents.addAll(earlier);
+    }
     if (position != Position.PROVISIONAL) {
       if (Position.getNumber(position) == 0) {
         throw new IllegalStateException("log " + log.getId() + " has used all its numbers");

@@ -58,6 +58,7 @@ record StoredOffice(StoredMessenger messenger, StaffCommands staff) implements O
   public void finishSync() {
     messenger.run(
         () -> {
+          staff.checkTeamSizes();
           if (staff.finishSync()) {
             messenger.reconciler().markAll();
           }

@@ -1,9 +1,8 @@
 package org.driftpost.core.channel.wire;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.Set;
@@ -97,15 +96,14 @@ public record Invitation(byte[] staticKey, byte[] secret, int zone, int firstEpo
   }
 
   public String toUri() {
-    return toCardUri("");
+    return toUri(new byte[0]);
   }
 
-  /** A card is an invitation that ends with the name of its office, unless that is empty. */
-  public String toCardUri(String officeName) {
-    byte[] name = officeName.getBytes(UTF_8);
-    ByteBuffer output = ByteBuffer.allocate(ENCODED_BYTES + name.length + CHECKSUM_BYTES);
+  /** An invitation with a {@code suffix} is an office's card. */
+  public String toUri(byte[] suffix) {
+    ByteBuffer output = ByteBuffer.allocate(ENCODED_BYTES + suffix.length + CHECKSUM_BYTES);
     encode(output);
-    output.put(name);
+    output.put(suffix);
     output.putInt(computeChecksum(output.array(), output.position()));
     return SCHEME + Base64.getUrlEncoder().withoutPadding().encodeToString(output.array());
   }
@@ -122,11 +120,11 @@ public record Invitation(byte[] staticKey, byte[] secret, int zone, int firstEpo
     }
   }
 
-  /** Returns the office's name if the URI in {@code text} is a card, and otherwise "". */
-  public static String parseOfficeName(String text) {
+  /** Returns the suffix of the URI in {@code text}, which is empty unless it is a card. */
+  public static byte[] parseSuffix(String text) {
     ByteBuffer content = extractContent(text);
-    int length = content.limit() - ENCODED_BYTES;
-    return length <= 0 ? "" : new String(content.array(), ENCODED_BYTES, length, UTF_8);
+    return Arrays.copyOfRange(
+        content.array(), Math.min(ENCODED_BYTES, content.limit()), content.limit());
   }
 
   private static ByteBuffer extractContent(String text) {

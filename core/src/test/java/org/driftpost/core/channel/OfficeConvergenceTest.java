@@ -1,0 +1,222 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Office;
+import org.driftpost.core.channel.api.StaffEntry;
+import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Random histories of an office and its staff, after which every message must reach exactly whom
+ * the sheet says. The system properties {@code office.firstSeed} and {@code office.seedCount}
+ * select other histories.
+ */
+class OfficeConvergenceTest extends OfficeFixture {
+  private static final int WORKER_COUNT = 5;
+  private static final int STEP_COUNT = 40;
+  private static final int CATCH_UP_HOURS = 4 * 24;
+  private static final List<String> TEAMS = List.of("Red", "Red", "Blue", "");
+
+  private final Map<String, StaffEntry> sheet = new TreeMap<>();
+  private final Map<String, TestEndpoint> phonesById = new TreeMap<>();
+  private final Map<TestEndpoint, MemoryStorage> backups = new HashMap<>();
+  private final List<String> history = new ArrayList<>();
+  private Random random;
+
+  static LongStream listSeeds() {
+    long first = Long.getLong("office.firstSeed", 0);
+    return LongStream.range(first, first + Long.getLong("office.seedCount", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void messagesFollowTheSheet(long seed) {
+    random = new Random(new SplittableRandom(seed).nextLong());
+    for (int index = 0; index < WORKER_COUNT; index++) {
+      changeRow("w" + index);
+    }
+    for (int step = 0; step < STEP_COUNT; step++) {
+      runStep("w" + random.nextInt(WORKER_COUNT));
+      north.runDueTasks();
+      assertThat(north.endpoint.checkReconciled()).as("%s", history).isTrue();
+    }
+    finishRollout();
+
+    checkDeliveries();
+  }
+
+  private void runStep(String id) {
+    TestEndpoint phone = phonesById.get(id);
+    int choice = random.nextInt(20);
+    if (choice < 3) {
+      changeRow(id);
+    } else if (choice < 4) {
+      history.add("remove " + id);
+      sheet.remove(id);
+      phonesById.remove(id);
+      sync();
+    } else if (choice < 10) {
+      scanIfUnused(id);
+    } else if (choice < 11
+        && sheet.containsKey(id)
+        && north.getMessenger().findContact(id) != null) {
+      history.add("replace " + id);
+      phonesById.remove(id);
+      north.getMessenger().replaceContact(id);
+    } else if (choice < 13) {
+      saveOrRestore("office", north);
+    } else if (choice < 14 && phone != null) {
+      saveOrRestore(id, phone);
+    } else if (choice < 15) {
+      north.restart();
+    } else {
+      int hourCount = 1 + random.nextInt(6);
+      history.add(hourCount + " h without " + id);
+      exchangeAll(hourCount, phone == null ? south : phone);
+    }
+  }
+
+  private void changeRow(String id) {
+    String team = TEAMS.get(random.nextInt(TEAMS.size()));
+    String supervisorId = id.equals("w0") || random.nextBoolean() ? "" : "w0";
+    List<String> lists = random.nextInt(4) == 0 ? List.of() : List.of("All");
+    sheet.put(id, new StaffEntry(id, id, "Ridge", team, supervisorId, lists));
+    history.add("put " + sheet.get(id).toFields());
+    sync();
+  }
+
+  private void sync() {
+    Office office = north.getMessenger().getOffice();
+    office.removeStaff(
+        office.listStaff().stream()
+            .map(worker -> worker.entry().id())
+            .filter(id -> !sheet.containsKey(id))
+            .toList());
+    putRows(north, sheet.values().toArray(StaffEntry[]::new));
+  }
+
+  /** A worker who has a phone scans no further card while the office may yet recover it. */
+  private void scanIfUnused(String id) {
+    if (sheet.containsKey(id)
+        && !phonesById.containsKey(id)
+        && north.getMessenger().findContact(id) != null
+        && getWorker(north, id).card() != null) {
+      history.add("scan " + id);
+      phonesById.put(id, scanCard(createPhone(), north, id));
+    }
+  }
+
+  private void saveOrRestore(String name, TestEndpoint endpoint) {
+    MemoryStorage backup = backups.remove(endpoint);
+    history.add((backup == null ? "back up " : "restore ") + name);
+    if (backup == null) {
+      endpoint.runDueTasks();
+      backups.put(endpoint, endpoint.storage.copy());
+    } else {
+      restore(endpoint, backup);
+    }
+  }
+
+  /** The operator gives a new card to each worker whose present phone the office lacks. */
+  private void finishRollout() {
+    sync();
+    exchangeAll(CATCH_UP_HOURS);
+    for (String id : sheet.keySet()) {
+      TestEndpoint phone = phonesById.computeIfAbsent(id, key -> createPhone());
+      Contact office = phone.getMessenger().findContact("North");
+      Contact worker = north.getContact(id);
+      if (office == null
+          || office.state() != Contact.State.ESTABLISHED
+          || worker.problem() != null
+          || !office.safetyNumber().equals(worker.safetyNumber())) {
+        history.add("new card for " + id);
+        north.getMessenger().replaceContact(id);
+        if (office != null && office.state() == Contact.State.CONNECTING) {
+          phone.getMessenger().removeContact("North");
+        }
+        scanCard(phone, north, id);
+      }
+    }
+    exchangeAll(CATCH_UP_HOURS);
+  }
+
+  private void checkDeliveries() {
+    Map<TestEndpoint, List<String>> expected = new HashMap<>();
+    endpoints.forEach(endpoint -> expected.put(endpoint, new ArrayList<>()));
+    if (sheet.values().stream().anyMatch(row -> !row.lists().isEmpty())) {
+      north.send("All", "list");
+    }
+    for (StaffEntry row : sheet.values()) {
+      TestEndpoint phone = phonesById.get(row.id());
+      row.lists().forEach(list -> expected.get(phone).add("list"));
+      sendTo(phone, "North", row.id() + " private", List.of(north), expected);
+      List<TestEndpoint> teammates =
+          sheet.values().stream()
+              .filter(
+                  other ->
+                      !other.equals(row)
+                          && !row.team().isEmpty()
+                          && other.team().equals(row.team()))
+              .map(other -> phonesById.get(other.id()))
+              .toList();
+      sendTo(phone, row.team(), row.id() + " team", teammates, expected);
+      if (sheet.containsKey(row.supervisorId())) {
+        sendTo(phone, "w0", row.id() + " private", List.of(phonesById.get("w0")), expected);
+      }
+    }
+    for (TestEndpoint endpoint : endpoints) {
+      if (isExcluded(endpoint)) {
+        sendToAll(endpoint, "excluded");
+      }
+    }
+    // A list's member may get its copy only after a timeout.
+    exchangeAll(2 * SETTLE_HOURS);
+    settle();
+
+    expected.forEach(
+        (endpoint, texts) ->
+            assertThat(endpoint.receiveAllTexts())
+                .as(() -> describeState(endpoint))
+                // Nobody tells two excluded phones about each other.
+                .filteredOn(text -> !(isExcluded(endpoint) && text.equals("excluded")))
+                .containsExactlyInAnyOrderElementsOf(texts));
+  }
+
+  private boolean isExcluded(TestEndpoint endpoint) {
+    return endpoint != north && !phonesById.containsValue(endpoint);
+  }
+
+  private void sendTo(
+      TestEndpoint phone,
+      String name,
+      String text,
+      List<TestEndpoint> recipients,
+      Map<TestEndpoint, List<String>> expected) {
+    if (!recipients.isEmpty()) {
+      assertThatCode(() -> phone.send(name, text))
+          .as(() -> describeState(phone))
+          .doesNotThrowAnyException();
+      recipients.forEach(recipient -> expected.get(recipient).add(text));
+    }
+  }
+
+  private String describeState(TestEndpoint endpoint) {
+    Map<String, List<String>> contacts = new TreeMap<>(Map.of("office", describeContacts(north)));
+    phonesById.forEach(
+        (id, phone) ->
+            contacts.put(phone == endpoint ? id + " (failed)" : id, describeContacts(phone)));
+    return history + "\n" + contacts + "\n" + describeInbox(endpoint);
+  }
+}
