@@ -379,14 +379,14 @@ public final class Endpoint {
   }
 
   /**
-   * Appends the expected addresses that pass {@code isCarried}: of all, or of those that are new
+   * Appends the expected addresses of {@code carried}: all, or those that are new
    * since the last call.
    */
   public void collectCarriedAddresses(
-      boolean isFullScan, LongPredicate isCarried, LongArrayList carried) {
+      boolean isFullScan, AddressTable.Carried carried, LongArrayList expected) {
     reconciler.runDeferredTasks();
     if (reconciler.isReady()) {
-      addresses.collectCarried(isFullScan, isCarried, carried);
+      addresses.collectCarried(isFullScan, carried, expected);
     }
   }
 

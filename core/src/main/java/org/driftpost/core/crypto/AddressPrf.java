@@ -24,7 +24,7 @@ public final class AddressPrf {
   /** The buffers of a batch fit in the level 1 cache. */
   private static final int BATCH_BLOCKS = 256;
 
-  /** For fewer inputs, loading the key into a native provider costs more than it saves. */
+  /** For fewer inputs of a loaded key, the call of a native provider costs more than it saves. */
   private static final int MIN_BULK_COUNT = 128;
 
   private static final String ALGORITHM = "AES/ECB/NoPadding";
@@ -63,7 +63,18 @@ public final class AddressPrf {
 
   /** Maps {@code count} inputs. {@code output} may be {@code input}, at the same offset. */
   public void apply(long[] input, int offset, int count, long[] output, int outputOffset) {
-    Engine engine = (count < MIN_BULK_COUNT ? ENGINES : bulkEngines).get();
+    apply((count < MIN_BULK_COUNT ? ENGINES : bulkEngines).get(), input, offset, count, output, outputOffset);
+  }
+
+  /**
+   * Maps {@code values} in place, with a key that the next call is unlikely to use. Conscrypt loads
+   * a key and maps 8 values in 0.4 µs, and the JDK in 1.5.
+   */
+  public void applyOnce(long[] values) {
+    apply(bulkEngines.get(), values, 0, values.length, values, 0);
+  }
+
+  private void apply(Engine engine, long[] input, int offset, int count, long[] output, int outputOffset) {
     long[] words = engine.words;
     for (int start = 0; start < count; start += BATCH_BLOCKS) {
       int blockCount = Math.min(BATCH_BLOCKS, count - start);

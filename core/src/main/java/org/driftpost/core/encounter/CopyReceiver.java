@@ -1,5 +1,8 @@
 package org.driftpost.core.encounter;
 
+import org.driftpost.core.channel.address.AddressTable;
+import java.util.function.LongConsumer;
+import java.util.List;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
 import java.util.function.IntSupplier;
@@ -94,14 +97,27 @@ public final class CopyReceiver {
     }
   }
 
+  private record Carried(CopyIndex localCopies, CopyIndex privateCopies)
+      implements AddressTable.Carried {
+    @Override
+    public boolean contains(long address) {
+      return localCopies.contains(address) || privateCopies.contains(address);
+    }
+
+    @Override
+    public void forEach(LongConsumer action) {
+      for (CopyIndex index : List.of(localCopies, privateCopies)) {
+        for (int slot = 0; slot < index.getSize(); slot++) {
+          action.accept(index.getAddress(slot));
+        }
+      }
+    }
+  }
+
   private boolean deliverCarried(boolean isFullScan, LongHashSet triedAddresses) {
     LongArrayList addresses = new LongArrayList();
-    CopyIndex localCopies = copies.getCopies(Label.LOCAL);
-    CopyIndex privateCopies = copies.getCopies(Label.PRIVATE);
-    endpoint.collectCarriedAddresses(
-        isFullScan,
-        address -> localCopies.contains(address) || privateCopies.contains(address),
-        addresses);
+    Carried carried = new Carried(copies.getCopies(Label.LOCAL), copies.getCopies(Label.PRIVATE));
+    endpoint.collectCarriedAddresses(isFullScan, carried, addresses);
     byte[] envelope = new byte[CacheItem.MAX_BYTES];
     boolean delivered = false;
     for (int i = 0; i < addresses.size(); i++) {

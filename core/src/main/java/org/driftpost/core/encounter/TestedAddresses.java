@@ -48,13 +48,25 @@ final class TestedAddresses {
     while (getSize() < addresses.size()) {
       int count = Math.min(BATCH_COUNT, addresses.size() - getSize());
       salt.apply(addresses.buffer, getSize(), count, hashes, 0);
-      for (int i = 0; i < count; i++) {
-        int value = Page.getValue(hashes[i], valueBits);
-        values.add(value);
-        links.add(heads[value & (heads.length - 1)]);
-        heads[value & (heads.length - 1)] = getSize();
-      }
+      insert(hashes, count);
     }
+  }
+
+  /** Without a list's bookkeeping in the loop, the cache misses in {@link #heads} overlap. */
+  private void insert(long[] hashes, int count) {
+    int start = getSize();
+    values.ensureCapacity(start + count);
+    links.ensureCapacity(start + count);
+    int[] valueArray = values.buffer;
+    int[] linkArray = links.buffer;
+    for (int i = 0; i < count; i++) {
+      int value = Page.getValue(hashes[i], valueBits);
+      valueArray[start + i] = value;
+      linkArray[start + i] = heads[value & (heads.length - 1)];
+      heads[value & (heads.length - 1)] = start + i + 1;
+    }
+    values.elementsCount += count;
+    links.elementsCount += count;
   }
 
   /** Passes the position of each address that has one of {@code pageValues} to {@code handler}. */

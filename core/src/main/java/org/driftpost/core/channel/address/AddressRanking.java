@@ -1,5 +1,9 @@
 package org.driftpost.core.channel.address;
 
+import com.carrotsearch.hppc.IntIntMap;
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.function.Consumer;
+import java.util.Arrays;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Each window has two sequences of falling value: its known gaps, downward, and the indexes
  * after its known count, upward. The ranking merges all sequences. The value falls by a power law,
  * so that a node with few channels spends its spare budget on long runs of losses.
+ *
+ * <p>It is a counting sort by value, in three passes over the windows, so that it keeps nothing for
+ * each of them: one counts the values, one the memory, and one derives the addresses.
  */
 final class AddressRanking {
 
@@ -82,15 +89,8 @@ final class AddressRanking {
     boolean isSupplement;
 
     int count;
-
-    /** The rank of the latest address, whose value in the list is the rank of the previous one. */
-    int lastRank;
-
     int index;
     float value;
-
-    /** The next cursor in the same bucket. */
-    @Nullable Cursor next;
 
     Cursor(ReceiveWindow window, boolean gaps, int index, double firstValue, double decay) {
       this.window = window;
@@ -103,6 +103,7 @@ final class AddressRanking {
 
     /** Moves to the next index, and returns whether there is one. */
     boolean advance() {
+      count++;
       index = gaps ? window.findGapBelow(index) : index + 1;
       float distance = 1 + decay * count;
       value = firstValue / (distance * distance * distance);
@@ -116,68 +117,89 @@ final class AddressRanking {
     }
   }
 
+  /** The cursors of the present window. */
   private final List<Cursor> cursors = new ArrayList<>();
 
   /** The middle of the time for which the ranking is used. */
   private final long middleSeconds;
 
   private final boolean byTraffic;
+  private final int testedCount;
+  private final int rankedCount;
 
-  private AddressRanking(long middleSeconds, boolean byTraffic) {
+  /** How many values each bucket has. Those below {@link #lowestBucket} are not ranked. */
+  private final int[] bucketSizes = new int[BUCKET_COUNT];
+
+  private int lowestBucket;
+  private int valueCount;
+
+  private final int[] nextRanks = new int[BUCKET_COUNT];
+  private int nextUnrankedPosition;
+
+  // Of the present window: the indexes in the result, their positions, and all its indexes.
+  private final IntArrayList selectedIndexes = new IntArrayList();
+  private final IntArrayList positions = new IntArrayList();
+  private final IntArrayList indexes = new IntArrayList();
+
+  private int addressCount;
+  private int runCount;
+
+  /** The first {@code testedCount} addresses become each window's tested range. */
+  AddressRanking(long middleSeconds, AddressingPolicy policy, int testedCount, int rankedCount) {
     this.middleSeconds = middleSeconds;
-    this.byTraffic = byTraffic;
+    byTraffic = policy.ranksByTraffic();
+    this.testedCount = testedCount;
+    this.rankedCount = rankedCount;
   }
 
   /**
    * Returns the best {@code rankedCount} addresses, then the first ones of every sequence that has
-   * none among them. The first {@code testedCount} become each window's tested range.
+   * none among them. Adds those and the local ones to {@code index}.
+   *
+   * @param windows passes the same windows to its argument at each call
+   * @param zoneRanks gets the best position of each zone
    */
-  static AddressList rank(
-      long nowSeconds,
-      AddressingPolicy policy,
-      List<ReceiveWindow> windows,
-      long untilSeconds,
-      int testedCount,
-      int rankedCount) {
+  LongArrayList rank(
+      Consumer<Consumer<ReceiveWindow>> windows,
+      LocalIndexes local,
+      AddressIndex index,
+      IntIntMap zoneRanks) {
+    windows.accept(this::countValues);
 
-    AddressRanking ranking =
-        new AddressRanking((nowSeconds + untilSeconds) / 2, policy.ranksByTraffic());
-    windows.forEach(ranking::addCursors);
-    return ranking.merge(testedCount, rankedCount);
-  }
+    LocalIndexes countedLocal = new LocalIndexes(local);
+    resetPositions();
+    windows.accept(
+        window -> {
+          selectIndexes(window, countedLocal);
+          addressCount += indexes.size();
+          runCount += AddressIndex.countRuns(indexes);
+        });
+    index.reserveCapacity(addressCount, runCount);
+    LongArrayList result = new LongArrayList(nextUnrankedPosition);
+    result.resize(nextUnrankedPosition);
 
-  /**
-   * Returns the windows in which {@code chains} can have an envelope until {@code untilSeconds}.
-   */
-  static List<ReceiveWindow> listWindows(
-      ZoneResolver zones, List<ReceiveChain> chains, long nowSeconds, long untilSeconds) {
-
-    List<ReceiveWindow> windows = new ArrayList<>();
-    int firstEpoch = Epochs.getOldestLiveEpoch(nowSeconds);
-    int lastEpoch = Epochs.getEpoch(untilSeconds + Epochs.CLOCK_SKEW_SECONDS);
-    for (ReceiveChain chain : chains) {
-      Channel sender = chain.getChannel().getSender();
-      // A sender that has used today's recovery addresses goes on to tomorrow's.
-      int endEpoch = chain.kind.isPermanent() ? Epochs.getEpoch(untilSeconds) + 1 : lastEpoch;
-      for (int epoch = chain.getSendingEpoch(firstEpoch);
-          epoch <= chain.getSendingEpoch(endEpoch);
-          epoch++) {
-        IntArrayList receivingZones = zones.getReceivingZones(sender, epoch);
-        for (int index = 0; index < receivingZones.size(); index++) {
-          ReceiveWindow window = chain.getWindow(epoch, receivingZones.get(index));
-          if (window != null) {
-            windows.add(window);
+    resetPositions();
+    windows.accept(
+        window -> {
+          selectIndexes(window, local);
+          long[] addresses = index.add(window, indexes);
+          int zone = AddressSpace.getZone(window.space);
+          for (int i = 0; i < positions.size(); i++) {
+            int offset =
+                Arrays.binarySearch(indexes.buffer, 0, indexes.size(), selectedIndexes.get(i));
+            result.set(positions.get(i), addresses[offset]);
+            if (positions.get(i) < zoneRanks.getOrDefault(zone, Integer.MAX_VALUE)) {
+              zoneRanks.put(zone, positions.get(i));
+            }
           }
-        }
-      }
-    }
-    return windows;
+        });
+    return result;
   }
 
-  private void addCursors(ReceiveWindow window) {
+  private void createCursors(ReceiveWindow window) {
+    cursors.clear();
     int knownCount = window.getKnownCount();
     window.setTestedRange(knownCount, knownCount);
-    window.setLocalEnd(0);
     double weight = byTraffic ? getArrivalWeight(window) : 1;
     int gap = window.findGapBelow(knownCount);
     if (gap >= 0) {
@@ -280,87 +302,72 @@ final class AddressRanking {
     return ratio * ratio / (1 + ratio * ratio);
   }
 
-  private AddressList merge(int testedCount, int rankedCount) {
-    AddressList list =
-        new AddressList(
-            cursors.isEmpty()
-                ? 0
-                : rankedCount + cursors.stream().mapToInt(AddressRanking::estimateCount).sum());
-    // A bucket queue: values only fall, and their order within a bucket does not matter.
-    @Nullable Cursor[] buckets = new Cursor[BUCKET_COUNT];
-    cursors.forEach(cursor -> enqueue(cursor, buckets));
-    for (int bucket = BUCKET_COUNT - 1; bucket >= 0; ) {
-      Cursor cursor = buckets[bucket];
-      if (cursor == null) {
-        bucket--;
-        continue;
-      }
-      buckets[bucket] = cursor.next;
-      if (list.size >= rankedCount) {
-        appendMinimum(cursor, list);
-        continue;
-      }
-      if (list.size < testedCount && !cursor.isSupplement) {
-        cursor.window.widenTestedRange(cursor.index, cursor.index + 1);
-      }
-      if (append(cursor, list)) {
-        enqueue(cursor, buckets);
+  /** Follows each sequence while its values can still be among the best. */
+  private void countValues(ReceiveWindow window) {
+    createCursors(window);
+    for (Cursor cursor : cursors) {
+      for (boolean hasNext = true; hasNext && cursor.getBucket() >= lowestBucket; ) {
+        bucketSizes[cursor.getBucket()]++;
+        valueCount++;
+        while (valueCount - bucketSizes[lowestBucket] >= rankedCount) {
+          valueCount -= bucketSizes[lowestBucket++];
+        }
+        hasNext = cursor.advance();
       }
     }
-    long[] buffer = new long[cursors.stream().mapToInt(cursor -> cursor.count).max().orElse(0)];
-    cursors.forEach(cursor -> computeAddresses(cursor, list, buffer));
-    return list;
   }
 
-  /** Returns about how many addresses of {@code cursor} follow the ranked ones. */
-  private static int estimateCount(Cursor cursor) {
-    return cursor.window.isReusable() ? SendChain.RECOVERY_INDEX_COUNT : 1;
+  private void resetPositions() {
+    int rank = 0;
+    for (int bucket = BUCKET_COUNT - 1; bucket >= 0; bucket--) {
+      nextRanks[bucket] = bucket < lowestBucket ? rankedCount : rank;
+      rank += bucketSizes[bucket];
+    }
+    nextUnrankedPosition = Math.min(valueCount, rankedCount);
+  }
+
+  /** Fills the lists of the present window. The order within a bucket does not matter. */
+  private void selectIndexes(ReceiveWindow window, LocalIndexes local) {
+    createCursors(window);
+    // Unlike clear(), these take no time for the elements.
+    selectedIndexes.elementsCount = 0;
+    positions.elementsCount = 0;
+    indexes.elementsCount = 0;
+    for (Cursor cursor : cursors) {
+      boolean hasNext = true;
+      while (hasNext && nextRanks[cursor.getBucket()] < rankedCount) {
+        int rank = nextRanks[cursor.getBucket()]++;
+        if (rank < testedCount && !cursor.isSupplement) {
+          window.widenTestedRange(cursor.index, cursor.index + 1);
+        }
+        hasNext = select(cursor, rank);
+      }
+      for (int minCount = getMinCount(cursor); hasNext && cursor.count < minCount; ) {
+        hasNext = select(cursor, nextUnrankedPosition++);
+      }
+    }
+    local.collectAll(window, indexes);
+    Arrays.sort(indexes.buffer, 0, indexes.size());
+    int distinctCount = 0;
+    for (int i = 0; i < indexes.size(); i++) {
+      if (i == 0 || indexes.get(i) != indexes.get(distinctCount - 1)) {
+        indexes.set(distinctCount++, indexes.get(i));
+      }
+    }
+    indexes.elementsCount = distinctCount;
   }
 
   /** A second address lets a rarely tested window survive the loss of its first envelope. */
-  private static void appendMinimum(Cursor cursor, AddressList list) {
-    int minCount =
-        cursor.window.isReusable()
-            ? cursor.endIndex
-            : cursor.count > 0 || cursor.isSupplement || isUnexpected(cursor.window) ? 1 : 2;
-    for (boolean hasNext = true; hasNext && cursor.count < minCount; ) {
-      hasNext = append(cursor, list);
-    }
+  private static int getMinCount(Cursor cursor) {
+    return cursor.window.isReusable()
+        ? cursor.endIndex
+        : cursor.count > 0 || cursor.isSupplement || isUnexpected(cursor.window) ? 1 : 2;
   }
 
-  private static void enqueue(Cursor cursor, @Nullable Cursor[] buckets) {
-    cursor.next = buckets[cursor.getBucket()];
-    buckets[cursor.getBucket()] = cursor;
-  }
-
-  private static boolean append(Cursor cursor, AddressList list) {
-    ReceiveWindow window = cursor.window;
-    if (cursor.index == window.getLocalEnd()) {
-      window.setLocalEnd(cursor.index + 1);
-    }
-    list.add(cursor.lastRank, window, cursor.index);
-    cursor.lastRank = list.size - 1;
-    cursor.count++;
+  private boolean select(Cursor cursor, int position) {
+    selectedIndexes.add(cursor.index);
+    indexes.add(cursor.index);
+    positions.add(position);
     return cursor.advance();
-  }
-
-  /** Replaces the links of one cursor by addresses, in one batch with one key schedule. */
-  private static void computeAddresses(Cursor cursor, AddressList list, long[] buffer) {
-    ReceiveWindow window = cursor.window;
-
-    if (cursor.count == 1) {
-      list.addresses[cursor.lastRank] = window.computeAddress(list.indexes[cursor.lastRank]);
-      return;
-    }
-    for (int i = 0, rank = cursor.lastRank; i < cursor.count; i++) {
-      buffer[i] = AddressSpace.getPrfInput(window.space, list.indexes[rank]);
-      rank = (int) list.addresses[rank];
-    }
-    window.getAddressPrf().apply(buffer, 0, cursor.count, buffer, 0);
-    for (int i = 0, rank = cursor.lastRank; i < cursor.count; i++) {
-      int previousRank = (int) list.addresses[rank];
-      list.addresses[rank] = window.toAddress(buffer[i]);
-      rank = previousRank;
-    }
   }
 }

@@ -1,5 +1,15 @@
 package org.driftpost.core.channel.address;
 
+import com.carrotsearch.hppc.cursors.IntIntCursor;
+import com.carrotsearch.hppc.LongHashSet;
+import com.carrotsearch.hppc.IntIntMap;
+import com.carrotsearch.hppc.IntIntHashMap;
+import java.util.function.LongConsumer;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.Comparator;
+import java.util.BitSet;
+import java.util.Arrays;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
@@ -34,6 +44,13 @@ public final class AddressTable {
   /** The window and index of an address. */
   public record Match(ReceiveWindow window, int index) {}
 
+  /** The addresses of the copies that the node carries. */
+  public interface Carried {
+    boolean contains(long address);
+
+    void forEach(LongConsumer action);
+  }
+
   /** Divides the day, so that a new epoch always starts a new ranking. */
   private static final int RANKING_PERIOD_SECONDS = 6 * Durations.HOUR_SECONDS;
 
@@ -47,26 +64,44 @@ public final class AddressTable {
 
   private static final int TESTS_PER_NEW_CHAIN = 6;
 
+  /** With more channels, an idle window's keys are derived again when they are needed. */
+  private static final int MAX_CACHED_CHANNEL_COUNT = 8192;
+
+  private static final int RETIRED_FILTER_SIZE = 1 << 11;
+
+  /** Indexes of a window that were added between two rankings. */
+  private record Extension(ReceiveWindow window, IntArrayList indexes) {}
+
   private final NodeClock clock;
   private final RandomSource random;
   private final AddressingPolicy policy;
   private final ZoneResolver zones;
   private final Channels channels;
-  private AddressList ranked = new AddressList(0);
-  private AddressList following = new AddressList(0);
+  private AddressIndex addressIndex = new AddressIndex();
+  private LocalIndexes local = new LocalIndexes(0);
+  private LongArrayList ranked = new LongArrayList(0);
+  private LongArrayList following = new LongArrayList(0);
 
-  /** The followers before the last ranking. A reply to an open request may still name one. */
-  private AddressList previousFollowing = new AddressList(0);
+  /** The next ranking keeps them in its index: a reply to an open request may still name one. */
+  private final List<Extension> followingExtensions = new ArrayList<>(0);
 
   /** Kept apart, because a request for one would show that its holder is on the list. */
-  private AddressList listed = new AddressList(0);
+  private LongArrayList listed = new LongArrayList(0);
 
-  private LocalAddresses local = new LocalAddresses(0);
-  private AddressList direct = new AddressList(0);
-  private final IntArrayList rankedZones = new IntArrayList(0);
+  /** The delivered addresses that the three lists may still have. */
+  private LongHashSet retired = new LongHashSet(0);
+
+  /** The addresses that were added since the last scan of the copies; null after a ranking. */
+  private @Nullable LongArrayList unscanned;
+
+  private DirectAddresses direct = new DirectAddresses();
+
+  /** For each zone, the best rank among its addresses. */
+  private final IntIntHashMap zoneRanks = new IntIntHashMap(0);
+
   private long rankingPeriod = -1;
   private final Set<Channel> unranked = new LinkedHashSet<>();
-  int rankingCount;
+  private int rankingCount;
   private int rankingZones;
   private boolean outdated;
   private long directPeriod = -1;
@@ -91,58 +126,86 @@ public final class AddressTable {
   public void collectExpected(Role announcer, LongArrayList addresses) {
     checkRanking();
     rankIfOutdated();
+    removeRetired();
     int budget = getBudget(announcer);
-    addresses.ensureCapacity(addresses.size() + following.size + budget + budget / 64);
-    addresses.add(following.addresses, 0, following.size);
+    addresses.ensureCapacity(addresses.size() + following.size() + budget + budget / 64);
+    addresses.add(following.buffer, 0, following.size());
     // Three tiers: every time, about every fourth time, and as often as the rest of the budget
     // allows.
-    int fixedEnd = Math.min(ranked.size, getFixedCount(budget));
-    int frequentEnd = Math.min(ranked.size, fixedEnd + budget / 2);
-    int spareCount = Math.max(budget / 10, budget - fixedEnd - following.size);
-    int rareCount = Math.min(spareCount / 5, ranked.size - frequentEnd);
-    addresses.add(ranked.addresses, 0, fixedEnd);
+    int fixedEnd = Math.min(ranked.size(), getFixedCount(budget));
+    int frequentEnd = Math.min(ranked.size(), fixedEnd + budget / 2);
+    int spareCount = Math.max(budget / 10, budget - fixedEnd - following.size());
+    int rareCount = Math.min(spareCount / 5, ranked.size() - frequentEnd);
+    addresses.add(ranked.buffer, 0, fixedEnd);
     frequentOffset =
         addRotating(fixedEnd, frequentEnd, frequentOffset, spareCount - rareCount, addresses);
-    rareOffset = addRotating(frequentEnd, ranked.size, rareOffset, rareCount, addresses);
+    rareOffset = addRotating(frequentEnd, ranked.size(), rareOffset, rareCount, addresses);
+  }
+
+  private void removeRetired() {
+    if (!retired.isEmpty()) {
+      // The lists of an office have over a million addresses, and one load rejects nearly all.
+      boolean[] filter = new boolean[RETIRED_FILTER_SIZE];
+      for (long address : retired.toArray()) {
+        filter[(int) address & (RETIRED_FILTER_SIZE - 1)] = true;
+      }
+      List.of(following, ranked, listed).forEach(list -> removeRetired(list, filter));
+      retired = new LongHashSet(0);
+    }
+  }
+
+  private void removeRetired(LongArrayList list, boolean[] filter) {
+    long[] addresses = list.buffer;
+    int keptCount = 0;
+    for (int position = 0, size = list.size(); position < size; position++) {
+      long address = addresses[position];
+      if (!filter[(int) address & (RETIRED_FILTER_SIZE - 1)] || !retired.contains(address)) {
+        addresses[keptCount++] = address;
+      }
+    }
+    list.elementsCount = keptCount;
   }
 
   /** Appends the first {@code maxCount} distinct zones of the ranked addresses. */
   public void collectZones(int maxCount, IntArrayList result) {
     checkRanking();
     rankIfOutdated();
-    if (rankedZones.isEmpty()) {
-      for (int rank = 0; rank < ranked.size; rank++) {
-        int zone = AddressSpace.getZone(ranked.windows[rank].space);
-        if (!rankedZones.contains(zone)) {
-          rankedZones.add(zone);
-        }
-      }
-    }
-    result.add(rankedZones.buffer, 0, Math.min(maxCount, rankedZones.size()));
+    Arrays.stream(zoneRanks.keys().toArray())
+        .boxed()
+        .sorted(Comparator.comparingInt((Integer zone) -> zoneRanks.get(zone)).thenComparing(zone -> zone))
+        .limit(maxCount)
+        .forEach(result::add);
   }
 
   public void collectListed(LongArrayList addresses) {
     rankIfOutdated();
-    addresses.add(listed.addresses, 0, listed.size);
+    removeRetired();
+    addresses.add(listed.buffer, 0, listed.size());
   }
 
   /**
-   * Appends the addresses that pass {@code isCarried}: of all, or of those that are new or may have
+   * Appends the outstanding addresses of {@code carried}: all, or those that are new or may have
    * become usable since the last call.
    */
-  public void collectCarried(boolean isFullScan, LongPredicate isCarried, LongArrayList addresses) {
+  public void collectCarried(boolean isFullScan, Carried carried, LongArrayList addresses) {
     checkRanking();
     rankIfOutdated();
+    LongConsumer collector =
+        address -> {
+          if (addressIndex.find(address) != null) {
+            addresses.add(address);
+          }
+        };
     // New keys can make an envelope valid that its channel has refused so far.
-    if (isFullScan || scannedKeyVersion != channels.getKeyVersion()) {
-      ranked.scannedCount = 0;
+    if (isFullScan || unscanned == null || scannedKeyVersion != channels.getKeyVersion()) {
+      carried.forEach(collector);
+    } else {
+      for (LongArrayList list : List.of(following, listed, unscanned)) {
+        Arrays.stream(list.buffer, 0, list.size()).filter(carried::contains).forEach(collector);
+      }
     }
     scannedKeyVersion = channels.getKeyVersion();
-    following.scannedCount = 0;
-    listed.scannedCount = 0;
-    local.list.scannedCount = isFullScan ? 0 : local.list.scannedCount;
-    List.of(following, ranked, listed, local.list)
-        .forEach(list -> list.scanAddresses(isCarried, addresses));
+    unscanned = new LongArrayList(0);
   }
 
   /** Returns how often the addresses have been ranked, which takes time. */
@@ -154,7 +217,7 @@ public final class AddressTable {
   public void checkRanking() {
     outdated |=
         rankingZones != zones.getOwnZones()
-            || following.size - following.removedCount > getBudget(Role.PHONE) / 3;
+            || following.size() - retired.size() > getBudget(Role.PHONE) / 3;
   }
 
   private void rankIfOutdated() {
@@ -172,7 +235,7 @@ public final class AddressTable {
   private void applyRekeys() {
     for (Channel channel; (channel = channels.pollRekeyed()) != null; ) {
       unranked.add(channel);
-      if (direct.size <= maxDirectCount) {
+      if (direct.getSize() <= maxDirectCount) {
         addDirectAddresses(channel);
       }
     }
@@ -187,12 +250,14 @@ public final class AddressTable {
     List<ReceiveChain> chains = selectUnrankedChains(unranked, false);
     unranked.clear();
     int testedCount = TESTS_PER_NEW_CHAIN * chains.size();
-    AddressList added = rankChains(chains, testedCount, testedCount);
-    for (int rank = 0; rank < added.size; rank++) {
-      (rank < testedCount ? following : ranked)
-          .add(added.addresses[rank], added.windows[rank], added.indexes[rank]);
+    IntIntHashMap addedZoneRanks = new IntIntHashMap();
+    LongArrayList added = rankChains(chains, testedCount, testedCount, addedZoneRanks);
+    for (IntIntCursor zone : addedZoneRanks) {
+      zoneRanks.putIfAbsent(zone.key, ranked.size() + zone.value);
     }
-    rankedZones.clear();
+    int followingCount = Math.min(testedCount, added.size());
+    following.add(added.buffer, 0, followingCount);
+    ranked.add(added.buffer, followingCount, added.size() - followingCount);
   }
 
   /** Returns the chains of lists, or else the others, that the present ranking lacks. */
@@ -210,34 +275,77 @@ public final class AddressTable {
     return chains;
   }
 
-  private AddressList rankChains(List<ReceiveChain> chains, int testedCount, int rankedCount) {
+  private LongArrayList rankChains(
+      List<ReceiveChain> chains, int testedCount, int rankedCount, IntIntMap ranksByZone) {
+    if (chains.isEmpty()) {
+      return new LongArrayList(0);
+    }
     long untilSeconds = (rankingPeriod + 1) * RANKING_PERIOD_SECONDS - 1;
-    long nowSeconds = clock.getNowSeconds();
-    List<ReceiveWindow> windows =
-        AddressRanking.listWindows(zones, chains, nowSeconds, untilSeconds);
-    AddressList list =
-        windows.isEmpty()
-            ? new AddressList(0)
-            : AddressRanking.rank(
-                nowSeconds, policy, windows, untilSeconds, testedCount, rankedCount);
-    local.addWindows(windows);
+    long middleSeconds = (clock.getNowSeconds() + untilSeconds) / 2;
+    unscanned = null;
+    LongArrayList addresses =
+        new AddressRanking(middleSeconds, policy, testedCount, rankedCount)
+            .rank(
+                action -> chains.forEach(chain -> forEachWindow(chain, untilSeconds, action)),
+                local,
+                addressIndex,
+                ranksByZone);
     for (ReceiveChain chain : chains) {
       if (chain.kind == ReceiveChain.Kind.RECOVERY) {
-        addBackupAddresses(chain, nowSeconds, untilSeconds);
+        addBackupAddresses(chain, untilSeconds);
       }
     }
-    return list;
+    return addresses;
   }
 
-  private void addBackupAddresses(ReceiveChain chain, long nowSeconds, long untilSeconds) {
-    int lastEpoch = Epochs.getEpoch(untilSeconds + Epochs.CLOCK_SKEW_SECONDS);
-    for (int epoch = Epochs.getOldestLiveEpoch(nowSeconds); epoch <= lastEpoch; epoch++) {
-      for (int zone : zones.getBackupZones(chain.getChannel(), epoch).toArray()) {
-        local.addRange(
-            Objects.requireNonNull(chain.getWindow(epoch, zone)),
-            0,
-            SendChain.RECOVERY_INDEX_COUNT);
+  /** Passes the windows in which {@code chain} can have an envelope until {@code untilSeconds}. */
+  private void forEachWindow(ReceiveChain chain, long untilSeconds, Consumer<ReceiveWindow> action) {
+    // A sender that has used today's recovery addresses goes on to tomorrow's.
+    int lastEpoch =
+        chain.kind.isPermanent()
+            ? Epochs.getEpoch(untilSeconds) + 1
+            : Epochs.getEpoch(untilSeconds + Epochs.CLOCK_SKEW_SECONDS);
+    for (int epoch = chain.getSendingEpoch(Epochs.getOldestLiveEpoch(clock.getNowSeconds()));
+        epoch <= chain.getSendingEpoch(lastEpoch);
+        epoch++) {
+      for (int zone : zones.getReceivingZones(chain.getChannel().getSender(), epoch).toArray()) {
+        ReceiveWindow window = chain.getWindow(epoch, zone);
+        if (window != null) {
+          action.accept(window);
+        }
       }
+    }
+    limitCache(chain);
+  }
+
+  /** A dropped window forgets its tested range, so that a match may add an address twice. */
+  private void limitCache(ReceiveChain chain) {
+    if (channels.getListening().size() > MAX_CACHED_CHANNEL_COUNT) {
+      chain.dropIdleWindows();
+    }
+  }
+
+  private void addBackupAddresses(ReceiveChain chain, long untilSeconds) {
+    int lastEpoch = Epochs.getEpoch(untilSeconds + Epochs.CLOCK_SKEW_SECONDS);
+    for (int epoch = Epochs.getOldestLiveEpoch(clock.getNowSeconds());
+        epoch <= lastEpoch;
+        epoch++) {
+      for (int zone : zones.getBackupZones(chain.getChannel(), epoch).toArray()) {
+        addAddresses(
+            Objects.requireNonNull(chain.getWindow(epoch, zone)),
+            (window, indexes) ->
+                LocalIndexes.collectRange(window, 0, SendChain.RECOVERY_INDEX_COUNT, indexes));
+      }
+    }
+  }
+
+  /** Makes the indexes that {@code selector} appends known to {@link #find} and the next scan. */
+  private void addAddresses(ReceiveWindow window, BiConsumer<ReceiveWindow, IntArrayList> selector) {
+    IntArrayList indexes = new IntArrayList();
+    selector.accept(window, indexes);
+    long[] addresses = addressIndex.add(window, indexes);
+    if (unscanned != null) {
+      unscanned.add(addresses);
     }
   }
 
@@ -250,8 +358,8 @@ public final class AddressTable {
     int count = Math.min(maxCount, size);
     int first = offset % size;
     int beforeWrapCount = Math.min(count, size - first);
-    addresses.add(ranked.addresses, start + first, beforeWrapCount);
-    addresses.add(ranked.addresses, start, count - beforeWrapCount);
+    addresses.add(ranked.buffer, start + first, beforeWrapCount);
+    addresses.add(ranked.buffer, start, count - beforeWrapCount);
     return first + count;
   }
 
@@ -260,26 +368,16 @@ public final class AddressTable {
     if (match != null
         && match.window().chain.kind != ReceiveChain.Kind.LIST
         && !CountMarker.isMarkerIndex(match.index())) {
-      int start = following.size;
+      int start = following.size();
       extendTestedRange(match.window(), match.index());
-      addresses.add(following.addresses, start, following.size - start);
+      addresses.add(following.buffer, start, following.size() - start);
     }
   }
 
   /** Returns the outstanding address {@code address}, or null. */
   public @Nullable Match find(long address) {
     rankIfOutdated();
-    Match match = find(following, address);
-    if (match == null) {
-      match = find(ranked, address);
-    }
-    if (match == null) {
-      match = find(listed, address);
-    }
-    if (match == null) {
-      match = find(local.list, address);
-    }
-    return match != null ? match : find(previousFollowing, address);
+    return addressIndex.find(address);
   }
 
   /** Records an envelope at an address that stays outstanding. */
@@ -287,18 +385,15 @@ public final class AddressTable {
     boolean wasCrowded = window.isCrowded();
     window.markHandled(envelopeHash, index);
     if (!wasCrowded) {
-      local.addWindow(window);
+      addAddresses(window, local::collectAll);
     }
   }
 
   /** Retires an index. The caller saves the channel. */
   public void retire(ReceiveWindow window, int index) {
-    local.activateWindow(window);
+    addAddresses(window, local::collectLaterMarkers);
     window.retire(index);
-    long address = window.computeAddress(index);
-    ranked.remove(address);
-    following.remove(address);
-    listed.remove(address);
+    retired.add(window.computeAddress(index));
     extendTestedRange(window, index);
   }
 
@@ -307,17 +402,17 @@ public final class AddressTable {
    * channel.
    */
   public void retireMarker(ReceiveWindow window, int index, int usedCount) {
-    local.activateWindow(window);
+    addAddresses(window, local::collectLaterMarkers);
     window.retireMarker(index, usedCount);
     extendTestedRange(window, usedCount);
   }
 
   /** Adds the outstanding indexes around {@code index} to every test until the next ranking. */
   public void extendTestedRange(ReceiveWindow window, int index) {
-    if (rankingPeriod < 0 || window.isReusable() || following.size > SendChain.MAX_INDEX_COUNT) {
+    if (rankingPeriod < 0 || window.isReusable() || following.size() > SendChain.MAX_INDEX_COUNT) {
       return;
     }
-    local.extendWindow(window);
+    addAddresses(window, local::collectLookahead);
     int count =
         Math.min(
             MAX_FOLLOWING_COUNT,
@@ -325,12 +420,14 @@ public final class AddressTable {
     int start = Math.max(0, index - count);
     int limit = window.isComplete() ? window.getKnownCount() : SendChain.MAX_INDEX_COUNT;
     int end = Math.min(index + 1 + count, limit);
-    for (int next = start; next < end; next++) {
-      if ((next < window.getTestedStart() || next >= window.getTestedEnd())
-          && !window.isRetired(next)) {
-        (window.chain.kind == ReceiveChain.Kind.LIST ? listed : following)
-            .add(window.computeAddress(next), window, next);
-      }
+    IntArrayList added = new IntArrayList();
+    LocalIndexes.collectRange(window, start, end, added);
+    added.removeAll((int next) -> next >= window.getTestedStart() && next < window.getTestedEnd());
+    if (window.chain.kind == ReceiveChain.Kind.LIST) {
+      listed.add(addressIndex.add(window, added));
+    } else if (!added.isEmpty()) {
+      following.add(addressIndex.add(window, added));
+      followingExtensions.add(new Extension(window, added));
     }
     if (start <= window.getTestedEnd() && end >= window.getTestedStart()) {
       window.widenTestedRange(start, end);
@@ -340,14 +437,14 @@ public final class AddressTable {
   }
 
   /** Returns the direct address of every chain, for each epoch that a contact may be in now. */
-  public AddressList getDirectAddresses() {
+  public DirectAddresses getDirectAddresses() {
     long period = clock.getNowSeconds() / Epochs.CLOCK_SKEW_SECONDS;
     applyRekeys();
-    if (directPeriod != period || direct.size > maxDirectCount) {
+    if (directPeriod != period || direct.getSize() > maxDirectCount) {
       directPeriod = period;
-      direct = new AddressList(2 * channels.getListening().size());
+      direct = new DirectAddresses();
       channels.getListening().forEach(this::addDirectAddresses);
-      maxDirectCount = 2 * direct.size;
+      maxDirectCount = 2 * direct.getSize();
     }
     return direct;
   }
@@ -364,42 +461,44 @@ public final class AddressTable {
           epoch++) {
         ReceiveWindow window = chain.getWindow(epoch, zone);
         if (window != null && chain.kind != ReceiveChain.Kind.LIST) {
-          direct.add(window.getDirectAddress(), window, 0);
+          direct.add(window);
         }
       }
+      limitCache(chain);
     }
-  }
-
-  private static @Nullable Match find(AddressList list, long address) {
-    int position = list.find(address);
-    if (position < 0) {
-      return null;
-    }
-    Match match = new Match(list.windows[position], list.indexes[position]);
-    return match.window().isLive() && !match.window().isRetired(match.index()) ? match : null;
   }
 
   private void rankAddresses() {
     outdated = false;
-    rankedZones.clear();
+    zoneRanks.clear();
     rankingPeriod = getPeriod();
     rankingCount++;
     unranked.clear();
     rankingZones = zones.getOwnZones();
-    previousFollowing = following;
-    local = new LocalAddresses(channels.getListening().size());
-    following = new AddressList(0);
+    addressIndex = new AddressIndex();
+    local = new LocalIndexes(channels.getListening().size());
+    retired = new LongHashSet(0);
+    following = new LongArrayList(0);
     // The old ranking need not be in the heap beside the new one.
     ranked = following;
     ranked =
         rankChains(
             selectUnrankedChains(channels.getListening(), false),
             getFixedCount(getBudget(Role.PHONE)),
-            getBudget(Role.RELAY));
+            getBudget(Role.RELAY),
+            zoneRanks);
     List<ReceiveChain> lists = selectUnrankedChains(channels.getListening(), true);
-    listed = rankChains(lists, TESTS_PER_LIST * lists.size(), TESTS_PER_LIST * lists.size());
+    int listedCount = TESTS_PER_LIST * lists.size();
+    listed = rankChains(lists, listedCount, listedCount, new IntIntHashMap(0));
+    for (Extension extension : followingExtensions) {
+      if (extension.window().isLive()) {
+        extension.indexes().removeAll((int index) -> index < extension.window().getLocalEnd());
+        addressIndex.add(extension.window(), extension.indexes());
+      }
+    }
+    followingExtensions.clear();
     // A random start keeps a node that restarts often from testing the same part each time.
-    frequentOffset = random.nextInt(ranked.size + 1);
+    frequentOffset = random.nextInt(ranked.size() + 1);
     rareOffset = frequentOffset;
   }
 

@@ -59,7 +59,7 @@ public final class ReceiveChain {
   public final int updateCount;
 
   public final KeyChain keys;
-  final List<ReceiveWindow> windows = new ArrayList<>(5);
+  final ArrayList<ReceiveWindow> windows = new ArrayList<>(0);
   int lastEpoch = UNLIMITED_EPOCH;
   private int rankingNumber;
 
@@ -115,6 +115,17 @@ public final class ReceiveChain {
       }
     }
     return addWindow(space);
+  }
+
+  /** Returns the window of {@code space}, or null if the chain or that epoch has ended. */
+  public @Nullable ReceiveWindow findLiveWindow(int space) {
+    return isLive() ? getWindow(AddressSpace.getEpoch(space), AddressSpace.getZone(space)) : null;
+  }
+
+  /** Frees the windows that hold only cached values. {@link #getWindow} creates them again. */
+  public void dropIdleWindows() {
+    windows.removeIf(ReceiveWindow::isIdle);
+    windows.trimToSize();
   }
 
   private ReceiveWindow addWindow(int space) {

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.device;
 
+import java.util.Arrays;
 import com.carrotsearch.hppc.LongHashSet;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -37,11 +38,9 @@ public final class ReceiveWindow {
 
   private @Nullable BitSet retired;
   private @Nullable AddressPrf addressPrf;
-  private long directAddress;
 
-  // Most windows contribute one address to every ranking; this spares their key schedule.
-  private long cachedAddress;
-  private int cachedIndex = -1;
+  /** 0 until it is computed. */
+  private long directAddress;
 
   /** The hashes of the envelopes that a recovery chain has handled. Not stored. */
   private @Nullable LongHashSet handledHashes;
@@ -85,26 +84,37 @@ public final class ReceiveWindow {
   }
 
   public long computeAddress(int index) {
-    if (index != cachedIndex) {
-      cachedAddress = toAddress(computeSecret(index));
-      cachedIndex = index;
-    }
-    return cachedAddress;
+    return toAddress(computeSecret(AddressSpace.getPrfInput(space, index)));
+  }
+
+  public long[] computeAddresses(int[] indexes) {
+    long[] addresses = new long[indexes.length];
+    Arrays.setAll(addresses, position -> AddressSpace.getPrfInput(space, indexes[position]));
+    getAddressPrf().applyOnce(addresses);
+    Arrays.setAll(addresses, position -> toAddress(addresses[position]));
+    return addresses;
+  }
+
+  /** Returns whether nothing has arrived in it, and nothing is stated about it. */
+  boolean isIdle() {
+    return knownCount == 0 && !complete && retiredMarkers == 0 && handledHashes == null;
   }
 
   /** A list's addresses have no known preimage, so that no member can vaccinate a message. */
-  public long toAddress(long secret) {
+  private long toAddress(long secret) {
     return chain.kind == ReceiveChain.Kind.LIST
         ? secret
         : AddressSpace.computeAddress(space, secret);
   }
 
   public byte[] createVaccine(int index) {
-    return AddressSpace.createVaccine(space, computeSecret(index));
+    return AddressSpace.createVaccine(space, computeSecret(AddressSpace.getPrfInput(space, index)));
   }
 
-  private long computeSecret(int index) {
-    return getAddressPrf().apply(AddressSpace.getPrfInput(space, index));
+  private long computeSecret(long input) {
+    long[] values = {input};
+    getAddressPrf().applyOnce(values);
+    return values[0];
   }
 
   public boolean isRetired(int index) {
@@ -197,16 +207,17 @@ public final class ReceiveWindow {
     knownCount = Math.max(knownCount, count);
   }
 
-  public AddressPrf getAddressPrf() {
+  private AddressPrf getAddressPrf() {
     if (addressPrf == null) {
       addressPrf = KeyChain.createAddressPrf(deriveEpochKey());
-      directAddress = addressPrf.apply(KeyChain.DIRECT_INDEX);
     }
     return addressPrf;
   }
 
   public long getDirectAddress() {
-    getAddressPrf();
+    if (directAddress == 0) {
+      directAddress = computeSecret(KeyChain.DIRECT_INDEX);
+    }
     return directAddress;
   }
 

@@ -11,7 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.driftpost.core.channel.address.AddressList;
+import org.driftpost.core.channel.address.DirectAddresses;
 import org.driftpost.core.channel.device.ReceiveChain;
 import org.driftpost.core.channel.device.ReceiveWindow;
 import org.driftpost.core.channel.device.Session;
@@ -74,13 +74,14 @@ final class DirectReceiver {
   byte[] createRequest(boolean ready) {
     List<Long> addresses = new ArrayList<>();
     if (ready && peerSummary != null) {
-      AddressList expected = delivery.addresses().getDirectAddresses();
+      DirectAddresses expected = delivery.addresses().getDirectAddresses();
       int[] values =
           DirectSummary.computeValues(peerSalt, expected.getAddresses(), expected.getSize());
       BitSet summarized = new BitSet();
       Arrays.stream(peerSummary).forEach(summarized::set);
       for (int i = 0; i < values.length; i++) {
-        if (summarized.get(values[i]) && canAnswer(expected.getWindows()[i])) {
+        ReceiveWindow window = summarized.get(values[i]) ? expected.findWindow(i) : null;
+        if (window != null && canAnswer(window)) {
           addresses.add(expected.getAddresses()[i]);
         }
       }
@@ -134,13 +135,13 @@ final class DirectReceiver {
   }
 
   void findMatches() {
-    AddressList expected = delivery.addresses().getDirectAddresses();
+    DirectAddresses expected = delivery.addresses().getDirectAddresses();
     long[] entries =
         DirectRecords.computeEntries(peerSalt, expected.getAddresses(), expected.getSize());
     for (int i = 0; i < entries.length; i++) {
       int entry = peerEntries.getOrDefault((int) entries[i], -1);
-      ReceiveWindow window = expected.getWindows()[i];
-      if (entry >= 0 && !matches.containsKey(entry) && canAnswer(window)) {
+      ReceiveWindow window = entry < 0 ? null : expected.findWindow(i);
+      if (window != null && !matches.containsKey(entry) && canAnswer(window)) {
         matches.put(entry, window);
         receiptsDue.add(entry);
       }
@@ -152,8 +153,7 @@ final class DirectReceiver {
     ReceiveChain chain = window.chain;
     Session session = chain.getChannel().getSession();
     boolean isRecovered = !session.recovery.isUnconfirmed() || session.sendsOn(chain.sessionId);
-    return window.isLive()
-        && delivery.channels().isOpen(chain.getChannel())
+    return delivery.channels().isOpen(chain.getChannel())
         && (isRecovered || !chain.kind.carriesMessages());
   }
 

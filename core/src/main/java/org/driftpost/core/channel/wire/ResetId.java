@@ -21,6 +21,7 @@ public record ResetId(long generation, long serial) {
   }
 
   public static ResetId decode(ByteBuffer input) {
-    return new ResetId(Generations.decode(input), Integer.toUnsignedLong(input.getInt()));
+    ResetId id = new ResetId(Generations.decode(input), Integer.toUnsignedLong(input.getInt()));
+    return id.equals(NONE) ? NONE : id;
   }
 }

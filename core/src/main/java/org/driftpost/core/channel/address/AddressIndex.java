@@ -1,0 +1,147 @@
+package org.driftpost.core.channel.address;
+
+import org.driftpost.core.channel.wire.Fields;
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.driftpost.core.channel.address.AddressTable.Match;
+import org.driftpost.core.channel.device.ReceiveChain;
+import org.driftpost.core.channel.device.ReceiveWindow;
+import org.driftpost.core.channel.wire.AddressSpace;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the window and the index of an address. It stores no address: a hash table has some of its
+ * bits and the number of its run of indexes, and a lookup that passes those derives the run again.
+ */
+final class AddressIndex {
+  /** A run has at most 2^4 indexes, which bounds the cost of a lookup. */
+  private static final int RUN_LENGTH_BITS = 4;
+
+  /** Below this capacity, memory matters less than the probes of a lookup that misses. */
+  private static final int MAX_SPARSE_COUNT = 1 << 16;
+
+  private static final double MAX_LOAD_FACTOR = 0.85;
+
+  /** A slot is 0, or a run's number plus 1 in {@code runMask} and address bits above it. */
+  private record Table(int[] slots, int runMask) {
+    /** Addresses are pseudorandom, so their bits serve as hashes. */
+    int getSlot(long address) {
+      return (int) (((address >>> Integer.SIZE) * slots.length) >>> Integer.SIZE);
+    }
+
+    int getNextSlot(int slot) {
+      return slot + 1 == slots.length ? 0 : slot + 1;
+    }
+  }
+
+  /** A table cannot be rehashed without its addresses, so a full one gets a successor. */
+  private Table[] tables = new Table[0];
+
+  private final ArrayList<ReceiveChain> runChains = new ArrayList<>(0);
+
+  /** For each run, its space above its first index and the distance of its last one. */
+  private final LongArrayList runs = new LongArrayList(0);
+
+  private int size;
+  private int freeCount;
+
+  void reserveCapacity(int addressCount, int runCount) {
+    runChains.ensureCapacity(runs.size() + runCount);
+    runs.ensureCapacity(runs.size() + runCount);
+    if (addressCount > freeCount) {
+      int capacity = Math.max(addressCount, size / 2);
+      int[] slots = new int[capacity + (capacity < MAX_SPARSE_COUNT ? 2 * capacity : capacity / 3)];
+      freeCount = (int) (slots.length * MAX_LOAD_FACTOR);
+      tables = Arrays.copyOf(tables, tables.length + 1);
+      tables[tables.length - 1] =
+          new Table(slots, 2 * Integer.highestOneBit(runs.size() + freeCount) - 1);
+    }
+  }
+
+  /** Returns how many runs {@link #add} needs for {@code indexes}. */
+  static int countRuns(IntArrayList indexes) {
+    int runCount = 0;
+    for (int start = 0; start < indexes.size(); start = findRunEnd(indexes, start)) {
+      runCount++;
+    }
+    return runCount;
+  }
+
+  private static int findRunEnd(IntArrayList indexes, int start) {
+    int end = start + 1;
+    while (end < indexes.size() && (indexes.get(end) - indexes.get(start)) >> RUN_LENGTH_BITS == 0) {
+      end++;
+    }
+    return end;
+  }
+
+  /** Adds the ascending {@code indexes} of {@code window}, and returns their addresses. */
+  long[] add(ReceiveWindow window, IntArrayList indexes) {
+    if (indexes.isEmpty()) {
+      return Fields.NO_LONGS;
+    }
+    reserveCapacity(indexes.size(), 0);
+    long[] addresses = window.computeAddresses(indexes.toArray());
+    for (int start = 0, end; start < addresses.length; start = end) {
+      end = findRunEnd(indexes, start);
+      int firstIndex = indexes.get(start);
+      runChains.add(window.chain);
+      runs.add(
+          (long) window.space << Integer.SIZE
+              | firstIndex << RUN_LENGTH_BITS
+              | (indexes.get(end - 1) - firstIndex));
+      for (int position = start; position < end; position++) {
+        insert(tables[tables.length - 1], addresses[position]);
+      }
+    }
+    size += addresses.length;
+    freeCount -= addresses.length;
+    return addresses;
+  }
+
+  private void insert(Table table, long address) {
+    int slot = table.getSlot(address);
+    while (table.slots[slot] != 0) {
+      slot = table.getNextSlot(slot);
+    }
+    table.slots[slot] = ((int) address & ~table.runMask) | runs.size();
+  }
+
+  /** Returns null unless {@code address} was added, and is outstanding. */
+  @Nullable Match find(long address) {
+    for (Table table : tables) {
+      int[] slots = table.slots;
+      for (int slot = table.getSlot(address); slots[slot] != 0; slot = table.getNextSlot(slot)) {
+        if (((slots[slot] ^ (int) address) & ~table.runMask) == 0) {
+          Match match = findInRun((slots[slot] & table.runMask) - 1, address);
+          if (match != null) {
+            return match;
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Match findInRun(int runNumber, long address) {
+    long run = runs.get(runNumber);
+    ReceiveWindow window = runChains.get(runNumber).findLiveWindow((int) (run >>> Integer.SIZE));
+    if (window == null) {
+      return null;
+    }
+    int firstIndex = (int) run >>> RUN_LENGTH_BITS;
+    int lastIndex = firstIndex + ((int) run & ((1 << RUN_LENGTH_BITS) - 1));
+    IntArrayList indexes = new IntArrayList();
+    LocalIndexes.collectRange(window, firstIndex, lastIndex + 1, indexes);
+    long[] addresses = window.computeAddresses(indexes.toArray());
+    for (int position = 0; position < addresses.length; position++) {
+      if (addresses[position] == address) {
+        return new Match(window, indexes.get(position));
+      }
+    }
+    return null;
+  }
+}
