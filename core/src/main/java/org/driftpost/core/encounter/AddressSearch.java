@@ -29,9 +29,11 @@ final class AddressSearch {
   private final LinkSession session;
   private final NodeParts node;
   private final Role peerRole;
-  private LongArrayList addresses = new LongArrayList();
   private final BitSet matchedAddresses = new BitSet();
+
+  /** 0 until the first page. */
   private int maxTestCount;
+
   private @Nullable TestedAddresses tested;
 
   AddressSearch(LinkSession session, Role peerRole) {
@@ -43,7 +45,7 @@ final class AddressSearch {
   /** The likeliest addresses are in every query, and the others take turns in its last quarter. */
   Query createQuery(Disclosure disclosure, int maxCount, AddressPrf salt) {
     IntArrayList zones = new IntArrayList();
-    LongArrayList expected = new LongArrayList();
+    LongArrayList expected = getTested().addresses;
     if (disclosure.queries()) {
       node.endpoint().collectReceivingZones(zones);
     }
@@ -67,6 +69,9 @@ final class AddressSearch {
     salt.apply(inputs, 0, inputs.length, inputs, 0);
     int[] values = new int[inputs.length];
     Arrays.setAll(values, i -> Page.getValue(inputs[i], Query.VALUE_BITS));
+    if (announcement != Announcement.WHOLE) {
+      releaseAddresses();
+    }
     return new Query(zones.toArray(), announcement, values);
   }
 
@@ -77,7 +82,6 @@ final class AddressSearch {
         && session
             .history()
             .tryRequestWholeAnnouncement(node.platform().clock().getMonotonicMillis())) {
-      addresses = expected;
       return Announcement.WHOLE;
     }
     return disclosure.resident() && !disclosure.queries()
@@ -88,6 +92,9 @@ final class AddressSearch {
   /** Returns the requests after the latest page: the new matches, and a decoy half the time. */
   List<Request> createRequests(ValueTable table, Page page, AddressPrf salt, boolean withDecoy) {
     LongArrayList entries = findMatches(table, page, salt);
+    if (page.last()) {
+      releaseAddresses();
+    }
     if (!session.link().isFast()) {
       entries.resize(Math.min(entries.size(), Request.MAX_ENTRY_COUNT - 1));
     }
@@ -102,8 +109,16 @@ final class AddressSearch {
 
   /** Returns the request entry of each new match. */
   private LongArrayList findMatches(ValueTable table, Page page, AddressPrf salt) {
-    TestedAddresses values = tested == null ? createTestedAddresses(salt, table.valueBits) : tested;
-    tested = values;
+    TestedAddresses values = getTested();
+    LongArrayList addresses = values.addresses;
+    if (maxTestCount == 0) {
+      if (addresses.isEmpty()) {
+        node.endpoint().collectExpectedAddresses(peerRole, addresses);
+      }
+      maxTestCount = addresses.size() + Math.max(MAX_FOLLOWING_TESTS, addresses.size() / 2);
+      node.counters().add(Counter.ANNOUNCEMENTS_TESTED, 1);
+      addValues(values, salt, table.valueBits);
+    }
     LongArrayList entries = new LongArrayList();
     if (table.getSize() > 1L << (table.valueBits - MIN_MARGIN_BITS)) {
       return entries;
@@ -111,8 +126,10 @@ final class AddressSearch {
     int pageIndex = table.getPageCount() - 1;
     values.forEachMatch(page.values(), position -> addMatch(position, pageIndex, values, entries));
     // An address that follows a match can be on any page so far.
-    for (int position = values.getSize(); position < addresses.size(); position++) {
-      addNewAddresses(values);
+    for (int position = values.getValueCount(); position < addresses.size(); position++) {
+      if (position == values.getValueCount()) {
+        addValues(values, salt, table.valueBits);
+      }
       int foundPage = table.findPage(values.getValue(position));
       if (foundPage != ValueTable.ABSENT) {
         addMatch(position, foundPage, values, entries);
@@ -121,26 +138,24 @@ final class AddressSearch {
     return entries;
   }
 
-  private TestedAddresses createTestedAddresses(AddressPrf salt, int valueBits) {
-    if (addresses.isEmpty()) {
-      node.endpoint().collectExpectedAddresses(peerRole, addresses);
-    }
-    maxTestCount = addresses.size() + Math.max(MAX_FOLLOWING_TESTS, addresses.size() / 2);
-    node.counters().add(Counter.ANNOUNCEMENTS_TESTED, 1);
-    TestedAddresses values = new TestedAddresses(salt, valueBits, addresses.size());
-    addNewAddresses(values);
-    return values;
+  private TestedAddresses getTested() {
+    tested = tested == null ? node.searchBuffers().acquire() : tested;
+    return tested;
   }
 
-  private void addNewAddresses(TestedAddresses values) {
-    if (values.getSize() < addresses.size()) {
-      node.counters().add(Counter.ADDRESS_TESTS, addresses.size() - values.getSize());
-      values.addNew(addresses);
-    }
+  private void releaseAddresses() {
+    node.searchBuffers().release(getTested());
+    tested = null;
+  }
+
+  private void addValues(TestedAddresses values, AddressPrf salt, int valueBits) {
+    node.counters().add(Counter.ADDRESS_TESTS, values.addresses.size() - values.getValueCount());
+    values.addValues(salt, valueBits);
   }
 
   private void addMatch(
       int position, int pageIndex, TestedAddresses values, LongArrayList entries) {
+    LongArrayList addresses = values.addresses;
     if (!matchedAddresses.get(position)) {
       matchedAddresses.set(position);
       entries.add(Request.toEntry(pageIndex, values.getValue(position)));

@@ -28,7 +28,8 @@ public record NodeParts(
     Committer committer,
     NodeClock clock,
     Platform platform,
-    Counters counters) {
+    Counters counters,
+    SearchBuffers searchBuffers) {
   public Role role() {
     return keyring.getRole();
   }

@@ -1,79 +1,80 @@
 package org.driftpost.core.encounter;
 
-import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Page;
 
 /**
- * The salted values of the addresses that a recipient expects, in a chained hash table. So each
+ * The addresses that a recipient expects, and their salted values in a chained hash table. So each
  * page of an announcement costs its own length, however many addresses there are.
  */
 final class TestedAddresses {
   private static final int MIN_BUCKET_COUNT = 1024;
   private static final int BATCH_COUNT = 256;
 
-  /** Without it, the first address that follows a match would copy both lists. */
-  private static final int SPARE_CAPACITY = 256;
+  /** The user appends to it. */
+  final LongArrayList addresses = new LongArrayList();
 
-  private final AddressPrf salt;
-  private final int valueBits;
-  private final IntArrayList values;
+  private int[] values = new int[0];
+  private int valueCount;
 
   /** An element of both is an address's position plus 1, or 0 at the end of a chain. */
-  private final int[] heads;
+  private int[] heads = values;
 
-  private final IntArrayList links;
+  private int[] links = values;
 
-  TestedAddresses(AddressPrf salt, int valueBits, int expectedCount) {
-    this.salt = salt;
-    this.valueBits = valueBits;
-    heads = new int[Integer.highestOneBit(Math.max(MIN_BUCKET_COUNT, expectedCount))];
-    values = new IntArrayList(expectedCount + SPARE_CAPACITY);
-    links = new IntArrayList(expectedCount + SPARE_CAPACITY);
+  void clear() {
+    addresses.elementsCount = 0;
+    valueCount = 0;
   }
 
-  int getSize() {
-    return values.size();
+  int getValueCount() {
+    return valueCount;
   }
 
   int getValue(int position) {
-    return values.get(position);
+    return values[position];
   }
 
-  /** Adds the elements of {@code addresses} from the current size on. */
-  void addNew(LongArrayList addresses) {
-    long[] hashes = new long[Math.min(BATCH_COUNT, addresses.size() - getSize())];
-    while (getSize() < addresses.size()) {
-      int count = Math.min(BATCH_COUNT, addresses.size() - getSize());
-      salt.apply(addresses.buffer, getSize(), count, hashes, 0);
-      insert(hashes, count);
+  /** Computes the values that are missing. Each call until {@link #clear} has the same arguments. */
+  void addValues(AddressPrf salt, int valueBits) {
+    if (valueCount == 0) {
+      int bucketCount = Integer.highestOneBit(Math.max(MIN_BUCKET_COUNT, addresses.size()));
+      heads = heads.length == bucketCount ? heads : new int[bucketCount];
+      Arrays.fill(heads, 0);
+    }
+    if (values.length < addresses.size()) {
+      // Without the spare capacity, each address that follows a match would copy both arrays.
+      values = Arrays.copyOf(values, addresses.size() + addresses.size() / 64 + BATCH_COUNT);
+      links = Arrays.copyOf(links, values.length);
+    }
+    long[] hashes = new long[Math.min(BATCH_COUNT, addresses.size() - valueCount)];
+    while (valueCount < addresses.size()) {
+      int count = Math.min(BATCH_COUNT, addresses.size() - valueCount);
+      salt.apply(addresses.buffer, valueCount, count, hashes, 0);
+      insert(hashes, count, valueBits);
     }
   }
 
-  /** Without a list's bookkeeping in the loop, the cache misses in {@link #heads} overlap. */
-  private void insert(long[] hashes, int count) {
-    int start = getSize();
-    values.ensureCapacity(start + count);
-    links.ensureCapacity(start + count);
-    int[] valueArray = values.buffer;
-    int[] linkArray = links.buffer;
+  /** The loop writes no field, so that its cache misses in {@link #heads} overlap. */
+  private void insert(long[] hashes, int count, int valueBits) {
+    int start = valueCount;
     for (int i = 0; i < count; i++) {
       int value = Page.getValue(hashes[i], valueBits);
-      valueArray[start + i] = value;
-      linkArray[start + i] = heads[value & (heads.length - 1)];
+      values[start + i] = value;
+      links[start + i] = heads[value & (heads.length - 1)];
       heads[value & (heads.length - 1)] = start + i + 1;
     }
-    values.elementsCount += count;
-    links.elementsCount += count;
+    valueCount += count;
   }
 
   /** Passes the position of each address that has one of {@code pageValues} to {@code handler}. */
   void forEachMatch(int[] pageValues, IntConsumer handler) {
     for (int value : pageValues) {
-      for (int next = heads[value & (heads.length - 1)]; next != 0; next = links.buffer[next - 1]) {
-        if (values.buffer[next - 1] == value) {
+      for (int next = heads[value & (heads.length - 1)]; next != 0; next = links[next - 1]) {
+        if (values[next - 1] == value) {
           handler.accept(next - 1);
         }
       }

@@ -1,5 +1,6 @@
 package org.driftpost.core.node;
 
+import org.driftpost.core.encounter.SearchBuffers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -151,7 +152,8 @@ public final class LoadedNode implements EncounterHost {
             committer,
             clock,
             platform,
-            counters);
+            counters,
+            new SearchBuffers());
     relayLinks = new RelayLinks(parts, storage);
     encounters = new EncounterTable(platform.clock(), role == Role.PHONE);
     stateSavedMillis = platform.clock().getMonotonicMillis();

@@ -49,8 +49,11 @@ final class AddressIndex {
   private int freeCount;
 
   void reserveCapacity(int addressCount, int runCount) {
-    runChains.ensureCapacity(runs.size() + runCount);
-    runs.ensureCapacity(runs.size() + runCount);
+    if (runs.isEmpty()) {
+      // The first addition after a ranking should not copy both lists.
+      runChains.ensureCapacity(runCount + runCount / 16);
+      runs.ensureCapacity(runCount + runCount / 16);
+    }
     if (addressCount > freeCount) {
       int capacity = Math.max(addressCount, size / 2);
       int[] slots = new int[capacity + (capacity < MAX_SPARSE_COUNT ? 2 * capacity : capacity / 3)];

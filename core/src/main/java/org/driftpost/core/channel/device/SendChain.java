@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.device;
 
+import java.util.Collections;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -48,7 +49,9 @@ public final class SendChain {
   /** By address space, the most recently added last. */
   final Map<Integer, Integer> counts = new LinkedHashMap<>(0);
 
-  private final Map<Integer, MarkerSchedule> markers = new HashMap<>(0);
+  /** Immutable while it is empty, as it is for most chains. */
+  private Map<Integer, MarkerSchedule> markers = Collections.emptyMap();
+
 
   private int directEpoch = -1;
   private long directAddress;
@@ -129,6 +132,7 @@ public final class SendChain {
   }
 
   public MarkerSchedule getMarkerSchedule(int space) {
+    markers = markers.isEmpty() ? new HashMap<>() : markers;
     return markers.computeIfAbsent(space, unused -> new MarkerSchedule());
   }
 

@@ -18,6 +18,7 @@ public final class Fields {
   public static final int STREAM_BYTES = 6;
   public static final long[] NO_LONGS = new long[0];
 
+  private static final byte[] NO_BYTES = new byte[0];
   private static final int INITIAL_CAPACITY = 1024;
 
   private Fields() {}
@@ -57,7 +58,7 @@ public final class Fields {
 
   public static byte[] getBytes(ByteBuffer input, int length) {
     checkRemaining(input, length);
-    byte[] bytes = new byte[length];
+    byte[] bytes = length == 0 ? NO_BYTES : new byte[length];
     input.get(bytes);
     return bytes;
   }
