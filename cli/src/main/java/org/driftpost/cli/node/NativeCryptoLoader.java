@@ -1,6 +1,8 @@
 package org.driftpost.cli.node;
 
+import java.security.Provider;
 import org.conscrypt.Conscrypt;
+import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.crypto.Backend;
 import org.driftpost.host.loop.DaemonLog;
 
@@ -20,7 +22,9 @@ final class NativeCryptoLoader {
   private static void loadLibrary(DaemonLog log) {
     try {
       Conscrypt.checkAvailability();
-      Backend.useProvider(Conscrypt.newProvider());
+      Provider provider = Conscrypt.newProvider();
+      Backend.useProvider(provider);
+      AddressPrf.useKeyLoadingProvider(provider);
     } catch (UnsatisfiedLinkError e) {
       log.logInfo("using portable cryptography, because Conscrypt did not load: " + e.getMessage());
     }

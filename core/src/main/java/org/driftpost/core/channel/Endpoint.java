@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.api.Messenger;
@@ -379,8 +378,8 @@ public final class Endpoint {
   }
 
   /**
-   * Appends the expected addresses of {@code carried}: all, or those that are new
-   * since the last call.
+   * Appends the expected addresses of {@code carried}: all, or those that are new since the last
+   * call.
    */
   public void collectCarriedAddresses(
       boolean isFullScan, AddressTable.Carried carried, LongArrayList expected) {

@@ -33,6 +33,8 @@ public final class AddressPrf {
 
   private static volatile ThreadLocal<Engine> bulkEngines = ENGINES;
 
+  private static volatile ThreadLocal<Engine> onceEngines = ENGINES;
+
   // A node holds hundreds of keys, so they are not kept as key objects.
   private final long keyLow;
   private final long keyHigh;
@@ -54,6 +56,11 @@ public final class AddressPrf {
     bulkEngines = Backend.cachePerThread(() -> new Engine(Cipher.getInstance(ALGORITHM, provider)));
   }
 
+  /** Makes this process use {@code provider} for {@link #applyOnce}. */
+  public static void useKeyLoadingProvider(Provider provider) {
+    onceEngines = Backend.cachePerThread(() -> new Engine(Cipher.getInstance(ALGORITHM, provider)));
+  }
+
   public long apply(long input) {
     Engine engine = ENGINES.get();
     engine.input.putLong(0, input);
@@ -63,7 +70,13 @@ public final class AddressPrf {
 
   /** Maps {@code count} inputs. {@code output} may be {@code input}, at the same offset. */
   public void apply(long[] input, int offset, int count, long[] output, int outputOffset) {
-    apply((count < MIN_BULK_COUNT ? ENGINES : bulkEngines).get(), input, offset, count, output, outputOffset);
+    apply(
+        (count < MIN_BULK_COUNT ? ENGINES : bulkEngines).get(),
+        input,
+        offset,
+        count,
+        output,
+        outputOffset);
   }
 
   /**
@@ -71,10 +84,11 @@ public final class AddressPrf {
    * a key and maps 8 values in 0.4 µs, and the JDK in 1.5.
    */
   public void applyOnce(long[] values) {
-    apply(bulkEngines.get(), values, 0, values.length, values, 0);
+    apply(onceEngines.get(), values, 0, values.length, values, 0);
   }
 
-  private void apply(Engine engine, long[] input, int offset, int count, long[] output, int outputOffset) {
+  private void apply(
+      Engine engine, long[] input, int offset, int count, long[] output, int outputOffset) {
     long[] words = engine.words;
     for (int start = 0; start < count; start += BATCH_BLOCKS) {
       int blockCount = Math.min(BATCH_BLOCKS, count - start);

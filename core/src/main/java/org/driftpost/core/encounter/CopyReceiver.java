@@ -1,16 +1,16 @@
 package org.driftpost.core.encounter;
 
-import org.driftpost.core.channel.address.AddressTable;
-import java.util.function.LongConsumer;
-import java.util.List;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
+import java.util.List;
 import java.util.function.IntSupplier;
+import java.util.function.LongConsumer;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.channel.Endpoint;
+import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.network.NetworkFile;

@@ -38,7 +38,9 @@ final class TestedAddresses {
     return values[position];
   }
 
-  /** Computes the values that are missing. Each call until {@link #clear} has the same arguments. */
+  /**
+   * Computes the values that are missing. Each call until {@link #clear} has the same arguments.
+   */
   void addValues(AddressPrf salt, int valueBits) {
     if (valueCount == 0) {
       int bucketCount = Integer.highestOneBit(Math.max(MIN_BUCKET_COUNT, addresses.size()));

@@ -1,6 +1,5 @@
 package org.driftpost.core.node;
 
-import org.driftpost.core.encounter.SearchBuffers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.driftpost.core.encounter.EncounterTable;
 import org.driftpost.core.encounter.Extension;
 import org.driftpost.core.encounter.LinkEncounter;
 import org.driftpost.core.encounter.NodeParts;
+import org.driftpost.core.encounter.SearchBuffers;
 import org.driftpost.core.encounter.relay.RelayLinks;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.link.LinkProperties;

@@ -68,6 +68,11 @@ final class OwnCopies implements Carrier {
   }
 
   @Override
+  public long getHeapBytes() {
+    return node.platform.heapBytes();
+  }
+
+  @Override
   public void addOwnEnvelope(byte[] envelope, Priority priority) {
     boolean control = priority == Priority.CONTROL;
     CopyRules rules = policy.getCopyRules();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.security.Provider;
 import java.security.Security;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -94,14 +95,18 @@ class PrimitivesTest {
   @ValueSource(booleans = {true, false})
   void addressPrfIsTruncatedAesInBatchesAndSingly(boolean nativeBatches) {
     assumeTrue(!nativeBatches || Conscrypt.isAvailable());
-    AddressPrf.useBulkProvider(
-        nativeBatches ? Conscrypt.newProvider() : Security.getProvider("SunJCE"));
+    Provider provider = nativeBatches ? Conscrypt.newProvider() : Security.getProvider("SunJCE");
+    AddressPrf.useBulkProvider(provider);
+    AddressPrf.useKeyLoadingProvider(provider);
     // AES-128 maps the zero block under the zero key to 66e94bd4ef8a2c3b884cfa59ca342b2e.
     AddressPrf zeroKeyPrf = new AddressPrf(new byte[16]);
     AddressPrf prf = new AddressPrf(key);
     long[] inputs = new Random(1).longs(700).toArray();
     long[] outputs = new long[700];
     prf.apply(inputs, 3, 697, outputs, 1);
+    long[] mappedOnce = Arrays.copyOfRange(inputs, 3, 700);
+    prf.applyOnce(mappedOnce);
+    assertThat(mappedOnce).isEqualTo(Arrays.copyOfRange(outputs, 1, 698));
     for (int i = 0; i < 697; i++) {
       assertThat(zeroKeyPrf.apply(0)).isEqualTo(Long.reverseBytes(0x66e94bd4ef8a2c3bL));
       assertThat(outputs[1 + i]).isEqualTo(prf.apply(inputs[3 + i]));

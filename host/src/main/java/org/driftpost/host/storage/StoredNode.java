@@ -214,6 +214,7 @@ public final class StoredNode implements Closeable {
   }
 
   static Platform createPlatform(Storage storage, Clock clock, NodeListener listener) {
-    return new Platform(storage, clock, new SecureRandomSource(), listener);
+    return new Platform(
+        storage, clock, new SecureRandomSource(), listener, Runtime.getRuntime().maxMemory());
   }
 }

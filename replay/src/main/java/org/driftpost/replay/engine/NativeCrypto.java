@@ -17,6 +17,7 @@ public final class NativeCrypto {
     if (Conscrypt.isAvailable()) {
       Provider provider = Conscrypt.newProvider();
       Backend.useProvider(provider);
+      AddressPrf.useKeyLoadingProvider(provider);
       if (!hasVectorAes()) {
         AddressPrf.useBulkProvider(provider);
       }

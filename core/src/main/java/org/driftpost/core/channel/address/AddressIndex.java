@@ -1,15 +1,13 @@
 package org.driftpost.core.channel.address;
 
-import org.driftpost.core.channel.wire.Fields;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.driftpost.core.channel.address.AddressTable.Match;
 import org.driftpost.core.channel.device.ReceiveChain;
 import org.driftpost.core.channel.device.ReceiveWindow;
-import org.driftpost.core.channel.wire.AddressSpace;
+import org.driftpost.core.channel.wire.Fields;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +18,23 @@ final class AddressIndex {
   /** A run has at most 2^4 indexes, which bounds the cost of a lookup. */
   private static final int RUN_LENGTH_BITS = 4;
 
-  /** Below this capacity, memory matters less than the probes of a lookup that misses. */
-  private static final int MAX_SPARSE_COUNT = 1 << 16;
+  /** Space for the addresses that deliveries add to a phone's table. */
+  private static final int SPARE_SLOT_COUNT = 1024;
+
+  /** A larger filter would miss the processor's cache as often as the slots do. */
+  private static final int MAX_FILTER_WORD_COUNT = 1 << 16;
 
   private static final double MAX_LOAD_FACTOR = 0.85;
 
-  /** A slot is 0, or a run's number plus 1 in {@code runMask} and address bits above it. */
-  private record Table(int[] slots, int runMask) {
+  /**
+   * A slot is 0, or a run's number plus 1 in {@code runMask} and address bits above it. Every
+   * carried copy is looked up each hour, so one bit of {@code filter} rejects most of them.
+   */
+  private record Table(int[] slots, int runMask, long[] filter) {
+    int getFilterWord(long address) {
+      return (int) (address >>> 6) & (filter.length - 1);
+    }
+
     /** Addresses are pseudorandom, so their bits serve as hashes. */
     int getSlot(long address) {
       return (int) (((address >>> Integer.SIZE) * slots.length) >>> Integer.SIZE);
@@ -56,11 +64,13 @@ final class AddressIndex {
     }
     if (addressCount > freeCount) {
       int capacity = Math.max(addressCount, size / 2);
-      int[] slots = new int[capacity + (capacity < MAX_SPARSE_COUNT ? 2 * capacity : capacity / 3)];
+      int[] slots = new int[capacity + capacity / 3 + SPARE_SLOT_COUNT];
+      long[] filter =
+          new long[Math.min(MAX_FILTER_WORD_COUNT, Integer.highestOneBit(slots.length / 2))];
       freeCount = (int) (slots.length * MAX_LOAD_FACTOR);
       tables = Arrays.copyOf(tables, tables.length + 1);
       tables[tables.length - 1] =
-          new Table(slots, 2 * Integer.highestOneBit(runs.size() + freeCount) - 1);
+          new Table(slots, 2 * Integer.highestOneBit(runs.size() + freeCount) - 1, filter);
     }
   }
 
@@ -75,7 +85,8 @@ final class AddressIndex {
 
   private static int findRunEnd(IntArrayList indexes, int start) {
     int end = start + 1;
-    while (end < indexes.size() && (indexes.get(end) - indexes.get(start)) >> RUN_LENGTH_BITS == 0) {
+    while (end < indexes.size()
+        && (indexes.get(end) - indexes.get(start)) >> RUN_LENGTH_BITS == 0) {
       end++;
     }
     return end;
@@ -111,11 +122,15 @@ final class AddressIndex {
       slot = table.getNextSlot(slot);
     }
     table.slots[slot] = ((int) address & ~table.runMask) | runs.size();
+    table.filter[table.getFilterWord(address)] |= 1L << address;
   }
 
   /** Returns null unless {@code address} was added, and is outstanding. */
   @Nullable Match find(long address) {
     for (Table table : tables) {
+      if ((table.filter[table.getFilterWord(address)] >>> address & 1) == 0) {
+        continue;
+      }
       int[] slots = table.slots;
       for (int slot = table.getSlot(address); slots[slot] != 0; slot = table.getNextSlot(slot)) {
         if (((slots[slot] ^ (int) address) & ~table.runMask) == 0) {

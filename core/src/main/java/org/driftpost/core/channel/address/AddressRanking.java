@@ -1,26 +1,23 @@
 package org.driftpost.core.channel.address;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.IntIntMap;
 import com.carrotsearch.hppc.LongArrayList;
-import java.util.function.Consumer;
-import java.util.Arrays;
-import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import org.driftpost.core.channel.device.Channel;
+import java.util.function.Consumer;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.ReceiveChain;
 import org.driftpost.core.channel.device.ReceiveWindow;
 import org.driftpost.core.channel.device.Recovery;
 import org.driftpost.core.channel.device.SendChain;
 import org.driftpost.core.channel.device.Session;
-import org.driftpost.core.channel.device.ZoneResolver;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.CountMarker;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.model.Durations;
 import org.driftpost.core.policy.AddressingPolicy;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the outstanding addresses of all channels by the value of testing them.

@@ -1,31 +1,28 @@
 package org.driftpost.core.channel.address;
 
-import com.carrotsearch.hppc.cursors.IntIntCursor;
-import com.carrotsearch.hppc.LongHashSet;
-import com.carrotsearch.hppc.IntIntMap;
-import com.carrotsearch.hppc.IntIntHashMap;
-import java.util.function.LongConsumer;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.Comparator;
-import java.util.BitSet;
-import java.util.Arrays;
 import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.IntIntHashMap;
+import com.carrotsearch.hppc.IntIntMap;
 import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongHashSet;
+import com.carrotsearch.hppc.cursors.IntIntCursor;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongPredicate;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Channels;
 import org.driftpost.core.channel.device.ReceiveChain;
 import org.driftpost.core.channel.device.ReceiveWindow;
 import org.driftpost.core.channel.device.SendChain;
 import org.driftpost.core.channel.device.ZoneResolver;
-import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.CountMarker;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Zones;
@@ -172,7 +169,9 @@ public final class AddressTable {
     rankIfOutdated();
     Arrays.stream(zoneRanks.keys().toArray())
         .boxed()
-        .sorted(Comparator.comparingInt((Integer zone) -> zoneRanks.get(zone)).thenComparing(zone -> zone))
+        .sorted(
+            Comparator.comparingInt((Integer zone) -> zoneRanks.get(zone))
+                .thenComparing(zone -> zone))
         .limit(maxCount)
         .forEach(result::add);
   }
@@ -299,7 +298,8 @@ public final class AddressTable {
   }
 
   /** Passes the windows in which {@code chain} can have an envelope until {@code untilSeconds}. */
-  private void forEachWindow(ReceiveChain chain, long untilSeconds, Consumer<ReceiveWindow> action) {
+  private void forEachWindow(
+      ReceiveChain chain, long untilSeconds, Consumer<ReceiveWindow> action) {
     // A sender that has used today's recovery addresses goes on to tomorrow's.
     int lastEpoch =
         chain.kind.isPermanent()
@@ -340,7 +340,8 @@ public final class AddressTable {
   }
 
   /** Makes the indexes that {@code selector} appends known to {@link #find} and the next scan. */
-  private void addAddresses(ReceiveWindow window, BiConsumer<ReceiveWindow, IntArrayList> selector) {
+  private void addAddresses(
+      ReceiveWindow window, BiConsumer<ReceiveWindow, IntArrayList> selector) {
     IntArrayList indexes = new IntArrayList();
     selector.accept(window, indexes);
     long[] addresses = addressIndex.add(window, indexes);

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.channel.device.ReceiveChain;
 import org.driftpost.core.channel.device.ReceiveWindow;
-import org.driftpost.core.channel.wire.AddressSpace;
 import org.jspecify.annotations.Nullable;
 
 /** The addresses by which a peer offers a chain for direct delivery, each with its window. */

@@ -61,8 +61,12 @@ public record GroupCommands(
   /** The bytes of a member's name that fit in any usual Bind. */
   private static final int DISTINCT_NAME_BYTES = 72;
 
-  /** Returns a contact that exists once it is saved. Refuses an invalid or used name. */
+  /**
+   * Returns a contact that exists once it is saved. Refuses an invalid or used name, and a full
+   * heap.
+   */
   ContactRecord createContact(String name) {
+    store.requireHeap(contacts.getAll().size() + 1);
     return new ContactRecord(
         random.nextLong() | 1, Status.ACCEPTED, contacts.checkName(name, null));
   }

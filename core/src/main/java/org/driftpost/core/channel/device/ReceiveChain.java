@@ -2,7 +2,6 @@ package org.driftpost.core.channel.device;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.List;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.KeyChain;

@@ -1,8 +1,8 @@
 package org.driftpost.core.channel.device;
 
-import java.util.Arrays;
 import com.carrotsearch.hppc.LongHashSet;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.CountMarker;

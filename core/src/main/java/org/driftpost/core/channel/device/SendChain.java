@@ -1,7 +1,7 @@
 package org.driftpost.core.channel.device;
 
-import java.util.Collections;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -51,7 +51,6 @@ public final class SendChain {
 
   /** Immutable while it is empty, as it is for most chains. */
   private Map<Integer, MarkerSchedule> markers = Collections.emptyMap();
-
 
   private int directEpoch = -1;
   private long directAddress;

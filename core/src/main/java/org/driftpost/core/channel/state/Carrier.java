@@ -67,6 +67,11 @@ public interface Carrier {
     return -1;
   }
 
+  /** Returns the most heap that the node may use. */
+  default long getHeapBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns the home zone, or -1 while it is unknown. */
   int getHomeZone();
 

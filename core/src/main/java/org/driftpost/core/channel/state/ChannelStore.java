@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
@@ -19,14 +20,19 @@ public final class ChannelStore {
   /** More than one send, invitation or introduction stages. */
   private static final int MAX_CHANGE_BYTES = 32_000;
 
+  /** A contact takes up to 6.5 kB, and the index of a full store a third of the default heap. */
+  private static final int HEAP_BYTES_PER_CONTACT = 10_000;
+
   /** For reading and staging. */
   public final RecordStore records;
 
   private final IntPredicate spaceReserver;
+  private LongSupplier heapLimit = () -> Long.MAX_VALUE;
   private int batchDepth;
 
   public ChannelStore(RecordStore records, Carrier carrier) {
     this(records, (IntPredicate) carrier::reserveSpace);
+    heapLimit = carrier::getHeapBytes;
   }
 
   /** {@code spaceReserver} does what {@link Carrier#reserveSpace} does. */
@@ -65,6 +71,20 @@ public final class ChannelStore {
       throw new RefusedException(
           "store_full",
           "the store is full: its capacity is " + records.getCapacityBytes() + " bytes");
+    }
+  }
+
+  /** Refuses unless the heap has space for {@code contactCount} contacts and groups. */
+  public void requireHeap(int contactCount) {
+    long heapBytes = heapLimit.getAsLong();
+    if (contactCount > heapBytes / HEAP_BYTES_PER_CONTACT) {
+      throw new RefusedException(
+          "store_full",
+          "the Java heap of "
+              + heapBytes / 1_000_000
+              + " MB takes no more than "
+              + heapBytes / HEAP_BYTES_PER_CONTACT
+              + " contacts and groups; raise -Xmx in JAVA_OPTS by 10 MB for each 1,000 more");
     }
   }
 
