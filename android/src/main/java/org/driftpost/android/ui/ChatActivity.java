@@ -10,9 +10,11 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.driftpost.android.AppSettings.Flag;
 import org.driftpost.android.R;
+import org.driftpost.android.background.AlarmSender;
 import org.driftpost.android.background.NodeService;
 import org.driftpost.android.ui.PageView.PageRequest;
 import org.driftpost.host.api.ApiError;
+import org.driftpost.host.api.Json;
 import org.driftpost.host.api.PageBridge.Response;
 import org.jspecify.annotations.Nullable;
 
@@ -153,6 +155,10 @@ public final class ChatActivity extends LockableActivity {
   }
 
   private CompletableFuture<Response> executeRequest(PageRequest request) throws IOException {
+    if (request.method().equals("POST") && request.path().equals(AppRoutes.PREFIX + "alarm")) {
+      String text = Json.getMapper().readTree(request.parametersJson()).path("text").asText();
+      return new AlarmSender(app, text).raiseAlarm();
+    }
     if (request.path().startsWith(AppRoutes.PREFIX)) {
       return appRoutes.execute(request).thenApply(body -> new Response(200, body.toString()));
     }

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.driftpost.core.channel.api.Alarm;
 import org.jspecify.annotations.Nullable;
 
 /** A message of a {@link ConversationRun}, with who must and who must not read it. */
@@ -35,6 +36,11 @@ final class Post {
   final Map<Phone, Set<Long>> expiriesInTransit = new HashMap<>();
 
   final Set<Phone> readers = new HashSet<>();
+
+  @Nullable Alarm alarm;
+
+  /** For each phone whose owner has acknowledged the alarm, the disk that it had then. */
+  final Map<Phone, FaultyStorage> acknowledgingDisks = new HashMap<>();
 
   /** The ID of the latest send. */
   long id;
