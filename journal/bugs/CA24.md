@@ -11,4 +11,4 @@ A copy that such a phone has declined or evicted still waits for the next link.
 
 **Cost:** A phone of 0.3.0 that stays in range gets those copies once or twice more.
 
-**Test:** `UnsaltedPeerTest`.
+**Test:** UnsaltedPeerTest (deleted in 25116da9).

@@ -10,4 +10,4 @@
 
 **Cost:** P4 does not cover offers to such a gateway. It knows its peer from the authentication, and could ask for every offered envelope.
 
-**Test:** `UnsaltedPeerTest.gatewayIsOfferedAddressPrefixes`.
+**Test:** UnsaltedPeerTest.gatewayIsOfferedAddressPrefixes (deleted in 25116da9).

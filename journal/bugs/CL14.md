@@ -12,4 +12,4 @@ behind.
 
 **Cost:** Another gateway, which holds the shared gateway key, sees what a resident sees of the store.
 
-**Test:** `GatewayRoutingTest.messageWrittenOnAGatewayCrossesItsLink` and `copiesOfAnEarlierStayCrossAGatewayLink`.
+**Test:** GatewayRoutingTest.messageWrittenOnAGatewayCrossesItsLink (deleted in 2257983c) and copiesOfAnEarlierStayCrossAGatewayLink (deleted in 2257983c).

@@ -14,5 +14,5 @@ That pace first held up a backlog too, although the allowance was free, so a rou
 **Cost:** In a busy village a gateway with a cap of 1 MB starts a round every 15 minutes; with 10 MB, every 90 s. A hub of 0.3.0 still ignores the
 cap.
 
-**Test:** `GatewayTransportTest.hubWithoutACapStartsNoEmptyRoundsThatExhaustItsPeer` and
-`GatewayRoutingTest.emptyRoundsTakeLittleOfADailyCapAndDelayNoMessage`.
+**Test:** GatewayTransportTest.hubWithoutACapStartsNoEmptyRoundsThatExhaustItsPeer (deleted in 2257983c) and
+GatewayRoutingTest.emptyRoundsTakeLittleOfADailyCapAndDelayNoMessage (deleted in 2257983c).

@@ -12,4 +12,4 @@ behind it, is nearer. Offering it to every peer that is no farther was rejected:
 **Cost:** 4 bytes for each gateway in each round. The hub and the sending gateway both need this release. A direct link that fails is bypassed after 2
 h.
 
-**Test:** `GatewayHubTest`.
+**Test:** GatewayHubTest (deleted in 2257983c).

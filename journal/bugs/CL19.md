@@ -11,4 +11,4 @@ that kept a gateway's copies `local` are deleted.
 
 **Cost:** None.
 
-**Test:** `GatewayRoutingTest.copiesOfAnEarlierStayCrossAGatewayLink` and `gatewayWhoseFixHasLapsedSendsWhatItHolds`.
+**Test:** GatewayRoutingTest.copiesOfAnEarlierStayCrossAGatewayLink (deleted in 2257983c) and gatewayWhoseFixHasLapsedSendsWhatItHolds (deleted in 2257983c).

@@ -10,4 +10,4 @@
 
 **Cost:** None. A connection that breaks is [another bug](broken-links.md).
 
-**Test:** `GatewayTransportTest.bytesInFlightAtAPauseAreCounted`.
+**Test:** GatewayTransportTest.bytesInFlightAtAPauseAreCounted (deleted in 2257983c).

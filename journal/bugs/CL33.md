@@ -5,4 +5,4 @@
 - **Cause:** Uncapped dialers retry at random times, which is fair. But one whose own pause ends dials at the full hour, and uses the hub's share before the others' next attempt, up to 60 s later.
 - **Fix:** Every dialer tries at the full hour, and restarts its backoff there, so all are connected while the share lasts. A random delay after a pause was rejected: it delays every message.
 - **Cost:** About 6 more attempts an hour while a peer is unreachable. A dialer whose clock is seconds behind the others' still comes late.
-- **Test:** `GatewayPeerTest`
+- **Test:** GatewayPeerTest (deleted in 2257983c)

@@ -5,4 +5,4 @@
 - **Cause:** A regression of the second attempt at [CL54](CL54.md), in which a sent copy kept its weight. The receiver stored each copy, evicted another, and requested that one in the next round.
 - **Fix:** That attempt is reverted.
 - **Cost:** CL54 is open.
-- **Test:** `GatewayHubTest.fullGatewayBesideAnAbsentOneGetsNoEndlessRetransmissions`
+- **Test:** GatewayHubTest.fullGatewayBesideAnAbsentOneGetsNoEndlessRetransmissions (deleted in 2257983c)

@@ -5,4 +5,4 @@
 - **Cause:** `GatewayPeer` treated a failed lookup like a refused connection.
 - **Fix:** It logs a warning with the name, as `--peer` does.
 - **Cost:** None. `status` shows only `gateway_connections`.
-- **Test:** `GatewayPeerTest.hostNameThatDoesNotResolveIsLogged`
+- **Test:** `HubDialerTest.hostNameThatDoesNotResolveIsLogged`

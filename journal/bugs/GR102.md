@@ -10,6 +10,6 @@
 
 **Cost.** The owner declines the group once more, which now tells its members.
 
-**Test.** `TeamMigrationTest.teamThatWasRemovedBeforeTheUpgradeShowsNoMessage` is expected to fail; `upgrade_delivers_removed_team.py`.
+**Test.** teamThatWasRemovedBeforeTheUpgradeShowsNoMessage (since 09fbc511: `TeamMigrationTest.teamThatWasRemovedBeforeTheUpgradeShowsNoMessageUntilItIsAccepted`) is expected to fail; `upgrade_delivers_removed_team.py`.
 
 **Outcome.** Fixed by [the upgrade](../upgrade.md), at the cost that had undone the first attempt: the messages of a group of 0.2.0 wait until it is accepted. Test: `TeamMigrationTest.teamThatWasRemovedBeforeTheUpgradeShowsNoMessageUntilItIsAccepted`.

@@ -5,4 +5,4 @@
 - **Cause:** The attempt at GR112 took a difference between the label and the roster's name for another person.
 - **Fix:** The attempt at [GR112](GR112.md) is reverted.
 - **Cost:** GR112 is open.
-- **Test:** `InactiveMemberDeviceTest.deviceAddedAgainUnderItsNameKeepsARenamedContact`, `found_phone_is_cut_off_by_own_label.py`.
+- **Test:** deviceAddedAgainUnderItsNameKeepsARenamedContact (since 10dff41d: `InactiveMemberDeviceTest.deviceAddedAgainAsAnotherMemberIsANewContactWhateverItsName`), `found_phone_is_cut_off_by_own_label.py`.

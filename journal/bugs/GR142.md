@@ -5,4 +5,4 @@
 - **Cause:** The fix of [GR139](GR139.md) used the entry's version as the time of the creator's replacement. It is the time of signing.
 - **Fix:** The fix of [GR118](GR118.md) is undone.
 - **Cost:** GR118 is open.
-- **Test:** `InactiveMemberDeviceTest.entrySignedAfterTheOwnersReplacementConnectsNoDevice`; `later_entry_connects_stolen_phone.py`.
+- **Test:** InactiveMemberDeviceTest.entrySignedAfterTheOwnersReplacementConnectsNoDevice (deleted in 10dff41d); `later_entry_connects_stolen_phone.py`.

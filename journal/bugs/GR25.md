@@ -12,6 +12,6 @@
 
 **Why the rest stays.** 0.3.0 sends the same handshake whether it keeps, has removed or has replaced its first contact. So this node cannot tell a dead first session from an idle one. Under the contact's own name the owner asks for one contact, and a contact has one session; keeping the old one would leave the usual case, a dead first session, unrepaired.
 
-**Test.** `MixedReleaseReconnectionTest` (its case for the same name is expected to fail), `reconnection_with_0_3_0_phone.py`.
+**Test.** MixedReleaseReconnectionTest (deleted in 544dba20) (its case for the same name is expected to fail), `reconnection_with_0_3_0_phone.py`.
 
 **Outcome.** Gone: release 0.5.0 does not talk to 0.3.0.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `ContactIdentityTest.offerAcceptedAfterTheRemovalOfItsDuplicateConnects`.
+**Test.** offerAcceptedAfterTheRemovalOfItsDuplicateConnects (since 10dff41d: `ContactIdentityTest.blockedDeviceIsOfferedAgainAfterItsUnblock`).

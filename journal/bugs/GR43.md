@@ -10,4 +10,4 @@
 
 **Cost.** Both phones keep two contacts, as on 0.3.0, until the next reconnection.
 
-**Test.** `MixedReleaseReconnectionTest.deviceThatIsUpgradedDuringTheHandshakeKeepsTheFirstSession`.
+**Test.** MixedReleaseReconnectionTest.deviceThatIsUpgradedDuringTheHandshakeKeepsTheFirstSession (deleted in 544dba20).

@@ -10,4 +10,4 @@
 
 **Cost.** Two contacts for that phone, as between two 0.3.0 phones.
 
-**Test.** `MixedReleaseReconnectionTest.crossedFirstInvitationsKeepBothContactsOfTheEarlierRelease`.
+**Test.** MixedReleaseReconnectionTest.crossedFirstInvitationsKeepBothContactsOfTheEarlierRelease (deleted in 544dba20).

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `OrderTest.messageClosesItsGapAfterManyStreamsWithoutMessages`.
+**Test.** OrderTest.messageClosesItsGapAfterManyStreamsWithoutMessages (deleted in 9eee4366).

@@ -10,6 +10,6 @@
 
 **Cost.** The owner declines again, or upgrades.
 
-**Test.** `StolenDeviceTest.renewedReportStaysDeclinedAtARecipientThatIgnoresTheRepeatMark` is expected to fail. `renewed_report_overrides_decline_on_0_3_0.py` runs the real release.
+**Test.** StolenDeviceTest.renewedReportStaysDeclinedAtARecipientThatIgnoresTheRepeatMark (deleted in 544dba20) is expected to fail. `renewed_report_overrides_decline_on_0_3_0.py` runs the real release.
 
 **Outcome.** Gone: release 0.5.0 does not talk to 0.3.0.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `MemberStateTest.messageFromTheBackupOfAFormerMemberIsUnconfirmed`, `messageThatALeaveHasStoppedIsNotDeliveredByOneReceipt`.
+**Test.** `MemberStateTest.messageFromTheBackupOfAFormerMemberIsUnconfirmed`, messageThatALeaveHasStoppedIsNotDeliveredByOneReceipt (since f9dde649: `MemberStateTest.messageOfALeaverThatRestoresIsNotDeliveredByOneReceipt`).

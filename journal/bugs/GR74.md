@@ -12,6 +12,6 @@ A peer that starts over gives up the working channel, and after three key update
 
 **Cost.** The messages end `unconfirmed`, and can be resent after the merge.
 
-**Test.** `MixedReleaseReconnectionTest.contactWhoseSessionThePeerHasLostWorksAfterTheUpgrade` is expected to fail.
+**Test.** MixedReleaseReconnectionTest.contactWhoseSessionThePeerHasLostWorksAfterTheUpgrade (deleted in 544dba20) is expected to fail.
 
 **Outcome.** Fixed by [the upgrade](../upgrade.md), which makes the two one contact with one device. Test: `ContactMigrationTest.duplicateWithoutASessionAtTheOtherEndIsMerged`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `ResumedStreamTest`, `ContactConvergenceTest.mergesOfRepeatedInvitationsKeepTheOrder`.
+**Test.** ResumedStreamTest (deleted in 9eee4366), `ContactConvergenceTest.mergesOfRepeatedInvitationsKeepTheOrder`.

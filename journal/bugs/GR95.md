@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `ResumedStreamTest.messageOfAnOvertakenSessionPrecedesThatOfItsSuccessor` (expected to fail).
+**Test.** ResumedStreamTest.messageOfAnOvertakenSessionPrecedesThatOfItsSuccessor (deleted in 9eee4366) (expected to fail).
 
 **Outcome.** Fixed by [message identities](../message-identity.md). A new handshake starts no stream, and the recipient ranks none. Test: `LateInvitationTest.messagesOfOneSecondKeepTheirOrderAcrossHandshakes`.

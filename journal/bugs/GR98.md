@@ -10,4 +10,4 @@
 
 **Cost.** Under a third name, the owner declines the report. Until the acceptance, the team lists the contact with the replaced phone for that member.
 
-**Test.** `ReplacedMemberTest.nameDecidesAboutTheFirstDevicesContactAfterTheTeamIsAccepted`, `team_offers_bob_for_reused_phone.py`.
+**Test.** nameDecidesAboutTheFirstDevicesContactAfterTheTeamIsAccepted (since 10dff41d: `ReplacedMemberTest.firstDevicesContactIsHeldWhateverItsName`), `team_offers_bob_for_reused_phone.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One small envelope a day for each silent channel that this node began by an invitation or an introduction, while something is pending. Whoever has seen the invitation can recognize those envelopes and read that key. The restored node cannot start, because it knows neither the key nor the zone of its contact. Channels that an earlier release began lack the chain, and need `contact replace`.
 
-**Test.** `CrossedHandshakeTest.backupWithOnlyAnInvitationRecoversItsChannel`, `ExclusionTest.listMemberWhoseInvitationARestoreRevivedIsFoundByItsTerm`.
+**Test.** `CrossedHandshakeTest.backupWithOnlyAnInvitationRecoversItsChannel`, listMemberWhoseInvitationARestoreRevivedIsFoundByItsTerm (since 10dff41d: `ExclusionTest.listMemberWhoseInvitationARestoreRevivedIsOffered`).

@@ -11,5 +11,5 @@
   `receive` must return the resend in the second history, and so does in the first. I tried the other choice, to withhold every resend that was written before the restore.
   A program that uses `receive` then never gets a refused message, while its sender sees `delivered`, and the tests of resends after a restore failed. I withdrew it.
 - **Cost:** None on the wire: another tag replaces that of the first send. A flag of its own would have changed the size of a direct slot. Sealing a resend scans the outbox's index.
-- **Test:** `RestoreRepeatTest`. `MessageIdentityTest.resendOfARefusedMessageIsNotHandedOutAgain` shows the remainder, and is expected to fail.
+- **Test:** `RestoreRepeatTest`. resendOfARefusedMessageIsNotHandedOutAgain (since f9dde649: `MessageIdentityTest.messageWhoseReceiptTheLostDiskNeverSentIsNotHandedOutAgain`) shows the remainder, and is expected to fail.
 - **Outcome:** Fixed by [message identities](../message-identity.md). Such a message arrives by itself as a possible duplicate, which `receive` returns only on request. Test: `MessageIdentityTest.messageWhoseReceiptTheLostDiskNeverSentIsNotHandedOutAgain`.

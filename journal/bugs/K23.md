@@ -10,6 +10,6 @@
 
 **Cost.** None. The recipient remembers the last 16 cancellations.
 
-**Test.** `MessageIdentityTest.cancelledMessageThatARestoreRevivesIsRefused`.
+**Test.** cancelledMessageThatARestoreRevivesIsRefused (since f9dde649: `MessageIdentityTest.restoreDoesNotReviveACancelledMessage`).
 
 **Outcome.** Fixed by [message identities](../message-identity.md). A message that is queued in a restored backup waits for a resend. Test: `RestoreRepeatTest.messageThatWasCancelledAfterTheBackupIsNotSentByItself`.

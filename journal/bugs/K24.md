@@ -14,6 +14,6 @@ I also built the complete rule, which refuses every such message whatever its ti
 
 **Cost.** Seeds 920001..922000 report 68 refusals for 17,421 deliveries, with and without the rule. A sender whose clock is over 15 minutes ahead now gets a refusal where it got a delayed delivery. Messages have 5 more bytes for 7 days after a restore.
 
-**Test.** `RestoreRepeatTest.messageFromBeforeAClockWasSetBackIsRefused`; `messageThatArrivesAfterAClockHasCaughtUpIsNotShownAgain` is expected to fail.
+**Test.** messageFromBeforeAClockWasSetBackIsRefused (since f9dde649: `RestoreRepeatTest.messageFromBeforeAClockWasSetBackIsNotHandedOutAgain`); messageThatArrivesAfterAClockHasCaughtUpIsNotShownAgain (since f9dde649: `RestoreRepeatTest.messageThatArrivesAfterAClockHasCaughtUpIsNotHandedOutAgain`) is expected to fail.
 
 **Outcome.** Fixed by [message identities](../message-identity.md). The keys and the sender's mark decide a possible duplicate, and no time does. Test: `RestoreRepeatTest.messageThatArrivesAfterAClockHasCaughtUpIsNotHandedOutAgain`.

@@ -13,7 +13,7 @@ that contact seals only for the copy. So the sign always follows the last envelo
 
 **Cost.** None.
 
-**Test.** `RestoreRepeatTest.originalAndItsCopyShowAMessageOnlyOnceInAll`, expected to fail.
+**Test.** originalAndItsCopyShowAMessageOnlyOnceInAll (since f9dde649: `RestoreRepeatTest.originalAndItsCopyHandAMessageOutOnlyOnceInAll`), expected to fail.
 
 **Outcome.** Fixed by [message identities](../message-identity.md). Only the incarnation that a copy was sealed for hands it out; the restored copy lists it as a possible duplicate. Test: `RestoreRepeatTest.originalAndItsCopyHandAMessageOutOnlyOnceInAll`. Lists needed [GR151](GR151.md) too. What remains is that the original, and not the copy, hands out what had left before the sender heard from the copy.
 

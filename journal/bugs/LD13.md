@@ -12,4 +12,4 @@ one that the lost disk cannot have released. That one now stays new.
 **Cost.** A client can miss a message that became due between the loss of the disk and the restore; the conversation shows it. The backup does not tell when the disk was lost.
 A lost disk whose clock was ahead of that of the restore can have released a message that is not due ([K24](K24.md)).
 
-**Test.** `RestoreRepeatTest.messageThatWasHeldInTheBackupIsNotListedAsNewAgain`, `HeldMessageTest`; `held_message_repeats_after_restore.py`.
+**Test.** RestoreRepeatTest.messageThatWasHeldInTheBackupIsNotListedAsNewAgain (deleted in f9dde649), `HeldMessageTest`; `held_message_repeats_after_restore.py`.

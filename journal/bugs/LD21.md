@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `MessageIdentityTest.resendThatAFullOutboxRefusesKeepsItsMessage`; `resend_on_full_outbox_erases_message.py`.
+**Test.** resendThatAFullOutboxRefusesKeepsItsMessage (since f9dde649: `MessageIdentityTest.resendInAFullOutboxNeverEvictsItsMessage`); `resend_on_full_outbox_erases_message.py`.

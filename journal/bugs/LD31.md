@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `HeldMessageTest.resendOfAHeldMessageIsAcknowledgedOnlyAfterTheRelease`.
+**Test.** resendOfAHeldMessageIsAcknowledgedOnlyAfterTheRelease (since f9dde649: `HeldMessageTest.resendOfAHeldMessageOutlivesItsFirstAttemptAndIsShownOnce`).

@@ -15,6 +15,6 @@ A cursor could carry its kind, but 0.3.0 documents it as the message's own `sequ
 **Cost.** Two flags, which a kill loses until the next commit. My first version committed them at once, and so failed a listing on a read-only disk. With both kinds in use, the new cursor still misses the resend. One from the lost disk repeats it,
 if it is first used after both another client's listing and the resend.
 
-**Test.** `RestoreRepeatTest.cursorThatPredatesALostMessageReturnsItsResend` and `cursorOfTheLostDiskSkipsAResendThatFollowsANewMessage`. `newCursorBesideOneOfTheLostDiskReturnsAResend` is expected to fail.
+**Test.** cursorThatPredatesALostMessageReturnsItsResend (since f9dde649: `RestoreRepeatTest.cursorThatPredatesALostMessageReturnsItsResendOnRequest`) and `cursorOfTheLostDiskSkipsAResendThatFollowsANewMessage`. `newCursorBesideOneOfTheLostDiskReturnsAResend` is expected to fail.
 
 **Outcome.** Fixed by [message identities](../message-identity.md). The node no longer guesses which kind of cursor is in use. Each omits possible duplicates, or returns them on request. Test: `RestoreRepeatTest.newCursorBesideOneOfTheLostDiskReturnsAResendOnRequest`.

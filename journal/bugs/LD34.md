@@ -14,6 +14,6 @@ Refusing every cursor from the lost disk would stop each program that pages acro
 
 **Cost.** Such a message is unread in its conversation, and in a listing from 0.
 
-**Test.** `RestoreRepeatTest.cursorBetweenTwoLostMessagesReturnsOnlyTheSecond` is expected to fail.
+**Test.** cursorBetweenTwoLostMessagesReturnsOnlyTheSecond (since f9dde649: `RestoreRepeatTest.cursorBetweenTwoLostMessagesRepeatsNeitherAndCanTellThemByTheirFirstIds`) is expected to fail.
 
 **Outcome.** Fixed by [message identities](../message-identity.md). Every arrival takes a new number. A cursor omits possible duplicates, or returns them on request with their `first_id`. Test: `RestoreRepeatTest.cursorBetweenTwoLostMessagesRepeatsNeitherAndCanTellThemByTheirFirstIds`.

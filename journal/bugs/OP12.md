@@ -13,6 +13,6 @@ Nodes could refuse a file that lacks one of their revocations, but that file alr
 
 **Cost:** Possibly a needless rotation.
 
-**Test:** `DirectoryRestoreTest.revocationOfAnOldCopyIsRepeatedOnTopOfALaterFile`; `copyThatOutnumbersAMissedFileKeepsItsRevocation` is expected to fail.
+**Test:** `DirectoryRestoreTest.revocationOfAnOldCopyIsRepeatedOnTopOfALaterFile`; copyThatOutnumbersAMissedFileKeepsItsRevocation (since 8e0efdf2: `DirectoryRestoreTest.copyThatOutnumbersAMissedFileGetsItsRevocationBackFromAPhone`) is expected to fail.
 
 **Outcome in 0.5.0.** Fixed: [a restored directory](../operator-restore.md) signs only after `network confirm`, and phones return a missed revocation. Test: `DirectoryRestoreTest.restoredDirectoryIssuesNothingUntilItIsConfirmed`, `copyThatOutnumbersAMissedFileGetsItsRevocationBackFromAPhone`.

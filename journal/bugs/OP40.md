@@ -12,4 +12,4 @@ An item that only one copy has changed takes that copy's value, and the remainin
 
 **Cost.** About 10 bytes for each update and each changed item. Where both copies have changed one item, the operator must repeat the losing change.
 
-**Test.** `DirectoryRestoreTest.missedFileWithoutARevocationIsMerged`, `mergeKeepsTheSettingsThatEitherCopyHasChanged`, `mergeKeepsARenamingAndARemoval`
+**Test.** `DirectoryRestoreTest.missedFileWithoutARevocationIsMerged`, mergeKeepsTheSettingsThatEitherCopyHasChanged (deleted in 8e0efdf2), `mergeKeepsARenamingAndARemoval`

@@ -5,4 +5,4 @@
 - **Cause:** The merge took a courier only if its holder number was unknown, and a new route keeps that number.
 - **Fix:** Routes are merged by the history of updates, like every other item ([OP40](OP40.md)).
 - **Cost:** None.
-- **Test:** `DirectoryRestoreTest.mergeKeepsTheRowsRoutesAndOfficeThatEitherCopyHasChanged`
+- **Test:** DirectoryRestoreTest.mergeKeepsTheRowsRoutesAndOfficeThatEitherCopyHasChanged (deleted in 8e0efdf2)

@@ -6,4 +6,4 @@
 - **Fix:** All rows are one item, so a merge signs only a table that one copy had. If both have changed it, the later file's applies, and the command says so.
   Rewriting the routes was rejected: it leaves duplicates ([OP51](OP51.md)) and unconfirmed zone changes.
 - **Cost:** The operator repeats the other change with `network update`, even if it was independent. A village that this adds again needs a new code and a new bundle ([OP55](OP55.md)).
-- **Test:** `DirectoryRestoreTest.conflictingSpreadsheetsAreNotCombined`, `renamingToTheNameOfALaterCourierIsAConflict`
+- **Test:** conflictingSpreadsheetsAreNotCombined (since 8e0efdf2: `DirectoryRestoreTest.mergeOfDifferentRowsNeedsASpreadsheetWithTheVillagesOfBoth`), `renamingToTheNameOfALaterCourierIsAConflict`

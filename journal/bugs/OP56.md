@@ -5,4 +5,4 @@
 - **Cause:** `NetworkChange` compared each holder with the first of its name.
 - **Fix:** It compares by holder number, and prints equal lines once. A merge names the second code and its route.
 - **Cost:** None.
-- **Test:** `DirectoryRestoreTest.outputDescribesEachHolderOfACourierNameOnce`
+- **Test:** DirectoryRestoreTest.outputDescribesEachHolderOfACourierNameOnce (deleted in 8e0efdf2)

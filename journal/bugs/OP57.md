@@ -5,4 +5,4 @@
 - **Cause:** Every revoked holder number counted as a lost rotation, whose time was the start of the old copy's newest generation, in the past.
 - **Fix:** A dropped holder needs a rotation only after a revocation by name, or if the later file may lack the old copy's newest generation. A merge that rotates prints the time of the switch, and names a village whose code the other copy's removal has revoked.
 - **Cost:** If the newest generation is from 0.3.0, and the two copies have no later update in common, nothing proves that they share it, and the merge still rotates.
-- **Test:** `DirectoryRestoreTest.mergeOfARemovalRotatesNoKeys`, `missedFileWithARevokedCourierKeepsThePendingKeySwitch`, `mergeRepeatsTheRotationThatFollowedARemoval`
+- **Test:** mergeOfARemovalRotatesNoKeys (since 8e0efdf2: `DirectoryRestoreTest.mergeThatExcludesNoPhoneRotatesNoKeys`), `missedFileWithARevokedCourierKeepsThePendingKeySwitch`, `mergeRepeatsTheRotationThatFollowedARemoval`

@@ -7,7 +7,7 @@
   omitting the names, which phones need to choose a village; and omitting the current generation's records, which a phone that missed the last update needs until the switch.
 - **Cost:** None. The design size of 300 relays is far below the limit.
   Renaming 10,000 villages was stopped after 200 s, because each renamed one searched all names. With a set of the names it takes 32 s.
-- **Test:** `NetworkBuilderTest.fileAboveTheSizeLimitIsRefusedWithTheRemedies`; `rotationWithAnOverlapFitsAnyAcceptedNetwork` is expected to fail.
+- **Test:** fileAboveTheSizeLimitIsRefusedWithTheRemedies (since 8e0efdf2: `NetworkBuilderTest.networkWithoutSpaceForARotationIsRefusedWithTheRemedy`); rotationWithAnOverlapFitsAnyAcceptedNetwork (since 8e0efdf2: `NetworkBuilderTest.rotationWithAnOverlapFitsTheLargestAcceptedNetwork`) is expected to fail.
 
 **Outcome in 0.5.0.** Fixed: the limit is 8 MiB, and a file may use only half of it beside its keys. The first attempt raised only the constant, and the fountain code, whose
 decoding is cubic, then took 372 s for that size. In chunks of 1,024 blocks, the same test class takes 5 s (one run each, on a busy machine), for 1.4% more symbols at that size. Test: `NetworkBuilderTest.rotationWithAnOverlapFitsTheLargestAcceptedNetwork`, `FountainCodeTest`.

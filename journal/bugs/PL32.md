@@ -7,4 +7,4 @@
   **Rejected for later versions.** Opening a client starts a service discovery. With robust caching, Android stores any peer's database under its hash, bonded or not, and skips discovering a known hash (`bta_gattc_hash_write` and `bta_gattc_hash_load`).
   A relay could give a phone a unique database, and test for it elsewhere, against P6. Android's own stack has that cache from 13, and Qualcomm's has it too, from a version that was not established; so 12 is excluded. Without it, only bonded peers are cached.
 - **Cost:** A service discovery in each channel. Two phones from Android 12 on still get their chips' default. The gain is unmeasured, and the replay's rate is unchanged.
-- **Test:** `AndroidBleRadioTest.channelRequestsLongPacketsOnlyWhereNoGattCacheCanMarkThePhone`
+- **Test:** channelRequestsLongPacketsOnlyWhereNoGattCacheCanMarkThePhone (since 5cba49f3: `AndroidBleRadioTest.channelRequestsAFastLinkOnlyWhereNoGattCacheCanMarkThePhone`)

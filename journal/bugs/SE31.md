@@ -10,4 +10,4 @@
 
 **Cost.** 1 to 3 bytes in each channel record.
 
-**Test.** `ContactSearchTest.endedTripStartsNoHandshakeOrSearchOfAnIntroducedResponder`.
+**Test.** endedTripStartsNoHandshakeOrSearchOfAnIntroducedResponder (since 80c25236: `ContactSearchTest.endedTripStartsNoSearchAtAnIntroduction`).

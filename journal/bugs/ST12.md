@@ -10,4 +10,4 @@
 
 **Cost.** A kill of a full relay during a stream loses that visit's upload.
 
-**Test.** `BlockLogTest.upgradeOfAFullRelayKeepsEachWrappedEnvelope`
+**Test.** BlockLogTest.upgradeOfAFullRelayKeepsEachWrappedEnvelope (deleted in 8dfdba3a)

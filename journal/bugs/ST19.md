@@ -10,4 +10,4 @@
 
 **Cost.** The node opens as restored, with the newest version of each record of either state.
 
-**Test.** `StoreDamageTest.segmentsOfAnOldCopyThatExceedTheCapacityAreCompacted`
+**Test.** segmentsOfAnOldCopyThatExceedTheCapacityAreCompacted (since 5e74d200: `StoreDamageTest.segmentsOfAnOldCopyAreRefusedUntilAStateIsSelected`)

@@ -10,4 +10,4 @@
 
 **Cost.** Such a resend is `refused` even if its message never arrived.
 
-**Test.** `MessageIdentityTest.teamResendIsRefusedIfAnEarlierReleaseMayHaveDroppedItsRecord`. `teamResendIsNotShownIfAnEarlierReleaseDeletedItsMessageWithoutTheTeam` covers the entry without a team.
+**Test.** MessageIdentityTest.teamResendIsRefusedIfAnEarlierReleaseMayHaveDroppedItsRecord (deleted in 4213e517). teamResendIsNotShownIfAnEarlierReleaseDeletedItsMessageWithoutTheTeam (deleted in 4213e517) covers the entry without a team.

@@ -6,4 +6,4 @@
 - **Fix:** `.history` also holds the end of the last commit. If it names no copied watermark, the directory's own state is kept, provided that it is whole. A skipped or stale `.history` therefore errs toward the newer state. Always preferring the own state was rejected, since it would undo a deliberate return to a copy.
 - **Later:** [ST37](ST37.md) and [ST39](ST39.md) narrow the preference for the own state.
 - **Cost:** One more write without fsync for each commit. A copy from 0.3.0 or earlier has no `.history`, so it replaces a later state only if it overwrites one of its segments or its key; restore it into an empty directory.
-- **Test:** `OverwrittenStoreTest.repeatedBackupOverAnUnchangedNodeOpensWithItsLastState`, `copyWithoutAHistoryFileReplacesTheStateThatItOverwrites`
+- **Test:** `OverwrittenStoreTest.repeatedBackupOverAnUnchangedNodeOpensWithItsLastState`, copyWithoutAHistoryFileReplacesTheStateThatItOverwrites (deleted in 5e74d200)

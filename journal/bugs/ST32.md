@@ -5,6 +5,6 @@
 - **Cause:** The node wrote `.history` only at a restore, so the backup's stayed newer, and `-u` never replaced it.
 - **Fix:** Each commit writes that file ([ST31](ST31.md)).
 - **Cost:** If the node has committed nothing since the check, `-u` still skips every file that the check has changed, and the directory opens with the checked state. The files do not show that another copy was attempted: they equal those of a checked state that was copied over an abandoned history.
-- **Test:** `OverwrittenStoreTest.checkedBackupOpensWithALaterIncrementalCopy`; `checkedBackupOpensWithAnIncrementalCopyOfCommitsBeforeTheCheck` is expected to fail
+- **Test:** `OverwrittenStoreTest.checkedBackupOpensWithALaterIncrementalCopy`; checkedBackupOpensWithAnIncrementalCopyOfCommitsBeforeTheCheck (deleted in 5e74d200) is expected to fail
 
 **Outcome in 0.5.0.** Fixed: a command that only reads leaves a copy unchanged. After one that writes, the next copy brings a watermark of another history, and is [refused](../mixed-copies.md). Test: `DataDirectoryCommandsTest.checkedBackupTakesAnIncrementalCopyOfCommitsBeforeTheCheck`, `OverwrittenStoreTest.incrementalCopyThatSkipsTheFilesOfAUsedBackupIsRefused`.

@@ -5,4 +5,4 @@
 - **Cause:** A store in memory had no watermarks, so recovery did not separate the copies, and the export read every segment on disk.
 - **Fix:** The watermark files are read without a change, and the export takes the recovered files in memory. A lost tail is now reported there too.
 - **Cost:** A directory that would be refused on a writable disk is refused here too.
-- **Test:** `OverwrittenStoreTest.readOnlyBackupOpensAndExportsItsLastCopy`
+- **Test:** OverwrittenStoreTest.readOnlyBackupOpensAndExportsItsLastCopy (deleted in 5e74d200)

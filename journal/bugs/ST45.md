@@ -13,6 +13,6 @@ In the remaining cases the resend is `refused`. Showing them, as 0.3.0 did, woul
 **Cost.** A further resend of a message whose resend 0.2.0 had deleted, or dropped as a duplicate, ends `refused` instead of `delivered`. So can one of a cancelled resend, which is not shown.
 If a resend followed a cancellation or a refusal within the first send's lifetime, and was deleted before the upgrade at such a position, the next resend is shown again, as on 0.3.0.
 
-**Test.** `ResendMigrationTest.resendOfACancelledMessageIsShownOnce` and `deletedResendIsNotShownAgain`; `resend_of_cancelled_message_is_hidden.py`, `run_resend_matrix.py`.
+**Test.** ResendMigrationTest.resendOfACancelledMessageIsShownOnce (deleted in 3169c042) and deletedResendIsNotShownAgain (deleted in 3169c042); `resend_of_cancelled_message_is_hidden.py`, `run_resend_matrix.py`.
 
 **Outcome.** Fixed by [the upgrade](../upgrade.md): no record is matched by its position. Test: `ResendMigrationTest.resendOfACancelledMessageIsReceivedOnce`.

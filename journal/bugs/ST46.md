@@ -11,7 +11,7 @@ Release 0.2.0 has no such mark, so a recipient also matches a repeat to an earli
 
 **Cost.** One bit of the outbox record. The recipient dates such a message by its resend. As on 0.3.0, it still repeats if both sides deleted its first send on 0.2.0: neither keeps a record of it.
 
-**Test.** `ResendMigrationTest.furtherResendsWithoutARecordOfTheFirstSendAreNotShown` and `resendThatNamesALaterSendAsItsFirstIsNotShown`; `second_resend_is_shown_twice.py`, `run_resend_matrix.py`.
-`resendThatNamesALaterSendAsItsFirstIsNotShownAfterADeletion` is expected to fail.
+**Test.** ResendMigrationTest.furtherResendsWithoutARecordOfTheFirstSendAreNotShown (deleted in 3169c042) and resendThatNamesALaterSendAsItsFirstIsNotShown (deleted in 3169c042); `second_resend_is_shown_twice.py`, `run_resend_matrix.py`.
+resendThatNamesALaterSendAsItsFirstIsNotShownAfterADeletion (deleted in 3169c042) is expected to fail.
 
 **Outcome.** Fixed by [the upgrade](../upgrade.md): such a resend is a possible duplicate. Test: `ResendMigrationTest.resendThatBobMayKnowUnderAnotherIdIsOnlyAPossibleDuplicate`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `ResendMigrationTest.equalTextsOfOneSecondWithoutSequenceNumbersAreBothShown`; `equal_pending_texts_of_0_1_0.py`.
+**Test.** ResendMigrationTest.equalTextsOfOneSecondWithoutSequenceNumbersAreBothShown (deleted in 3169c042); `equal_pending_texts_of_0_1_0.py`.

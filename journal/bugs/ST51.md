@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `MessageIdentityTest.deletedTeamMessageOfAnEarlierReleaseHidesNoneToAnotherTeam` is expected to fail; `deleted_team_message_hides_another.py`.
+**Test.** MessageIdentityTest.deletedTeamMessageOfAnEarlierReleaseHidesNoneToAnotherTeam (deleted in 4213e517) is expected to fail; `deleted_team_message_hides_another.py`.
 
 **Outcome.** Fixed by [the upgrade](../upgrade.md): a record without its team matches only its own ID. Test: `ResendMigrationTest.teamMessageThatWasDeletedWithoutItsTeamHidesNoOtherAndIsNotReceivedAgain`.

@@ -10,4 +10,4 @@
 
 **Cost.** 13 bytes, as in every other resend. [ST55](ST55.md) remains.
 
-**Test.** `ResendMigrationTest.resendWithoutARecordOfTheFirstSendIsShownOnceAfterANewInvitation`; `run_old_resend_matrix.py reinvite`.
+**Test.** ResendMigrationTest.resendWithoutARecordOfTheFirstSendIsShownOnceAfterANewInvitation (deleted in 3169c042); `run_old_resend_matrix.py reinvite`.

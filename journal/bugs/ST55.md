@@ -13,7 +13,7 @@ A direct message also repeats after a removal and a new invitation if the recipi
 
 **Cost.** None.
 
-**Test.** `ResendMigrationTest.teamResendIsShownOnceAfterANewInvitationIfAnEarlierReleaseShowedAResend` and `pendingResendOfAnEarlierReleaseIsShownOnceAfterANewInvitation`;
-`directResendIsShownOnceAfterANewInvitationIfAnEarlierReleaseShowedAResend` is expected to fail. `run_old_resend_matrix.py reinvite --control` still fails for the direct message.
+**Test.** ResendMigrationTest.teamResendIsShownOnceAfterANewInvitationIfAnEarlierReleaseShowedAResend (deleted in 3169c042) and pendingResendOfAnEarlierReleaseIsShownOnceAfterANewInvitation (deleted in 3169c042);
+directResendIsShownOnceAfterANewInvitationIfAnEarlierReleaseShowedAResend (deleted in 3169c042) is expected to fail. `run_old_resend_matrix.py reinvite --control` still fails for the direct message.
 
 **Outcome.** Fixed by [the upgrade](../upgrade.md): such a resend is a possible duplicate. Test: `ResendMigrationTest.resendAfterANewInvitationIsOnlyAPossibleDuplicate`.

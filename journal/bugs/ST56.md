@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `ResendMigrationTest.teamResendIsShownOnceIfAnEarlierResendHadAnotherPosition`; `resend_of_0_2_0_team_message_repeats.py`.
+**Test.** ResendMigrationTest.teamResendIsShownOnceIfAnEarlierResendHadAnotherPosition (deleted in 3169c042); `resend_of_0_2_0_team_message_repeats.py`.

@@ -11,4 +11,4 @@
 **Cost.** As with a known first send, a resend that was never shown can be `refused`. A position can be ahead of its writing time after a message from a fast clock; by reading, a resend within that lead can still repeat.
 A direct or list position has no time, so those still depend on the recipient's record of the positions that arrived.
 
-**Test.** `ResendMigrationTest.teamResendWithoutTheTimeOfItsFirstSendIsRefusedIfTheInboxDroppedItsRecord`; `forgotten_team_resend_repeats.py`, also with `--full-inbox`.
+**Test.** ResendMigrationTest.teamResendWithoutTheTimeOfItsFirstSendIsRefusedIfTheInboxDroppedItsRecord (deleted in 3169c042); `forgotten_team_resend_repeats.py`, also with `--full-inbox`.

@@ -17,7 +17,7 @@ and a rule that tells that jump from downtime. I did not build it.
 
 **Cost.** None.
 
-**Test.** `RestoreRepeatTest.messageOfTheLostDiskIsRefusedAfterTheClockWasTemporarilyBehind`, expected to fail. `messageOfTheLostDiskIsRefusedAfterDowntime` is its control,
+**Test.** messageOfTheLostDiskIsRefusedAfterTheClockWasTemporarilyBehind (since f9dde649: `RestoreRepeatTest.messageOfTheLostDiskIsNotHandedOutAgainAfterTheClockWasTemporarilyBehind`), expected to fail. messageOfTheLostDiskIsRefusedAfterDowntime (since f9dde649: `RestoreRepeatTest.messageOfTheLostDiskIsNotHandedOutAgainAfterDowntime`) is its control,
 and `messageThatFollowsARestoreUnderAClockThatWasAheadIsDelivered` is the case that a fix must keep.
 
 **Outcome.** Fixed by [message identities](../message-identity.md). The time of a restore no longer decides anything about a message. Test: `RestoreRepeatTest.messageOfTheLostDiskIsNotHandedOutAgainAfterTheClockWasTemporarilyBehind`.

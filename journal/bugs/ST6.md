@@ -10,4 +10,4 @@
 
 **Cost.** One more envelope for each pending copy, once.
 
-**Test.** `TeamMigrationTest.envelopeOfTheOldReleaseArrivesWithoutItsAuthorAndOnlyOnce`, `pendingTeamMessageIsSealedAgainAtOnce`, `equalTextsOfOneSecondAreEachShown`
+**Test.** TeamMigrationTest.envelopeOfTheOldReleaseArrivesWithoutItsAuthorAndOnlyOnce (deleted in 3169c042), `pendingTeamMessageIsSealedAgainAtOnce`, `equalTextsOfOneSecondAreEachShown`

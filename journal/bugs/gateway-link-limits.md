@@ -11,4 +11,4 @@ again.
 
 **Cost:** A dead connection is noticed 17 s later.
 
-**Test:** `GatewayRoutingTest.gatewayLinkOutlastsOneFrameAt2400BitsPerSecond` and `hubKeepsMoreGatewayLinksThanOtherEncounters`.
+**Test:** GatewayRoutingTest.gatewayLinkOutlastsOneFrameAt2400BitsPerSecond (deleted in 2257983c) and hubKeepsMoreGatewayLinksThanOtherEncounters (deleted in 2257983c).
