@@ -372,11 +372,6 @@ public final class Endpoint {
     addresses.collectZones(MAX_RECEIVING_ZONES, receivingZones);
   }
 
-  /** Appends the expected addresses of announcement lists, which must never be requested. */
-  public void collectListAddresses(LongArrayList expected) {
-    addresses.collectListed(expected);
-  }
-
   /**
    * Appends the expected addresses of {@code carried}: all, or those that are new since the last
    * call.

@@ -127,6 +127,11 @@ record EndpointInternals(Endpoint endpoint) {
         header, Siv.seal(getEnvelopeKey(envelope), header, output.array()));
   }
 
+  boolean isOnListChain(byte[] envelope) {
+    AddressTable.Match match = findMatch(envelope);
+    return match != null && match.window().chain.kind == ReceiveChain.Kind.LIST;
+  }
+
   private long getStream(byte[] envelope) {
     return findMatch(envelope).window().chain.getDefaultStream();
   }

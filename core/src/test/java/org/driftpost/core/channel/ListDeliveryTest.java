@@ -195,12 +195,7 @@ class ListDeliveryTest extends GroupFixture {
   /** Returns those of {@code envelopes} that bob expects on a list's chain. */
   private List<byte[]> selectShared(List<byte[]> envelopes) {
     bob.runDueTasks();
-    LongArrayList addresses = new LongArrayList();
-    bob.endpoint.collectExpectedAddresses(Role.RELAY, new LongArrayList());
-    bob.endpoint.collectListAddresses(addresses);
-    return envelopes.stream()
-        .filter(envelope -> addresses.contains(Envelope.getAddress(envelope, 0)))
-        .toList();
+    return envelopes.stream().filter(bob.getInternals()::isOnListChain).toList();
   }
 
   /** Gives alice {@code count} contacts that never answer, and returns their names. */

@@ -244,11 +244,17 @@ final class TestEndpoint implements Carrier, NodeListener {
       keyVersion = endpoint.getKeyVersion();
       LongArrayList addresses = new LongArrayList();
       endpoint.collectExpectedAddresses(Role.RELAY, addresses);
-      endpoint.collectListAddresses(addresses);
       for (int i = 0; i < addresses.size(); i++) {
         byte[] envelope = byAddress.remove(addresses.get(i));
         if (envelope != null) {
           endpoint.collectFollowingAddresses(addresses.get(i), addresses);
+          acceptedCount += endpoint.acceptEnvelope(envelope, 0) ? 1 : 0;
+        }
+      }
+      // A node requests no list's envelope, and recognizes it among those that it is given.
+      for (byte[] envelope : announced) {
+        if (getInternals().isOnListChain(envelope)
+            && byAddress.remove(Envelope.getAddress(envelope, 0), envelope)) {
           acceptedCount += endpoint.acceptEnvelope(envelope, 0) ? 1 : 0;
         }
       }

@@ -82,10 +82,7 @@ public final class AddressTable {
   /** The next ranking keeps them in its index: a reply to an open request may still name one. */
   private final List<Extension> followingExtensions = new ArrayList<>(0);
 
-  /** Kept apart, because a request for one would show that its holder is on the list. */
-  private LongArrayList listed = new LongArrayList(0);
-
-  /** The delivered addresses that the three lists may still have. */
+  /** The delivered addresses that the two lists may still have. */
   private LongHashSet retired = new LongHashSet(0);
 
   /** The addresses that were added since the last scan of the copies; null after a ranking. */
@@ -146,7 +143,7 @@ public final class AddressTable {
       for (long address : retired.toArray()) {
         filter[(int) address & (RETIRED_FILTER_SIZE - 1)] = true;
       }
-      List.of(following, ranked, listed).forEach(list -> removeRetired(list, filter));
+      List.of(following, ranked).forEach(list -> removeRetired(list, filter));
       retired = new LongHashSet(0);
     }
   }
@@ -176,12 +173,6 @@ public final class AddressTable {
         .forEach(result::add);
   }
 
-  public void collectListed(LongArrayList addresses) {
-    rankIfOutdated();
-    removeRetired();
-    addresses.add(listed.buffer, 0, listed.size());
-  }
-
   /**
    * Appends the outstanding addresses of {@code carried}: all, or those that are new or may have
    * become usable since the last call.
@@ -199,7 +190,7 @@ public final class AddressTable {
     if (isFullScan || unscanned == null || scannedKeyVersion != channels.getKeyVersion()) {
       carried.forEach(collector);
     } else {
-      for (LongArrayList list : List.of(following, listed, unscanned)) {
+      for (LongArrayList list : List.of(following, unscanned)) {
         Arrays.stream(list.buffer, 0, list.size()).filter(carried::contains).forEach(collector);
       }
     }
@@ -425,7 +416,7 @@ public final class AddressTable {
     LocalIndexes.collectRange(window, start, end, added);
     added.removeAll((int next) -> next >= window.getTestedStart() && next < window.getTestedEnd());
     if (window.chain.kind == ReceiveChain.Kind.LIST) {
-      listed.add(addressIndex.add(window, added));
+      addAddresses(window, (unused, indexes) -> indexes.addAll(added));
     } else if (!added.isEmpty()) {
       following.add(addressIndex.add(window, added));
       followingExtensions.add(new Extension(window, added));
@@ -490,7 +481,8 @@ public final class AddressTable {
             zoneRanks);
     List<ReceiveChain> lists = selectUnrankedChains(channels.getListening(), true);
     int listedCount = TESTS_PER_LIST * lists.size();
-    listed = rankChains(lists, listedCount, listedCount, new IntIntHashMap(0));
+    // They are only indexed, because a request for one would show that its holder is on the list.
+    rankChains(lists, listedCount, listedCount, new IntIntHashMap(0));
     for (Extension extension : followingExtensions) {
       if (extension.window().isLive()) {
         extension.indexes().removeAll((int index) -> index < extension.window().getLocalEnd());

@@ -20,7 +20,6 @@ public final class RecipientTable {
   /** The subject of each slot of a private conversation. */
   public static final long CONTACT = 0;
 
-  static final int SLOT_BYTES = 3 * 10;
 
   private static final int VERSION = 1;
 
