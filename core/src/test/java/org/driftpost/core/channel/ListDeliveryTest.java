@@ -2,13 +2,10 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.channel.direct.DirectExchange;
-import org.driftpost.core.envelope.Envelope;
-import org.driftpost.core.model.Role;
 import org.driftpost.core.testing.IncompressibleText;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

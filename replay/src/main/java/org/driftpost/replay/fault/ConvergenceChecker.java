@@ -87,7 +87,7 @@ final class ConvergenceChecker {
         .toList();
   }
 
-  /** Makes the converged state the expected one. */
+  /** Makes the converged rosters the expected ones. */
   void recordConvergence() {
     for (GroupModel group : groups) {
       List<Phone> members = listMembers(group);
@@ -111,6 +111,10 @@ final class ConvergenceChecker {
         }
       }
     }
+  }
+
+  /** Expects each channel that works now to go on working. */
+  void recordChannels() {
     for (Phone phone : phones) {
       phones.stream()
           .filter(other -> phone.mayConnect(other) && phone.isEstablished(other))

@@ -385,9 +385,13 @@ final class ConversationRun {
       List<Violation> pending = listPending(firstProbeIndex);
       // After one round trip, a change may still be on its way from a member to the others.
       if (pending.isEmpty() && (roundTrip > 1 || firstProbeIndex < Integer.MAX_VALUE)) {
-        convergence.recordConvergence();
-        // That may add expected channels, and with them members whose rosters must converge too.
+        // New channels add members whose rosters must converge too, before any roster is expected.
+        convergence.recordChannels();
         pending = listPending(firstProbeIndex);
+        if (pending.isEmpty()) {
+          convergence.recordConvergence();
+          pending = listPending(firstProbeIndex);
+        }
         if (pending.isEmpty()) {
           return;
         }

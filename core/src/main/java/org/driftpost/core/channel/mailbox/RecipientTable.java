@@ -20,7 +20,6 @@ public final class RecipientTable {
   /** The subject of each slot of a private conversation. */
   public static final long CONTACT = 0;
 
-
   private static final int VERSION = 1;
 
   /** A new slot rewrites only the last record. */
