@@ -233,7 +233,8 @@ public final class Endpoint {
             invitations,
             connections,
             zones,
-            carrier);
+            carrier,
+            network);
     directory = contacts.getDirectory();
     Mailbox mailbox =
         new Mailbox(
@@ -334,6 +335,7 @@ public final class Endpoint {
             directory,
             contacts.getCommands(),
             contacts.getCommands().groupCommands(),
+            contacts.getStaff(),
             contacts.createViews(mailbox.getConversations()::countMissing),
             mailbox,
             lists);
