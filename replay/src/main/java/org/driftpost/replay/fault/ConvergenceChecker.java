@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.fact.Fact;
 
 /** What must hold in a {@link ConversationRun} after some round trips without faults. */
 final class ConvergenceChecker {
@@ -47,6 +48,28 @@ final class ConvergenceChecker {
     posts.forEach(post -> checkDelivery(post, post.index >= firstProbeIndex));
     groups.forEach(this::checkGaps);
     phones.forEach(phone -> phone.peers.forEach(peer -> checkDirectGaps(phone, peer)));
+    return pending;
+  }
+
+  /**
+   * Returns a violation for each fact that a restored creator has yet to get back. Until then, its
+   * roster can agree with the expected one by chance. This reads the disks, so it is checked last.
+   */
+  List<Violation> listUnreturnedFacts() {
+    pending.clear();
+    for (GroupModel group : groups) {
+      if (group.creator.restoreMillis == 0) {
+        continue;
+      }
+      StoredRoster stored = new StoredRoster(group);
+      List<Fact> known = stored.listGroupFacts(group.creator.device);
+      for (Phone peer : group.creator.peers) {
+        stored.listGroupFacts(peer.device).stream()
+            .filter(fact -> !known.contains(fact))
+            .forEach(
+                fact -> addPending("roster", "%s has not returned %s to %s", peer, fact, group));
+      }
+    }
     return pending;
   }
 

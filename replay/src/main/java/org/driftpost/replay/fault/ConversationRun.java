@@ -388,6 +388,7 @@ final class ConversationRun {
         // New channels add members whose rosters must converge too, before any roster is expected.
         convergence.recordChannels();
         pending = listPending(firstProbeIndex);
+        pending = pending.isEmpty() ? convergence.listUnreturnedFacts() : pending;
         if (pending.isEmpty()) {
           convergence.recordConvergence();
           pending = listPending(firstProbeIndex);

@@ -23,7 +23,7 @@ final class StoredRoster {
     group = contact == null ? null : GroupSnapshot.read(store, contact.id());
   }
 
-  /** Returns the facts on the device's disk, for the trace of a violation. */
+  /** Returns the facts on the device's disk. */
   static List<Fact> listFacts(Device device) {
     List<Fact> facts = new ArrayList<>();
     new ChannelStore(device.openDiskImage(), createUnusedCarrier())
@@ -41,6 +41,13 @@ final class StoredRoster {
         };
     Class<?>[] types = {Carrier.class};
     return (Carrier) Proxy.newProxyInstance(Carrier.class.getClassLoader(), types, handler);
+  }
+
+  /** Returns the group's facts on the device's disk. */
+  List<Fact> listGroupFacts(Device device) {
+    return listFacts(device).stream()
+        .filter(fact -> group != null && fact.getLog().equals(group.logId()))
+        .toList();
   }
 
   boolean isCaughtUp() {

@@ -2,6 +2,7 @@ package org.driftpost.core.channel.contact;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.driftpost.core.channel.fact.LogId;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param presenceByName for each contact that the log has a fact about, whether it is a member
  */
-public record GroupSnapshot(boolean isCatchingUp, Map<String, Boolean> presenceByName) {
+public record GroupSnapshot(
+    LogId logId, boolean isCatchingUp, Map<String, Boolean> presenceByName) {
   /** Returns null if {@code store} has no such group. */
   public static @Nullable GroupSnapshot read(ChannelStore store, long groupId) {
     GroupRecord group = new GroupStore(store, changed -> {}).find(groupId);
@@ -36,6 +38,6 @@ public record GroupSnapshot(boolean isCatchingUp, Map<String, Boolean> presenceB
         presenceByName.merge(contact.name, member.isPresent(), Boolean::logicalOr);
       }
     }
-    return new GroupSnapshot(group.isCatchingUp(), presenceByName);
+    return new GroupSnapshot(group.logId, group.isCatchingUp(), presenceByName);
   }
 }
