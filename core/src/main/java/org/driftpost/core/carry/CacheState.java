@@ -294,7 +294,7 @@ final class CacheState {
   /** Changes saved attributes as {@link CopyIndex#resetStayAttributes} changes those in memory. */
   private static int applyStayEnd(int attributes) {
     int clearedFlag = (attributes & CopyIndex.AUTHORED) == 0 ? CopyIndex.AT_RELAY : 0;
-    int clearedBits = CopyIndex.MAX_BACKOFF << BACKOFF_SHIFT | clearedFlag;
+    int clearedBits = Attributes.MAX_BACKOFF << BACKOFF_SHIFT | clearedFlag;
     return attributes == DEAD ? DEAD : (attributes & ~clearedBits) | PRIVATE_BIT;
   }
 

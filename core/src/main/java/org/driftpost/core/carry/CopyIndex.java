@@ -51,18 +51,6 @@ public final class CopyIndex {
   /** The bits of a location: a record ID, or a position in the {@link CacheLog}. */
   static final int LOCATION_BITS = 28;
 
-  static final int MAX_BACKOFF = 3;
-
-  // The fields of the attributes, from the low bits. An offer reads them together.
-  private static final int FLAGS_MASK = (1 << 7) - 1;
-  private static final int BACKOFF_SHIFT = 7;
-  private static final int HINT_SHIFT = 9;
-  private static final int EXPIRY_SHIFT = 17;
-  private static final int EXPIRY_MASK = (1 << 19) - 1;
-  private static final int WEIGHT_SHIFT = 36;
-  private static final int WEIGHT_MASK = (1 << Weight.PACKED_BITS) - 1;
-  private static final int ZONE_SHIFT = 48;
-
   /** A payload is the size class above the location. */
   private static final int LOCATION_MASK = (1 << LOCATION_BITS) - 1;
 
@@ -135,8 +123,13 @@ public final class CopyIndex {
     return entries.getAddress(slot);
   }
 
+  /** Returns the word that {@link Attributes} decodes. */
+  public long getAttributes(int slot) {
+    return entries.getAttributes(slot);
+  }
+
   public int getWeightCode(int slot) {
-    return Weight.unpack(getPackedWeight(slot));
+    return Attributes.getWeightCode(getAttributes(slot));
   }
 
   public float getWeight(int slot) {
@@ -144,42 +137,47 @@ public final class CopyIndex {
   }
 
   public void setWeight(int slot, float weight) {
+    long attributes = getAttributes(slot);
     int packed = Weight.pack(weight);
-    reweightedSlots.setIf(slot, (packed ^ getPackedWeight(slot)) >>> Weight.HALF_OCTAVE_SHIFT != 0);
-    setField(slot, WEIGHT_SHIFT, WEIGHT_MASK, packed);
+    reweightedSlots.setIf(
+        slot, (packed ^ Attributes.getPackedWeight(attributes)) >>> Weight.HALF_OCTAVE_SHIFT != 0);
+    entries.setAttributes(slot, Attributes.withPackedWeight(attributes, packed));
   }
 
   int getPackedWeight(int slot) {
-    return getField(slot, WEIGHT_SHIFT, WEIGHT_MASK);
+    return Attributes.getPackedWeight(getAttributes(slot));
   }
 
   /** Returns the destination zone. */
   public int getZone(int slot) {
-    return (int) (entries.getAttributes(slot) >>> ZONE_SHIFT);
+    return Attributes.getZone(getAttributes(slot));
   }
 
   /** Returns the expiry in hours since the Unix epoch. */
   public int getExpiryHour(int slot) {
-    return Envelope.FIRST_HOUR + getField(slot, EXPIRY_SHIFT, EXPIRY_MASK);
+    return Attributes.getExpiryHour(getAttributes(slot));
   }
 
   /** Returns how many offers of the copy in a row have found it held, up to 3. */
   public int getBackoff(int slot) {
-    return getField(slot, BACKOFF_SHIFT, MAX_BACKOFF);
+    return Attributes.getBackoff(getAttributes(slot));
   }
 
   public void setBackoff(int slot, int backoff) {
-    setField(slot, BACKOFF_SHIFT, MAX_BACKOFF, Math.min(MAX_BACKOFF, backoff));
+    entries.setAttributes(slot, Attributes.withBackoff(getAttributes(slot), backoff));
   }
 
   /** Returns the lowest quantized route cost that the envelope is known to have had. */
   public int getHint(int slot) {
-    return getField(slot, HINT_SHIFT, NO_HINT);
+    return Attributes.getHint(getAttributes(slot));
   }
 
   public void setHint(int slot, int hint) {
-    unsavedSlots.setIf(slot, hint != getHint(slot));
-    setField(slot, HINT_SHIFT, NO_HINT, hint);
+    long attributes = getAttributes(slot);
+    if (hint != Attributes.getHint(attributes)) {
+      unsavedSlots.set(slot);
+      entries.setAttributes(slot, Attributes.withHint(attributes, hint));
+    }
   }
 
   public int getLength(int slot) {
@@ -193,11 +191,6 @@ public final class CopyIndex {
     return (getFlags(slot) & mask) != 0;
   }
 
-  /** Returns 1 if the copy has {@code flag}, and otherwise 0, without a branch. */
-  public int getFlagBit(int slot, int flag) {
-    return -(getFlags(slot) & flag) >>> (Integer.SIZE - 1);
-  }
-
   /** Sets or clears flags other than {@link #COUNTED} and {@link #AUTHORED}. */
   public void setFlag(int slot, int flag, boolean value) {
     if ((getFlags(slot) & flag) == (value ? flag : 0)) {
@@ -205,7 +198,7 @@ public final class CopyIndex {
     }
     unsavedSlots.set(slot);
     chargeUrgency(slot, -1);
-    setField(slot, 0, flag, value ? flag : 0);
+    entries.setAttributes(slot, Attributes.withFlag(getAttributes(slot), flag, value));
     chargeUrgency(slot, 1);
   }
 
@@ -298,8 +291,8 @@ public final class CopyIndex {
   }
 
   private static long getHeavierBit(int[] weightCodesByZone, long attributes) {
-    int weightCode = Weight.unpack((int) (attributes >>> WEIGHT_SHIFT) & WEIGHT_MASK);
-    return ((long) weightCodesByZone[(int) (attributes >>> ZONE_SHIFT)] - weightCode)
+    return ((long) weightCodesByZone[Attributes.getZone(attributes)]
+            - Attributes.getWeightCode(attributes))
         >>> (Long.SIZE - 1);
   }
 
@@ -400,7 +393,7 @@ public final class CopyIndex {
   }
 
   int getFlags(int slot) {
-    return getField(slot, 0, FLAGS_MASK);
+    return Attributes.getFlags(getAttributes(slot));
   }
 
   int getLocation(int slot) {
@@ -412,18 +405,9 @@ public final class CopyIndex {
     entries.setPayload(slot, (entries.getPayload(slot) & ~LOCATION_MASK) | location);
   }
 
-  /**
-   * Adds a copy of an absent address, with the least weight and no hint, and returns its slot. The
-   * expiry is clamped to the range of an envelope's header.
-   */
+  /** Adds a copy of an absent address, with the least weight and no hint, and returns its slot. */
   int add(long address, int location, int sizeClass, int zone, int expiryHour, int flags) {
-    long attributes =
-        (long) zone << ZONE_SHIFT
-            | (long) Weight.pack(0) << WEIGHT_SHIFT
-            | (long) Math.max(0, Math.min(EXPIRY_MASK, expiryHour - Envelope.FIRST_HOUR))
-                << EXPIRY_SHIFT
-            | (long) NO_HINT << HINT_SHIFT
-            | flags;
+    long attributes = Attributes.create(zone, expiryHour, flags);
     return addEntry(address, attributes, sizeClass << LOCATION_BITS | location);
   }
 
@@ -462,10 +446,10 @@ public final class CopyIndex {
   /** Clears what held only in the stay that has ended. The saved state needs no entry for it. */
   void resetStayAttributes() {
     for (int slot = 0; slot < size; slot++) {
-      setBackoff(slot, 0);
-      if (!hasFlag(slot, AUTHORED)) {
-        setField(slot, 0, AT_RELAY, 0);
-      }
+      long attributes = Attributes.withBackoff(getAttributes(slot), 0);
+      entries.setAttributes(
+          slot,
+          hasFlag(slot, AUTHORED) ? attributes : Attributes.withFlag(attributes, AT_RELAY, false));
     }
   }
 
@@ -514,15 +498,6 @@ public final class CopyIndex {
     if (entries.getCapacity() - keptCount >= EntryPages.PAGE_SLOT_COUNT) {
       resize(keptCount);
     }
-  }
-
-  private int getField(int slot, int shift, int mask) {
-    return (int) (entries.getAttributes(slot) >>> shift) & mask;
-  }
-
-  private void setField(int slot, int shift, long mask, int value) {
-    entries.setAttributes(
-        slot, (entries.getAttributes(slot) & ~(mask << shift)) | (value & mask) << shift);
   }
 
   private void chargeUrgency(int slot, int sign) {

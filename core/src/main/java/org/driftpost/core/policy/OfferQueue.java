@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
+import org.driftpost.core.carry.Attributes;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Weight;
 
@@ -23,6 +24,9 @@ public final class OfferQueue {
 
   private static final int LEVEL_COUNT = 32;
   private static final int LEVEL_SHIFT = 8;
+
+  /** Level 1 has the values from 8. */
+  private static final int FIRST_LEVEL_EXPONENT = 3;
 
   /** Recent copies that no offer has found held, other recent ones, and two classes of older. */
   private static final int CLASS_COUNT = 4;
@@ -241,17 +245,19 @@ public final class OfferQueue {
       Selection.Builder candidates, CopyIndex index, IntArrayList slots, OfferValuation values) {
     for (int i = 0; i < slots.size(); i++) {
       int slot = slots.buffer[i];
-      float value = isWithheld(index, slot) ? 0 : values.computeRank(index, slot);
+      long attributes = index.getAttributes(slot);
+      float value = values.computeRank(attributes);
       // All ones for the value 0. A branch would be mispredicted for every third copy.
       int rejected = (Float.floatToRawIntBits(value) - 1) >> (Integer.SIZE - 1);
-      int stratum = getStratum(index, slot, getLevel(value));
+      int stratum = getStratum(attributes, index.getRecentBit(slot), getLevel(value));
       slots.buffer[i] = Selection.Builder.rankSlot(slot, stratum | rejected);
     }
     candidates.addRanked(index, slots);
   }
 
   static void addAtLevel(Selection.Builder candidates, CopyIndex index, int slot, int level) {
-    candidates.addAtRank(index, slot, getStratum(index, slot, level));
+    candidates.addAtRank(
+        index, slot, getStratum(index.getAttributes(slot), index.getRecentBit(slot), level));
   }
 
   static boolean isWithheld(CopyIndex index, int slot) {
@@ -259,12 +265,12 @@ public final class OfferQueue {
   }
 
   private static int getLevel(float value) {
-    int level = 1 + ((Weight.CODE_LIMIT - 1 - Weight.encode(value)) >> LEVEL_SHIFT);
-    return Math.min(LEVEL_COUNT - 1, level);
+    return Math.max(
+        1, Math.min(LEVEL_COUNT - 1, FIRST_LEVEL_EXPONENT + 1 - Math.getExponent(value)));
   }
 
-  private static int getStratum(CopyIndex index, int slot, int level) {
-    int classIndex = index.getRecentBit(slot) * CLASSES.length / 2 + index.getBackoff(slot);
+  private static int getStratum(long attributes, int recentBit, int level) {
+    int classIndex = recentBit * (CLASSES.length / 2) + Attributes.getBackoff(attributes);
     return level * CLASS_COUNT + CLASSES[classIndex];
   }
 }

@@ -1,5 +1,6 @@
 package org.driftpost.core.policy;
 
+import org.driftpost.core.carry.Attributes;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.Weight;
@@ -82,17 +83,20 @@ final class OfferValuation {
   }
 
   /** Returns the value by which the copy is ordered, or 0 if it is not worth an offer. */
-  float computeRank(CopyIndex index, int slot) {
-    int destination = index.getZone(slot);
-    int remainingHours = valuation.getRemainingHours(index, slot);
+  float computeRank(long attributes) {
+    int destination = Attributes.getZone(attributes);
+    int flags = Attributes.getFlags(attributes);
+    int remainingHours = Attributes.getExpiryHour(attributes) - valuation.nowHour;
     Valuation.Destination terms = valuation.getDestination(destination);
     float value =
-        terms.computeValue(index.getWeightCode(slot), remainingHours)
-            * terms.getHintFactor(index.getHint(slot))
-            * holderFactors[2 * destination + index.getFlagBit(slot, CopyIndex.AT_RELAY)];
-    if (round.copies().isUnsent(index, slot) && remainingHours > 0) {
+        terms.computeValue(Attributes.getWeightCode(attributes), remainingHours)
+            * terms.getHintFactor(Attributes.getHint(attributes))
+            * holderFactors[2 * destination + (flags & CopyIndex.AT_RELAY) / CopyIndex.AT_RELAY];
+    if ((flags & (CopyIndex.UNSENT | CopyIndex.QUARANTINED)) != 0) {
       // However short-lived, a message must leave its author.
-      return Math.max(Math.max(value, getPrice(destination)), Float.MIN_NORMAL);
+      return (flags & CopyIndex.QUARANTINED) != 0 || remainingHours <= 0
+          ? 0
+          : Math.max(Math.max(value, getPrice(destination)), Float.MIN_NORMAL);
     }
     int bits = Float.floatToRawIntBits(value);
     return Float.intBitsToFloat(

@@ -62,7 +62,7 @@ class CopyIndexPropertyTest {
             random.nextBoolean() ? random.nextInt(6) : random.nextInt(1 << Character.SIZE),
             Envelope.FIRST_HOUR + random.nextInt(1 << 19),
             random.nextInt(256),
-            random.nextInt(CopyIndex.MAX_BACKOFF + 1));
+            random.nextInt(Attributes.MAX_BACKOFF + 1));
     int slot = index.add(address, entry.location, sizeClass, entry.zone, entry.expiryHour, 0);
     index.setHint(slot, entry.hint);
     index.setBackoff(slot, entry.backoff);

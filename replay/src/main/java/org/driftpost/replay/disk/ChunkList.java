@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 final class ChunkList {
   private final MemoryChunks memory;
   private final SpillFile spill;
-  private final long memoryBytes;
+
   private final int chunksPerExtent;
 
   /** A chunk in memory; or, for each chunk of a spilled extent, the complement of its slot. */
@@ -18,11 +18,12 @@ final class ChunkList {
 
   int size;
 
-  /** A {@code cold} list is spilled earlier, and in larger extents. */
-  ChunkList(ChunkPool pool, boolean cold) {
-    memory = pool.memory;
-    spill = cold ? pool.coldSpill : pool.spill;
-    memoryBytes = cold ? pool.coldMemoryBytes : pool.memoryBytes;
+  /** The spilled extents are the first ones. */
+  private int spilledBytes;
+
+  ChunkList(MemoryChunks memory, SpillFile spill) {
+    this.memory = memory;
+    this.spill = spill;
     chunksPerExtent = spill.extentBytes / CHUNK_BYTES;
   }
 
@@ -37,19 +38,23 @@ final class ChunkList {
       memory.getSlab(chunk).put(getSlabOffset(chunk) + chunkOffset, source, offset + copied, count);
       copied += count;
       size = Math.addExact(size, count);
-      if (size % spill.extentBytes == 0 && memory.getUsedBytes() > memoryBytes) {
-        spillLastExtent();
-      }
     }
   }
 
-  private void spillLastExtent() {
+  /** Returns whether a full extent is in memory. */
+  boolean canSpill() {
+    return size - spilledBytes >= spill.extentBytes;
+  }
+
+  /** Moves the first full extent in memory to the spill file. */
+  void spillExtent() {
     byte[] extent = new byte[spill.extentBytes];
-    read(size - extent.length, extent, extent.length);
+    read(spilledBytes, extent, extent.length);
     int slot = spill.writeExtent(ByteBuffer.wrap(extent));
-    for (int index = chunks.size() - chunksPerExtent; index < chunks.size(); index++) {
-      memory.releaseChunk(chunks.set(index, ~slot));
+    for (int index = 0; index < chunksPerExtent; index++) {
+      memory.releaseChunk(chunks.set(spilledBytes / CHUNK_BYTES + index, ~slot));
     }
+    spilledBytes += extent.length;
   }
 
   /** Copies {@code length} bytes at {@code position} to the start of {@code target}. */
@@ -74,6 +79,7 @@ final class ChunkList {
     byte[] lastExtent = new byte[newSize % spill.extentBytes];
     read(newSize - lastExtent.length, lastExtent, lastExtent.length);
     size = newSize - lastExtent.length;
+    spilledBytes = Math.min(spilledBytes, size);
     while (chunks.size() > size / CHUNK_BYTES) {
       int chunk = chunks.removeLast();
       if (chunk >= 0) {

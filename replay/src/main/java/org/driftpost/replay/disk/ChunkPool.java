@@ -9,10 +9,9 @@ import java.nio.file.StandardOpenOption;
 /**
  * The space of all simulated disks of a process, in fixed-size chunks outside the Java heap.
  *
- * <p>A chunk is filled in memory. If the pool is above its memory limit once the chunk is full, the
- * chunk moves to a temporary file, and gets a negative number. Cold files move in extents of
- * several chunks. The last extent of each file counts against the limit, but never moves.
- * Thread-safe.
+ * <p>A chunk is filled in memory. While the pool is above its memory limit, each disk that grows
+ * moves its oldest full chunks to a temporary file. Cold files move in extents of several chunks.
+ * The last extent of each file counts against the limit, but never moves. Thread-safe.
  */
 public final class ChunkPool implements AutoCloseable {
   static final int CHUNK_BYTES = 1 << 12;

@@ -6,7 +6,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.driftpost.core.carry.CacheItem;
 
@@ -26,13 +25,15 @@ public final class SharedItems {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
-  /** Items of one length. */
-  private record Page(byte[] bytes, AtomicIntegerArray counts) {}
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
   /**
-   * {@code itemLengths} is dense, because a read looks up the length of each item that it skips.
+   * A page has items of one length, each after its reference count, so that both take one cache
+   * miss. {@code itemLengths} is dense, because a read looks up the length of each item that it
+   * skips.
    */
-  private record PageTable(Page[] pages, char[] itemLengths) {}
+  private record PageTable(byte[][] pages, char[] itemLengths) {}
 
   /**
    * A hash table with linear probing, whose entry is 0, or a hash above a reference. Its monitor
@@ -45,7 +46,7 @@ public final class SharedItems {
 
   private final Stripe[] stripes = new Stripe[1 << STRIPE_BITS];
   private final IntStack[] freeReferencesByLength = new IntStack[CacheItem.MAX_STORED_BYTES + 1];
-  private volatile PageTable table = new PageTable(new Page[16], new char[16]);
+  private volatile PageTable table = new PageTable(new byte[16][], new char[16]);
   private int pageCount;
   private long pageBytes;
 
@@ -68,13 +69,34 @@ public final class SharedItems {
     }
     // After a race the item exists twice, which only costs its space.
     reference = allocateSlot(length);
-    Page page = getPage(reference);
-    System.arraycopy(source, offset, page.bytes, (reference & SLOT_MASK) * length, length);
-    page.counts.set(reference & SLOT_MASK, 1);
+    System.arraycopy(source, offset, getPage(reference), getItemOffset(reference), length);
+    INTS.setVolatile(getPage(reference), getCountOffset(reference), 1);
     synchronized (stripe) {
       addEntry(stripe, toEntry(hash, reference));
     }
     return reference;
+  }
+
+  /**
+   * Loads what acquiring the {@code count} items between {@code offsets} will read, and returns a
+   * meaningless sum. Here their cache misses overlap, whereas each atomic update waits for its own.
+   */
+  int prefetchItems(byte[] source, int[] offsets, int count) {
+    int[] references = new int[count];
+    for (int i = 0; i < count; i++) {
+      references[i] = computeHash(source, offsets[i], offsets[i + 1] - offsets[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      AtomicLongArray entries = getStripe(references[i]).entries;
+      references[i] = (int) entries.getAcquire(references[i] & (entries.length() - 1));
+    }
+    int sum = 0;
+    for (int i = 0; i < count && table.pages[0] != null; i++) {
+      byte[] page = getPage(references[i]);
+      int offset = getCountOffset(references[i]);
+      sum += page[offset] + page[offset + getLength(references[i])];
+    }
+    return sum;
   }
 
   /** Takes no lock, so it may miss an item, and may see a slot that has been reused. */
@@ -85,8 +107,8 @@ public final class SharedItems {
     for (int index = hash & mask; (entry = entries.get(index)) != 0; index = (index + 1) & mask) {
       int reference = (int) entry;
       if (getHash(entry) == hash && getLength(reference) == length && tryRetain(reference)) {
-        int start = (reference & SLOT_MASK) * length;
-        byte[] bytes = getPage(reference).bytes;
+        int start = getItemOffset(reference);
+        byte[] bytes = getPage(reference);
         if (Arrays.equals(bytes, start, start + length, source, offset, offset + length)) {
           return reference;
         }
@@ -98,17 +120,20 @@ public final class SharedItems {
 
   /** Counts one more reference to an item, unless its last one has been released. */
   public boolean tryRetain(int reference) {
-    return getPage(reference)
-            .counts
-            .getAndUpdate(reference & SLOT_MASK, count -> count == 0 ? 0 : count + 1)
-        > 0;
+    byte[] page = getPage(reference);
+    int offset = getCountOffset(reference);
+    int count;
+    do {
+      count = (int) INTS.getVolatile(page, offset);
+    } while (count != 0 && !INTS.compareAndSet(page, offset, count, count + 1));
+    return count != 0;
   }
 
   public void release(int reference) {
-    Page page = getPage(reference);
-    if (page.counts.decrementAndGet(reference & SLOT_MASK) == 0) {
+    byte[] page = getPage(reference);
+    if ((int) INTS.getAndAdd(page, getCountOffset(reference), -1) == 1) {
       int length = getLength(reference);
-      int hash = computeHash(page.bytes, (reference & SLOT_MASK) * length, length);
+      int hash = computeHash(page, getItemOffset(reference), length);
       Stripe stripe = getStripe(hash);
       synchronized (stripe) {
         removeEntry(stripe, toEntry(hash, reference));
@@ -123,13 +148,13 @@ public final class SharedItems {
 
   /** Copies a part of an item. It needs no lock, since referenced bytes never change. */
   public void read(int reference, int position, byte[] target, int offset, int length) {
-    int start = (reference & SLOT_MASK) * getLength(reference) + position;
-    System.arraycopy(getPage(reference).bytes, start, target, offset, length);
+    System.arraycopy(
+        getPage(reference), getItemOffset(reference) + position, target, offset, length);
   }
 
   private static void addEntry(Stripe stripe, long entry) {
     AtomicLongArray entries = stripe.entries;
-    if (++stripe.size > entries.length() * 3 / 4) {
+    if (++stripe.size > entries.length() / 2) {
       AtomicLongArray grown = new AtomicLongArray(2 * entries.length());
       for (int index = 0; index < entries.length(); index++) {
         long old = entries.get(index);
@@ -177,11 +202,10 @@ public final class SharedItems {
                 Arrays.copyOf(grown.pages, 2 * pageCount),
                 Arrays.copyOf(grown.itemLengths, 2 * pageCount));
       }
-      grown.pages[pageCount] =
-          new Page(new byte[length << SLOT_BITS], new AtomicIntegerArray(1 << SLOT_BITS));
+      grown.pages[pageCount] = new byte[getSlotBytes(length) << SLOT_BITS];
       grown.itemLengths[pageCount] = (char) length;
       table = grown;
-      pageBytes += (long) (length + Integer.BYTES) << SLOT_BITS;
+      pageBytes += (long) getSlotBytes(length) << SLOT_BITS;
       int firstReference = Math.multiplyExact(pageCount++, 1 << SLOT_BITS);
       for (int slot = SLOT_MASK; slot >= 0; slot--) {
         freeReferences.push(firstReference + slot);
@@ -194,7 +218,20 @@ public final class SharedItems {
     freeReferencesByLength[length].push(reference);
   }
 
-  private Page getPage(int reference) {
+  /** An atomic access needs an aligned count. */
+  private static int getSlotBytes(int length) {
+    return (Integer.BYTES + length + Integer.BYTES - 1) & -Integer.BYTES;
+  }
+
+  private int getCountOffset(int reference) {
+    return (reference & SLOT_MASK) * getSlotBytes(getLength(reference));
+  }
+
+  private int getItemOffset(int reference) {
+    return getCountOffset(reference) + Integer.BYTES;
+  }
+
+  private byte[] getPage(int reference) {
     return table.pages[reference >>> SLOT_BITS];
   }
 

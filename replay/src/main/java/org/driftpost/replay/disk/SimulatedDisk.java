@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ public final class SimulatedDisk implements Storage {
   private final ChunkPool pool;
   private Map<String, SimulatedFile> files = new HashMap<>();
   private Map<String, SimulatedFile> durableFiles = new HashMap<>();
+  private long createdFileCount;
   private long usedBytes;
   private long peakBytes;
 
@@ -55,11 +57,28 @@ public final class SimulatedDisk implements Storage {
 
   @Override
   public void append(String name, byte[] source, int offset, int length) {
-    files
-        .computeIfAbsent(name, unused -> new SimulatedFile(pool, name))
-        .append(source, offset, length);
+    SimulatedFile file =
+        files.computeIfAbsent(name, unused -> new SimulatedFile(pool, name, createdFileCount++));
+    int oldTokenBytes = file.tokens.size;
+    file.append(source, offset, length);
     usedBytes += length;
     peakBytes = Math.max(peakBytes, usedBytes);
+    while (file.cold
+        && file.tokens.canSpill()
+        && pool.memory.getUsedBytes() > pool.coldMemoryBytes) {
+      file.tokens.spillExtent();
+    }
+    spillOldest(1 + (file.tokens.size - oldTokenBytes) / ChunkPool.CHUNK_BYTES);
+  }
+
+  /** Spills while the pool is above its limit. Encounters mostly read what is recent. */
+  private void spillOldest(int maxExtentCount) {
+    for (int i = 0; i < maxExtentCount && pool.memory.getUsedBytes() > pool.memoryBytes; i++) {
+      files.values().stream()
+          .filter(file -> file.tokens.canSpill())
+          .min(Comparator.comparingLong(file -> file.number))
+          .ifPresent(file -> file.tokens.spillExtent());
+    }
   }
 
   @Override

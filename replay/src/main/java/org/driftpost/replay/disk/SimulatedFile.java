@@ -15,30 +15,41 @@ final class SimulatedFile {
   /** The interval of the seek points, in file bytes. It exceeds the content of any token. */
   private static final int SEEK_INTERVAL_BYTES = 2048;
 
+  private static final int PREFETCHED_COUNT = 64;
+
   // In docs/protocol/store.md, a body follows its type (1 byte), length (3) and state (8).
   private static final int ENVELOPE_TYPE_CODE = 4;
   private static final int TYPE_TO_BODY_BYTES = 12;
 
+  /** The order of creation on the disk. */
+  final long number;
+
+  /** Whether a node reads the file only when it starts. */
+  final boolean cold;
+
+  final ChunkList tokens;
   private final SharedItems items;
-  private final ChunkList tokens;
   private final boolean cacheFile;
   private final boolean opaque;
 
   /** The first token that starts in each interval: its file position above its token offset. */
   private final LongArrayList seekPoints = new LongArrayList();
 
+  /** Never read: it keeps the compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedSum;
+
   int size;
   int syncedSize;
 
   /** By its name, a file has cache items, or log entries, or no items at all. */
-  SimulatedFile(ChunkPool pool, String name) {
+  SimulatedFile(ChunkPool pool, String name, long number) {
+    this.number = number;
     cacheFile = name.startsWith(SharedStorage.CACHE_PREFIX) && name.endsWith(".log");
     opaque = name.startsWith(SharedStorage.CACHE_PREFIX) && !cacheFile;
     items = pool.getItems();
-    // A node reads these only when it starts.
-    boolean cold =
-        name.startsWith(SharedStorage.CACHE_PREFIX + "state") || name.endsWith(".headers");
-    tokens = new ChunkList(pool, cold);
+    cold = name.startsWith(SharedStorage.CACHE_PREFIX + "state") || name.endsWith(".headers");
+    tokens = new ChunkList(pool.memory, cold ? pool.coldSpill : pool.spill);
   }
 
   void sync() {
@@ -48,12 +59,31 @@ final class SimulatedFile {
   void append(byte[] source, int offset, int length) {
     TokenBuffer buffer = TokenBuffer.getEmpty();
     int end = offset + length;
-    for (int start = offset; start < end; ) {
+    for (int start = offset, prefetchedEnd = offset; start < end; ) {
+      if (cacheFile && start >= prefetchedEnd) {
+        prefetchedEnd = prefetchItems(source, start, end);
+      }
       start += appendToken(buffer, source, offset, start, end);
       if (buffer.isFull() || start == end) {
         buffer.flushTo(tokens);
       }
     }
+  }
+
+  /** Prefetches a run of a cache file's items from {@code start}, and returns its end. */
+  private int prefetchItems(byte[] source, int start, int end) {
+    int[] offsets = new int[PREFETCHED_COUNT + 1];
+    offsets[0] = start;
+    int count = 0;
+    int length;
+    while (count < PREFETCHED_COUNT
+        && offsets[count] < end
+        && (length = getItemLength(source, start, offsets[count], end)) > 0) {
+      offsets[count + 1] = offsets[count] + length;
+      count++;
+    }
+    prefetchedSum += items.prefetchItems(source, offsets, count);
+    return offsets[count];
   }
 
   /**

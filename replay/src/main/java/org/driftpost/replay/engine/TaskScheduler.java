@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Among the tasks that are ready, the urgent ones come first; then those that an urgent task
  * depends on, by the oldest such task; then the oldest. So the work that no other process waits for
- * is kept for the times when this process has to wait.
+ * is kept for the times when this process has to wait. Before the oldest, a thread takes a task
+ * that its previous one has made ready, since one of the nodes is in its processor's cache.
  *
  * <p>Only a window of tasks is held at once. That cannot deadlock across processes: all submit in
  * trace order, so the oldest unfinished encounter is in the window of both of its processes.
@@ -280,11 +281,19 @@ public final class TaskScheduler {
   @Nullable NodeTask pollTask(@Nullable Run previous, boolean urgentOnly) {
     acquireLock();
     try {
+      NodeTask successor = null;
       if (previous != null) {
         profiler.recordRun(previous.task, previous.cpuNanos, previous.finished);
-        if (previous.finished) {
-          retire(previous.task);
+        successor = previous.finished ? retire(previous.task) : null;
+      }
+      if (successor != null) {
+        NodeTask first = readyTasks.peek();
+        boolean outranked = first != null && first.dependentOrder != NO_DEPENDENT;
+        if (!outranked && !urgentOnly && !closed) {
+          profiler.recordReady(successor);
+          return successor;
         }
+        enqueueIfReady(successor);
       }
       NodeTask next = readyTasks.peek();
       return next != null && (next.urgent || !urgentOnly) ? readyTasks.poll() : null;
@@ -346,7 +355,9 @@ public final class TaskScheduler {
     lock.lock();
   }
 
-  private void retire(NodeTask task) {
+  /** Enqueues the tasks that become ready, but for one, which it returns. */
+  private @Nullable NodeTask retire(NodeTask task) {
+    NodeTask readySuccessor = null;
     for (int index = 0; index < task.nodes.length; index++) {
       NodeTask successor = task.successors[index];
       if (successor == null) {
@@ -355,13 +366,17 @@ public final class TaskScheduler {
         // A finished task in the old generation would otherwise keep all its successors alive.
         task.successors[index] = null;
         successor.predecessors[successor.getSide(task.nodes[index])] = null;
-        successor.blockerCount--;
-        enqueueIfReady(successor);
+        if (--successor.blockerCount == 0 && readySuccessor == null) {
+          readySuccessor = successor;
+        } else {
+          enqueueIfReady(successor);
+        }
       }
     }
     if (--pendingCount == awaitedPendingCount) {
       windowDrained.signalAll();
     }
+    return readySuccessor;
   }
 
   /** Drops the remaining tasks. */

@@ -110,6 +110,21 @@ class SharedItemsTest {
     }
   }
 
+  @Test
+  void oldestFileSpillsBeforeTheOneThatGrows() throws IOException {
+    byte[] bytes = new byte[1 << 20];
+    try (ChunkPool pool = new ChunkPool(bytes.length * 3 / 2, directory)) {
+      SimulatedDisk disk = new SimulatedDisk(pool);
+      disk.append("old", bytes, 0, bytes.length);
+      disk.append("new", bytes, 0, bytes.length);
+      assertThat(pool.memory.getUsedBytes()).isLessThanOrEqualTo(pool.memoryBytes);
+
+      disk.delete("old");
+
+      assertThat(pool.spill.getUsedBytes()).isZero();
+    }
+  }
+
   private static long getUsedBytes(ChunkPool pool) {
     return pool.memory.getUsedBytes() + pool.getItems().getAllocatedBytes();
   }
