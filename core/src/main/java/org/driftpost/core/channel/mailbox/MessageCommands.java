@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import org.driftpost.core.channel.api.Alarm;
 import org.driftpost.core.channel.api.InboxStatus;
 import org.driftpost.core.channel.api.MessageQuery;
 import org.driftpost.core.channel.api.Messenger;
@@ -50,8 +51,13 @@ public record MessageCommands(
   }
 
   public long send(
-      long id, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, boolean urgent) {
-    return composer.send(id, text, ttlSeconds, idempotencyKey, urgent);
+      long id,
+      byte[] text,
+      int ttlSeconds,
+      @Nullable String idempotencyKey,
+      boolean urgent,
+      @Nullable Alarm alarm) {
+    return composer.send(id, text, ttlSeconds, idempotencyKey, urgent, alarm);
   }
 
   public long resend(long messageId) {
