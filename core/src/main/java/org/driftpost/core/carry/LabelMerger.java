@@ -1,5 +1,6 @@
 package org.driftpost.core.carry;
 
+import com.carrotsearch.hppc.IntArrayList;
 import org.driftpost.core.model.RemovalReason;
 
 /** Moves the local copies and vaccines to the private label, at the end of a stay. */
@@ -20,14 +21,20 @@ final class LabelMerger {
 
   void mergeLocalIntoPrivate() {
     store.removeIf(localCopies, this::isVaccinated, RemovalReason.VACCINATED);
-    privateCopies.ensureCapacity(privateCopies.getSize() + localCopies.getSize());
+    IntArrayList movedSlots = new IntArrayList(localCopies.getSize());
     for (int slot = localCopies.getSize() - 1; slot >= 0; slot--) {
       int privateSlot = privateCopies.find(localCopies.getAddress(slot));
       if (privateSlot == CopyIndex.ABSENT) {
-        privateCopies.addFrom(localCopies, slot);
+        movedSlots.add(slot);
       } else {
         mergeCopy(slot, privateSlot);
       }
+    }
+    // Building the table afterwards is faster than growing it.
+    privateCopies.releaseTable();
+    privateCopies.ensureCapacity(privateCopies.getSize() + movedSlots.size());
+    for (int i = 0; i < movedSlots.size(); i++) {
+      privateCopies.addFrom(localCopies, movedSlots.get(i));
     }
     localCopies.clear();
     privateVaccines.ensureCapacity(privateVaccines.getSize() + localVaccines.getSize());

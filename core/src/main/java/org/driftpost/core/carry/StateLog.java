@@ -89,9 +89,10 @@ final class StateLog {
       }
       appendBatch(batch);
       storage.sync(fileName);
-      // Also keeps a power loss from bringing back the cache files deleted since the last sync.
       storage.syncDirectory();
       oldNames.forEach(storage::tryDelete);
+      // Until then, the deleted cache files occupy the disk, and a power loss brings them back.
+      storage.syncDirectory();
     } catch (IOException e) {
       fileBytes = -1;
       storage.tryDelete(fileName);

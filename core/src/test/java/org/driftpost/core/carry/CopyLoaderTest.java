@@ -75,6 +75,18 @@ class CopyLoaderTest {
   }
 
   @Test
+  void powerLossDoesNotBringBackAReplacedStateFile() {
+    addCopy(network.createEnvelope(0, 0));
+    store.saveState(0, new byte[0]);
+    loadStore();
+    store.saveState(0, new byte[0]);
+
+    disk.losePower();
+
+    assertThat(disk.listFiles()).filteredOn(name -> name.contains("state")).hasSize(1);
+  }
+
+  @Test
   void smallCacheHasNoHeaderFiles() {
     network.createEnvelopes(10_000, Envelope.SIZE_CLASS_COUNT - 1, 0).forEach(this::addCopy);
 

@@ -56,6 +56,20 @@ class TaskSchedulerTest {
   }
 
   @Test
+  void threadTakesTheTaskThatItsPreviousOneMadeReady() throws InterruptedException {
+    submit("first", false, 0, 1);
+    submit("unrelated", false, 2);
+    submit("successor", false, 1, 3);
+    scheduler.addHeldTasks();
+
+    for (TaskScheduler.NodeTask task = scheduler.pollTask(null, false); task != null; ) {
+      task = scheduler.pollTask(new TaskScheduler.Run(task, task.run(), 0), false);
+    }
+
+    assertThat(steps).containsExactly("first", "successor", "unrelated");
+  }
+
+  @Test
   void noTaskRunsAfterClose() throws InterruptedException {
     submit("dropped", false, 0);
     scheduler.addHeldTasks();
