@@ -60,7 +60,8 @@ record MessageViews(
         entry.hasAnyFlag(InboxEntry.POSSIBLE_DUPLICATE),
         entry.hasAnyFlag(InboxEntry.URGENT),
         entry.isAlarm() ? entry.readAlarm(store).alarm() : null,
-        entry.hasAnyFlag(InboxEntry.ACKNOWLEDGED_ALARM));
+        entry.hasAnyFlag(InboxEntry.ACKNOWLEDGED_ALARM),
+        directory.findStaffId(id));
   }
 
   State getState(Outbox.Row row) {
