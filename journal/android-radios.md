@@ -30,3 +30,12 @@ connections. The link now asks BlueZ to disconnect, and the test waits for that 
 The test then still hung in about one run in three, always after BlueZ had restarted, which was a false lead. The HCI trace showed a connect that met the millisecond in which
 the peer pauses its advertisement. The virtual controller failed it with a zero address, and Linux 6.1 made no further attempt. A real controller can get stuck too, and nobody
 is there to restart a relay, so 4 failed connects in a row now power-cycle the adapter.
+
+## Faster links
+
+In the model, links of 60 kB/s gain 2.9 points within 72 h ([value-function.md](value-function.md)). That is an assumption: no phone was measured, and the replay stays at 22,000 bytes/s.
+
+- **The 2M PHY and a high priority** can only be requested through a GATT client, as long packets are. So they are requested on Android 10 and 11, and not where the GATT cache could mark the phone.
+- **The rate is measured for each link,** because a remembered one could be set by a relay and read elsewhere. The slots of direct delivery and a relay's allowance stay nominal: both ends must agree on the first, and the second must not depend on the phone.
+- **Only whole multiples count.** The gain is mostly that a fast phone is no longer throttled after a fraction of its daily hour. A link at the nominal rate, and so every replay, is unchanged.
+- **Slower links are not detected,** since the meter cannot tell them from idle ones. A link with 27-byte packets is therefore charged too little airtime.

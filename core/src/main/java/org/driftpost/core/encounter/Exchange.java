@@ -12,6 +12,7 @@ import org.driftpost.core.encounter.wire.Hello;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.link.RateMeter;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Role;
@@ -33,6 +34,7 @@ final class Exchange implements Link.Handler {
   private final Clock linkClock;
   private final NodeListener listener;
   private final LinkProperties link;
+  private final RateMeter rate;
   private final RoundTimer timer;
   private final ArrayDeque<byte[]> controlRecords = new ArrayDeque<>();
   private final List<Extension> extensions = new ArrayList<>();
@@ -61,11 +63,13 @@ final class Exchange implements Link.Handler {
   private long slotRetryMillis = Long.MIN_VALUE;
   private long lastRecordMillis;
 
-  Exchange(EncounterHost host, NodeParts node, Clock linkClock, LinkProperties link) {
+  Exchange(
+      EncounterHost host, NodeParts node, Clock linkClock, LinkProperties link, RateMeter rate) {
     this.host = host;
     this.node = node;
     this.linkClock = linkClock;
     this.link = link;
+    this.rate = rate;
     listener = node.platform().listener();
     timer = new RoundTimer(link);
     lastRecordMillis = linkClock.getMonotonicMillis();
@@ -73,7 +77,8 @@ final class Exchange implements Link.Handler {
 
   @Override
   public void handleEstablished(byte[] handshakeHash, boolean initiator) {
-    session = LinkSession.create(node, link, handshakeHash, initiator, this::addControlRecord);
+    session =
+        LinkSession.create(node, link, rate, handshakeHash, initiator, this::addControlRecord);
     node.counters().add(Counter.ENCOUNTERS, 1);
     startRound();
   }

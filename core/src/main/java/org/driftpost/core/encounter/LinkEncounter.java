@@ -4,6 +4,7 @@ import java.util.function.BooleanSupplier;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.link.RateMeter;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.platform.Clock;
@@ -18,6 +19,7 @@ public final class LinkEncounter implements Encounter {
   private final Clock clock;
   private final NodeParts node;
   private final LinkProperties properties;
+  private final RateMeter rate;
   private final Exchange exchange;
   private final Link link;
 
@@ -46,7 +48,8 @@ public final class LinkEncounter implements Encounter {
     this.clock = clock;
     this.properties = properties;
     dialer = initiator;
-    exchange = new Exchange(host, node, clock, properties);
+    rate = new RateMeter(properties);
+    exchange = new Exchange(host, node, clock, properties, rate);
     link = new Link(initiator, networkKey, properties, clock, node.random(), exchange);
   }
 
@@ -55,7 +58,7 @@ public final class LinkEncounter implements Encounter {
     boolean authentic = runStep(() -> link.handleFrame(frame, length));
     if (authentic) {
       node.counters().add(Counter.FRAME_BYTES_RECEIVED, length);
-      host.handleFrame(properties, length);
+      recordFrame(length);
     }
     return authentic;
   }
@@ -75,7 +78,7 @@ public final class LinkEncounter implements Encounter {
         link.expectPeerClose();
       }
       if (length > 0) {
-        host.handleFrame(properties, length);
+        recordFrame(length);
         node.counters().add(Counter.FRAMES_SENT, 1);
         node.counters().add(Counter.FRAME_BYTES_SENT, length);
       }
@@ -83,6 +86,11 @@ public final class LinkEncounter implements Encounter {
     } catch (RuntimeException e) {
       throw closeAfter(e);
     }
+  }
+
+  private void recordFrame(int length) {
+    rate.recordFrame(length, clock.getMonotonicMillis());
+    host.handleFrame(rate.getMeasuredLink(), length);
   }
 
   @Override

@@ -6,12 +6,14 @@ import org.driftpost.core.channel.direct.DirectExchange;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Salt;
 import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.link.RateMeter;
 import org.driftpost.core.routing.MovementTracker;
 
 /** What the rounds of one established link share. A handoff may outlast the round that began it. */
 record LinkSession(
     NodeParts node,
     LinkProperties link,
+    RateMeter rate,
     byte[] handshakeHash,
     boolean initiator,
     HandoffGiver giver,
@@ -22,6 +24,7 @@ record LinkSession(
   static LinkSession create(
       NodeParts node,
       LinkProperties link,
+      RateMeter rate,
       byte[] handshakeHash,
       boolean initiator,
       Consumer<byte[]> answers) {
@@ -33,6 +36,7 @@ record LinkSession(
     return new LinkSession(
         node,
         link,
+        rate,
         handshakeHash,
         initiator,
         giver,

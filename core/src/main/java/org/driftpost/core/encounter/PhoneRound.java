@@ -95,7 +95,10 @@ final class PhoneRound implements Round {
       throw new MalformedDataException("a claim must follow the signature, once in a round");
     }
     Forwarding forwarding =
-        session.node().policy().createForwarding(session.link(), peerClass, ownClaim, peerClaim);
+        session
+            .node()
+            .policy()
+            .createForwarding(session.rate().getMeasuredLink(), peerClass, ownClaim, peerClaim);
     exchange = new PhoneExchange(session, number, peerRole, forwarding);
   }
 

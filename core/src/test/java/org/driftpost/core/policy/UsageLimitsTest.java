@@ -8,7 +8,9 @@ import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Counters;
+import org.driftpost.core.model.Role;
 import org.driftpost.core.model.UsageLimits;
+import org.driftpost.core.testing.ScriptedPeer;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
@@ -51,6 +53,28 @@ class UsageLimitsTest {
                     link, new UsageLimits(defaults.radioSeconds(), 1, defaults.flashBytes()))
                 .airtimeSeconds())
         .isEqualTo(measureDailyUsage(link, defaults).airtimeSeconds());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"22000, true", "100000, false"})
+  void airtimeIsChargedAtTheRateThatABleLinkSustains(int actualBytesPerSecond, boolean throttled) {
+    LinkProperties nominal = new LinkProperties(LinkKind.BLE, 670, 22_000);
+    LinkProperties actual = new LinkProperties(LinkKind.BLE, 670, actualBytesPerSecond);
+    TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+    TestDevice phone = network.addPhone(0);
+    phone.node.setUsageLimits(new UsageLimits(80, 360, UsageLimits.DEFAULT.flashBytes()));
+    ScriptedPeer sender =
+        new ScriptedPeer(network, Role.PHONE, nominal)
+            .setSites(0, 0)
+            .ignoreOffers()
+            .sendCopies(network.createEnvelopes(8000, 6, network.getZone(0)), 1);
+
+    // 1.2 MB take 53 s at the nominal rate, and throttling starts at 40 s.
+    new TestLink(network.clock, actual, sender, phone.node.startEncounter(nominal))
+        .runAndClose(Integer.MAX_VALUE);
+
+    ScriptedPeer next = new ScriptedPeer(network, Role.PHONE, nominal).setSites(0, 0).visit(phone);
+    assertThat(next.claims.get(0).throttle() > 0).isEqualTo(throttled);
   }
 
   @Test
