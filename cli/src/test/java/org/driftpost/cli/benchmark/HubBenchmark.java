@@ -27,7 +27,7 @@ import org.driftpost.core.platform.NodeListener;
 
 /**
  * Loads real hub daemons on loopback, and fails unless every message arrives. Arguments: {@code
- * DIRECTORY FIRST_PORT} and one of {@code load faults saturation slow short backlog idle}.
+ * DIRECTORY FIRST_PORT} and one of {@code steady load faults saturation slow short backlog idle}.
  */
 public final class HubBenchmark {
   private static final int GATEWAY_COUNT = 300;
@@ -57,7 +57,8 @@ public final class HubBenchmark {
     HubBenchmark benchmark =
         new HubBenchmark(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
     switch (arguments[2]) {
-      case "load" -> benchmark.measureLoad();
+      case "steady" -> benchmark.measureLoad(false);
+      case "load" -> benchmark.measureLoad(true);
       case "faults" -> benchmark.measureFaults();
       case "saturation" -> benchmark.measureSaturation();
       case "slow" -> benchmark.measureBacklog(new Shape(300, 6000, 0), 400, null);
@@ -76,27 +77,36 @@ public final class HubBenchmark {
     cluster.connectGateways();
     awaitConnections(cluster, GATEWAY_COUNT);
     messages.run("warm-up", MESSAGES_PER_SECOND, PHASE_SECONDS / 2);
+    System.out.printf(
+        "until now: %d packets through the first hub, and %.0f s of CPU in the gateways' process%n",
+        cluster.hubs.get(0).getGauge("hub_delivered_packets"),
+        ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1e3);
     return cluster;
   }
 
-  private void measureLoad() throws Exception {
+  private void measureLoad(boolean withAbuse) throws Exception {
     try (GatewayCluster cluster = startRegion(null)) {
       double startSeconds = sumCpuSeconds(cluster);
       messages.run("no fault", MESSAGES_PER_SECOND, PHASE_SECONDS);
       System.out.printf(
           "both hubs together: %.2f cores%n",
           (sumCpuSeconds(cluster) - startSeconds) / PHASE_SECONDS);
-      HubProcess hub = cluster.hubs.get(0);
-      runPhase("strangers", () -> sendRandomBytes(hub.port), () -> {});
-      // The last gateway has the fewest channels. Its copies are for the ten busiest.
-      RunningGateway flooder = cluster.gateways.get(GATEWAY_COUNT - 1);
-      runPhase(
-          "one gateway floods",
-          () -> copies.addCopies(flooder, 100_000, () -> ThreadLocalRandom.current().nextInt(10)),
-          () -> {});
-      measureRevocation(cluster);
+      if (withAbuse) {
+        measureAbuse(cluster);
+      }
       printMemory(cluster);
     }
+  }
+
+  private void measureAbuse(GatewayCluster cluster) throws Exception {
+    runPhase("strangers", () -> sendRandomBytes(cluster.hubs.get(0).port), () -> {});
+    // The last gateway has the fewest channels. Its copies are for the ten busiest.
+    RunningGateway flooder = cluster.gateways.get(GATEWAY_COUNT - 1);
+    runPhase(
+        "one gateway floods",
+        () -> copies.addCopies(flooder, 100_000, () -> ThreadLocalRandom.current().nextInt(10)),
+        () -> {});
+    measureRevocation(cluster);
   }
 
   private void measureFaults() throws Exception {

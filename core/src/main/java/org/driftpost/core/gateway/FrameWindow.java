@@ -22,6 +22,7 @@ final class FrameWindow {
   /** The window grows while frames wait for less than this beyond the shortest round trip. */
   private static final long MAX_QUEUEING_MILLIS = 2000;
 
+  private static final int MIN_BYTES_PER_SECOND = 300;
   private static final int ROUND_TRIPS_PER_TIMEOUT = 3;
 
   private record SentFrame(int length, long sentMillis, Consumer<Boolean> outcomeListener) {}
@@ -71,13 +72,20 @@ final class FrameWindow {
       smoothedRoundTripMillis =
           Math.max(roundTripMillis, (3 * smoothedRoundTripMillis + roundTripMillis) / 4);
       boolean queueing = roundTripMillis > minRoundTripMillis + MAX_QUEUEING_MILLIS;
+      int floorBytes = getFloorBytes();
       limitBytes =
-          queueing && limitBytes >= MIN_BYTES
-              ? Math.max(MIN_BYTES, limitBytes - frame.length() / 2)
+          queueing && limitBytes >= floorBytes
+              ? Math.max(floorBytes, limitBytes - frame.length() / 2)
               : Math.min(maxBytes, limitBytes + frame.length());
       unconfirmedBytes -= frame.length();
       frame.outcomeListener().accept(true);
     }
+  }
+
+  /** Returns what fills the slowest link. A link that breaks wastes all that is in flight. */
+  private int getFloorBytes() {
+    long bytes = MIN_BYTES_PER_SECOND * (minRoundTripMillis + MAX_QUEUEING_MILLIS) / 1000;
+    return (int) Math.max(INITIAL_BYTES, Math.min(MIN_BYTES, bytes));
   }
 
   /** Reports every frame as lost, the newest first. */

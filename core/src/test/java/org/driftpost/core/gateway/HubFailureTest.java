@@ -222,6 +222,31 @@ class HubFailureTest extends GatewayFixture {
   }
 
   @Test
+  void linksThatLast20SecondsWasteLittleOfTheCap() {
+    List<byte[]> envelopes = createEnvelopes(400, DESTINATION_SITE);
+    List<Long> addresses = depositCopies(source, envelopes);
+    List<Host> hubs = List.of(hub, addHub(FIRST_HUB_NUMBER + 1));
+    long sourceBytes = 0;
+
+    int attemptCount = 0;
+    for (; !destination.listAddresses().containsAll(addresses); attemptCount++) {
+      assertThat(attemptCount).isLessThan(50);
+      for (Host gateway : List.of(source, destination)) {
+        for (Host listener : hubs) {
+          Stream stream = connect(gateway, listener);
+          stream.bytesPerSecond = 300;
+          stream.oneWayMillis = 300;
+        }
+      }
+      runFor(20);
+      sourceBytes += streams.stream().limit(2).mapToLong(each -> each.dialerBytes.size()).sum();
+      disconnectAll();
+    }
+
+    assertThat(sourceBytes).isLessThan(2L * envelopes.size() * envelopes.get(0).length);
+  }
+
+  @Test
   void idleLinkTakesLittleOfAMegabyteADayAndDelaysNoCopy() {
     source.settings = new Gateway.Settings(null, new byte[32], 1_000_000);
     source.start();
