@@ -23,6 +23,10 @@ final class FrameWindow {
   private static final long MAX_QUEUEING_MILLIS = 2000;
 
   private static final int MIN_BYTES_PER_SECOND = 300;
+
+  /** The time that a packet takes at that rate. */
+  private static final long PACKET_MILLIS = 4000;
+
   private static final int ROUND_TRIPS_PER_TIMEOUT = 3;
 
   private record SentFrame(int length, long sentMillis, Consumer<Boolean> outcomeListener) {}
@@ -84,7 +88,7 @@ final class FrameWindow {
 
   /** Returns what fills the slowest link. A link that breaks wastes all that is in flight. */
   private int getFloorBytes() {
-    long bytes = MIN_BYTES_PER_SECOND * (minRoundTripMillis + MAX_QUEUEING_MILLIS) / 1000;
+    long bytes = MIN_BYTES_PER_SECOND * (minRoundTripMillis + PACKET_MILLIS) / 1000;
     return (int) Math.max(INITIAL_BYTES, Math.min(MIN_BYTES, bytes));
   }
 

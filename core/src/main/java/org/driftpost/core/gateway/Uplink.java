@@ -43,6 +43,11 @@ final class Uplink {
    */
   private static final long BURST_MILLIS = 30 * 60_000;
 
+  /** Paces the packets that each gateway sends to each other one after a hub's or its own start. */
+  private static final long ANNOUNCEMENT_INTERVAL_MILLIS = 2000;
+
+  private static final long ANNOUNCEMENT_BURST_MILLIS = 4 * ANNOUNCEMENT_INTERVAL_MILLIS;
+
   private static final long SHARED_CODE_REPORT_MILLIS = 24 * 3_600_000;
 
   /** The body is built when it leaves, so that one sync covers all the copies that have arrived. */
@@ -165,6 +170,11 @@ final class Uplink {
       saveEpochs();
     }
     long deadlineMillis = Math.min(getScanMillis(), epochs.getSaveMillis());
+    for (HubSession session : sessionsByHub.values()) {
+      if (session.getAnnouncementMillis() > nowMillis) {
+        deadlineMillis = Math.min(deadlineMillis, session.getAnnouncementMillis());
+      }
+    }
     if (!caughtUp) {
       return sessionsByHub.isEmpty() ? deadlineMillis : Math.min(deadlineMillis, caughtUpMillis);
     }
@@ -259,6 +269,7 @@ final class Uplink {
     private final Set<PeerQueue> uninformedPeers;
 
     private long lastPacketMillis = Long.MIN_VALUE;
+    private long nextAnnouncementMillis = Long.MIN_VALUE;
 
     HubSession(GatewayConnection connection, long hubId) {
       this.connection = connection;
@@ -400,11 +411,21 @@ final class Uplink {
           waitingPeers.add(peer);
         }
       }
-      return frame != null
-              || uninformedPeers.isEmpty()
-              || gateway.getNowMillis() >= announcementEndMillis
-          ? frame
-          : createEpochFrame(uninformedPeers.iterator().next());
+      long nowMillis = gateway.getNowMillis();
+      if (frame != null || nowMillis < getAnnouncementMillis()) {
+        return frame;
+      }
+      nextAnnouncementMillis =
+          Math.max(nextAnnouncementMillis, nowMillis - ANNOUNCEMENT_BURST_MILLIS)
+              + ANNOUNCEMENT_INTERVAL_MILLIS;
+      return createEpochFrame(uninformedPeers.iterator().next());
+    }
+
+    /** Returns when the next peer is told the epoch without a reply, or the maximum. */
+    long getAnnouncementMillis() {
+      return uninformedPeers.isEmpty() || gateway.getNowMillis() >= announcementEndMillis
+          ? Long.MAX_VALUE
+          : nextAnnouncementMillis;
     }
 
     private Frame createEpochFrame(PeerQueue peer) {

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.testing.TestDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +92,22 @@ class CacheLossTest extends GatewayFixture {
     }
 
     assertThat(stream.dialerBytes.size() - sentBytes).isLessThan(1000);
+  }
+
+  @Test
+  void startAmongManyGatewaysIsAnnouncedToAllButNotAtOnce() {
+    NetworkBuilder update = startUpdate();
+    IntStream.range(10, 70).forEach(number -> update.addGatewayKey(createHolder(number, 2)));
+    NetworkFile file = update.build();
+    hub.device.node.updateNetwork(file);
+    source.device.node.updateNetwork(file);
+
+    connect(source, hub);
+    runFor(1);
+    assertThat(hub.getGauge("hub_waiting_recipients")).isLessThan(10);
+
+    runFor(120);
+    assertThat(hub.getGauge("hub_waiting_recipients")).isEqualTo(60 + GATEWAY_SITES.length - 1);
   }
 
   @Test

@@ -230,7 +230,7 @@ class HubFailureTest extends GatewayFixture {
 
     int attemptCount = 0;
     for (; !destination.listAddresses().containsAll(addresses); attemptCount++) {
-      assertThat(attemptCount).isLessThan(50);
+      assertThat(attemptCount).isLessThan(12);
       for (Host gateway : List.of(source, destination)) {
         for (Host listener : hubs) {
           Stream stream = connect(gateway, listener);
