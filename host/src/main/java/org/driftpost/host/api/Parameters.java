@@ -42,11 +42,20 @@ public final class Parameters {
   private final ObjectNode values;
 
   public Parameters(Route route, ObjectNode values) {
+    this(values);
+    checkNames(route.getParameterNames(), values);
+  }
+
+  /** Takes the fields of a nested object, whatever their names. */
+  Parameters(ObjectNode values) {
     this.values = values;
+  }
+
+  static void checkNames(List<String> names, ObjectNode values) {
     for (var property : values.properties()) {
-      if (!route.getParameterNames().contains(property.getKey())) {
+      if (!names.contains(property.getKey())) {
         throw new MalformedDataException(
-            "unknown parameter '" + property.getKey() + "'; expected " + route.getParameterNames());
+            "unknown parameter '" + property.getKey() + "'; expected " + names);
       }
     }
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param urgent also true for each alarm
  * @param alarm null unless it is one
  * @param acknowledged whether the owner has acknowledged the alarm
+ * @param staffId at an office, the ID in the sender's row; otherwise null
  */
 public record ReceivedMessage(
     long id,
@@ -38,7 +39,8 @@ public record ReceivedMessage(
     boolean possibleDuplicate,
     boolean urgent,
     @Nullable Alarm alarm,
-    boolean acknowledged) {
+    boolean acknowledged,
+    @Nullable String staffId) {
   /** Returns {@code messages} with each contact's in the order of writing, at their indexes. */
   public static List<ReceivedMessage> sortByWriting(List<ReceivedMessage> messages) {
     return WritingOrder.sortWithinContacts(
