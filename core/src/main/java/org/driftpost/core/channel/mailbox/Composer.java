@@ -358,7 +358,7 @@ record Composer(
     } else {
       int itemCount = kind == Kind.TEAM ? recipientCount : 1;
       store.requireSpace(
-          recordBytes + itemCount * Dispatcher.ITEM_BYTES + Dispatcher.ALARM_RESERVE_BYTES);
+          recordBytes + itemCount * Dispatcher.ITEM_BYTES, Dispatcher.ALARM_RESERVE_BYTES);
     }
   }
 

@@ -117,7 +117,7 @@ final class Inbox {
     boolean isInQuota = freeSpace(header, RecordStore.getRecordBytes(bodyLength));
     boolean isInReserve = !isInQuota && quota.hasReserve(header.deviceId(), flags);
     int freeBytes = alarm == null ? Dispatcher.ALARM_RESERVE_BYTES : 0;
-    if (!(isInQuota || isInReserve) || !store.reserveSpace(bodyLength + freeBytes)) {
+    if (!(isInQuota || isInReserve) || !store.reserveSpace(bodyLength, freeBytes)) {
       return false;
     }
     int allFlags =

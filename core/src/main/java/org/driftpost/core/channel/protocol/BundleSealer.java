@@ -107,7 +107,7 @@ public final class BundleSealer {
     int reserveBytes =
         bundle.getLast().transmission().isUrgent() ? 0 : Dispatcher.ALARM_RESERVE_BYTES;
     if (!sealer.canSend(
-        chain, bundle.destinations, (bundle.entries.size() - 1) * recordBytes + reserveBytes)) {
+        chain, bundle.destinations, (bundle.entries.size() - 1) * recordBytes, reserveBytes)) {
       return false;
     }
     boolean keepsAddresses = keepsAddresses(chain, bundle);

@@ -77,17 +77,18 @@ public record Sealer(
 
   /** Reserves space for an envelope to each zone; returns false without space or addresses. */
   boolean canSend(SendChain chain, int[] destinations) {
-    return canSend(chain, destinations, 0);
+    return canSend(chain, destinations, 0, 0);
   }
 
-  boolean canSend(SendChain chain, int[] destinations, int furtherBytes) {
+  boolean canSend(SendChain chain, int[] destinations, int furtherBytes, int freeBytes) {
     for (int zone : destinations) {
       if (chain.getCount(getSpace(chain, zone)) == SendChain.MAX_INDEX_COUNT) {
         return false;
       }
     }
     return store.reserveSpace(
-        furtherBytes + destinations.length * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
+        furtherBytes + destinations.length * RecordStore.getRecordBytes(Envelope.MAX_BYTES),
+        freeBytes);
   }
 
   /** Returns the address space of an envelope that leaves now. */

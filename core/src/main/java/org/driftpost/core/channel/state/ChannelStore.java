@@ -43,7 +43,20 @@ public final class ChannelStore {
 
   /** Frees space for a record of {@code bodyLength} and for a change of one channel. */
   public boolean reserveSpace(int bodyLength) {
-    return spaceReserver.test(RecordStore.getRecordBytes(bodyLength) + CHANNEL_GROWTH_BYTES);
+    return reserveSpace(bodyLength, 0);
+  }
+
+  /** As {@link #reserveSpace(int)}, and keeps {@code freeBytes} of the store for later commits. */
+  public boolean reserveSpace(int bodyLength, int freeBytes) {
+    return reserveBytes(RecordStore.getRecordBytes(bodyLength) + CHANNEL_GROWTH_BYTES, freeBytes);
+  }
+
+  /** The first attempt evicts for both amounts, but also fails unless both fit in this commit. */
+  private boolean reserveBytes(int recordBytes, int freeBytes) {
+    return spaceReserver.test(recordBytes + freeBytes)
+        || (freeBytes > 0
+            && records.getLiveBytes() + recordBytes + freeBytes <= records.getLiveLimitBytes()
+            && spaceReserver.test(recordBytes));
   }
 
   /** As {@link #reserveSpace} for a channel that a deletion changes, also on a full disk. */
@@ -59,15 +72,23 @@ public final class ChannelStore {
 
   /** As {@link #reserveSpace}, but leaves enough for receipts to arrive in a full store. */
   public void requireSpace(int bodyLength) {
-    requireBytes(RecordStore.getRecordBytes(bodyLength) + 2 * CHANNEL_GROWTH_BYTES);
+    requireSpace(bodyLength, 0);
+  }
+
+  public void requireSpace(int bodyLength, int freeBytes) {
+    requireBytes(RecordStore.getRecordBytes(bodyLength) + 2 * CHANNEL_GROWTH_BYTES, freeBytes);
   }
 
   /** Refuses unless {@code recordBytes} fit, for which it may use the space left for receipts. */
   public void requireBytes(int recordBytes) {
+    requireBytes(recordBytes, 0);
+  }
+
+  private void requireBytes(int recordBytes, int freeBytes) {
     if (!records.hasDiskSpace()) {
       throw new RefusedException("store_full", "The disk is full: free some space, then try again");
     }
-    if (!spaceReserver.test(recordBytes)) {
+    if (!reserveBytes(recordBytes, freeBytes)) {
       throw new RefusedException(
           "store_full",
           "the store is full: its capacity is " + records.getCapacityBytes() + " bytes");
