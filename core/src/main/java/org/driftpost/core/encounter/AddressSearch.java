@@ -1,6 +1,5 @@
 package org.driftpost.core.encounter;
 
-import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -42,11 +41,7 @@ final class AddressSearch {
 
   /** The likeliest addresses are in every query, and the others take turns in its last quarter. */
   Query createQuery(Disclosure disclosure, int maxCount, AddressPrf salt) {
-    IntArrayList zones = new IntArrayList();
     LongArrayList expected = new LongArrayList();
-    if (disclosure.queries()) {
-      node.endpoint().collectReceivingZones(zones);
-    }
     if (disclosure.queries() || (disclosure.resident() && session.link().isFast())) {
       node.endpoint().collectExpectedAddresses(Role.RELAY, expected);
     }
@@ -67,7 +62,7 @@ final class AddressSearch {
     salt.apply(inputs, 0, inputs.length, inputs, 0);
     int[] values = new int[inputs.length];
     Arrays.setAll(values, i -> Page.getValue(inputs[i], Query.VALUE_BITS));
-    return new Query(zones.toArray(), announcement, values);
+    return new Query(announcement, values);
   }
 
   /** On a slow link, so many addresses would match an announcement by chance too often. */

@@ -101,7 +101,7 @@ final class Fetcher {
       awaitsRequests = query.announcement() == Query.Announcement.WHOLE && fastLink;
       startAnnouncement(awaitsRequests);
     }
-    if (query.zones().length > 0 && forwarding.disclosure().carriedCopies()) {
+    if (query.values().length > 0 && forwarding.disclosure().carriedCopies()) {
       findQueried(query);
     }
   }
@@ -115,15 +115,10 @@ final class Fetcher {
     lookup.scanStore(
         (index, firstSlot, hashes, count) -> {
           if (index == localCopies || index == privateCopies) {
-            table.forEachMatch(hashes, count, i -> handleMatch(query, index, firstSlot + i));
+            table.forEachMatch(
+                hashes, count, i -> addReply(index, index.getAddress(firstSlot + i)));
           }
         });
-  }
-
-  private void handleMatch(Query query, CopyIndex index, int slot) {
-    if (forwarding.isQueried(index.getZone(slot), query.zones())) {
-      addReply(index, index.getAddress(slot));
-    }
   }
 
   private void handlePage(Page page) {

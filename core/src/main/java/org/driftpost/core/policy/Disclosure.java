@@ -11,7 +11,7 @@ import org.driftpost.core.carry.Label;
  *     any answer, acknowledgment or timer of the link either
  * @param authoredCopies whether it sees this node's own envelopes, though no other copy
  * @param resident whether this node requests its own messages, and floods urgent envelopes
- * @param queries whether it may do so by a query, which names its zones and which a peer can keep
+ * @param queries whether it may do so by a query, which a peer can keep
  */
 public record Disclosure(
     boolean carriedCopies, boolean authoredCopies, boolean resident, boolean queries) {

@@ -30,11 +30,6 @@ public interface Forwarding {
    */
   Selection selectAnnounced(boolean whole);
 
-  /** Returns whether a query for {@code zones} gets a matching copy for {@code destination}. */
-  default boolean isQueried(int destination, int[] zones) {
-    return false;
-  }
-
   /** Returns the slots to test against an announcement. */
   default IntArrayList findTested(CopyIndex index) {
     return new IntArrayList();

@@ -85,13 +85,6 @@ record WeightedForwarding(
   }
 
   @Override
-  public boolean isQueried(int destination, int[] zones) {
-    return Arrays.stream(zones)
-        .anyMatch(
-            zone -> zone < valuation.getZoneCount() && valuation.resolveZone(zone) == destination);
-  }
-
-  @Override
   public IntArrayList findTested(CopyIndex index) {
     IntArrayList slots = index.findHeavier(createZoneFilter(), LISTED_WINDOW_COUNT, seed);
     if (slots.size() <= MAX_TESTED_COUNT) {

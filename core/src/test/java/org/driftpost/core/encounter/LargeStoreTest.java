@@ -48,13 +48,7 @@ class LargeStoreTest {
 
     int replyCount = 0;
     for (int visit = 0; visit < 12; visit++) {
-      replyCount +=
-          network
-              .createPeer(0, 0)
-              .query(envelopes, network.getZone(0))
-              .visit(carrier)
-              .replies
-              .size();
+      replyCount += network.createPeer(0, 0).query(envelopes).visit(carrier).replies.size();
     }
 
     assertThat(replyCount).isGreaterThanOrEqualTo(envelopes.size());

@@ -7,7 +7,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.driftpost.core.carry.Share;
-import org.driftpost.core.encounter.wire.Query;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
@@ -81,16 +80,16 @@ class PhoneRoundTest {
   }
 
   @Test
-  void phoneWithPrivateTravelNamesNoZoneAndReadsAnAnnouncement() {
+  void phoneWithPrivateTravelQueriesNoAddressAndReadsAnAnnouncement() {
     List<byte[]> sealed = network.sealMessages(first, 1, 1);
     store(second, createEnvelopes(2000), 1e-6f);
     store(second, sealed, 1e-6f);
     first.node.setPrivateTravel(true);
 
-    Query query = network.createPeer(0, 0).visit(first).queries.get(0);
+    ScriptedPeer peer = network.createPeer(0, 0).visit(first);
     meet(10);
 
-    assertThat(query.zones()).isEmpty();
+    assertThat(peer.isQueried(sealed.get(0))).isFalse();
     assertThat(first.receiveTexts()).hasSize(1);
     assertThat(first.node.getCounters().get(Counter.REQUEST_BYTES)).isPositive();
   }

@@ -82,18 +82,17 @@ class SaltedOfferTest {
   }
 
   @Test
-  void queryFindsEveryCopyOfALargeStoreButOnlyInItsZones() {
+  void queryFindsEveryCopyOfALargeStoreForAnyZone() {
     List<byte[]> held = network.createEnvelopes(30_000, 0, network.getZone(0));
     List<byte[]> otherZone = network.createEnvelopes(5, 0, network.getZone(1));
     network.createPeer(0, 0).sendCopies(held, 0.001f).sendCopies(otherZone, 0.001f).visit(phone);
     List<byte[]> expected = IntStream.range(0, 100).mapToObj(i -> held.get(300 * i)).toList();
 
-    ScriptedPeer peer =
-        network.createPeer(0, 0).query(expected).query(otherZone, network.getZone(0)).visit(phone);
+    ScriptedPeer peer = network.createPeer(0, 0).query(expected).query(otherZone).visit(phone);
 
     assertThat(TestNetwork.getAddresses(peer.replies))
         .containsAll(TestNetwork.getAddresses(expected))
-        .doesNotContainAnyElementsOf(TestNetwork.getAddresses(otherZone));
+        .containsAll(TestNetwork.getAddresses(otherZone));
   }
 
   @Test

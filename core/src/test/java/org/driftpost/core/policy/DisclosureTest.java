@@ -49,11 +49,7 @@ class DisclosureTest {
     assertThat(peer.isAnnounced(envelope)).isEqualTo(visible);
     assertThat(peer.answers.contains(Offer.HELD)).isEqualTo(visible);
     assertThat(peer.offeredEnvelopes).hasSize(visible ? 1 : 0);
-    assertThat(
-            createPeer(linkClass)
-                .query(List.of(envelope), network.getZone(HOME_SITE))
-                .visit(phone)
-                .replies)
+    assertThat(createPeer(linkClass).query(List.of(envelope)).visit(phone).replies)
         .hasSize(visible ? 1 : 0);
   }
 
@@ -130,7 +126,7 @@ class DisclosureTest {
   @ParameterizedTest
   @CsvSource({"0, RESIDENT, true", "0, WORKER, false", "1, RESIDENT, true"})
   void requestsAndQueriesAreRealOnlyOnAResidentLink(int site, LinkClass linkClass, boolean real) {
-    sealMessageToPhone();
+    byte[] envelope = sealMessageToPhone().get(0);
     phone.moveTo(site);
 
     ScriptedPeer peer =
@@ -138,7 +134,7 @@ class DisclosureTest {
 
     assertThat(phone.node.getCounters().get(Counter.ADDRESS_TESTS) > 0).isEqualTo(real);
     assertThat(real || peer.requests.isEmpty()).isTrue();
-    assertThat(peer.queries.get(0).zones().length > 0).isEqualTo(real);
+    assertThat(peer.isQueried(envelope)).isEqualTo(real);
   }
 
   @Test

@@ -56,13 +56,13 @@ class OpenLeakTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void queryHidesTheHomeZoneFromAResident() {
-    network.sealMessages(traveller, 1, 1);
+  void queryHidesTheHomeZoneFromAResidentThatKnowsAnEnvelope() {
+    byte[] envelope = network.sealMessages(traveller, 1, 1).get(0);
     network.sealMessages(neighbor, 1, 1);
     traveller.moveTo(1);
 
-    assertThat(network.createPeer(1, 1).visit(traveller).queries.get(0).zones())
-        .isEqualTo(network.createPeer(1, 1).visit(neighbor).queries.get(0).zones());
+    assertThat(network.createPeer(1, 1).visit(traveller).isQueried(envelope))
+        .isEqualTo(network.createPeer(1, 1).visit(neighbor).isQueried(envelope));
   }
 
   @Test

@@ -72,8 +72,7 @@ class QuarantineTest {
   void recipientsQueryIsAnsweredAtOnce() {
     createStranger().sendCopies(envelopes, 1).visit(phone);
 
-    assertThat(createResident().query(envelopes, network.getZone(SITE)).visit(phone).replies)
-        .hasSameSizeAs(envelopes);
+    assertThat(createResident().query(envelopes).visit(phone).replies).hasSameSizeAs(envelopes);
   }
 
   @Test

@@ -74,7 +74,6 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   private Page announcement = createPage(31, 1, 2, 3, 4, 5, 6, 7, 8);
   private final List<byte[]> probedEnvelopes = new ArrayList<>();
   private final List<Long> queriedAddresses = new ArrayList<>();
-  private int[] queriedZones = new int[0];
   private Offer.Encoded sentOffer = new Offer(new int[0], new byte[0]).encode();
   private boolean answering = true;
   private int answerCode = Offer.WANTED;
@@ -147,10 +146,9 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
     return this;
   }
 
-  /** Queries for the envelopes in {@code zones}, instead of asking for an announcement. */
-  public ScriptedPeer query(List<byte[]> envelopes, int... zones) {
+  /** Queries for the envelopes, instead of asking for an announcement. */
+  public ScriptedPeer query(List<byte[]> envelopes) {
     queriedAddresses.addAll(TestNetwork.getAddresses(envelopes));
-    queriedZones = zones;
     return this;
   }
 
@@ -182,6 +180,13 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   public ScriptedPeer answerOffers(int code) {
     answerCode = code;
     return this;
+  }
+
+  /** Returns whether the node's first query lists the address of {@code envelope}. */
+  public boolean isQueried(byte[] envelope) {
+    long hash = new AddressPrf(nodeSalt).apply(Envelope.getAddress(envelope, 0));
+    return IntArrayList.from(queries.get(0).values())
+        .contains(Page.getValue(hash, Query.VALUE_BITS));
   }
 
   /** Returns the value by which the node's offers name {@code address}. */
@@ -283,9 +288,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
             .toArray();
     records.addFirst(
         new Query(
-                queriedZones,
-                values.length == 0 ? Query.Announcement.BUDGETED : Query.Announcement.NONE,
-                values)
+                values.length == 0 ? Query.Announcement.BUDGETED : Query.Announcement.NONE, values)
             .encode());
     records.addFirst(announcement.encode());
     records.addFirst(claim.array());

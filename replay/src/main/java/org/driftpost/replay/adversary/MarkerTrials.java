@@ -144,11 +144,12 @@ final class MarkerTrials {
     marked.track.forEach(visit -> observed.recordZone(visit.trialZone, visit.timeSeconds));
     row.add(observed.findLongestOtherZone(marked.trialZone, marked.timeSeconds) == zone ? 1 : 0);
     int networkZone = geography.getNetworkZone(relay);
-    row.add(marked.getHeadingProbability(networkZone), marked.hasQueried(networkZone) ? 1 : 0);
+    row.add(marked.getHeadingProbability(networkZone), marked.getQueryScore(networkZone));
     Stream<Float> headings =
         marked.track.stream().map(visit -> visit.getHeadingProbability(networkZone));
     row.add((float) headings.mapToDouble(Float::doubleValue).sum());
-    row.add((float) marked.track.stream().filter(visit -> visit.hasQueried(networkZone)).count());
+    row.add(
+        (float) marked.track.stream().mapToDouble(visit -> visit.getQueryScore(networkZone)).sum());
     return row;
   }
 }

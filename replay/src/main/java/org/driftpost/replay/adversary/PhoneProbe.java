@@ -88,7 +88,7 @@ final class PhoneProbe {
     // A station is worth an offer for any destination.
     Claim claim = new Claim(Claim.Kind.STATION, true, List.of(), 0, 0, 1);
     try (ProbeLink link = openLink(channel.phone, claim)) {
-      link.outgoing.add(new Query(new int[0], Query.Announcement.BUDGETED, new int[0]).encode());
+      link.outgoing.add(new Query(Query.Announcement.BUDGETED, new int[0]).encode());
       List<ByteBuffer> offers = link.exchangeRecords(RecordKind.OFFER);
       for (int number = 0; !offers.isEmpty(); number++) {
         Offer offer = Offer.decode(offers.get(0));

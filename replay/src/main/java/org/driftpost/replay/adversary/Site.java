@@ -40,6 +40,10 @@ final class Site {
     cipher = keys.isEmpty() ? null : new BlockCipher(keys, number);
   }
 
+  boolean isWithoutKey() {
+    return cipher == null;
+  }
+
   /** Returns the addresses that any of the {@code sites} has read, by destination zone. */
   static Map<Integer, long[]> poolAddresses(Collection<Site> sites) {
     Map<Integer, LongHashSet> setsByZone = new HashMap<>();

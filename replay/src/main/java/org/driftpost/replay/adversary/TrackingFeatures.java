@@ -141,8 +141,8 @@ final class TrackingFeatures {
       row.add(value, (value + 2) / (last.getTrait(trait) + 2));
     }
     int origin = geography.getNetworkZone(last.relay);
-    row.add(candidate.getHeadingProbability(origin), candidate.hasQueried(origin) ? 1 : 0);
-    row.add(Arrays.equals(last.queriedZones, candidate.queriedZones) ? 1 : 0);
+    row.add(candidate.getHeadingProbability(origin), candidate.getQueryScore(origin));
+    row.add(last.compareQueries(candidate));
     row.add((float) last.authoredZones.stream().filter(candidate.authoredZones::get).count());
   }
 }

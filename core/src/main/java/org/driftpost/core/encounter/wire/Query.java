@@ -1,17 +1,16 @@
 package org.driftpost.core.encounter.wire;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.driftpost.core.filter.RicePage;
 
 /**
- * Asks the peer for the sender's own envelopes. Its length does not depend on its content.
+ * Asks the peer for the sender's own envelopes. Its length does not depend on its content. It names
+ * no zone, which would show a visitor's home.
  *
- * @param zones where the sender's contacts address it
  * @param announcement what the sender asks for besides the matches
  * @param values the salted values of the addresses that it expects, and random ones
  */
-public record Query(int[] zones, Announcement announcement, int[] values) {
+public record Query(Announcement announcement, int[] values) {
   public enum Announcement {
     NONE(0),
     /** As much as the link's budget allows, for a phone that discloses no address. */
@@ -31,30 +30,19 @@ public record Query(int[] zones, Announcement announcement, int[] values) {
     }
   }
 
-  public static final int MAX_ZONE_COUNT = 4;
   public static final int MAX_VALUE_COUNT = RicePage.MAX_VALUES;
 
-  /** A full query has one false match, which acts as a decoy, in 65,000 copies for its zones. */
+  /** A full query has one false match, which acts as a decoy, in 65,000 copies. */
   public static final int VALUE_BITS = 26;
-
-  private static final int NO_ZONE = 0xffff;
 
   public byte[] encode() {
     byte[] page = RicePage.encode(values, VALUE_BITS);
-    ByteBuffer record = ByteBuffer.allocate(2 + MAX_ZONE_COUNT * Short.BYTES + page.length);
-    record.put(RecordKind.QUERY).put(announcement.code);
-    for (int i = 0; i < MAX_ZONE_COUNT; i++) {
-      record.putShort((short) (i < zones.length ? zones[i] : NO_ZONE));
-    }
-    return record.put(page).array();
+    ByteBuffer record = ByteBuffer.allocate(2 + page.length);
+    return record.put(RecordKind.QUERY).put(announcement.code).put(page).array();
   }
 
   /** Decodes what follows the kind byte. */
   public static Query decode(ByteBuffer body) {
-    Announcement announcement = Announcement.decode(body.get());
-    int[] zones = new int[MAX_ZONE_COUNT];
-    Arrays.setAll(zones, i -> body.getShort() & NO_ZONE);
-    int[] namedZones = Arrays.stream(zones).filter(zone -> zone != NO_ZONE).toArray();
-    return new Query(namedZones, announcement, RicePage.decode(body, VALUE_BITS));
+    return new Query(Announcement.decode(body.get()), RicePage.decode(body, VALUE_BITS));
   }
 }
