@@ -258,11 +258,13 @@ public class AndroidBleRadioTest {
       return CALLS.add("MTU " + mtuBytes);
     }
 
+    @Override
     @Implementation
     protected boolean requestConnectionPriority(int priority) {
       return CALLS.add("priority " + priority);
     }
 
+    @Override
     @Implementation
     protected void setPreferredPhy(int transmitMask, int receiveMask, int options) {
       CALLS.add("PHY " + transmitMask + " " + receiveMask);
