@@ -128,6 +128,8 @@ public final class JsonViews {
         .put("missing_count", contact.missingCount())
         .put("has_invitation", contact.hasInvitation())
         .put("has_replaced_phone", contact.hasReplacedDevice())
+        .put("staff_id", contact.staffId())
+        .put("office", contact.isOffice())
         .set("group", describeGroup(contact.group()));
   }
 
@@ -139,6 +141,7 @@ public final class JsonViews {
         Json.createObject()
             .put("announce_only", group.announceOnly())
             .put("owned", group.owned())
+            .put("managed", group.managed())
             .put("membership", formatName(group.membership()));
     group.memberIds().stream().map(JsonViews::formatId).forEach(view.putArray("member_ids")::add);
     return view;
@@ -160,6 +163,7 @@ public final class JsonViews {
         .put("unread", message.unread())
         .put("first_id", formatId(message.firstId()))
         .put("possible_duplicate", message.possibleDuplicate())
+        .put("staff_id", message.staffId())
         .put("urgent", message.urgent())
         .put("author", message.author().equals(message.from()) ? null : message.author())
         .put("acknowledged", message.acknowledged())

@@ -61,7 +61,10 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
         parameters.getCount(
             "ttl_seconds", Messenger.MAX_TTL_SECONDS, Messenger.DEFAULT_TTL_SECONDS);
     String key = parameters.getIdempotencyKey();
-    Contact contact = parameters.getContact(messenger, "to", "contact_id");
+    Contact contact =
+        parameters.has("staff_id")
+            ? StaffHandlers.getWorker(messenger, parameters)
+            : parameters.getContact(messenger, "to", "contact_id");
     boolean urgent = parameters.getFlag("urgent");
     if (parameters.getFlag("alarm")) {
       return new AlarmHandlers(messenger, parameters).sendAlarm(contact, ttlSeconds);
