@@ -97,6 +97,7 @@ class ArchitectureTest {
                 ".contact",
                 ".mailbox",
                 ".list",
+                ".grant",
                 ".messenger",
                 ".upgrade",
                 "")

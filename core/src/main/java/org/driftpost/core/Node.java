@@ -132,6 +132,7 @@ public final class Node implements AutoCloseable {
             node.clock::getNowSeconds,
             platform.random(),
             node::reserveSpace);
+    node.setGrantHandler(this::applyKeyGrant);
     // With a reload pending, an installation would close the encounter that is making it.
     node.setExtensions(
         List.of(
@@ -143,6 +144,19 @@ public final class Node implements AutoCloseable {
                 update -> runUnlessUpdated(() -> storeTransferredFile(update))),
             new EnrollmentTransfer(
                 enroller, node::commit, code -> runUnlessUpdated(() -> enroll(code)))));
+  }
+
+  /** Runs inside a delivery, so it must not commit. A pending reload outdates the keyring. */
+  private boolean applyKeyGrant(byte[] sealed, byte[] staticPrivateKey) {
+    if (reloadNeeded) {
+      return false;
+    }
+    try {
+      reloadNeeded = enroller.stageGrant(sealed, staticPrivateKey, loaded::tryReserveSpace);
+      return true;
+    } catch (RefusedException noSpace) {
+      return false;
+    }
   }
 
   private void storeTransferredFile(NetworkFile file) {

@@ -48,6 +48,10 @@ public class NodeSession extends CommandSupport implements Closeable {
     return null;
   }
 
+  public boolean isJson() {
+    return json;
+  }
+
   NodeClient getClient() throws IOException {
     if (client == null) {
       client = new NodeClient(DataDirectory.find(options.getPath()), options);
@@ -132,7 +136,7 @@ public class NodeSession extends CommandSupport implements Closeable {
     return exitStatus;
   }
 
-  static <T> List<List<T>> splitIntoBatches(Collection<T> items) {
+  public static <T> List<List<T>> splitIntoBatches(Collection<T> items) {
     List<T> allItems = List.copyOf(items);
     List<List<T>> batches = new ArrayList<>();
     for (int start = 0; start < allItems.size(); start += RequestBatch.MAX_REQUEST_COUNT) {

@@ -43,6 +43,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       NetworkCreateCommand.class,
       NetworkEnrollCommand.class,
+      NetworkGrantCommand.class,
       NetworkPlanCommand.class
     })
 public final class NetworkCommand extends OperatorSupport {

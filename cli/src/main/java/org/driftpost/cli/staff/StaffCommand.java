@@ -1,17 +1,24 @@
 package org.driftpost.cli.staff;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import org.driftpost.cli.node.NodeSession;
+import org.driftpost.cli.staff.GrantFiles.GrantRow;
+import org.driftpost.host.api.Json;
 import org.driftpost.host.api.Route;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
 
 @Command(
     name = "staff",
     description = "Manage an office's workers from a spreadsheet.",
-    subcommands = StaffSync.class)
+    subcommands = {StaffSync.class, StaffDevices.class})
 public final class StaffCommand {
   private static final String COLUMNS = "%-24s %7s %12s %8s %9s %7s %8s %8s";
 
@@ -20,6 +27,27 @@ public final class StaffCommand {
       description = "Print this node's public key, for the operator's 'network add-office'.")
   void printKey(@Mixin NodeSession node) {
     node.printFields(node.execute(Route.GET_OFFICE), "%s", "key");
+  }
+
+  @Command(
+      name = "forward",
+      description = "Send each of this office's workers their grant from the operator's file.")
+  void forwardGrants(
+      @Mixin NodeSession node,
+      @Parameters(paramLabel = "FILE", description = "From 'network grant'.") Path file) {
+    List<GrantRow> rows = GrantFiles.readGrants(file);
+    int forwardedCount = 0;
+    for (List<GrantRow> batch : NodeSession.splitIntoBatches(rows)) {
+      ObjectNode request = Json.createObject();
+      ArrayNode grants = request.putArray("grants");
+      batch.forEach(
+          row -> grants.addObject().put("device_key", row.deviceKey()).put("grant", row.sealed()));
+      forwardedCount += node.execute(Route.FORWARD_GRANTS, request).path("forwarded_count").asInt();
+    }
+    node.printRecord(
+        Json.createObject().put("forwarded_count", forwardedCount),
+        "Forwarding %s of the %s grants; any other is for another office, a removed worker or an earlier code. 'staff devices' shows who has not confirmed."
+            .formatted(forwardedCount, rows.size()));
   }
 
   @Command(

@@ -24,6 +24,8 @@ import org.driftpost.core.channel.device.Timeouts;
 import org.driftpost.core.channel.device.ZoneResolver;
 import org.driftpost.core.channel.direct.DirectDelivery;
 import org.driftpost.core.channel.direct.DirectExchange;
+import org.driftpost.core.channel.grant.GrantForwarder;
+import org.driftpost.core.channel.grant.GrantReceiver;
 import org.driftpost.core.channel.list.ListPublisher;
 import org.driftpost.core.channel.list.Lists;
 import org.driftpost.core.channel.list.Subscriptions;
@@ -282,15 +284,21 @@ public final class Endpoint {
             devices,
             directory,
             messages);
+    GrantForwarder grantForwarder = new GrantForwarder(store, changes, devices, directory, network);
+    GrantReceiver grantReceiver = new GrantReceiver(store, identity, devices, directory, carrier);
     // A group's facts and its key precede its messages.
     traffics.add(contacts.getTraffic());
     traffics.add(lists);
     mailbox.listTraffic().forEach(traffics::add);
+    traffics.add(grantForwarder);
+    traffics.add(grantReceiver);
     List<Reconcilable> parts =
         Arrays.asList(
             contacts.getReconcilable(),
             mailbox,
             lists,
+            grantForwarder,
+            grantReceiver,
             new Retention(maintenance, devices, contacts, mailbox));
     reconciler =
         new Reconciler(
@@ -337,6 +345,7 @@ public final class Endpoint {
             contacts.getCommands(),
             contacts.getCommands().groupCommands(),
             contacts.getStaff(),
+            grantForwarder,
             contacts.createViews(mailbox.getConversations()::countMissing),
             mailbox,
             lists);

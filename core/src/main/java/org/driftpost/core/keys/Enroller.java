@@ -91,6 +91,26 @@ public final class Enroller {
     }
   }
 
+  /**
+   * Stages the enrollment in a sealed key grant, which outdates this object and its keyring.
+   * Returns false if it does not open. {@code spaceReserver} replaces the constructor's, which may
+   * commit.
+   */
+  public boolean stageGrant(byte[] sealed, byte[] staticPrivateKey, IntPredicate spaceReserver) {
+    Enrollment granted = keyring.openGrant(sealed, staticPrivateKey);
+    if (granted == null) {
+      return false;
+    }
+    byte[] body = granted.encode();
+    if (!spaceReserver.test(records.getChargedBytes(RecordType.ENROLLMENT, body.length))) {
+      throw new RefusedException("store_full", "the store lacks the space for the enrollment");
+    }
+    records.putSingle(RecordType.ENROLLMENT, body);
+    // The dismissed worker may hold an open one-time code of this phone.
+    issuer.removeTickets();
+    return true;
+  }
+
   /** Stages a newer file of the node's network. This object and its keyring are then outdated. */
   public void stageUpdate(NetworkFile update) {
     if (!keyring.getNetwork().isSupersededBy(update)) {

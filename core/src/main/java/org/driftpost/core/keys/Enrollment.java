@@ -1,10 +1,12 @@
 package org.driftpost.core.keys;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.network.FieldReader;
 import org.driftpost.core.network.FieldWriter;
 import org.driftpost.core.network.KeyGeneration;
+import org.driftpost.core.network.KeyGrant;
 import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.KeySet;
 import org.driftpost.core.network.MovedHomes;
@@ -31,6 +33,22 @@ record Enrollment(
         .filter(keys -> keys.generation() == generation.number())
         .findFirst()
         .orElse(null);
+  }
+
+  /**
+   * Returns the enrollment under the grant's holder. It keeps the secrets of {@code network}'s
+   * generations, since the file with that holder's records may come later and has none for
+   * generation 0.
+   */
+  Enrollment applyGrant(KeyGrant grant, NetworkFile network) {
+    List<KeySet> kept = new ArrayList<>();
+    for (KeyGeneration generation : network.getKeySchedule().addFirstGeneration().generations()) {
+      KeySet keys = findKeySet(generation);
+      if (keys != null) {
+        kept.add(keys);
+      }
+    }
+    return new Enrollment(kind, grant.holderNumber(), grant.holderKey(), grant.home(), kept);
   }
 
   /** Returns the home site, which {@code network} may have moved since the code was issued. */

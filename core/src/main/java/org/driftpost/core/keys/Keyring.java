@@ -24,6 +24,7 @@ import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.GatewayKeys;
 import org.driftpost.core.network.KeyGeneration;
+import org.driftpost.core.network.KeyGrant;
 import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.KeySchedule;
 import org.driftpost.core.network.KeySet;
@@ -183,6 +184,23 @@ public final class Keyring {
   /** Returns whether the node is enrolled with a code of the same holder as {@code other}. */
   boolean hasSameHolder(Enrollment other) {
     return enrollment != null && Arrays.equals(enrollment.holderKey(), other.holderKey());
+  }
+
+  /** Returns the holder number of a village's code, also of a revoked one; or -1. */
+  public int getVillageHolder() {
+    return enrollment != null && enrollment.kind() == KeyHolder.Kind.VILLAGE
+        ? enrollment.holderNumber()
+        : -1;
+  }
+
+  /** Returns the enrollment that a sealed {@link KeyGrant} gives this phone, or null. */
+  @Nullable Enrollment openGrant(byte[] sealed, byte[] staticPrivateKey) {
+    KeyGrant grant =
+        enrollment == null
+            ? null
+            : KeyGrant.open(
+                sealed, network.getSignerKey(), enrollment.holderKey(), staticPrivateKey);
+    return enrollment == null || grant == null ? null : enrollment.applyGrant(grant, network);
   }
 
   /** Returns the X25519 private key of a courier's or a hub's code; null for any other node. */

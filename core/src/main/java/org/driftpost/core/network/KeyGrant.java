@@ -37,10 +37,13 @@ public record KeyGrant(int holderNumber, byte[] holderKey, Position home) {
     byte[] header = Arrays.concatenate(oldNumber, X25519.generatePublicKey(ephemeralKey));
     byte[] key = deriveKey(oldHolderKey, X25519.agree(ephemeralKey, deviceKey), deviceKey);
     byte[] signed = Arrays.concatenate(header, Siv.seal(key, header, plaintext));
-    return Arrays.concatenate(signed, SignaturePurpose.KEY_GRANT.sign(signingKey, Arrays.concatenate(signed, deviceKey)));
+    return Arrays.concatenate(
+        signed, SignaturePurpose.KEY_GRANT.sign(signingKey, Arrays.concatenate(signed, deviceKey)));
   }
 
-  /** Returns the number of the holder that {@code sealed} replaces, or -1 if it is not authentic. */
+  /**
+   * Returns the number of the holder that {@code sealed} replaces, or -1 if it is not authentic.
+   */
   public static int verifyGrant(byte[] sealed, byte[] signerKey, byte[] deviceKey) {
     int signedLength = sealed.length - Ed25519.SIGNATURE_BYTES;
     boolean isAuthentic =

@@ -8,6 +8,7 @@ import org.driftpost.core.crypto.Ed25519;
 /** Prefixes each signed message with a label, so that no signature is valid for another purpose. */
 enum SignaturePurpose {
   NETWORK_FILE("driftpost/network-file"),
+  KEY_GRANT("driftpost/key-grant"),
   RELAY_CERTIFICATE("driftpost/relay-certificate");
 
   private final String label;

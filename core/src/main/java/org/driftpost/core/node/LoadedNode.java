@@ -3,6 +3,7 @@ package org.driftpost.core.node;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.driftpost.core.carry.CopyLoader;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.HandoffLedger;
@@ -67,6 +68,7 @@ public final class LoadedNode implements EncounterHost {
   final Committer committer;
   final RoutingPolicy policy;
   final OwnCopies ownCopies;
+  BiPredicate<byte[], byte[]> grantHandler = (grant, privateKey) -> false;
 
   private final UsageMeter usage;
   private final CopyReceiver receivedCopies;
@@ -189,6 +191,16 @@ public final class LoadedNode implements EncounterHost {
   /** Sets the side protocols, in wire order. */
   public void setExtensions(List<Extension.Factory> factories) {
     extensions = factories;
+  }
+
+  /** Sets what {@link OwnCopies#applyKeyGrant} does. */
+  public void setGrantHandler(BiPredicate<byte[], byte[]> handler) {
+    grantHandler = handler;
+  }
+
+  /** As {@link #reserveSpace}, without a commit. */
+  public boolean tryReserveSpace(int recordBytes) {
+    return ownCopies.reserveSpace(recordBytes);
   }
 
   public void commit() {

@@ -61,6 +61,16 @@ final class OwnCopies implements Carrier {
   }
 
   @Override
+  public int getVillageHolder() {
+    return node.keyring.getVillageHolder();
+  }
+
+  @Override
+  public boolean applyKeyGrant(byte[] sealed, byte[] staticPrivateKey) {
+    return node.grantHandler.test(sealed, staticPrivateKey);
+  }
+
+  @Override
   public boolean reserveSpace(int recordBytes) {
     return node.records.hasDiskSpace()
         && eviction.reserveForOwner(recordBytes)

@@ -55,7 +55,10 @@ public enum RecordType {
   FACT(50),
   PEER_LOG(51),
   EARLY_NOTICE(52),
-  OFFICE(55);
+  OFFICE(55),
+
+  HOLDER_STATEMENT(60),
+  STAFF_HOLDER(61);
 
   final int code;
 

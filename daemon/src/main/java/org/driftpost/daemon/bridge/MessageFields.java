@@ -18,6 +18,7 @@ public final class MessageFields {
           "delivered",
           "from",
           "name",
+          "staff_id",
           "author",
           "text",
           "urgent",
@@ -33,9 +34,10 @@ public final class MessageFields {
     ObjectNode fields = Json.createObject();
     NAMES.forEach(name -> fields.set(name, message.get(name)));
     // Only first_id is the same after a resend or a restore, and only an ID survives a renaming.
+    String contactAddress = ID_PREFIX + message.path("contact_id").asText();
     return fields
         .put("id", message.path("first_id").asText())
-        .put("from", ID_PREFIX + message.path("contact_id").asText())
+        .put("from", message.path("staff_id").asText(contactAddress))
         .put("name", message.path("from").asText());
   }
 }

@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.daemon.api.NodeClient;
+import org.driftpost.host.api.ApiError;
 import org.driftpost.host.api.Route;
 
 /** Puts a far end's message into the outbox. A repeat with the same {@code id} adds nothing. */
@@ -34,17 +36,31 @@ record MessageSender(SharedNode node, String bridgeName, DeliveryReporter report
             parameters.getValue("text"), "true".equals(urgent) ? 1 : MAX_PART_COUNT);
     ObjectNode request = createObject().put("urgent", urgent);
     request.put("ttl_seconds", parameters.findValue("ttl_seconds"));
-    if (recipient.matches(MessageFields.ID_PREFIX + "\\p{XDigit}{16}")) {
-      request.put("contact_id", recipient.substring(MessageFields.ID_PREFIX.length()));
-    } else {
-      request.put("to", recipient);
-    }
     String key = "bridge\n" + bridgeName + "\n" + (id == null ? UUID.randomUUID() : id);
-    List<String> messageIds = node.callNode(client -> sendParts(client, request, key, parts));
+    List<String> messageIds =
+        node.callNode(client -> sendTo(client, recipient, request, key, parts));
     if (id != null) {
       reporter.addReport(id, recipient, messageIds);
     }
     return messageIds;
+  }
+
+  /** A staff ID precedes a name, since a reply must reach the sender of {@code from}. */
+  private static List<String> sendTo(
+      NodeClient client, String recipient, ObjectNode request, String key, List<String> parts)
+      throws IOException {
+    if (recipient.matches(MessageFields.ID_PREFIX + "\\p{XDigit}{16}")) {
+      String contactId = recipient.substring(MessageFields.ID_PREFIX.length());
+      return sendParts(client, request.put("contact_id", contactId), key, parts);
+    }
+    try {
+      return sendParts(client, request.deepCopy().put("staff_id", recipient), key, parts);
+    } catch (ApiError | RefusedException e) {
+      if (!ApiError.convertException(e).getCode().equals("unknown_contact")) {
+        throw e;
+      }
+      return sendParts(client, request.put("to", recipient), key, parts);
+    }
   }
 
   private static List<String> sendParts(

@@ -104,6 +104,8 @@ public final class NodeApi {
       case PUT_STAFF -> staff.putStaff();
       case REMOVE_STAFF -> staff.removeStaff();
       case FINISH_STAFF_SYNC -> staff.finishSync();
+      case LIST_STAFF_DEVICES -> staff.listDevices();
+      case FORWARD_GRANTS -> staff.forwardGrants();
       case GET_STAFF_STATUS -> new StaffReport(messenger, host.getWallMillis() / 1000).toJson();
       case SEND_MESSAGE -> messages.sendMessage();
       case ACKNOWLEDGE_ALARM -> alarms.acknowledgeAlarm();

@@ -38,6 +38,8 @@ public enum Route {
   PUT_STAFF(OWNER, "PUT /v1/staff", "rows"),
   REMOVE_STAFF(OWNER, "POST /v1/staff/remove", "ids"),
   FINISH_STAFF_SYNC(OWNER, "POST /v1/staff/finish-sync", ""),
+  LIST_STAFF_DEVICES(OWNER, "GET /v1/staff/devices", ""),
+  FORWARD_GRANTS(OWNER, "POST /v1/staff/grants", "grants"),
   GET_STAFF_STATUS(PAGE, "GET /v1/staff/status", ""),
   LIST_BLOCKED_CONTACTS(PAGE, "GET /v1/blocks", ""),
   UNBLOCK_CONTACT(PAGE, "DELETE /v1/blocks", "name contact_id"),

@@ -3,10 +3,12 @@ package org.driftpost.host.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import org.bouncycastle.util.encoders.Hex;
 import org.driftpost.core.channel.api.Card;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.KeyGrants.SealedGrant;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.Office;
 import org.driftpost.core.channel.api.StaffEntry;
@@ -100,6 +102,28 @@ public record StaffHandlers(Messenger messenger, Parameters parameters) {
   JsonNode removeStaff() {
     messenger.getOffice().removeStaff(parameters.getTexts("ids"));
     return Json.createObject();
+  }
+
+  JsonNode listDevices() {
+    return JsonViews.toArray(
+        messenger.getOffice().listDevices(),
+        device ->
+            Json.createObject()
+                .put("id", device.entry().id())
+                .put("name", device.entry().name())
+                .put("village", device.entry().village())
+                .put("device_key", Base64.getEncoder().encodeToString(device.deviceKey()))
+                .put("holder", device.holderNumber() < 0 ? null : device.holderNumber())
+                .put("state", JsonViews.formatName(device.state())));
+  }
+
+  JsonNode forwardGrants() {
+    List<SealedGrant> grants = new ArrayList<>();
+    for (ObjectNode grant : parameters.getObjects("grants", MAX_ROW_COUNT)) {
+      Parameters fields = new Parameters(grant);
+      grants.add(new SealedGrant(fields.getBytes("device_key"), fields.getBytes("grant")));
+    }
+    return Json.createObject().put("forwarded_count", messenger.getOffice().forwardGrants(grants));
   }
 
   JsonNode finishSync() {

@@ -38,7 +38,8 @@ enum Warning {
   PRIVACY_OFF("This network has no enrollment: %s"),
   NOT_ENROLLED("This phone is not enrolled, so it carries nothing. %s with your village's code."),
   ENROLLMENT_PENDING("Enrollment is not complete. Stay near the phone that showed the code."),
-  ENROLLMENT_REVOKED("The operator has revoked this device's keys. %s with a new code."),
+  ENROLLMENT_REVOKED(
+      "The operator has revoked this device's keys. A worker's phone gets new ones from its office. Otherwise: %s with a new code."),
   ENROLLED_ELSEWHERE("You seem to have moved to another zone. %s with your new village's code."),
   COURIER_SUGGESTED(
       "This phone often travels where it has no keys. As a courier it would carry messages there too, but relays could follow it."

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.model.Position;
@@ -193,11 +194,19 @@ public final class NetworkUpdate {
 
   void addRevocation(Revocation revocation) {
     // A village's holder number shows whether another copy knows of its last revocation.
-    if (revocation.kind() == KeyHolder.Kind.VILLAGE) {
-      revocations.removeIf(
-          old -> old.kind() == revocation.kind() && old.name().equals(revocation.name()));
-    }
-    revocations.add(revocation);
+    List<Revocation> replaced =
+        revocations.stream()
+            .filter(old -> old.kind() == KeyHolder.Kind.VILLAGE)
+            .filter(old -> old.kind() == revocation.kind() && old.name().equals(revocation.name()))
+            .toList();
+    revocations.removeAll(replaced);
+    Stream<Integer> earlierHolders =
+        replaced.stream()
+            .flatMap(old -> old.villageHolders().stream())
+            .filter(number -> GrantIssuer.hasCurrentKeys(previous.network(), number, now));
+    revocations.add(
+        revocation.withVillageHolders(
+            Stream.concat(earlierHolders, revocation.villageHolders().stream()).toList()));
   }
 
   /**
@@ -224,7 +233,9 @@ public final class NetworkUpdate {
     if (courier == null) {
       RelayEntry village = state.findRelay(name).orElseGet(() -> getOnlyVillage(name));
       state = state.withRelay(village.withVillageHolder(holderNumbers.next()));
-      addRevocation(Revocation.create(KeyHolder.Kind.VILLAGE, village.name()));
+      addRevocation(
+          Revocation.create(KeyHolder.Kind.VILLAGE, village.name())
+              .withVillageHolders(List.of(village.villageHolder())));
       return village.name();
     }
     if (state.findRelay(name).isPresent()) {

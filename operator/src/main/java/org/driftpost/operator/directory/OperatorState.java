@@ -291,7 +291,7 @@ public record OperatorState(
                 : relay);
   }
 
-  private KeyHolder toVillageHolder(RelayEntry village) {
+  KeyHolder toVillageHolder(RelayEntry village) {
     return new KeyHolder(
         village.villageHolder(), KeyHolder.Kind.VILLAGE, List.of(getPosition(village)));
   }

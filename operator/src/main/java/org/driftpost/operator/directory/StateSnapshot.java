@@ -1,5 +1,6 @@
 package org.driftpost.operator.directory;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -99,8 +100,12 @@ record StateSnapshot(
     }
     String source = "network file " + file.getSerialNumber();
     try (InputStream json = new InflaterInputStream(new ByteArrayInputStream(compressed))) {
-      return JsonFiles.toRecord(
-          JsonFiles.readTree(json, VERSION, source), StateSnapshot.class, source);
+      JsonNode tree = JsonFiles.readTree(json, VERSION, source);
+      for (JsonNode revocation : tree.path("revocations")) {
+        // Release 0.4.0 did not record them, and this adds the empty array.
+        revocation.withArrayProperty("village_holders");
+      }
+      return JsonFiles.toRecord(tree, StateSnapshot.class, source);
     }
   }
 }

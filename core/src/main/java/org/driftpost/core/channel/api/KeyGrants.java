@@ -4,11 +4,11 @@ import java.util.List;
 
 /**
  * An office's part in the revocation of a village: it lists its workers' phones for the operator,
- * and forwards what she has sealed for each. The contract is that of {@link Messenger}.
+ * and forwards what she has sealed for each. Both are refused unless the office is active.
  */
 public interface KeyGrants {
   /** Where a phone stands in a revocation. */
-  enum State {
+  enum GrantState {
     /** It has not yet said with which code it is enrolled, or needs none. */
     UNKNOWN,
     /** The office's network file does not revoke its code, and no grant is open. */
@@ -20,7 +20,7 @@ public interface KeyGrants {
   }
 
   /** {@code holderNumber} is that of the phone's code, as it last stated; or -1. */
-  record StaffDevice(StaffEntry entry, byte[] deviceKey, int holderNumber, State state) {}
+  record StaffDevice(StaffEntry entry, byte[] deviceKey, int holderNumber, GrantState state) {}
 
   record SealedGrant(byte[] deviceKey, byte[] sealed) {}
 
@@ -29,7 +29,8 @@ public interface KeyGrants {
 
   /**
    * Stores each grant that fits a listed phone and its present code, and repeats it until that
-   * phone has it. Returns how many fit. One without the operator's signature refuses the whole call.
+   * phone has it. Returns how many fit. One without the operator's signature refuses the whole
+   * call.
    */
   int forwardGrants(List<SealedGrant> grants);
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * and introductions follow from them, and from which workers have used their cards. The contract is
  * that of {@link Messenger}, and a repeated call changes nothing.
  */
-public interface Office {
+public interface Office extends KeyGrants {
   /** What the network file and the store allow. */
   enum State {
     ACTIVE,

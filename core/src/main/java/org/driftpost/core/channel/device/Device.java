@@ -133,6 +133,11 @@ public final class Device extends Channel {
     return getSession().rootKey != null;
   }
 
+  /** Returns a value that changes when the device restores a backup or reconnects. */
+  public int computeSessionMark() {
+    return Arrays.hashCode(getSession().rootKey) + Long.hashCode(getPeerIncarnation());
+  }
+
   /** Returns whether it has taken part in the first handshake, and knows of this incarnation. */
   public boolean isConnected() {
     Session session = getSession();

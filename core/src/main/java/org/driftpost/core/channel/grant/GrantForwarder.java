@@ -1,12 +1,14 @@
 package org.driftpost.core.channel.grant;
 
+import com.carrotsearch.hppc.LongIntHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
+import org.driftpost.core.channel.api.KeyGrants.GrantState;
 import org.driftpost.core.channel.api.KeyGrants.SealedGrant;
 import org.driftpost.core.channel.api.KeyGrants.StaffDevice;
-import org.driftpost.core.channel.api.KeyGrants.State;
 import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.channel.contact.Directory;
 import org.driftpost.core.channel.device.Device;
@@ -23,7 +25,6 @@ import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.network.KeyGrant;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.store.RecordType;
-import org.eclipse.collections.impl.map.mutable.primitive.LongIntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +74,11 @@ public final class GrantForwarder extends NoticeTraffic implements Reconcilable 
   private final LongIntHashMap recordIdsByDeviceId = new LongIntHashMap(0);
 
   public GrantForwarder(
-      ChannelStore store, Changes changes, Devices devices, Directory directory, NetworkFile network) {
+      ChannelStore store,
+      Changes changes,
+      Devices devices,
+      Directory directory,
+      NetworkFile network) {
     // Without its grant a phone is cut off at the switch, so no throttle may hold it back.
     super(Item.Kind.EXCLUSION);
     this.store = store;
@@ -100,14 +105,16 @@ public final class GrantForwarder extends NoticeTraffic implements Reconcilable 
     return result;
   }
 
-  private State getState(@Nullable Entry entry) {
-    if (entry == null) {
-      return State.UNKNOWN;
+  private GrantState getState(@Nullable Entry entry) {
+    if (entry == null || entry.statement().holderNumber() < 0) {
+      return GrantState.UNKNOWN;
     }
     if (entry.hasOpenGrant()) {
-      return State.FORWARDED;
+      return GrantState.FORWARDED;
     }
-    return network.isRevoked(entry.statement().holderNumber()) ? State.NEEDS_GRANT : State.CURRENT;
+    return network.isRevoked(entry.statement().holderNumber())
+        ? GrantState.NEEDS_GRANT
+        : GrantState.CURRENT;
   }
 
   /** Only stages; see {@link org.driftpost.core.channel.api.KeyGrants#forwardGrants}. */
@@ -142,7 +149,7 @@ public final class GrantForwarder extends NoticeTraffic implements Reconcilable 
 
   @Override
   byte @Nullable [] findDueNotice(Device device) {
-    int recordId = recordIdsByDeviceId.getIfAbsent(device.getId(), -1);
+    int recordId = recordIdsByDeviceId.getOrDefault(device.getId(), -1);
     if (recordId < 0
         || store.records.getState(recordId) != GRANT_DUE
         || directory.findStaff(device.getId()) == null) {
@@ -154,7 +161,7 @@ public final class GrantForwarder extends NoticeTraffic implements Reconcilable 
 
   @Override
   void markAcknowledged(Device device) {
-    store.records.setState(recordIdsByDeviceId.getOrThrow(device.getId()), 0);
+    store.records.setState(recordIdsByDeviceId.get(device.getId()), 0);
   }
 
   @Override
@@ -164,9 +171,11 @@ public final class GrantForwarder extends NoticeTraffic implements Reconcilable 
     }
     HolderStatement statement = HolderStatement.decode(packet.body());
     long incarnation = arrival.peerIncarnation();
+    if (incarnation != device.getPeerIncarnation()) {
+      return Outcome.UNANSWERED;
+    }
     Entry old = findEntry(device.getId());
     if (statement == null
-        || incarnation != device.getPeerIncarnation()
         || (old != null
             && old.incarnation() == incarnation
             && old.statement().sequence() >= statement.sequence())) {
@@ -183,23 +192,22 @@ public final class GrantForwarder extends NoticeTraffic implements Reconcilable 
 
   @Override
   public void runDailyTasks() {
-    List<Long> unknownIds = new ArrayList<>();
-    for (long deviceId : recordIdsByDeviceId.keySet().toSortedArray()) {
-      if (devices.find(deviceId) == null) {
-        unknownIds.add(deviceId);
-      }
-    }
-    store.removeInParts(
-        unknownIds, id -> store.records.remove(recordIdsByDeviceId.removeKeyIfAbsent(id, -1)));
+    List<Long> unknownIds =
+        Arrays.stream(recordIdsByDeviceId.keys().toArray())
+            .filter(deviceId -> devices.find(deviceId) == null)
+            .sorted()
+            .boxed()
+            .collect(Collectors.toList());
+    store.removeInParts(unknownIds, id -> store.records.remove(recordIdsByDeviceId.remove(id)));
   }
 
   private @Nullable Entry findEntry(long deviceId) {
-    int recordId = recordIdsByDeviceId.getIfAbsent(deviceId, -1);
+    int recordId = recordIdsByDeviceId.getOrDefault(deviceId, -1);
     return recordId < 0 ? null : Entry.decode(store.readBody(recordId));
   }
 
   private void saveEntry(Entry entry) {
-    int recordId = recordIdsByDeviceId.getIfAbsent(entry.deviceId(), -1);
+    int recordId = recordIdsByDeviceId.getOrDefault(entry.deviceId(), -1);
     long state = entry.hasOpenGrant() ? GRANT_DUE : 0;
     recordIdsByDeviceId.put(
         entry.deviceId(), store.put(recordId, RecordType.STAFF_HOLDER, entry.encode(), state));

@@ -39,7 +39,11 @@ public final class GrantReceiver extends NoticeTraffic implements Reconcilable {
   private final Map<Long, Entry> entriesByDeviceId = new HashMap<>(0);
 
   public GrantReceiver(
-      ChannelStore store, Identity identity, Devices devices, Directory directory, Carrier carrier) {
+      ChannelStore store,
+      Identity identity,
+      Devices devices,
+      Directory directory,
+      Carrier carrier) {
     super(Item.Kind.NOTICE);
     this.store = store;
     this.identity = identity;
@@ -60,12 +64,13 @@ public final class GrantReceiver extends NoticeTraffic implements Reconcilable {
   @Override
   public void reconcileDevice(long deviceId) {
     int holderNumber = carrier.getVillageHolder();
-    Device office = holderNumber >= 0 && directory.isOffice(deviceId) ? devices.find(deviceId) : null;
+    Entry old = entriesByDeviceId.get(deviceId);
+    boolean isRelevant = (holderNumber >= 0 || old != null) && directory.isOffice(deviceId);
+    Device office = isRelevant ? devices.find(deviceId) : null;
     if (office == null || !office.isConnected()) {
       return;
     }
     long sessionMark = office.computeSessionMark() + 31 * identity.getIncarnation();
-    Entry old = entriesByDeviceId.get(deviceId);
     if (old != null
         && old.sessionMark() == sessionMark
         && old.statement().holderNumber() == holderNumber) {
@@ -79,7 +84,8 @@ public final class GrantReceiver extends NoticeTraffic implements Reconcilable {
               output.putInt(sequence).putInt(holderNumber);
             });
     store.requireSpace(body.length);
-    int recordId = store.put(old == null ? -1 : old.recordId(), RecordType.HOLDER_STATEMENT, body, 0);
+    int recordId =
+        store.put(old == null ? -1 : old.recordId(), RecordType.HOLDER_STATEMENT, body, 0);
     entriesByDeviceId.put(
         deviceId, new Entry(recordId, sessionMark, new HolderStatement(sequence, holderNumber)));
   }

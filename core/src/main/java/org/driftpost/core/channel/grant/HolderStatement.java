@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The notice in which a phone tells its office with which code it is enrolled.
  *
  * @param sequence orders the statements of one incarnation to one office
+ * @param holderNumber -1 if it no longer has a village's code
  */
 record HolderStatement(int sequence, int holderNumber) {
   static final int CODE = 32;
@@ -15,10 +16,16 @@ record HolderStatement(int sequence, int holderNumber) {
 
   static @Nullable HolderStatement decode(byte[] notice) {
     ByteBuffer input = ByteBuffer.wrap(notice, 1, notice.length - 1);
-    return notice.length < ENCODED_BYTES ? null : new HolderStatement(input.getInt(), input.getInt());
+    return notice.length < ENCODED_BYTES
+        ? null
+        : new HolderStatement(input.getInt(), input.getInt());
   }
 
   byte[] encode() {
-    return ByteBuffer.allocate(ENCODED_BYTES).put((byte) CODE).putInt(sequence).putInt(holderNumber).array();
+    return ByteBuffer.allocate(ENCODED_BYTES)
+        .put((byte) CODE)
+        .putInt(sequence)
+        .putInt(holderNumber)
+        .array();
   }
 }

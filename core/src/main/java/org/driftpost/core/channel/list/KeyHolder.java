@@ -1,6 +1,5 @@
 package org.driftpost.core.channel.list;
 
-import java.util.Arrays;
 import org.driftpost.core.channel.device.Device;
 
 /**
@@ -22,13 +21,8 @@ record KeyHolder(
     int firstEpoch,
     int startSequence,
     long membershipPosition) {
-  static int computeSessionMark(Device device) {
-    return (device.hasKeys() ? Arrays.hashCode(device.getSession().getRootKey()) : 0)
-        + Long.hashCode(device.getPeerIncarnation());
-  }
-
   boolean isCurrent(Device device) {
-    return sessionMark == computeSessionMark(device);
+    return sessionMark == device.computeSessionMark();
   }
 
   /** Returns whether it has been given the key of {@code epoch} in the chain {@code version}. */

@@ -124,7 +124,7 @@ final class OwnedList {
    * on.
    */
   KeyHolder putHolder(Device device, int firstEpoch, int startSequence, long membershipPosition) {
-    int mark = KeyHolder.computeSessionMark(device);
+    int mark = device.computeSessionMark();
     long version = Objects.requireNonNull(key).version();
     byte[] body =
         encode(

@@ -21,6 +21,7 @@ import org.driftpost.core.channel.contact.ContactViews;
 import org.driftpost.core.channel.contact.Directory;
 import org.driftpost.core.channel.contact.GroupCommands;
 import org.driftpost.core.channel.contact.StaffCommands;
+import org.driftpost.core.channel.grant.GrantForwarder;
 import org.driftpost.core.channel.list.Lists;
 import org.driftpost.core.channel.mailbox.Mailbox;
 import org.driftpost.core.channel.mailbox.MessageCommands;
@@ -45,6 +46,7 @@ public record StoredMessenger(
     ContactCommands contacts,
     GroupCommands groups,
     StaffCommands staff,
+    GrantForwarder grants,
     ContactViews views,
     Mailbox mailbox,
     Lists lists)

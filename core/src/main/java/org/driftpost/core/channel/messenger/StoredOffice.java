@@ -8,6 +8,7 @@ import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.channel.api.StaffMember;
 import org.driftpost.core.channel.contact.StaffCommands;
+import org.driftpost.core.model.RefusedException;
 import org.jspecify.annotations.Nullable;
 
 /** Passes an office's requests on, then reconciles and commits. */
@@ -52,6 +53,31 @@ record StoredOffice(StoredMessenger messenger, StaffCommands staff) implements O
     messenger.requireReady();
     staff.removeStaff(staffIds);
     messenger.eraseDeleted();
+  }
+
+  @Override
+  public List<StaffDevice> listDevices() {
+    requireActive();
+    return messenger.grants().listDevices();
+  }
+
+  @Override
+  public int forwardGrants(List<SealedGrant> grants) {
+    requireActive();
+    int[] fittingCount = {0};
+    messenger.run(() -> fittingCount[0] = messenger.grants().forwardGrants(grants));
+    return fittingCount[0];
+  }
+
+  /** A restored office may list a worker who has since been dismissed. */
+  private void requireActive() {
+    if (getState() != State.ACTIVE) {
+      throw new RefusedException(
+          "office_inactive",
+          getState() == State.AWAITING_SYNC
+              ? "this office has restored a backup; run 'staff sync' with the current sheet first"
+              : "the network file does not name this node as an office, or revokes it");
+    }
   }
 
   @Override

@@ -67,6 +67,19 @@ public interface Carrier {
     return -1;
   }
 
+  /** Returns the holder number of the phone's village code, also of a revoked one; or -1. */
+  default int getVillageHolder() {
+    return -1;
+  }
+
+  /**
+   * Stages the enrollment in a sealed {@code KeyGrant}, and ignores one that does not open. Returns
+   * false if the node cannot decide or store that now.
+   */
+  default boolean applyKeyGrant(byte[] sealed, byte[] staticPrivateKey) {
+    return true;
+  }
+
   /** Returns the home zone, or -1 while it is unknown. */
   int getHomeZone();
 
