@@ -85,11 +85,12 @@ class Node(Process):
         super().__init__(command, directory.with_suffix(".log"), port)
         self.directory = directory
 
-    def call_api(self, path, body=None):
+    def call_api(self, path, body=None, method=None):
         token = (self.directory / "api-token").read_text().strip()
         data = None if body is None else json.dumps(body).encode()
         url = f"http://127.0.0.1:{self.port}/v1/{path}"
-        with open_url(urllib.request.Request(url, data, {"Authorization": f"Bearer {token}"})) as response:
+        request = urllib.request.Request(url, data, {"Authorization": f"Bearer {token}"}, method=method)
+        with open_url(request) as response:
             return json.load(response)
 
     def list_texts(self, box="inbox"):

@@ -12,7 +12,7 @@ import urllib.parse
 import urllib.request
 
 from harness import APPLICATION_PORT, BRIDGE_PORT, SPECIAL_TEXTS
-from harness import BridgeTestCase, RecordingServer, open_url, wait_until
+from harness import BridgeTestCase, Node, RecordingServer, open_url, wait_until
 
 DUPLICATE_WINDOW_SECONDS = 4
 
@@ -78,6 +78,15 @@ class RapidProTestCase(BridgeTestCase):
 
 
 class ForwardingTest(RapidProTestCase):
+    def test_staff_id_is_the_address_in_both_directions(self):
+        self.office.call_api("staff", {"rows": [{"id": "017", "name": "Ram", "village": "Ford"}]}, "PUT")
+        phone = self.start_service(Node(self.root / "phone", 23103, "--peer=127.0.0.1:23101"))
+        phone.call_api("contacts", {"name": "Office", "uri": self.office.call_api("staff")[0]["card"]})
+        phone.call_api("messages", {"to": "Office", "text": "SOS", "alarm": True})
+        wait_until("the courier", lambda: self.courier.messages == [("017", "SOS")])
+        self.assertEqual(self.send_message(50, "coming", to="017")[0], 200)
+        wait_until("the reply", lambda: phone.list_texts() == ["coming"])
+
     def test_backlog_arrives_in_order_after_an_outage(self):
         self.server.kill()
         texts = [*SPECIAL_TEXTS, "yes", "yes"]
@@ -132,6 +141,13 @@ class SendingTest(RapidProTestCase):
         self.addCleanup(self.worker.start)
         self.assertEqual(self.send_message(30, "too late", ttl_seconds=1)[0], 200)
         wait_until("the report", lambda: (30, "failed") in self.courier.statuses)
+
+    def test_message_that_has_left_the_outbox_is_reported_as_failed(self):
+        self.worker.kill()
+        self.addCleanup(self.worker.start)
+        (id,) = self.send_message(31, "deleted")[1]["message_ids"]
+        self.office.call_api(f"messages?id={id}", method="DELETE")
+        wait_until("the report", lambda: (31, "failed") in self.courier.statuses)
 
     def test_bad_requests_store_nothing(self):
         outbox = self.office.list_texts("outbox")

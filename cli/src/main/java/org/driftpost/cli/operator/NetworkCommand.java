@@ -170,7 +170,7 @@ public final class NetworkCommand extends OperatorSupport {
           }
           if (!update.revokesNoCode()) {
             advice.add(
-                "Phones enrolled there need a new code from 'network enroll' before the switch.");
+                "Phones enrolled there need the new code before the switch: from their office, after 'network grant', or in person, from 'network enroll'.");
           } else if (!update.revokesOffice()) {
             advice.add("Each gateway refuses it once it has the update.");
           }

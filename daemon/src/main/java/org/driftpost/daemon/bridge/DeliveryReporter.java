@@ -87,10 +87,7 @@ public final class DeliveryReporter {
     String state = DELIVERED;
     for (JsonNode messageId : task.path(MESSAGE_IDS)) {
       String partState = findState(messageId.asText());
-      if (partState == null) {
-        // The retention has passed, or the owner has deleted it, so the outcome is unknown.
-        return true;
-      } else if (partState.equals("queued") || partState.equals("sent")) {
+      if (partState.equals("queued") || partState.equals("sent")) {
         return false;
       } else if (!partState.equals(DELIVERED)) {
         state = partState;
@@ -105,13 +102,14 @@ public final class DeliveryReporter {
     return true;
   }
 
-  private @Nullable String findState(String messageId) throws IOException {
+  /** After a restore, a deletion or the retention, nothing will confirm the message. */
+  private String findState(String messageId) throws IOException {
     try {
       JsonNode messages = node.callDaemon(Route.LIST_OUTBOX, createObject().put("id", messageId));
       return messages.path(0).path("state").asText();
     } catch (ApiError e) {
       if (e.getCode().equals("unknown_message")) {
-        return null;
+        return "unconfirmed";
       }
       throw e;
     }

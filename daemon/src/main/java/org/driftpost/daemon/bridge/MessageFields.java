@@ -16,6 +16,7 @@ public final class MessageFields {
           "sequence_number",
           "created",
           "delivered",
+          "expires",
           "from",
           "name",
           "staff_id",
