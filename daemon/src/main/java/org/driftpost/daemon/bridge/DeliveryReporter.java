@@ -16,7 +16,6 @@ import org.driftpost.host.api.ApiError;
 import org.driftpost.host.api.Json;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.loop.DaemonLog;
-import org.jspecify.annotations.Nullable;
 
 /** Tells the far end, at least once, whether each of its messages was delivered. */
 public final class DeliveryReporter {
