@@ -23,6 +23,8 @@ import org.driftpost.core.channel.device.Timeouts;
 import org.driftpost.core.channel.device.ZoneResolver;
 import org.driftpost.core.channel.direct.DirectDelivery;
 import org.driftpost.core.channel.direct.DirectExchange;
+import org.driftpost.core.channel.grant.GrantForwarder;
+import org.driftpost.core.channel.grant.GrantReceiver;
 import org.driftpost.core.channel.list.ListPublisher;
 import org.driftpost.core.channel.list.Lists;
 import org.driftpost.core.channel.list.Subscriptions;
@@ -72,11 +74,11 @@ import org.driftpost.core.time.NodeClock;
 
 /** The end-to-end layer, as the node and its encounters see it. Not thread-safe. */
 public final class Endpoint {
-  private static final int MAX_RECEIVING_ZONES = 4;
 
   // Tests read the fields without a modifier.
   final Channels channels;
   final AddressTable addresses;
+  final ZoneResolver zones;
   final PacketBuilder packets;
   final Receiver receiver;
   final Dispatcher dispatcher;
@@ -108,7 +110,7 @@ public final class Endpoint {
     suspensions = new Suspensions(records);
     channels = new Channels(store, changes, suspensions);
     Identity identity = new Identity(store, create, () -> channels.recoverPrivateKey(random));
-    ZoneResolver zones = new ZoneResolver(policy, network.getZoneMap(), carrier, this::isOperator);
+    zones = new ZoneResolver(policy, network.getZoneMap(), carrier, this::isOperator);
     Timeouts timeouts = new Timeouts(policy, clock, random, zones);
     Handshaker handshaker = new Handshaker(channels, identity, clock, random, zones);
     Devices devices = new Devices(channels, identity, random, zones, handshaker);
@@ -281,15 +283,21 @@ public final class Endpoint {
             devices,
             directory,
             messages);
+    GrantForwarder grantForwarder = new GrantForwarder(store, changes, devices, directory, network);
+    GrantReceiver grantReceiver = new GrantReceiver(store, identity, devices, directory, carrier);
     // A group's facts and its key precede its messages.
     traffics.add(contacts.getTraffic());
     traffics.add(lists);
     mailbox.listTraffic().forEach(traffics::add);
+    traffics.add(grantForwarder);
+    traffics.add(grantReceiver);
     List<Reconcilable> parts =
         Arrays.asList(
             contacts.getReconcilable(),
             mailbox,
             lists,
+            grantForwarder,
+            grantReceiver,
             new Retention(maintenance, devices, contacts, mailbox));
     reconciler =
         new Reconciler(
@@ -336,6 +344,7 @@ public final class Endpoint {
             contacts.getCommands(),
             contacts.getCommands().groupCommands(),
             contacts.getStaff(),
+            grantForwarder,
             contacts.createViews(mailbox.getConversations()::countMissing),
             mailbox,
             lists);
@@ -367,11 +376,6 @@ public final class Endpoint {
     if (reconciler.isReady()) {
       addresses.collectExpected(announcer, expected);
     }
-  }
-
-  /** Appends the zones that contacts may still address to this node, the likeliest first. */
-  public void collectReceivingZones(IntArrayList receivingZones) {
-    addresses.collectZones(MAX_RECEIVING_ZONES, receivingZones);
   }
 
   /**

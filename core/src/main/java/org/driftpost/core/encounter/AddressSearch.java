@@ -1,6 +1,5 @@
 package org.driftpost.core.encounter;
 
-import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -44,11 +43,7 @@ final class AddressSearch {
 
   /** The likeliest addresses are in every query, and the others take turns in its last quarter. */
   Query createQuery(Disclosure disclosure, int maxCount, AddressPrf salt) {
-    IntArrayList zones = new IntArrayList();
     LongArrayList expected = getTested().addresses;
-    if (disclosure.queries()) {
-      node.endpoint().collectReceivingZones(zones);
-    }
     if (disclosure.queries() || (disclosure.resident() && session.link().isFast())) {
       node.endpoint().collectExpectedAddresses(Role.RELAY, expected);
     }
@@ -72,7 +67,7 @@ final class AddressSearch {
     if (announcement != Announcement.WHOLE) {
       releaseAddresses();
     }
-    return new Query(zones.toArray(), announcement, values);
+    return new Query(announcement, values);
   }
 
   /** On a slow link, so many addresses would match an announcement by chance too often. */

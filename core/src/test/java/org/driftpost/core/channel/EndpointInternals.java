@@ -1,5 +1,8 @@
 package org.driftpost.core.channel;
 
+import org.driftpost.core.channel.device.Channel;
+import org.driftpost.core.channel.wire.Epochs;
+import com.carrotsearch.hppc.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -37,6 +40,19 @@ record EndpointInternals(Endpoint endpoint) {
       previous = device.getDelaySeconds();
       device.addDelaySample(delaySeconds);
     }
+  }
+
+  /** Returns the zones in which any channel expects an envelope that can be unexpired. */
+  int[] listReceivingZones(long nowSeconds) {
+    IntArrayList zones = new IntArrayList();
+    for (int epoch = Epochs.getOldestLiveEpoch(nowSeconds);
+        epoch <= Epochs.getEpoch(nowSeconds) + 1;
+        epoch++) {
+      for (Channel channel : endpoint.channels.getListening()) {
+        zones.addAll(endpoint.zones.getReceivingZones(channel, epoch));
+      }
+    }
+    return Arrays.stream(zones.toArray()).distinct().toArray();
   }
 
   long getRankingCount() {

@@ -366,9 +366,7 @@ class ZoneUpdateTest extends EndpointPairFixture {
     importChannel();
   }
 
-  private static int[] listReceivingZones(TestEndpoint endpoint) {
-    IntArrayList zones = new IntArrayList();
-    endpoint.endpoint.collectReceivingZones(zones);
-    return zones.toArray();
+  private int[] listReceivingZones(TestEndpoint endpoint) {
+    return endpoint.getInternals().listReceivingZones(clock.getWallMillis() / 1000);
   }
 }

@@ -154,13 +154,11 @@ final class AddressRanking {
    * none among them. Adds those and the local ones to {@code index}.
    *
    * @param windows passes the same windows to its argument at each call
-   * @param zoneRanks gets the best position of each zone
    */
   LongArrayList rank(
       Consumer<Consumer<ReceiveWindow>> windows,
       LocalIndexes local,
-      AddressIndex index,
-      IntIntMap zoneRanks) {
+      AddressIndex index) {
     windows.accept(this::countValues);
 
     LocalIndexes countedLocal = new LocalIndexes(local);
@@ -180,14 +178,10 @@ final class AddressRanking {
         window -> {
           selectIndexes(window, local);
           long[] addresses = index.add(window, indexes);
-          int zone = AddressSpace.getZone(window.space);
           for (int i = 0; i < positions.size(); i++) {
             int offset =
                 Arrays.binarySearch(indexes.buffer, 0, indexes.size(), selectedIndexes.get(i));
             result.set(positions.get(i), addresses[offset]);
-            if (positions.get(i) < zoneRanks.getOrDefault(zone, Integer.MAX_VALUE)) {
-              zoneRanks.put(zone, positions.get(i));
-            }
           }
         });
     return result;

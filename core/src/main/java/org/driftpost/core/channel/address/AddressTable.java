@@ -90,9 +90,6 @@ public final class AddressTable {
 
   private DirectAddresses direct = new DirectAddresses();
 
-  /** For each zone, the best rank among its addresses. */
-  private final IntIntHashMap zoneRanks = new IntIntHashMap(0);
-
   private long rankingPeriod = -1;
   private final Set<Channel> unranked = new LinkedHashSet<>();
   private int rankingCount;
@@ -158,19 +155,6 @@ public final class AddressTable {
       }
     }
     list.elementsCount = keptCount;
-  }
-
-  /** Appends the first {@code maxCount} distinct zones of the ranked addresses. */
-  public void collectZones(int maxCount, IntArrayList result) {
-    checkRanking();
-    rankIfOutdated();
-    Arrays.stream(zoneRanks.keys().toArray())
-        .boxed()
-        .sorted(
-            Comparator.comparingInt((Integer zone) -> zoneRanks.get(zone))
-                .thenComparing(zone -> zone))
-        .limit(maxCount)
-        .forEach(result::add);
   }
 
   /**
@@ -240,11 +224,7 @@ public final class AddressTable {
     List<ReceiveChain> chains = selectUnrankedChains(unranked, false);
     unranked.clear();
     int testedCount = TESTS_PER_NEW_CHAIN * chains.size();
-    IntIntHashMap addedZoneRanks = new IntIntHashMap();
-    LongArrayList added = rankChains(chains, testedCount, testedCount, addedZoneRanks);
-    for (IntIntCursor zone : addedZoneRanks) {
-      zoneRanks.putIfAbsent(zone.key, ranked.size() + zone.value);
-    }
+    LongArrayList added = rankChains(chains, testedCount, testedCount);
     int followingCount = Math.min(testedCount, added.size());
     following.add(added.buffer, 0, followingCount);
     ranked.add(added.buffer, followingCount, added.size() - followingCount);
@@ -266,7 +246,7 @@ public final class AddressTable {
   }
 
   private LongArrayList rankChains(
-      List<ReceiveChain> chains, int testedCount, int rankedCount, IntIntMap ranksByZone) {
+      List<ReceiveChain> chains, int testedCount, int rankedCount) {
     if (chains.isEmpty()) {
       return new LongArrayList(0);
     }
@@ -278,8 +258,7 @@ public final class AddressTable {
             .rank(
                 action -> chains.forEach(chain -> forEachWindow(chain, untilSeconds, action)),
                 local,
-                addressIndex,
-                ranksByZone);
+                addressIndex);
     for (ReceiveChain chain : chains) {
       if (chain.kind == ReceiveChain.Kind.RECOVERY) {
         addBackupAddresses(chain, untilSeconds);
@@ -462,7 +441,6 @@ public final class AddressTable {
 
   private void rankAddresses() {
     outdated = false;
-    zoneRanks.clear();
     rankingPeriod = getPeriod();
     rankingCount++;
     unranked.clear();
@@ -477,12 +455,11 @@ public final class AddressTable {
         rankChains(
             selectUnrankedChains(channels.getListening(), false),
             getFixedCount(getBudget(Role.PHONE)),
-            getBudget(Role.RELAY),
-            zoneRanks);
+            getBudget(Role.RELAY));
     List<ReceiveChain> lists = selectUnrankedChains(channels.getListening(), true);
     int listedCount = TESTS_PER_LIST * lists.size();
     // They are only indexed, because a request for one would show that its holder is on the list.
-    rankChains(lists, listedCount, listedCount, new IntIntHashMap(0));
+    rankChains(lists, listedCount, listedCount);
     for (Extension extension : followingExtensions) {
       if (extension.window().isLive()) {
         extension.indexes().removeAll((int index) -> index < extension.window().getLocalEnd());
