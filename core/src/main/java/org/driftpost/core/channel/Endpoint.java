@@ -1,6 +1,5 @@
 package org.driftpost.core.channel;
 
-import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -1,7 +1,5 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.channel.device.Channel;
-import org.driftpost.core.channel.wire.Epochs;
 import com.carrotsearch.hppc.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -12,11 +10,13 @@ import java.util.function.UnaryOperator;
 import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.contact.Directory;
+import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.ReceiveChain;
 import org.driftpost.core.channel.device.SendChain;
 import org.driftpost.core.channel.device.Session;
 import org.driftpost.core.channel.device.ZoneState;
+import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.crypto.Siv;

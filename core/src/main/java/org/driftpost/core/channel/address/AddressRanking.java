@@ -1,7 +1,6 @@
 package org.driftpost.core.channel.address;
 
 import com.carrotsearch.hppc.IntArrayList;
-import com.carrotsearch.hppc.IntIntMap;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,7 +12,6 @@ import org.driftpost.core.channel.device.ReceiveWindow;
 import org.driftpost.core.channel.device.Recovery;
 import org.driftpost.core.channel.device.SendChain;
 import org.driftpost.core.channel.device.Session;
-import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.CountMarker;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.model.Durations;
@@ -156,9 +154,7 @@ final class AddressRanking {
    * @param windows passes the same windows to its argument at each call
    */
   LongArrayList rank(
-      Consumer<Consumer<ReceiveWindow>> windows,
-      LocalIndexes local,
-      AddressIndex index) {
+      Consumer<Consumer<ReceiveWindow>> windows, LocalIndexes local, AddressIndex index) {
     windows.accept(this::countValues);
 
     LocalIndexes countedLocal = new LocalIndexes(local);

@@ -1,15 +1,11 @@
 package org.driftpost.core.channel.address;
 
 import com.carrotsearch.hppc.IntArrayList;
-import com.carrotsearch.hppc.IntIntHashMap;
-import com.carrotsearch.hppc.IntIntMap;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
-import com.carrotsearch.hppc.cursors.IntIntCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -245,8 +241,7 @@ public final class AddressTable {
     return chains;
   }
 
-  private LongArrayList rankChains(
-      List<ReceiveChain> chains, int testedCount, int rankedCount) {
+  private LongArrayList rankChains(List<ReceiveChain> chains, int testedCount, int rankedCount) {
     if (chains.isEmpty()) {
       return new LongArrayList(0);
     }
