@@ -62,10 +62,25 @@ final class OwnCopies implements Carrier {
   }
 
   @Override
+  public int getVillageHolder() {
+    return node.keyring.getVillageHolder();
+  }
+
+  @Override
+  public boolean applyKeyGrant(byte[] sealed, byte[] staticPrivateKey) {
+    return node.grantHandler.test(sealed, staticPrivateKey);
+  }
+
+  @Override
   public boolean reserveSpace(int recordBytes) {
     return node.records.hasDiskSpace()
         && eviction.reserveForOwner(recordBytes)
         && node.records.canStage(recordBytes);
+  }
+
+  @Override
+  public long getHeapBytes() {
+    return node.platform.heapBytes();
   }
 
   @Override

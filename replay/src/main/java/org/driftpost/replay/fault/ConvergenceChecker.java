@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.fact.Fact;
 
 /** What must hold in a {@link ConversationRun} after some round trips without faults. */
 final class ConvergenceChecker {
@@ -50,6 +51,28 @@ final class ConvergenceChecker {
     return pending;
   }
 
+  /**
+   * Returns a violation for each fact that a restored creator has yet to get back. Until then, its
+   * roster can agree with the expected one by chance. This reads the disks, so it is checked last.
+   */
+  List<Violation> listUnreturnedFacts() {
+    pending.clear();
+    for (GroupModel group : groups) {
+      if (group.creator.restoreMillis == 0) {
+        continue;
+      }
+      StoredRoster stored = new StoredRoster(group);
+      List<Fact> known = stored.listGroupFacts(group.creator.device);
+      for (Phone peer : group.creator.peers) {
+        stored.listGroupFacts(peer.device).stream()
+            .filter(fact -> !known.contains(fact))
+            .forEach(
+                fact -> addPending("roster", "%s has not returned %s to %s", peer, fact, group));
+      }
+    }
+    return pending;
+  }
+
   /** Returns whether all that was pending is held back as {@link #awaitsRosterTimeout} says. */
   boolean awaitsOnlyRosterTimeout() {
     return heldPostCount == pending.size();
@@ -87,7 +110,7 @@ final class ConvergenceChecker {
         .toList();
   }
 
-  /** Makes the converged state the expected one. */
+  /** Makes the converged rosters the expected ones. */
   void recordConvergence() {
     for (GroupModel group : groups) {
       List<Phone> members = listMembers(group);
@@ -111,6 +134,10 @@ final class ConvergenceChecker {
         }
       }
     }
+  }
+
+  /** Expects each channel that works now to go on working. */
+  void recordChannels() {
     for (Phone phone : phones) {
       phones.stream()
           .filter(other -> phone.mayConnect(other) && phone.isEstablished(other))

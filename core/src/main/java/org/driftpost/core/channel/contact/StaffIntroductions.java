@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongFunction;
+import java.util.function.BiConsumer;
 import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.FactIssuer;
@@ -30,18 +30,19 @@ record StaffIntroductions(
   void reconcileContact(ContactRecord worker) {
     // For each recipient, the worker's devices that it may know.
     Map<Long, Set<Long>> knownDeviceIds = new TreeMap<>();
-    LongFunction<Set<Long>> addRecipient =
-        id -> knownDeviceIds.computeIfAbsent(id, key -> new LinkedHashSet<>());
+    BiConsumer<Long, Set<Long>> addRecipient =
+        (id, deviceIds) ->
+            knownDeviceIds.computeIfAbsent(id, key -> new LinkedHashSet<>()).addAll(deviceIds);
     for (Member member : rules.facts().listSubjects(rules.ownId(), worker.subjects)) {
       GroupRecord group = groups.find(member.getLog());
       if (group == null) {
-        addRecipient.apply(member.getLog().id()).addAll(listBoundDevices(member));
+        addRecipient.accept(member.getLog().id(), listBoundDevices(member));
       } else if (!group.isList) {
         for (Fact bind : listBinds(member)) {
           // A team's log does not reach its former members.
           if (bind.getDeviceId() != worker.deviceId) {
             listTeammates(member, bind)
-                .forEach(id -> addRecipient.apply(id).add(bind.getDeviceId()));
+                .forEach(id -> addRecipient.accept(id, Set.of(bind.getDeviceId())));
           }
         }
       }
@@ -49,7 +50,7 @@ record StaffIntroductions(
     if (canIntroduce(worker)) {
       for (ContactRecord colleague : listSupervisorAndSupervised(worker)) {
         if (canIntroduce(colleague)) {
-          addRecipient.apply(colleague.deviceId);
+          addRecipient.accept(colleague.deviceId, Set.of());
           updateLog(worker.deviceId, colleague, Set.of());
         }
       }
