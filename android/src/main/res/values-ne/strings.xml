@@ -99,4 +99,5 @@
   <string name="alarms_channel">अलार्म</string>
   <string name="alarm_received">अलार्म! कसलाई मद्दत चाहियो, हेर्न थिच्नुहोस्।</string>
   <string name="alarm_acknowledged">कसैले तपाईंको अलार्म पुष्टि गर्नुभयो</string>
+  <string name="update_ready">Driftpost को नयाँ संस्करण तयार छ</string>
 </resources>

@@ -1,5 +1,6 @@
 package org.driftpost.android;
 
+import java.util.Arrays;
 import android.content.ContentProvider;
 import android.content.ContentValues;
 import android.content.Context;
@@ -18,12 +19,13 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Lets the share target that the owner picks read the installed APK, and nothing else. */
+/** Lets a share target read the installed APK, and Android's installer a verified update. */
 public final class ApkProvider extends ContentProvider {
   /** Stock Android refuses an APK over Bluetooth, and accepts a ZIP file that holds one. */
   public enum Format {
     APK("driftpost.apk", "application/vnd.android.package-archive"),
-    ZIP("driftpost.zip", "application/zip");
+    ZIP("driftpost.zip", "application/zip"),
+    UPDATE("update.apk", "application/vnd.android.package-archive");
 
     private final String fileName;
     private final String mimeType;
@@ -38,7 +40,7 @@ public final class ApkProvider extends ContentProvider {
   private @Nullable File zipFile;
 
   public static Intent createShareIntent(Context context, Format format) {
-    Uri uri = Uri.parse("content://" + context.getPackageName() + ".apk/" + format.fileName);
+    Uri uri = createUri(context, format);
     // Bluetooth does not offer itself for the APK's own MIME type.
     Intent intent =
         new Intent(Intent.ACTION_SEND)
@@ -46,6 +48,17 @@ public final class ApkProvider extends ContentProvider {
             .putExtra(Intent.EXTRA_STREAM, uri)
             .addFlags(Intent.FLAG_GRANT_READ_URI_PERMISSION);
     return Intent.createChooser(intent, null);
+  }
+
+  /** Android's installer asks the owner, and checks the version and the signing key again. */
+  public static Intent createInstallIntent(Context context) {
+    return new Intent(Intent.ACTION_VIEW)
+        .setDataAndType(createUri(context, Format.UPDATE), Format.UPDATE.mimeType)
+        .addFlags(Intent.FLAG_GRANT_READ_URI_PERMISSION);
+  }
+
+  private static Uri createUri(Context context, Format format) {
+    return Uri.parse("content://" + context.getPackageName() + ".apk/" + format.fileName);
   }
 
   @Override
@@ -98,13 +111,19 @@ public final class ApkProvider extends ContentProvider {
   }
 
   private static Format getFormat(Uri uri) {
-    return Format.ZIP.fileName.equals(uri.getLastPathSegment()) ? Format.ZIP : Format.APK;
+    return Arrays.stream(Format.values())
+        .filter(format -> format.fileName.equals(uri.getLastPathSegment()))
+        .findFirst()
+        .orElse(Format.APK);
   }
 
   private synchronized File getFile(Uri uri) {
     File apk = new File(getContext().getApplicationInfo().publicSourceDir);
     if (getFormat(uri) == Format.APK) {
       return apk;
+    }
+    if (getFormat(uri) == Format.UPDATE) {
+      return AppUpdater.getUpdateFile(getContext());
     }
     if (zipFile == null || !zipFile.exists()) {
       File file = new File(getContext().getCacheDir(), Format.ZIP.fileName);

@@ -18,6 +18,7 @@ public final class AppContext {
   public final AppSettings settings;
   public final AppLock lock;
   public final NodeController controller;
+  public final AppUpdater updater;
 
   /** Takes the radio's wake-up action, and returns null without BLE. */
   public final Function<Runnable, @Nullable BleRadio> radioFactory;
@@ -43,6 +44,7 @@ public final class AppContext {
     lock = new AppLock(settings, clock);
     Path directory = context.getNoBackupFilesDir().toPath().resolve("node");
     controller = new NodeController(directory, keyWrapper, clock);
+    updater = new AppUpdater(context);
   }
 
   public static AppContext get(Context context) {

@@ -31,8 +31,8 @@ class ArchitectureTest {
           "org\\.driftpost\\.core\\.(Node|NodeStatus|(model|platform)\\.\\w+"
               + "|channel\\.api\\.\\w+"
               + "|gateway\\.Gateway(Connection)?|encounter\\.Encounter|link\\.(LinkKind|LinkProperties|Beacon|Link)"
-              + "|keys\\.Enrollment(Code|Status)|network\\.(NetworkFile|GatewayKeys|ZoneMap|Village|Projection|Design)"
-              + "|crypto\\.(Kdf|Sha256))(\\$.*)?");
+              + "|keys\\.Enrollment(Code|Status)|network\\.(NetworkFile|AppRelease|GatewayKeys|ZoneMap|Village|Projection|Design)"
+              + "|release\\.ReleaseStore|crypto\\.(Kdf|Sha256))(\\$.*)?");
 
   @Test
   void modulesDependOnlyOnThoseBelow() {

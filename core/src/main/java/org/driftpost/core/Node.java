@@ -37,6 +37,7 @@ import org.driftpost.core.node.NodeRecords;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.platform.Storage;
+import org.driftpost.core.release.ReleaseStore;
 import org.driftpost.core.store.LogStates;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
@@ -61,6 +62,7 @@ public final class Node implements AutoCloseable {
 
   private final Platform platform;
   private final Counters counters = new Counters();
+  private final ReleaseStore releases;
   private LoadedNode loaded;
   private Enroller enroller;
   private long resumedMillis;
@@ -76,6 +78,7 @@ public final class Node implements AutoCloseable {
 
   private Node(Platform platform, SharedStorage storage, RecordStore records, boolean create) {
     this.platform = platform;
+    releases = new ReleaseStore(platform.listener());
     resumedMillis = platform.clock().getMonotonicMillis();
     load(storage, records, create);
   }
@@ -123,7 +126,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void load(SharedStorage storage, RecordStore records, boolean create) {
-    LoadedNode node = new LoadedNode(platform, storage, records, counters, create);
+    LoadedNode node = new LoadedNode(platform, storage, records, counters, releases, create);
     loaded = node;
     enroller =
         new Enroller(
@@ -382,6 +385,11 @@ public final class Node implements AutoCloseable {
 
   public NetworkFile getNetwork() {
     return refreshNode().network;
+  }
+
+  /** Returns the segments of the app's release. The host attaches their storage once. */
+  public ReleaseStore getReleases() {
+    return refreshNode().parts.releases();
   }
 
   /** Returns a file of this network with revocations that the installed one lacks, or null. */

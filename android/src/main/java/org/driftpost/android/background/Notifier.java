@@ -21,13 +21,14 @@ import org.driftpost.android.node.PhoneNode;
 import org.driftpost.host.api.Json;
 import org.driftpost.host.api.PageBridge.Response;
 
-/** Posts the notifications. Running it updates those for messages and alarms. Thread-safe. */
+/** Posts the notifications. Running it updates those for messages, alarms and updates. Thread-safe. */
 public final class Notifier implements Runnable {
   static final int SERVICE_ID = 1;
   static final int MESSAGES_ID = 2;
   static final int STOPPED_ID = 3;
   static final int ALARM_ID = 4;
   static final int ACKNOWLEDGED_ID = 5;
+  static final int UPDATE_ID = 6;
 
   private static final String SERVICE_CHANNEL = "service";
   private static final String MESSAGES_CHANNEL = "messages";
@@ -99,6 +100,22 @@ public final class Notifier implements Runnable {
   public void run() {
     app.controller.submitAndLogFailure(this::updateNotification);
     app.controller.submitAndLogFailure(this::updateAlarms);
+    app.controller.submitAndLogFailure(this::offerUpdate);
+  }
+
+  /** Returns whether an update is ready. */
+  private boolean offerUpdate(PhoneNode node) throws IOException {
+    if (app.updater.examineRelease(node)) {
+      notifications.notify(
+          UPDATE_ID,
+          createBuilder(MESSAGES_CHANNEL)
+              .setContentTitle(getText(R.string.update_ready))
+              .setAutoCancel(true)
+              .build());
+    } else if (!app.updater.isReady()) {
+      notifications.cancel(UPDATE_ID);
+    }
+    return app.updater.isReady();
   }
 
   /** Returns whether the node has answered. */

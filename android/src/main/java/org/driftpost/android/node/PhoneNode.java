@@ -1,5 +1,9 @@
 package org.driftpost.android.node;
 
+import org.driftpost.core.release.ReleaseStore;
+import java.util.function.Function;
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -104,6 +108,11 @@ public final class PhoneNode implements Closeable {
   public PageBridge.Response handleRequest(String method, String path, String parametersJson)
       throws IOException {
     return loop.call(() -> bridge.handleRequest(method, path, parametersJson));
+  }
+
+  /** Runs {@code action} on the node's thread. */
+  public <T extends @Nullable Object> T callReleases(Function<ReleaseStore, T> action) throws IOException {
+    return loop.call(() -> Collections.singletonList(action.apply(storedNode.getNode().getReleases()))).get(0);
   }
 
   public void writeBackup(OutputStream output, String passphrase) throws IOException {

@@ -1,5 +1,6 @@
 package org.driftpost.android.ui;
 
+import org.driftpost.android.ApkProvider;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -66,6 +67,7 @@ final class AppRoutes {
       }
       case "POST /app/share" -> shareText(getText(parameters, "text"));
       case "POST /app/settings" -> activity.openScreen(SettingsActivity.class);
+      case "POST /app/update" -> installUpdate();
       case "POST /app/wipe" -> activity.app.wipeApp(activity);
       case "PUT /app/language" ->
           activity.app.settings.setLanguage(getText(parameters, "language"));
@@ -89,6 +91,9 @@ final class AppRoutes {
   private JsonNode describeStatus() {
     ObjectNode status = Json.createObject();
     ArrayNode warnings = status.putArray("warnings");
+    if (activity.app.updater.isReady()) {
+      warnings.addObject().put("code", "update_ready");
+    }
     Requirement.listWarningCodes(activity, activity.app.settings)
         .forEach(code -> warnings.addObject().put("code", code));
     return status;
@@ -149,6 +154,13 @@ final class AppRoutes {
               }
               return Json.createObject();
             });
+  }
+
+  private void installUpdate() {
+    if (!activity.app.updater.isReady()) {
+      throw new RefusedException("no_release", "no update is ready");
+    }
+    activity.startActivity(ApkProvider.createInstallIntent(activity));
   }
 
   private void shareText(String text) {

@@ -51,6 +51,13 @@ public final class StatusCommand implements Callable<Integer> {
       JsonNode home = status.at("/enrollment/village");
       printField("keys", "enrolled" + kind + (home.isTextual() ? " in " + home.asText() : ""));
     }
+    if (status.hasNonNull("release")) {
+      String format = "%s, %s of %s segments here";
+      printField(
+          "app",
+          OutputLines.formatFields(
+              status.path("release"), format, "version", "held_segment_count", "segment_count"));
+    }
     String usage =
         OutputLines.formatFields(
             status,

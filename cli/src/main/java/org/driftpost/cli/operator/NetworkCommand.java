@@ -1,5 +1,6 @@
 package org.driftpost.cli.operator;
 
+import org.driftpost.core.network.AppRelease;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.driftpost.host.api.Json.createObject;
 
@@ -131,6 +132,35 @@ public final class NetworkCommand extends OperatorSupport {
             update.setOffice(officeName);
           }
         });
+  }
+
+  @Command(
+      name = "release",
+      description =
+          "Sign the app's next version into the network file. Both spread from your node, and phones offer to install it.")
+  void releaseApp(
+      @Mixin UpdateSigner signer,
+      @Parameters(paramLabel = "APK", description = "Signed with the installed app's key.") Path path)
+      throws IOException {
+    ApkFile apk = ApkFile.read(path);
+    AppRelease release = apk.describeRelease();
+    if (signer.signUpdate(false, update -> update.getBuilder().setAppRelease(release))) {
+      try (NetworkDirectory directory = signer.openDirectory()) {
+        apk.importInto(directory.getNode()::execute);
+      }
+      printLine("Your node has the APK. Give it to other offices with 'network seed'.");
+    }
+  }
+
+  @Command(
+      name = "seed",
+      description = "Give a node the released APK by hand, so that it passes it to phones nearby.")
+  void seedApp(
+      @Mixin NodeSession node,
+      @Parameters(paramLabel = "APK", description = "The file that the operator has released.") Path path)
+      throws IOException {
+    JsonNode release = ApkFile.read(path).importInto(node::execute);
+    node.printFields(release, "The node has the app %s.", "version");
   }
 
   private static void replaceRows(NetworkUpdate update, Path spreadsheet, boolean removeMissing) {

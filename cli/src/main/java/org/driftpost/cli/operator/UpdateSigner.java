@@ -36,6 +36,10 @@ final class UpdateSigner extends OperatorSupport {
     }
   }
 
+  NetworkDirectory openDirectory() throws IOException {
+    return directoryOptions.openDirectory(false, this::printDiagnostic);
+  }
+
   /** Publishes an update with {@code changes}. Returns false after a dry run. */
   boolean signUpdate(boolean rotateKeys, Consumer<NetworkUpdate> changes) throws IOException {
     return signUpdate(rotateKeys, false, changes);

@@ -8,8 +8,11 @@ import java.util.Set;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.Design;
 import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.driftpost.replay.engine.DeviceOptions;
+import org.driftpost.replay.engine.ReleaseSeeds;
+import org.driftpost.replay.engine.RunSettings;
 import org.driftpost.replay.scenario.Equipment;
 import org.driftpost.replay.scenario.Hardware;
 import org.driftpost.replay.scenario.RadioPreset;
@@ -150,6 +153,13 @@ final class ConditionOptions {
           "The most that a gateway exchanges with the others in a day (default: ${DEFAULT-VALUE}).")
   private long gatewayDailyBytes = Equipment.DEFAULT_DAILY_BYTES;
 
+  @Option(
+      names = "--release",
+      paramLabel = "SIZE",
+      converter = ResourceOptions.SizeConverter.class,
+      description = "Spread an APK of this size, from one phone in each area's largest village.")
+  private @Nullable Long releaseBytes;
+
   /** Accepts a fraction from 0 to 1, or a percentage. */
   static final class ShareConverter implements ITypeConverter<Double> {
     @Override
@@ -231,6 +241,17 @@ final class ConditionOptions {
         !noReenrollment,
         !noLists && design != Design.BASELINE,
         1);
+  }
+
+  RunSettings applyRelease(Scenario scenario, RunSettings settings) {
+    if (releaseBytes == null) {
+      return settings;
+    }
+    if (scenario.listTownRelays().isEmpty()) {
+      throw new RefusedException("--release needs relays and phones with positions");
+    }
+    return settings.withRelease(
+        ReleaseSeeds.create(scenario, NetworkFile.decode(settings.network()), releaseBytes));
   }
 
   void addReportFields(Map<String, Object> fields) {

@@ -117,13 +117,15 @@ public final class ReplayCommand implements Callable<Integer> {
   }
 
   private RunSettings createSettings(Scenario scenario, long runSeed) {
-    return RunSettings.create(
-            scenario,
-            ScenarioNetwork.create(scenario, design, parseOverrides(), texts.createBuilder()),
-            runSeed)
-        .withTexts(texts.readTexts())
-        .withPeriodHours(periodHours)
-        .withDevices(conditions.createDeviceOptions(design));
+    RunSettings settings =
+        RunSettings.create(
+                scenario,
+                ScenarioNetwork.create(scenario, design, parseOverrides(), texts.createBuilder()),
+                runSeed)
+            .withTexts(texts.readTexts())
+            .withPeriodHours(periodHours)
+            .withDevices(conditions.createDeviceOptions(design));
+    return conditions.applyRelease(scenario, settings);
   }
 
   private AdversaryReplay.@Nullable Input loadFittingInput() throws IOException {

@@ -9,6 +9,19 @@ import org.junit.jupiter.api.Test;
 /** The page as the Android app runs it: over the bridge, with the app's own operations. */
 class AppBridgeTest extends PageFixture {
   @Test
+  void readyUpdateIsOfferedOnTheFirstScreen() throws Exception {
+    try (MockApp app = new MockApp(page, startPhone("Nurse"))) {
+      app.setResponse("/app/status", "{\"warnings\":[{\"code\":\"update_ready\"}]}");
+      app.open("");
+
+      page.tap(".summary .warnings button", "A new version is ready");
+      page.tapButtons("update.install");
+
+      assertThat(app.waitForRequest("/app/update")).isEqualTo("{}");
+    }
+  }
+
+  @Test
   void pageScansChatsAndSharesWithoutHttpRequests() throws Exception {
     TestPhone nurse = startPhone("Nurse");
     TestPhone clinic = startPhone("Clinic");

@@ -166,6 +166,13 @@ class ReplayOptionsTest {
               // Phone 1 is a courier, and has the key of its new zone.
               assertThat(report.at("/reenrollments").asInt(-1)).isZero();
             }),
+        new OptionCase(
+            "--release=200k",
+            report -> {
+              assertThat(report.at("/release/within_hours/0").asDouble()).isLessThan(0.5);
+              assertThat(report.at("/release/complete_share").asDouble()).isOne();
+              assertThat(defaultReport.has("release")).isFalse();
+            }),
         new OptionCase("--private-travel=1", report -> assertLower(report, DELIVERED, 0.95)),
         new OptionCase(
             "--no-reenrollment",

@@ -24,6 +24,9 @@ public interface EncounterHost {
   /** Records a peer's first hello or its time record, with the time in units of 6 hours. */
   void handlePeer(int coarseTime);
 
+  /** Returns whether no round needs the radio, and the owner's daily limit is far away. */
+  boolean hasSpareAirtime(LinkProperties link);
+
   /** Records a frame that was sent or received. */
   void handleFrame(LinkProperties link, int length);
 

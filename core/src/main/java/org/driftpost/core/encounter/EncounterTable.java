@@ -61,6 +61,11 @@ public final class EncounterTable {
     return entries.size();
   }
 
+  /** Returns whether a round has records to send, or frames that await their acknowledgment. */
+  public boolean hasRoundTraffic() {
+    return entries.stream().anyMatch(entry -> entry.encounter().hasRoundTraffic());
+  }
+
   public boolean canAdd() {
     List<Entry> competitors = listCompetitors();
     return competitors.isEmpty()

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.bouncycastle.util.Pack;
 import org.driftpost.core.encounter.relay.RelaySession;
 import org.driftpost.core.encounter.wire.BatchAnswer;
 import org.driftpost.core.encounter.wire.Hello;
@@ -15,9 +16,11 @@ import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.network.FieldReader;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.policy.LinkClass;
+import org.driftpost.core.release.ReleaseTransfer;
 import org.jspecify.annotations.Nullable;
 
 /** The record protocol of one encounter: starts rounds, dispatches records, and orders its own. */
@@ -38,6 +41,7 @@ final class Exchange implements Link.Handler {
   private final List<Extension> extensions = new ArrayList<>();
   private @Nullable LinkSession session;
   private @Nullable RelaySession relaySession;
+  private @Nullable ReleaseTransfer releaseTransfer;
 
   /** Until the peer's hello, its records still belong to this round, and this side sends none. */
   private @Nullable Round round;
@@ -233,6 +237,12 @@ final class Exchange implements Link.Handler {
       endReceived = true;
       getSession().deliveries().flush();
       round.handlePeerEnd();
+    } else if (kind == RecordKind.RELEASE) {
+      ReleaseTransfer transfer = findReleaseTransfer();
+      if (transfer != null) {
+        transfer.handleRecord(
+            new FieldReader("release record", RecordKind.readBytes(body, body.remaining())));
+      }
     } else if (extension >= 0 && extension < extensions.size()) {
       extensions.get(extension).handleRecord(body.array(), body.position(), body.remaining());
     } else {
@@ -344,7 +354,39 @@ final class Exchange implements Link.Handler {
       endSent = true;
       return new byte[] {RecordKind.END};
     }
-    return record;
+    return record != null ? record : pollReleaseRecord();
+  }
+
+  /** The app's release gets only the time between rounds, and yields to a round that is due. */
+  private byte @Nullable [] pollReleaseRecord() {
+    ReleaseTransfer transfer =
+        node.releases().getRelease() == null || isInRound() || suspended
+            ? null
+            : findReleaseTransfer();
+    if (transfer == null || !host.hasSpareAirtime(link)) {
+      return null;
+    }
+    boolean isRoundDue =
+        hasChanged() && timer.getDeadlineMillis(true) <= linkClock.getMonotonicMillis();
+    byte[] body = transfer.pollRecord(!isRoundDue);
+    return body == null ? null : RecordKind.createRecord(RecordKind.RELEASE, body);
+  }
+
+  /** Returns null unless the peer is a resident, since a partial download identifies a phone. */
+  private @Nullable ReleaseTransfer findReleaseTransfer() {
+    if (!(round instanceof PhoneRound phoneRound && phoneRound.isPeerTrusted())
+        || link.dutyCycle() < 1) {
+      return null;
+    }
+    if (releaseTransfer == null) {
+      long seed = Pack.bigEndianToLong(getSession().handshakeHash(), 2 * Long.BYTES);
+      releaseTransfer = new ReleaseTransfer(node.releases(), seed);
+    }
+    return releaseTransfer;
+  }
+
+  boolean isInRound() {
+    return pendingProof != null || !endSent || !endReceived;
   }
 
   /** Ends the open handoffs, and commits what the encounter staged. */
@@ -390,6 +432,7 @@ final class Exchange implements Link.Handler {
       case RecordKind.COPIES, RecordKind.REPORT -> Counter.TRANSIT_BYTES;
       case RecordKind.VACCINES -> Counter.VACCINE_BYTES;
       case RecordKind.UPLOAD, RecordKind.BLOCK -> Counter.WRAPPED_BYTES;
+      case RecordKind.RELEASE -> Counter.RELEASE_BYTES;
       default -> Counter.CONTROL_BYTES;
     };
   }

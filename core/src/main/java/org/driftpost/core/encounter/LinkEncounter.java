@@ -176,6 +176,10 @@ public final class LinkEncounter implements Encounter {
     return !request.getAsBoolean();
   }
 
+  boolean hasRoundTraffic() {
+    return link.isEstablished() && exchange.isInRound() && !isIdle();
+  }
+
   boolean isEstablished() {
     return link.isEstablished();
   }

@@ -11,6 +11,7 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.policy.RoutingPolicy;
+import org.driftpost.core.release.ReleaseStore;
 import org.driftpost.core.routing.MovementTracker;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,8 @@ public record NodeParts(
     Committer committer,
     NodeClock clock,
     Platform platform,
-    Counters counters) {
+    Counters counters,
+    ReleaseStore releases) {
   public Role role() {
     return keyring.getRole();
   }

@@ -45,6 +45,9 @@ record Frame(byte[] bytes, Consumer<Boolean> outcomeListener) {
   /** From a hub: another instance has connected with the receiver's key. The connection ends. */
   static final byte REPLACED = 12;
 
+  /** A record of the transfer of the app's release. */
+  static final byte RELEASE = 13;
+
   Frame(byte[] bytes) {
     this(bytes, confirmed -> {});
   }

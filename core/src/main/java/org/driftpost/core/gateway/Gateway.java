@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.driftpost.core.crypto.X25519;
 import org.driftpost.core.encounter.NodeParts;
+import org.driftpost.core.network.AppRelease;
 import org.driftpost.core.network.GatewayKeys;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.Clock;
@@ -34,6 +35,9 @@ public final class Gateway {
 
   /** One connection's window may take this fraction of a daily cap. */
   private static final long WINDOW_CAP_DIVISOR = 256;
+
+  /** The app's release crosses only if it is at most this fraction of a daily cap. */
+  private static final long RELEASE_CAP_DIVISOR = 8;
 
   private static final long DAY_MILLIS = 86_400_000;
 
@@ -245,6 +249,11 @@ public final class Gateway {
 
   GatewayCustody getCustody() {
     return Objects.requireNonNull(node.policy().getGatewayCustody());
+  }
+
+  boolean canAffordRelease() {
+    AppRelease release = node.releases().getRelease();
+    return release != null && release.getLength() <= settings.dailyCapBytes() / RELEASE_CAP_DIVISOR;
   }
 
   void runNodeTasks() {

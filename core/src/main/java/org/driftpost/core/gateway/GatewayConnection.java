@@ -7,6 +7,7 @@ import org.driftpost.core.gateway.FileDownloads.FileOffer;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.network.FieldReader;
 import org.driftpost.core.network.FieldWriter;
+import org.driftpost.core.release.ReleaseTransfer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ public final class GatewayConnection {
   private final SecureStream stream;
   private final long startMillis;
   private final FileOffer initialOffer;
+  private final ReleaseTransfer releaseTransfer;
 
   /** Sealed frames, which precede all others. */
   private final ArrayDeque<byte[]> output = new ArrayDeque<>();
@@ -78,6 +80,9 @@ public final class GatewayConnection {
     stream = new SecureStream(dialer, gateway.credentials, gateway.random);
     startMillis = gateway.getNowMillis();
     lastReceiveMillis = startMillis;
+    // The seed only has to differ between the peers of a hub.
+    releaseTransfer =
+        new ReleaseTransfer(gateway.node.releases(), gateway.instanceId ^ startMillis);
     initialOffer = FileOffer.describe(gateway.credentials.network);
     if (dialer) {
       queueHello();
@@ -330,6 +335,11 @@ public final class GatewayConnection {
           files.handleRequest(body);
         }
       }
+      case Frame.RELEASE -> {
+        if (session != null) {
+          releaseTransfer.handleRecord(body);
+        }
+      }
       default -> {
         if (session != null) {
           session.handleFrame(kind, body);
@@ -338,12 +348,21 @@ public final class GatewayConnection {
     }
   }
 
-  /** A network file and the session's frames take turns. */
+  /** A network file and the session's frames take turns. The app's release gets the rest. */
   private @Nullable Frame pollBulkFrame(FileTransfer files) {
     fileHasTurn = !fileHasTurn;
     Frame frame = fileHasTurn ? files.pollPart() : null;
     frame = frame == null && session != null ? session.pollFrame() : frame;
-    return frame == null ? files.pollPart() : frame;
+    frame = frame == null ? files.pollPart() : frame;
+    return frame == null ? pollReleaseFrame() : frame;
+  }
+
+  private @Nullable Frame pollReleaseFrame() {
+    byte[] record =
+        session != null && gateway.canAffordRelease() ? releaseTransfer.pollRecord(true) : null;
+    return record == null
+        ? null
+        : new Frame(Frame.start(Frame.RELEASE).writeBytes(record).toByteArray());
   }
 
   void queueFrame(FieldWriter frame) {

@@ -41,6 +41,7 @@ public final class NetworkBuilder {
   private final List<NetworkTable> textTables = new ArrayList<>();
   private @Nullable NetworkFile previous;
   private @Nullable MergedFile mergedFile;
+  private @Nullable AppRelease appRelease;
 
   /** The map whose zone and site IDs the next file continues. */
   private @Nullable ZoneMap previousMap;
@@ -90,6 +91,7 @@ public final class NetworkBuilder {
     builder.officeZone = previous.namedOfficeZone;
     previous.getGatewayKeys().hubs().forEach(hub -> builder.hubs.put(hub.holderNumber(), hub));
     builder.textTables.addAll(previous.getTextCodec().getNetworkTables());
+    builder.appRelease = previous.getAppRelease();
     builder.settings.putAll(previous.settings);
     builder.revokedCertificates.addAll(previous.revokedCertificates);
     return builder;
@@ -105,6 +107,28 @@ public final class NetworkBuilder {
     revokedCertificates.addAll(file.revokedCertificates);
     file.getGatewayKeys().hubs().forEach(hub -> hubs.putIfAbsent(hub.holderNumber(), hub));
     textTables.addAll(file.getTextCodec().getNetworkTables());
+    AppRelease merged = file.getAppRelease();
+    if (merged != null
+        && (appRelease == null || merged.getVersionCode() > appRelease.getVersionCode())) {
+      appRelease = merged;
+    }
+    return this;
+  }
+
+  /** Refuses another APK of the previous one's version or below, which phones would not install. */
+  public NetworkBuilder setAppRelease(AppRelease release) {
+    AppRelease old = appRelease;
+    // The same version with another certificate corrects a release that no phone could install.
+    if (old != null
+        && old.getId() != release.getId()
+        && release.getVersionCode()
+            < old.getVersionCode() + (old.hasSameCertificate(release) ? 1L : 0)) {
+      throw new RefusedException(
+          String.format(
+              "the APK has version %s, but %s is already released; build a higher version",
+              release.getVersionName(), old.getVersionName()));
+    }
+    appRelease = release;
     return this;
   }
 
@@ -378,6 +402,9 @@ public final class NetworkBuilder {
       sections.put(Sections.OFFICE_ZONE, new FieldWriter().writeUnsigned(officeZone));
     }
     TextTableSection.encode(textTables, sections);
+    if (appRelease != null) {
+      sections.put(Sections.APP_RELEASE, appRelease.encode());
+    }
     sections.put(Sections.KEYS, new FieldWriter().writeBytes(keySection));
     sections.put(Sections.DESIGN, new FieldWriter().writeUnsigned(design.ordinal()));
     FieldWriter origin = new FieldWriter().writeSigned(projection.latitudeMicrodegrees());

@@ -21,6 +21,7 @@ import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.text.TextCodec;
+import org.jspecify.annotations.Nullable;
 
 /** The operator's signed description of a network. Immutable, and shared between nodes. */
 public final class NetworkFile {
@@ -62,6 +63,7 @@ public final class NetworkFile {
   private final KeySchedule keySchedule;
   private final GatewayKeys gatewayKeys;
   private final TextCodec textCodec;
+  private final @Nullable AppRelease appRelease;
   private final double[] settingValues;
   private final Map<Integer, NetworkFile> relayEditions = new ConcurrentHashMap<>();
 
@@ -114,6 +116,7 @@ public final class NetworkFile {
     zoneMap = ZoneMap.decode(sections);
     gatewayKeys = GatewayKeys.decode(sections, zoneMap.getZoneCount());
     textCodec = new TextCodec(TextTableSection.decode(sections));
+    appRelease = AppRelease.decode(sections.open(Sections.APP_RELEASE));
     keySchedule =
         new KeySchedule(sections.open(Sections.KEY_SCHEDULE).readAll(KeyGeneration::decode));
     for (FieldReader numbers = sections.open(Sections.REVOCATIONS); numbers.hasRemaining(); ) {
@@ -296,6 +299,10 @@ public final class NetworkFile {
   /** Returns the codec with the built-in tables and this file's. */
   public TextCodec getTextCodec() {
     return textCodec;
+  }
+
+  public @Nullable AppRelease getAppRelease() {
+    return appRelease;
   }
 
   public ZoneMap getZoneMap() {

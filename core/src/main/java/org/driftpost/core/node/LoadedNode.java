@@ -33,6 +33,7 @@ import org.driftpost.core.platform.Platform;
 import org.driftpost.core.policy.Policies;
 import org.driftpost.core.policy.RoutingPolicy;
 import org.driftpost.core.policy.UsageMeter;
+import org.driftpost.core.release.ReleaseStore;
 import org.driftpost.core.routing.MovementTracker;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
@@ -85,6 +86,7 @@ public final class LoadedNode implements EncounterHost {
       SharedStorage storage,
       RecordStore records,
       Counters counters,
+      ReleaseStore releases,
       boolean create) {
     this.platform = platform;
     this.storage = storage;
@@ -92,6 +94,7 @@ public final class LoadedNode implements EncounterHost {
     enforceCapacity(storage, records);
     role = NodeRecords.readRole(records);
     network = StoredNetwork.read(records);
+    releases.setRelease(network.getAppRelease());
     preferences = Preferences.load(records);
     committer = new Committer(records);
     clock = new NodeClock(platform.clock(), records);
@@ -151,7 +154,8 @@ public final class LoadedNode implements EncounterHost {
             committer,
             clock,
             platform,
-            counters);
+            counters,
+            releases);
     relayLinks = new RelayLinks(parts, storage);
     encounters = new EncounterTable(platform.clock(), role == Role.PHONE);
     stateSavedMillis = platform.clock().getMonotonicMillis();
@@ -245,6 +249,7 @@ public final class LoadedNode implements EncounterHost {
       // Before the new zone is staged, so that the next fix repeats an erasure that failed.
       copies.eraseCache(RemovalReason.WITHDRAWN);
       copies.removeAll(RemovalReason.WITHDRAWN);
+      parts.releases().eraseIfIncomplete();
     }
     movement.recordFix(position);
     if (erasing) {
@@ -398,6 +403,11 @@ public final class LoadedNode implements EncounterHost {
   public void handlePeer(int coarseTime) {
     peerClocks.recordPeerTime(coarseTime, clock.getNowSeconds());
     lastEncounterSeconds = clock.getWallSeconds();
+  }
+
+  @Override
+  public boolean hasSpareAirtime(LinkProperties link) {
+    return usage.hasSpareAirtime(link) && !encounters.hasRoundTraffic();
   }
 
   @Override

@@ -15,6 +15,9 @@ public interface NodeListener {
   /** The inbox, the outbox or the contact list changed. */
   default void onMessengerChanged() {}
 
+  /** The network file names another release of the app, or the node now has all of it. */
+  default void onReleaseChanged() {}
+
   /** A message was written to the inbox. */
   default void onMessageDelivered(long messageId) {}
 

@@ -24,6 +24,9 @@ public final class UsageMeter {
   /** Throttling starts at this share of a day's limit, and rises by a step at each quarter more. */
   private static final double THROTTLE_START = 0.5;
 
+  /** Spare airtime ends well before throttling starts, so that using it throttles no message. */
+  private static final double SPARE_LIMIT = THROTTLE_START / 2;
+
   /** Shares of the daily limits. */
   private static final class Levels {
     double radio;
@@ -98,6 +101,13 @@ public final class UsageMeter {
   /** Returns whether residents should offer no more cache copies. */
   boolean isFlashExhausted() {
     return limited && zoneLevels.flash >= 1;
+  }
+
+  /** Returns whether {@code link} may carry what is no message. */
+  public boolean hasSpareAirtime(LinkProperties link) {
+    drainLevels();
+    return !limited
+        || (link.kind() == LinkKind.WIFI ? zoneLevels.wifi : zoneLevels.radio) < SPARE_LIMIT;
   }
 
   /** Returns how often to halve the use of {@code link}. */

@@ -2,6 +2,7 @@ package org.driftpost.core.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.model.StorageException;
@@ -20,6 +22,7 @@ import org.driftpost.core.testing.ScriptedUploader;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
+import org.driftpost.core.testing.TestRelease;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -31,7 +34,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * frames on worker links. scripts/check-removed-rules shows that this fails without each rule.
  */
 class WorkerLinkInvariantTest {
-  private static final NetworkFile NETWORK = TestNetwork.createBuilder(6).build();
+  private static final NetworkFile NETWORK =
+      TestRelease.FIRST.addTo(TestNetwork.createBuilder(6)).build();
   private static final int CAPACITY_BYTES = 300_000;
   private static final int HOME_SITE = 0;
 
@@ -51,7 +55,9 @@ class WorkerLinkInvariantTest {
     RELAY_STREAM,
     FULL_STORE,
     FULL_STORE_IN_EARLIER_STAYS,
-    EXHAUSTED_LIMITS
+    EXHAUSTED_LIMITS,
+    PART_OF_THE_RELEASE,
+    WHOLE_RELEASE
   }
 
   /** How both phones get from that stay to the one in which they are compared. */
@@ -209,6 +215,8 @@ class WorkerLinkInvariantTest {
         case FORGERIES_AT_THE_SAME_ADDRESSES ->
             neighbor.offer(markers.stream().map(Run::alterEnvelope).toList(), 6).visit(phone);
         case VACCINES -> neighbor.sendCopies(markers, 1).sendVaccines(markers).visit(phone);
+        case PART_OF_THE_RELEASE -> TestRelease.FIRST.seed(phone, 2);
+        case WHOLE_RELEASE -> TestRelease.FIRST.seed(phone, TestRelease.SEGMENT_COUNT);
         case RELAY_STREAM -> streamFromRelay(markers);
         default -> {
           flood(HOME_SITE).visit(phone);
@@ -252,7 +260,7 @@ class WorkerLinkInvariantTest {
       List<byte[]> secondHalf = markers.subList(MARKER_COUNT / 2, MARKER_COUNT);
       List<Supplier<ScriptedPeer>> probes =
           List.of(
-              () -> createStranger(TestLink.WIFI).probe(markers),
+              () -> createStranger(TestLink.WIFI).probe(markers).addRecord(createReleaseRequest()).addRecord(new byte[] {RecordKind.END}),
               () -> createStranger(TestLink.WIFI).offer(firstHalf.subList(0, 15), 4),
               () -> createStranger(TestLink.RADIO).sendCopies(firstHalf.subList(15, 30), 0.5f),
               () -> createStranger(TestLink.RADIO).acceptBatches().probe(markers),
@@ -273,6 +281,11 @@ class WorkerLinkInvariantTest {
       }
       assertThat(phone.node.getStatus().positionNeeded()).isEqualTo(!withFix);
       return this;
+    }
+
+    private static byte[] createReleaseRequest() {
+      ByteBuffer record = ByteBuffer.allocate(11).put(RecordKind.RELEASE).put((byte) 0);
+      return record.putLong(TestRelease.FIRST.release().getId()).put((byte) 0x1f).array();
     }
 
     private void streamFromRelay(List<byte[]> envelopes) {

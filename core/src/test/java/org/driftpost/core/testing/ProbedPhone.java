@@ -44,7 +44,8 @@ public final class ProbedPhone {
   private static final int[] CLOCK_ERROR_HOURS = {0, 48, 0, -24, 0, 7, 0, 400 * 24};
 
   public final TestNetwork network =
-      new TestNetwork(TestNetwork.createUnbundledBuilder(SITE_COUNT).build(), 1);
+      new TestNetwork(
+          TestRelease.FIRST.addTo(TestNetwork.createUnbundledBuilder(SITE_COUNT)).build(), 1);
 
   public final TestDevice device;
 
@@ -79,6 +80,7 @@ public final class ProbedPhone {
     if (!quiet) {
       runRandomEventHere();
     }
+    TestRelease.FIRST.seed(device, (int) historySeed % (TestRelease.SEGMENT_COUNT + 1));
     if (access == Access.WITHOUT_FIX) {
       device.setFix(PROBED_SITE);
       device.node.setMoving(true);

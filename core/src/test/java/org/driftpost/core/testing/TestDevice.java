@@ -14,6 +14,8 @@ import org.driftpost.core.platform.Platform;
 /** A real node on memory storage, which can be restarted. */
 public final class TestDevice {
   public final MemoryStorage storage;
+  public final MemoryStorage releaseStorage = new MemoryStorage();
+  public boolean hasSpaceForRelease = true;
   public final SettableClock clock;
   public final SeededRandom random;
   public Node node;
@@ -31,6 +33,7 @@ public final class TestDevice {
     random = new SeededRandom(seed);
     platform = new Platform(storage, clock, random, listener);
     node = Node.create(platform, role, storageBytes, network);
+    attachReleaseStorage();
   }
 
   /** Opens a copy of the disk of {@code original}, with the same random sequence for each seed. */
@@ -61,11 +64,17 @@ public final class TestDevice {
 
   public void restartAfterProcessKill() {
     node = Node.open(platform);
+    attachReleaseStorage();
+  }
+
+  private void attachReleaseStorage() {
+    node.getReleases().attachStorage(releaseStorage, () -> hasSpaceForRelease);
   }
 
   public void restartAfterPowerLoss() {
     storage.losePower();
-    node = Node.open(platform);
+    releaseStorage.losePower();
+    restartAfterProcessKill();
   }
 
   public long send(String contactName, String text) {

@@ -18,6 +18,11 @@ public final class ChangeListener implements NodeListener {
   }
 
   @Override
+  public void onReleaseChanged() {
+    action.run();
+  }
+
+  @Override
   public void onCommitted() {
     if (changeStaged) {
       changeStaged = false;

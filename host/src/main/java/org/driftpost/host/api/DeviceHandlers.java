@@ -1,5 +1,7 @@
 package org.driftpost.host.api;
 
+import org.driftpost.core.network.AppRelease;
+import java.util.Objects;
 import static org.driftpost.host.api.JsonViews.formatTime;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -112,6 +114,12 @@ record DeviceHandlers(ApiHost host, Node node, Parameters parameters) {
   JsonNode updateNetwork() {
     node.updateNetwork(NetworkFile.decode(parameters.getBytes("file")));
     return Json.createObject().put("network_serial_number", node.getNetwork().getSerialNumber());
+  }
+
+  JsonNode importReleaseSegment() {
+    int index = (int) parameters.getLong("index", 0, AppRelease.MAX_SEGMENT_COUNT - 1);
+    node.getReleases().importSegment(index, parameters.getBytes("data"));
+    return Objects.requireNonNull(JsonViews.describeRelease(node.getReleases()));
   }
 
   JsonNode enrollNode() {

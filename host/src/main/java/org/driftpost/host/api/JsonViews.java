@@ -1,5 +1,7 @@
 package org.driftpost.host.api;
 
+import org.driftpost.core.release.ReleaseStore;
+import org.driftpost.core.network.AppRelease;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -82,6 +84,18 @@ public final class JsonViews {
         .put("village", Villages.formatZone(network, trip.zone()))
         .put("zone", trip.zone())
         .put("until", formatTime(trip.untilSeconds()));
+  }
+
+  static @Nullable ObjectNode describeRelease(ReleaseStore releases) {
+    AppRelease release = releases.getRelease();
+    return release == null
+        ? null
+        : Json.createObject()
+            .put("version", release.getVersionName())
+            .put("sha256", Hex.toHexString(release.getHash()))
+            .put("size_bytes", release.getLength())
+            .put("segment_count", release.getSegmentCount())
+            .put("held_segment_count", releases.getHeldCount());
   }
 
   static ObjectNode describeSettings(Node node, NodeStatus status) {

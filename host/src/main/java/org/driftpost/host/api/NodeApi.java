@@ -128,6 +128,7 @@ public final class NodeApi {
       case SET_CLOCK -> device.setClock();
       case GET_NETWORK -> device.getNetwork();
       case UPDATE_NETWORK -> device.updateNetwork();
+      case IMPORT_RELEASE_SEGMENT -> device.importReleaseSegment();
       case ENROLL_NODE -> device.enrollNode();
       case CREATE_ENROLLMENT_CODE -> device.createEnrollmentCode();
       case CREATE_QR_CODE -> QrCodes.toJson(parameters.getText("text"));

@@ -75,6 +75,7 @@ public enum Route {
   SET_PEERS(OWNER, "PUT /v1/peers", "peers"),
   GET_NETWORK(OWNER, "GET /v1/network", ""),
   UPDATE_NETWORK(OWNER, "PUT /v1/network", "file"),
+  IMPORT_RELEASE_SEGMENT(OWNER, "PUT /v1/release", "index data"),
   ENROLL_NODE(PAGE, "PUT /v1/enrollment", "code"),
   CREATE_ENROLLMENT_CODE(PAGE, "POST /v1/enrollment-codes", ""),
   CREATE_QR_CODE(PAGE, "POST /v1/qr-codes", "text"),

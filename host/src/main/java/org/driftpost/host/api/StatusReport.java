@@ -80,6 +80,7 @@ final class StatusReport {
     report.set("trip", trip == null ? null : JsonViews.describeTrip(network, trip));
     report.put("suggested_courier_route", courierRoute);
     report.put("last_encounter", JsonViews.formatOptionalTime(status.lastEncounterSeconds()));
+    report.set("release", JsonViews.describeRelease(node.getReleases()));
     host.describeLinks(report);
     Warning.GATEWAY_REFUSED.addIf(report.at("/links/gateway_refused").asInt() > 0, warnings);
     Warning.GATEWAY_CODE_SHARED.addIf(

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class DataDirectory {
   public static final String HUB_QUEUE_NAME = "hub-queue";
 
+  static final String RELEASE_NAME = "app-release";
   static final String STORE_NAME = "store";
   static final String STAGING_NAME = "store.new";
   private static final String TOKEN_NAME = "api-token";

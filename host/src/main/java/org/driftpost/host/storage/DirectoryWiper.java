@@ -72,6 +72,7 @@ public final class DirectoryWiper {
       eraseStore(store);
     }
     eraseStore(path.resolve(DataDirectory.HUB_QUEUE_NAME));
+    eraseStore(path.resolve(DataDirectory.RELEASE_NAME));
     for (Path file : PrivateFiles.listFiles(path, OWN_FILES)) {
       eraseFile(file);
     }

@@ -21,6 +21,7 @@ public final class StoredNode implements Closeable {
   private final Clock clock;
   private final DirectoryLock lock;
   private final StoreFiles store;
+  private final ReleaseDirectory releases;
   private final Node node;
   private final boolean restored;
   private boolean restorePending;
@@ -32,7 +33,8 @@ public final class StoredNode implements Closeable {
       DirectoryLock lock,
       StoreFiles store,
       Clock clock,
-      NodeListener listener) {
+      NodeListener listener)
+      throws IOException {
     this.directory = directory;
     this.clock = clock;
     this.lock = lock;
@@ -40,6 +42,10 @@ public final class StoredNode implements Closeable {
     restored = store.isRestored();
     restorePending = restored && !store.isInMemory();
     node = openNode(createPlatform(store.getStorage(), clock, listener));
+    releases =
+        new ReleaseDirectory(
+            directory.getPath().resolve(DataDirectory.RELEASE_NAME), !store.isInMemory());
+    node.getReleases().attachStorage(releases, releases::hasSpace);
     // A failed first attempt deletes the reserve file, which frees space for the second.
     if (!tryFinishRestore()) {
       tryFinishRestore();
@@ -180,7 +186,8 @@ public final class StoredNode implements Closeable {
   @Override
   public void close() throws IOException {
     try (lock;
-        store) {
+        store;
+        releases) {
       if (!restorePending) {
         tryCloseNode();
         tryRenewMarker();

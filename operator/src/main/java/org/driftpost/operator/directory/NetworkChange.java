@@ -1,5 +1,8 @@
 package org.driftpost.operator.directory;
 
+import org.driftpost.core.network.AppRelease;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -48,6 +51,15 @@ public record NetworkChange(
         .skip(previous.network().getTextCodec().getNetworkTables().size())
         .forEach(
             table -> lines.add("Added a text table of " + table.getEncoded().length + " bytes."));
+    AppRelease release = findNewRelease();
+    if (release != null) {
+      lines.add(
+          "Released the app %s of %s bytes. Its certificate has the SHA-256 %s."
+              .formatted(
+                  release.getVersionName(),
+                  release.getLength(),
+                  HexFormat.of().formatHex(release.getCertificateHash())));
+    }
     for (RelayEntry relay : next.relays()) {
       RelayEntry old = previousEntries.get(relay.name());
       if (old == null) {
@@ -75,6 +87,12 @@ public record NetworkChange(
       lines.add("Your node moves to " + next.office() + "; --office names another village.");
     }
     return lines;
+  }
+
+  private @Nullable AppRelease findNewRelease() {
+    AppRelease before = previous.network().getAppRelease();
+    AppRelease after = next.network().getAppRelease();
+    return before != null && after != null && before.getId() == after.getId() ? null : after;
   }
 
   private void describeCourier(Courier old, Set<String> lines) {
@@ -147,6 +165,13 @@ public record NetworkChange(
               before.getZoneMap().getActiveZoneCount(),
               after.getZoneMap().getActiveZoneCount(),
               movedCount));
+    }
+    AppRelease release = findNewRelease();
+    AppRelease oldRelease = before.getAppRelease();
+    if (release != null && oldRelease != null && !release.hasSameCertificate(oldRelease)) {
+      risks.add(
+          "the APK has another signing key than release %s, so no phone that runs that will install it"
+              .formatted(oldRelease.getVersionName()));
     }
     if (before.getDesign() != after.getDesign()) {
       risks.add("the design becomes " + after.getDesign().name().toLowerCase(Locale.ROOT));

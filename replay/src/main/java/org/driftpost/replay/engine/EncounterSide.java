@@ -132,6 +132,7 @@ public final class EncounterSide {
         participant.handleEnd();
       }
       device.receiveMessages();
+      device.logReleaseCompletion();
       device.callNode(Node::releaseTables);
     }
   }

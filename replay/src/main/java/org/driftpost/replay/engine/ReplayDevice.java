@@ -20,6 +20,8 @@ import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.network.AppRelease;
+import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.policy.Policies;
@@ -56,6 +58,7 @@ public final class ReplayDevice {
   private final NodeSpec spec;
   private final CodeIssuer issuer;
   private final PositionSensors sensors;
+  private final ReleaseDisk releaseDisk;
   private @Nullable Node node;
 
   /** Null unless the node is running, and is a gateway or the hub. */
@@ -72,14 +75,38 @@ public final class ReplayDevice {
     sensors = new PositionSensors(settings, spec, state);
     disk = new SimulatedDisk(pool);
     log = new NodeLog(index);
+    releaseDisk = new ReleaseDisk(issuer.apk, log);
     observer = new NodeObserver(log, state, settings);
   }
 
   /** Creates the node at its home, with its channels. */
   void create() {
     node = createNode();
+    attachReleaseDisk(node);
+    seedRelease(node);
     openGatewayIfListed(node);
     new ChannelSetup(spec, settings).addChannels(node.getMessenger());
+  }
+
+  private void attachReleaseDisk(Node running) {
+    running.getReleases().attachStorage(releaseDisk, () -> true);
+  }
+
+  private void seedRelease(Node created) {
+    ReleaseSeeds seeds = settings.release();
+    if (seeds != null && seeds.isSeed(index)) {
+      created.updateNetwork(NetworkFile.decode(seeds.network()));
+      for (int segment = 0; segment < AppRelease.countSegments(issuer.apk.length); segment++) {
+        created.getReleases().importSegment(segment, AppRelease.copySegment(issuer.apk, segment));
+      }
+      logReleaseCompletion();
+    }
+  }
+
+  void logReleaseCompletion() {
+    if (releaseDisk.isComplete() && log.getUsage(Usage.RELEASE_COMPLETION) == 0) {
+      log.addUsage(Usage.RELEASE_COMPLETION, clock.getElapsedSeconds() + 1L);
+    }
   }
 
   Node createNode() {
@@ -300,6 +327,7 @@ public final class ReplayDevice {
     }
     try {
       Node opened = Node.open(createPlatform());
+      attachReleaseDisk(opened);
       opened.setMoving(false);
       if (role == Role.RELAY) {
         setHomePosition(opened);
@@ -332,6 +360,7 @@ public final class ReplayDevice {
     ByteBuf header = Unpooled.buffer();
     state.write(header);
     log.write(header);
+    releaseDisk.write(header);
     return ByteBufUtil.getBytes(header);
   }
 
@@ -339,6 +368,7 @@ public final class ReplayDevice {
     ByteBuf source = Unpooled.wrappedBuffer(snapshot);
     state.read(source);
     log.read(source);
+    releaseDisk.read(source);
     disk.readImage(ByteBuffer.wrap(snapshot).position(source.readerIndex()));
     boot();
   }

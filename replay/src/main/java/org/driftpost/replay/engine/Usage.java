@@ -12,7 +12,9 @@ public enum Usage {
   /** The frames that were sent, and those that arrived. */
   FRAME_BYTES,
   APPENDED_BYTES,
-  FILE_SYNCS;
+  FILE_SYNCS,
+  /** One more than the second at which the device had the whole release of the app, or 0. */
+  RELEASE_COMPLETION;
 
   public static Usage getAirtime(LinkType link) {
     return switch (link) {

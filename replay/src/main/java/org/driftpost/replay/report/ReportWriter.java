@@ -82,6 +82,7 @@ public final class ReportWriter {
     report.put("promise_violations", result.getViolationCount());
     result.getViolationTexts().forEach(report.putArray("violations")::add);
     delivery.addTo(report);
+    ReleaseFigures.addTo(report, scenario, result);
     new ResourceFigures(report, scenario, result).addAll();
     new TimingFigures(result.getTiming())
         .addTo(report.putObject("timing"), System.nanoTime() - startNanos);

@@ -39,6 +39,10 @@ final class TextSummary {
           report.path("stopped_at_s").asInt() / 3600);
     }
     addDelivery(report, output);
+    if (report.has("release")) {
+      output.format(
+          "Phones with the whole release: %s\n", formatShare(report.at("/release/complete_share")));
+    }
     String radio = Figures.formatRadioName(report);
     output.format("Airtime per phone and day: %s %s", radio, fillTemplate(report, COSTS));
     for (Map.Entry<String, JsonNode> metric : report.path("privacy").properties()) {

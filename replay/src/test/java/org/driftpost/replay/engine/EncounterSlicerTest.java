@@ -84,7 +84,7 @@ class EncounterSlicerTest {
         new ScenarioSettings(
             "test", 1_000, 1_000, 0, 1_000, Map.of(LinkType.RADIO, link, LinkType.WIFI, link));
     RunSettings settings =
-        new RunSettings(scenario, 4, new byte[0], 1, 3_600, DeviceOptions.DEFAULT, List.of());
+        new RunSettings(scenario, 4, new byte[0], 1, 3_600, DeviceOptions.DEFAULT, List.of(), null);
     ArrayDeque<EncounterRow> remaining = new ArrayDeque<>(List.of(rows));
     RowReader<EncounterRow> reader =
         new RowReader<>(() -> {}) {

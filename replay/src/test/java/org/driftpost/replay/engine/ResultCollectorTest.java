@@ -105,7 +105,7 @@ class ResultCollectorTest {
     logs.get(0).get(Table.SENT).add(MESSAGE_ID, NodeLog.pack(7, 1), NodeLog.pack(TEXT_HASH, 100));
     ScenarioSettings scenario = new ScenarioSettings("test", 2_000, 1_000, 0, 2_000, Map.of());
     return ResultCollector.collect(
-        new RunSettings(scenario, logs.size(), new byte[0], 1, 3_600, devices, List.of()),
+        new RunSettings(scenario, logs.size(), new byte[0], 1, 3_600, devices, List.of(), null),
         logs.stream().map(ResultCollectorTest::copyLog).toList());
   }
 

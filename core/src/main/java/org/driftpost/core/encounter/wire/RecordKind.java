@@ -40,6 +40,9 @@ public final class RecordKind {
   public static final byte SIGNATURE = 32;
   public static final byte QUERY = 33;
 
+  /** A record of the transfer of the app's release. */
+  public static final byte RELEASE = 34;
+
   /** Extension i has the kind {@code FIRST_EXTENSION + i}. Unknown kinds are ignored. */
   public static final byte FIRST_EXTENSION = 64;
 

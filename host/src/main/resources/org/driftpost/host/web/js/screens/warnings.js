@@ -11,7 +11,7 @@ import { createLiveScreen } from '../widgets/layout.js';
 
 const CLOCK_TOLERANCE_MILLIS = 60000;
 const STORAGE_KEY = 'dismissedWarnings';
-// The owner can do nothing more about these, so they can leave the conversation list.
+// The owner can do nothing more about these, or may postpone them, so they can leave the conversation list.
 const DISMISSIBLE_CODES = [
   'ad_hoc_network',
   'courier_suggested',
@@ -19,6 +19,7 @@ const DISMISSIBLE_CODES = [
   'records_undecodable',
   'restored',
   'storage_damaged',
+  'update_ready',
 ];
 
 function confirmClock() {
@@ -37,6 +38,7 @@ const POSITION_STEP = ['position.title', () => openScreen('position')];
 const ENROLLMENT_STEP = ['enrollment.title', () => openScreen('enrollment')];
 const APP_STEP = ['menu.app', () => callSlowApi('POST', '/app/settings')];
 const STEPS_BY_CODE = {
+  update_ready: ['update.install', () => callSlowApi('POST', '/app/update')],
   clock_untrusted: CLOCK_STEP,
   clock_differs: CLOCK_STEP,
   zone_unknown: POSITION_STEP,
@@ -72,7 +74,7 @@ export function getWarningTitleKey(code) {
 }
 
 function createWarning({ code, message, isApp, isOpen }) {
-  const step = isApp ? APP_STEP : STEPS_BY_CODE[code];
+  const step = STEPS_BY_CODE[code] || (isApp && APP_STEP);
   const dismissWarning = () => {
     writeDismissedCodes([...readDismissedCodes(), code]);
     return refreshStore();
