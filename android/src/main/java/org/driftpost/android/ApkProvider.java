@@ -1,6 +1,5 @@
 package org.driftpost.android;
 
-import java.util.Arrays;
 import android.content.ContentProvider;
 import android.content.ContentValues;
 import android.content.Context;
@@ -15,6 +14,7 @@ import java.io.FileNotFoundException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.Arrays;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.jspecify.annotations.Nullable;

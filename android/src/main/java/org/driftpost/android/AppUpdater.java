@@ -96,7 +96,9 @@ public final class AppUpdater {
   /** The network file's word counts for nothing here: Android parses and verifies the APK. */
   private boolean isUpdateOf(PackageInfo installed, File file) {
     PackageInfo update =
-        context.getPackageManager().getPackageArchiveInfo(file.getPath(), PackageManager.GET_SIGNATURES);
+        context
+            .getPackageManager()
+            .getPackageArchiveInfo(file.getPath(), PackageManager.GET_SIGNATURES);
     return update != null
         && installed.packageName.equals(update.packageName)
         && update.versionCode > installed.versionCode

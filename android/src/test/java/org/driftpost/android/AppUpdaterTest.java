@@ -40,7 +40,8 @@ public class AppUpdaterTest {
   @Before
   public void describeInstalledApp() {
     new Random(1).nextBytes(apk);
-    PackageInfo installed = packages.getInternalMutablePackageInfo(getApplication().getPackageName());
+    PackageInfo installed =
+        packages.getInternalMutablePackageInfo(getApplication().getPackageName());
     installed.versionCode = INSTALLED_VERSION;
     installed.signatures = new Signature[] {new Signature(INSTALLED_KEY)};
     phones.grantLocation();
@@ -83,7 +84,12 @@ public class AppUpdaterTest {
 
     InstalledApp phone = addPhone("worker", INSTALLED_VERSION);
 
-    assertThat(phone.getApp().controller.submit(node -> node.callReleases(ReleaseStore::isComplete)).join())
+    assertThat(
+            phone
+                .getApp()
+                .controller
+                .submit(node -> node.callReleases(ReleaseStore::isComplete))
+                .join())
         .isTrue();
     assertThat(listWarnings(phone)).doesNotContain("update_ready");
   }
@@ -110,7 +116,8 @@ public class AppUpdaterTest {
   /** Adds a phone whose network file names {@link #apk} as {@code versionCode}. */
   private InstalledApp addPhone(String name, int versionCode) throws IOException {
     NetworkBuilder network =
-        TestValley.createBuilder().setAppRelease(AppRelease.create(apk, versionCode, "next", new byte[0]));
+        TestValley.createBuilder()
+            .setAppRelease(AppRelease.create(apk, versionCode, "next", new byte[0]));
     String code =
         TestValley.createAuthority(network)
             .issueVillageCode(TestValley.getPosition(TestValley.HOME_LONGITUDE))

@@ -21,7 +21,9 @@ import org.driftpost.android.node.PhoneNode;
 import org.driftpost.host.api.Json;
 import org.driftpost.host.api.PageBridge.Response;
 
-/** Posts the notifications. Running it updates those for messages, alarms and updates. Thread-safe. */
+/**
+ * Posts the notifications. Running it updates those for messages, alarms and updates. Thread-safe.
+ */
 public final class Notifier implements Runnable {
   static final int SERVICE_ID = 1;
   static final int MESSAGES_ID = 2;

@@ -1,9 +1,5 @@
 package org.driftpost.android.node;
 
-import org.driftpost.core.release.ReleaseStore;
-import java.util.function.Function;
-import java.util.Collections;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -11,11 +7,14 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.text.Normalizer;
+import java.util.Collections;
+import java.util.function.Function;
 import org.driftpost.core.Node;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.Clock;
+import org.driftpost.core.release.ReleaseStore;
 import org.driftpost.host.api.ApiHost;
 import org.driftpost.host.api.ChangeListener;
 import org.driftpost.host.api.NodeApi;
@@ -27,6 +26,7 @@ import org.driftpost.host.storage.Backup;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.KeyWrapper;
 import org.driftpost.host.storage.StoredNode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The phone's open node, on the same event loop and API handlers as a daemon's. It uses no Android
@@ -111,8 +111,11 @@ public final class PhoneNode implements Closeable {
   }
 
   /** Runs {@code action} on the node's thread. */
-  public <T extends @Nullable Object> T callReleases(Function<ReleaseStore, T> action) throws IOException {
-    return loop.call(() -> Collections.singletonList(action.apply(storedNode.getNode().getReleases()))).get(0);
+  public <T extends @Nullable Object> T callReleases(Function<ReleaseStore, T> action)
+      throws IOException {
+    return loop.call(
+            () -> Collections.singletonList(action.apply(storedNode.getNode().getReleases())))
+        .get(0);
   }
 
   public void writeBackup(OutputStream output, String passphrase) throws IOException {

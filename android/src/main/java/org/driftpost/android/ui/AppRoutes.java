@@ -1,6 +1,5 @@
 package org.driftpost.android.ui;
 
-import org.driftpost.android.ApkProvider;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.driftpost.android.ApkProvider;
 import org.driftpost.android.R;
 import org.driftpost.android.Requirement;
 import org.driftpost.android.background.PositionTracker;

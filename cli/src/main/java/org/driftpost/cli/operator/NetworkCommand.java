@@ -1,6 +1,5 @@
 package org.driftpost.cli.operator;
 
-import org.driftpost.core.network.AppRelease;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.driftpost.host.api.Json.createObject;
 
@@ -18,6 +17,7 @@ import org.driftpost.cli.node.NewSecretOptions;
 import org.driftpost.cli.node.NodeSession;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.network.AppRelease;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.operator.directory.NetworkDirectory;
@@ -141,7 +141,8 @@ public final class NetworkCommand extends OperatorSupport {
           "Sign the app's next version into the network file. Both spread from your node, and phones offer to install it.")
   void releaseApp(
       @Mixin UpdateSigner signer,
-      @Parameters(paramLabel = "APK", description = "Signed with the installed app's key.") Path path)
+      @Parameters(paramLabel = "APK", description = "Signed with the installed app's key.")
+          Path path)
       throws IOException {
     ApkFile apk = ApkFile.read(path);
     AppRelease release = apk.describeRelease();
@@ -158,7 +159,8 @@ public final class NetworkCommand extends OperatorSupport {
       description = "Give a node the released APK by hand, so that it passes it to phones nearby.")
   void seedApp(
       @Mixin NodeSession node,
-      @Parameters(paramLabel = "APK", description = "The file that the operator has released.") Path path)
+      @Parameters(paramLabel = "APK", description = "The file that the operator has released.")
+          Path path)
       throws IOException {
     JsonNode release = ApkFile.read(path).importInto(node::execute);
     node.printFields(release, "The node has the app %s.", "version");

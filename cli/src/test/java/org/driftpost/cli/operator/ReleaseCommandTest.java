@@ -35,7 +35,8 @@ class ReleaseCommandTest {
   static void createKeys() throws Exception {
     String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
     for (String name : new String[] {"first", "second"}) {
-      String options = "-genkeypair -keyalg EC -alias key -storepass %s -dname CN=%s -keystore %2$s";
+      String options =
+          "-genkeypair -keyalg EC -alias key -storepass %s -dname CN=%s -keystore %2$s";
       ProcessBuilder builder = new ProcessBuilder(options.formatted(PASSWORD, name).split(" "));
       builder.command().add(0, keytool);
       assertThat(builder.directory(keys.toFile()).start().waitFor()).isZero();

@@ -260,7 +260,11 @@ class WorkerLinkInvariantTest {
       List<byte[]> secondHalf = markers.subList(MARKER_COUNT / 2, MARKER_COUNT);
       List<Supplier<ScriptedPeer>> probes =
           List.of(
-              () -> createStranger(TestLink.WIFI).probe(markers).addRecord(createReleaseRequest()).addRecord(new byte[] {RecordKind.END}),
+              () ->
+                  createStranger(TestLink.WIFI)
+                      .probe(markers)
+                      .addRecord(createReleaseRequest())
+                      .addRecord(new byte[] {RecordKind.END}),
               () -> createStranger(TestLink.WIFI).offer(firstHalf.subList(0, 15), 4),
               () -> createStranger(TestLink.RADIO).sendCopies(firstHalf.subList(15, 30), 0.5f),
               () -> createStranger(TestLink.RADIO).acceptBatches().probe(markers),

@@ -1,19 +1,19 @@
 package org.driftpost.host.api;
 
-import org.driftpost.core.network.AppRelease;
-import java.util.Objects;
 import static org.driftpost.host.api.JsonViews.formatTime;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Objects;
 import org.driftpost.core.Node;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Trip;
 import org.driftpost.core.model.UsageLimits;
+import org.driftpost.core.network.AppRelease;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.time.NodeClock;
 

@@ -1,7 +1,5 @@
 package org.driftpost.host.api;
 
-import org.driftpost.core.release.ReleaseStore;
-import org.driftpost.core.network.AppRelease;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -24,7 +22,9 @@ import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.keys.EnrollmentStatus;
 import org.driftpost.core.model.Trip;
+import org.driftpost.core.network.AppRelease;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.release.ReleaseStore;
 import org.jspecify.annotations.Nullable;
 
 /** How the API shows the node's values. */

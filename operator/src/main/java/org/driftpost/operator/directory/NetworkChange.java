@@ -1,10 +1,8 @@
 package org.driftpost.operator.directory;
 
-import org.driftpost.core.network.AppRelease;
-import java.util.HexFormat;
-import org.jspecify.annotations.Nullable;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -12,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.driftpost.core.model.Position;
+import org.driftpost.core.network.AppRelease;
 import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
@@ -19,6 +18,7 @@ import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.text.NetworkTable;
 import org.driftpost.operator.plan.NameList;
 import org.driftpost.operator.plan.RelayRow;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A signed update that is not yet published, and how it differs from the previous file.
