@@ -40,7 +40,7 @@ final class ReleaseDisk implements Storage {
   @Override
   public long getSize(String name) throws IOException {
     int start = getOffset(name);
-    return getEnd(start) - start;
+    return (long) getEnd(start) - start;
   }
 
   @Override
