@@ -49,7 +49,12 @@ public final class AlarmCommand {
         names == null && !clears
             ? node.execute(Route.LIST_ALARMS).path("recipients")
             : node.execute(Route.SET_ALARM_RECIPIENTS, request);
-    recipients.forEach(contact -> node.printFields(contact, "%s", "name"));
+    for (JsonNode contact : recipients) {
+      node.printFields(contact, "%s", "name");
+      if (!contact.path("reachable").asBoolean()) {
+        node.printDiagnostic("No alarm can leave now for: " + OutputLines.formatContact(contact));
+      }
+    }
   }
 
   @Command(
@@ -64,11 +69,20 @@ public final class AlarmCommand {
         createObject().put("text", text).put("idempotency_key", UUID.randomUUID().toString());
     position.addParameters(request);
     JsonNode result = node.execute(Route.RAISE_ALARM, request);
-    result.path("sent").forEach(message -> node.printFields(message, "%s  %s", "id", "to"));
+    boolean isComplete = result.path("refused").isEmpty();
+    for (JsonNode message : result.path("sent")) {
+      node.printFields(message, "%s  %s", "id", "to");
+      if (!message.path("reachable").asBoolean()) {
+        isComplete = false;
+        node.printDiagnostic(
+            OutputLines.formatFields(
+                message, "%s: the alarm waits; 'contact list' says why", "to"));
+      }
+    }
     for (JsonNode refusal : result.path("refused")) {
       node.printDiagnostic(OutputLines.formatFields(refusal, "%s: %s", "to", "error"));
     }
-    return result.path("refused").isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+    return isComplete ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
   @Command(

@@ -65,6 +65,17 @@ class MessageCommandsTest {
   }
 
   @Test
+  void alarmThatHasToWaitIsReportedBeforehandAndWhenItIsRaised() throws Exception {
+    a.run("invite", "create", "c");
+
+    assertThat(a.tryRun("alarm", "recipients", "b", "c").err())
+        .contains("No alarm can leave now for: c")
+        .doesNotContain("for: b");
+    a.checkFailure(1, "c: the alarm waits", "alarm", "raise", "help");
+    assertThat(a.listField("to", "outbox")).containsExactly("b", "c");
+  }
+
+  @Test
   void positionNeedsAnAlarmAndARepeatedKeySendsOneAlarm() throws Exception {
     a.checkFailure(2, "--position needs --alarm", "send", "b", "x", "--position=1,2");
     a.checkFailure(1, "from -90 to 90", "send", "b", "x", "--alarm", "--position=91,2");

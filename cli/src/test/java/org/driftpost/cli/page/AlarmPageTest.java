@@ -45,6 +45,21 @@ class AlarmPageTest extends PageFixture {
   }
 
   @Test
+  void recipientWhomNoAlarmCanReachIsNamedBeforehandAndAfterTheLongPress() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    nurse.getCommands().run("invite", "create", "Clinic");
+    nurse.execute(Route.SET_ALARM_RECIPIENTS, "names", List.of("Clinic"));
+    page.open(nurse);
+    page.tapButtons("alarm.title");
+    page.waitForText("[data-key='alarm.unreachable']", "Invited, no answer yet");
+    page.tapButtons("action.back");
+
+    page.holdUntil(BELL, () -> !page.listTexts("#toast").isEmpty());
+
+    page.waitForText("#toast", "No alarm can go to Clinic now.");
+  }
+
+  @Test
   void receivedAlarmSoundsAndStaysAboveEveryScreenUntilItIsAcknowledged() throws Exception {
     TestPhone clinic = startPhone("Clinic");
     TestPhone nurse = startContact(clinic, "Nurse");

@@ -233,6 +233,23 @@ class AlarmTest extends GroupFixture {
   }
 
   @Test
+  void fullStoreStillSendsAnAcknowledgment() {
+    alice = new TestEndpoint(clock, NETWORK, 1, 200_000);
+    endpoints.set(0, alice);
+    bob = addContact("bob");
+    long id = bob.getMessenger().sendAlarm("alice", new byte[1], TTL_SECONDS, null, ALARM);
+    alice.fetch(bob.takeEnvelopes());
+    alice.takeEnvelopes();
+    int[] count = {0};
+    repeatUntilRefused(() -> alice.getMessenger().createInvitation("worker " + count[0]++));
+
+    alice.getMessenger().acknowledgeAlarm(id);
+    bob.fetch(alice.takeEnvelopes());
+
+    assertThat(bob.getMessenger().listSentAlarms().get(0).acknowledgedCount()).isOne();
+  }
+
+  @Test
   void alarmPassesFirstInADirectExchange() {
     bob = addContact("bob");
     alice.bytesPerSecond = bob.bytesPerSecond = 3000;

@@ -63,7 +63,9 @@ record AlarmHandlers(Messenger messenger, Parameters parameters) {
         () -> {
           for (Contact recipient : recipients) {
             try {
-              sent.add(sendAlarm(recipient, Messenger.DEFAULT_TTL_SECONDS));
+              sent.add(
+                  sendAlarm(recipient, Messenger.DEFAULT_TTL_SECONDS)
+                      .put("reachable", recipient.isReachable()));
             } catch (RefusedException refusal) {
               refusals.add(refusal);
               refused.add(ApiError.convertException(refusal).toJson().put("to", recipient.name()));
@@ -105,6 +107,8 @@ record AlarmHandlers(Messenger messenger, Parameters parameters) {
   }
 
   private ArrayNode listRecipients() {
-    return toArray(messenger.listAlarmRecipients(), JsonViews::toJson);
+    return toArray(
+        messenger.listAlarmRecipients(),
+        contact -> JsonViews.toJson(contact).put("reachable", contact.isReachable()));
   }
 }

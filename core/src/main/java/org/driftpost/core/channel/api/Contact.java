@@ -35,6 +35,13 @@ public record Contact(
     @Nullable Group group,
     @Nullable String staffId,
     boolean isOffice) {
+  /** Returns whether a new message would leave now, and neither wait nor be refused. */
+  public boolean isReachable() {
+    return state == State.ESTABLISHED
+        && (problem == null || problem == Problem.UNANSWERED || problem == Problem.DEPARTED)
+        && (group == null || group.membership() == Membership.ACTIVE);
+  }
+
   /**
    * Marks a contact as a team or an announcement list.
    *

@@ -133,7 +133,10 @@ record AlarmAcknowledgments(
 
   private static Item createItem(InboxEntry entry) {
     return new Item(
-        Packet.computeNoticeId(encode(entry)), 0, getEndSeconds(entry), Item.Kind.NOTICE);
+        Packet.computeNoticeId(encode(entry)),
+        0,
+        getEndSeconds(entry),
+        Item.Kind.ALARM_ACKNOWLEDGMENT);
   }
 
   /** By then the author has erased the alarm, with the default retention. */

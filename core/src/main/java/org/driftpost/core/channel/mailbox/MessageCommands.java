@@ -184,7 +184,7 @@ public record MessageCommands(
 
   public static RefusedException createUnknownMessage(long messageId) {
     return new RefusedException(
-        "unknown_message", "there is no message with the ID " + Long.toHexString(messageId));
+        "unknown_message", String.format("there is no message with the ID %016x", messageId));
   }
 
   private Outbox.Row getRow(long messageId) {

@@ -105,7 +105,9 @@ public final class BundleSealer {
     store.commitIfStagingIsFull();
     int recordBytes = RecordStore.getRecordBytes(Transmission.TYPICAL_BYTES);
     int reserveBytes =
-        bundle.getLast().transmission().isUrgent() ? 0 : Dispatcher.ALARM_RESERVE_BYTES;
+        bundle.getLast().transmission().item.kind().mayUseAlarmReserve()
+            ? 0
+            : Dispatcher.ALARM_RESERVE_BYTES;
     if (!sealer.canSend(
         chain, bundle.destinations, (bundle.entries.size() - 1) * recordBytes + reserveBytes)) {
       return false;

@@ -22,10 +22,16 @@ public record Item(long id, int revision, long endSeconds, Kind kind) {
     /** A device that has been silent for a week, and has no message due, gets one at a time. */
     NOTICE,
     /** A notice that cuts a device off. It is never throttled, and may exceed the share. */
-    EXCLUSION;
+    EXCLUSION,
+    /** As an exclusion, and it may use the store's reserve for alarms. */
+    ALARM_ACKNOWLEDGMENT;
 
     public boolean isMessage() {
-      return this != NOTICE && this != EXCLUSION;
+      return this == MESSAGE || this == URGENT_MESSAGE || this == LIST_COPY;
+    }
+
+    boolean mayUseAlarmReserve() {
+      return this == URGENT_MESSAGE || this == ALARM_ACKNOWLEDGMENT;
     }
   }
 

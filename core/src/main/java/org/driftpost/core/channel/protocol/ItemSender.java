@@ -210,7 +210,7 @@ public final class ItemSender {
       int usedCount = transmissions.getSharedCount() + newCount;
       return switch (transmission.item.kind()) {
         case MESSAGE, URGENT_MESSAGE -> true;
-        case EXCLUSION -> usedCount < share * EXCLUSION_SHARE_FACTOR;
+        case EXCLUSION, ALARM_ACKNOWLEDGMENT -> usedCount < share * EXCLUSION_SHARE_FACTOR;
         case LIST_COPY, NOTICE ->
             queue.sharedCount + newCount == 0
                 ? usedCount < share

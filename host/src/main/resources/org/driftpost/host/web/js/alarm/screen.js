@@ -2,7 +2,7 @@
 
 import { IS_APP, callSlowApi } from '../api/client.js';
 import { ApiError, describeError } from '../api/errors.js';
-import { canWriteTo, getStateKey, isReadOnlyList } from '../chat/states.js';
+import { canWriteTo, getCondition, getStateKey, isReadOnlyList } from '../chat/states.js';
 import { createElement } from '../dom.js';
 import { formatDayAndTime, translate } from '../i18n.js';
 import { goBack, openScreen, openTopScreen } from '../router.js';
@@ -31,7 +31,8 @@ const joinNames = (names) => names.join(', ');
 async function raiseAlarm(parameters) {
   const { sent, refused } = await callSlowApi('POST', IS_APP ? '/app/alarm' : '/v1/alarms', parameters);
   await refreshStore();
-  const [key, results] = refused.length > 0 ? ['alarm.refused', refused] : ['alarm.raised', sent];
+  const failed = [...refused, ...sent.filter(({ reachable }) => reachable === false)];
+  const [key, results] = failed.length > 0 ? ['alarm.unreachable', failed] : ['alarm.raised', sent];
   showToast(translate(key, { names: joinNames(results.map(({ to }) => to)) }));
 }
 
@@ -89,7 +90,16 @@ function createSentItem(alarm) {
   });
 }
 
-function createBody({ names, sent }) {
+function createUnreachableItem(contact) {
+  return createMenuItem('alarm.unreachable', 'warning', () => openTopScreen('chat', contact.contact_id), {
+    values: { names: contact.name },
+    detail: translate(`contact.${getCondition(contact)}`),
+    isDanger: true,
+  });
+}
+
+function createBody({ recipients, sent }) {
+  const names = recipients.map(({ name }) => name);
   return [
     createParagraph(IS_APP ? 'alarm.help.app' : 'alarm.help'),
     createElement(
@@ -98,6 +108,7 @@ function createBody({ names, sent }) {
       createMenuItem('alarm.recipients', 'people', () => openScreen('alarm-recipients'), {
         detail: joinNames(names) || translate('alarm.recipients.none'),
       }),
+      recipients.filter(({ reachable }) => !reachable).map(createUnreachableItem),
     ),
     names.length > 0 &&
       createElement(
@@ -111,7 +122,7 @@ function createBody({ names, sent }) {
 
 export function createAlarmScreen() {
   const selectValue = () => ({
-    names: getAlarms().recipients.map(({ name }) => name),
+    recipients: getAlarms().recipients,
     sent: getAlarms().sent,
   });
   return createLiveScreen(translate('alarm.title'), selectValue, createBody);
