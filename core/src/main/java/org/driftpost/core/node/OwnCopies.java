@@ -86,7 +86,7 @@ final class OwnCopies implements Carrier {
     int slot = copies.addAuthored(envelope, count);
     if (slot != CopyIndex.ABSENT) {
       CopyIndex index = copies.getCopies(Label.PRIVATE);
-      index.setWeight(slot, copy.weight());
+      index.setWeight(slot, copy.getWeight(index.getZone(slot)));
       index.setFlag(slot, CopyIndex.CONTROL, control);
       index.setFlag(slot, CopyIndex.URGENT, priority == Priority.URGENT);
     }
@@ -104,7 +104,10 @@ final class OwnCopies implements Carrier {
     index.setFlag(slot, CopyIndex.URGENT, priority == Priority.URGENT);
     if (copies.isUnsent(index, slot)) {
       index.setWeight(
-          slot, Math.max(index.getWeight(slot), policy.getCopyRules().message().weight()));
+          slot,
+          Math.max(
+              index.getWeight(slot),
+              policy.getCopyRules().message().getWeight(index.getZone(slot))));
     }
     return true;
   }

@@ -1,5 +1,7 @@
 package org.driftpost.core.policy;
 
+import java.util.function.IntToDoubleFunction;
+
 /**
  * The constants of a design for the copies that a node creates and keeps.
  *
@@ -11,5 +13,9 @@ package org.driftpost.core.policy;
 public record CopyRules(
     boolean caching, NewCopy message, NewCopy control, int countCap, int meanVaccineDelaySeconds) {
   /** A new envelope. An {@code adjusted} count is changed secretly, so that it marks no author. */
-  public record NewCopy(int count, boolean adjusted, float weight) {}
+  public record NewCopy(int count, boolean adjusted, IntToDoubleFunction weightsByZone) {
+    public float getWeight(int destination) {
+      return (float) weightsByZone.applyAsDouble(destination);
+    }
+  }
 }

@@ -17,7 +17,8 @@ record SprayPolicy(CopyStore copies, CountedEviction eviction, int initialCount)
 
   @Override
   public CopyRules getCopyRules() {
-    CopyRules.NewCopy copy = new CopyRules.NewCopy(initialCount, /* adjusted= */ false, 1);
+    CopyRules.NewCopy copy =
+        new CopyRules.NewCopy(initialCount, /* adjusted= */ false, destination -> 1);
     return new CopyRules(/* caching= */ false, copy, copy, HandoffLedger.MAX_GIVEN_COUNT, 0);
   }
 

@@ -5,13 +5,16 @@ import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.Weight;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.routing.RouteTable;
 
 /** Changes weights for what time and the node's own movement say about an envelope's rarity. */
 final class WeightAging {
   static final int SWEEP_HOURS = 2;
 
-  /** An author raises its message to this weight again until a relay is known to have it. */
-  static final float MESSAGE_WEIGHT = 15;
+  private static final float MESSAGE_WEIGHT = 15;
+
+  /** A message that stays in its zone needs few copies, and more would delay those in transit. */
+  private static final float LOCAL_MESSAGE_WEIGHT = 2;
 
   static final float CONTROL_WEIGHT = 0.22f;
 
@@ -33,6 +36,18 @@ final class WeightAging {
 
   private WeightAging() {}
 
+  /** Returns the first weight, which an author restores until a relay has its message. */
+  static float getMessageWeight(RouteTable routes, int zone, int destination) {
+    return destination == zone && routes.getZoneCount() > 1
+        ? Math.min(MESSAGE_WEIGHT, LOCAL_MESSAGE_WEIGHT * getZoneScale(routes, zone))
+        : MESSAGE_WEIGHT;
+  }
+
+  private static float getZoneScale(RouteTable routes, int zone) {
+    double ratio = Math.max(1, routes.getPopulation(zone) / REFERENCE_POPULATION);
+    return (float) StrictMath.pow(ratio, POPULATION_EXPONENT);
+  }
+
   /** Applies {@link #SWEEP_HOURS} of time. */
   static void sweep(CopyStore copies, Valuation here) {
     CopyIndex index = copies.getCopies(Label.PRIVATE);
@@ -40,7 +55,7 @@ final class WeightAging {
       if (index.hasFlag(slot, CopyIndex.AUTHORED)
           && !index.hasFlag(slot, CopyIndex.AT_RELAY | CopyIndex.CONTROL)
           && !here.isAhead(index, slot)) {
-        index.setWeight(slot, MESSAGE_WEIGHT);
+        index.setWeight(slot, getMessageWeight(here.routes, here.zone, index.getZone(slot)));
       }
     }
     for (Label label : Label.VALUES) {
@@ -56,9 +71,7 @@ final class WeightAging {
    * detour keeps the weight, since most travellers come back.
    */
   static void renewPrivate(CopyStore copies, float[] costsBefore, Valuation here) {
-    int population = here.routes.getPopulation(here.zone);
-    float zoneScale =
-        (float) StrictMath.pow(Math.max(1, population / REFERENCE_POPULATION), POPULATION_EXPONENT);
+    float zoneScale = getZoneScale(here.routes, here.zone);
     CopyIndex index = copies.getCopies(Label.PRIVATE);
     for (int slot = 0; slot < index.getSize(); slot++) {
       int destination = index.getZone(slot);

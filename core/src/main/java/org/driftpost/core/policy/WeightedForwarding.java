@@ -34,6 +34,13 @@ record WeightedForwarding(
   /** The part of an offered weight that moves to a peer that already holds the envelope. */
   private static final float MERGED_SHARE = 2 / 3f;
 
+  /**
+   * A visitor without the zone key passes each copy to few residents, and no later offer adds to
+   * their weights. So each gets the copy's whole weight, of which the visitor loses only this
+   * share.
+   */
+  private static final float UNLOADED_SHARE = 0.35f;
+
   private static final float ANNOUNCEMENT_ENTRY_BYTES = 1.6f;
 
   private static final float QUERY_VALUE_BYTES = 2.2f;
@@ -119,9 +126,14 @@ record WeightedForwarding(
   @Override
   public Share getShare(CopyIndex index, int slot) {
     return new Share(
-        index.getWeight(slot) / 2,
+        index.getWeight(slot) * (isUnloading() ? 1 : 0.5f),
         index.hasFlag(slot, CopyIndex.AT_RELAY),
         index.hasFlag(slot, CopyIndex.URGENT) && showsUrgency());
+  }
+
+  /** Returns whether this node lacks the zone key, and gives its copies to a resident. */
+  private boolean isUnloading() {
+    return disclosure.carriedCopies() && peer.kind() == Claim.Kind.WITHHELD;
   }
 
   /**
@@ -138,10 +150,7 @@ record WeightedForwarding(
 
   @Override
   public void handleSent(CopyIndex index, int slot, Share share) {
-    // A station meets many phones, and keeps its weight for those that take the copy further.
-    float utility = peerUtilities.getUtility(index.getZone(slot)) / Utilities.STATION_UTILITY;
-    boolean station = own.kind() == Claim.Kind.STATION;
-    giveWeight(index, slot, share.weight() * (station ? Math.min(1, utility) : 1));
+    giveWeight(index, slot, share.weight() * getDeductedShare(index.getZone(slot)));
     index.setBackoff(slot, 0);
     if (!disclosure.carriedCopies()) {
       disclosedAddresses.add(index.getAddress(slot));
@@ -150,7 +159,16 @@ record WeightedForwarding(
 
   @Override
   public void handleDeclined(CopyIndex index, int slot, float weight) {
-    index.setWeight(slot, index.getWeight(slot) + weight);
+    index.setWeight(slot, index.getWeight(slot) + weight * getDeductedShare(index.getZone(slot)));
+  }
+
+  /** Returns the part of a sent weight that this node's copy loses. */
+  private float getDeductedShare(int destination) {
+    if (own.kind() == Claim.Kind.STATION) {
+      // A station meets many phones, and keeps its weight for those that take the copy further.
+      return Math.min(1, peerUtilities.getUtility(destination) / Utilities.STATION_UTILITY);
+    }
+    return isUnloading() ? UNLOADED_SHARE : 1;
   }
 
   @Override

@@ -64,9 +64,14 @@ final class ZonedPolicy implements RoutingPolicy {
     int count = network.getInt(Setting.COUNTED_COPIES);
     int delaySeconds = network.getInt(Setting.PRIVACY_DELAY_SECONDS) / VACCINE_DELAY_DIVISOR;
     CopyRules.NewCopy message =
-        new CopyRules.NewCopy(count, /* adjusted= */ true, WeightAging.MESSAGE_WEIGHT);
+        new CopyRules.NewCopy(
+            count,
+            /* adjusted= */ true,
+            destination ->
+                WeightAging.getMessageWeight(
+                    movement.getRoutes(), movement.getCurrentZone(), destination));
     CopyRules.NewCopy control =
-        new CopyRules.NewCopy(1, /* adjusted= */ true, WeightAging.CONTROL_WEIGHT);
+        new CopyRules.NewCopy(1, /* adjusted= */ true, destination -> WeightAging.CONTROL_WEIGHT);
     rules = new CopyRules(/* caching= */ true, message, control, 2 * count, delaySeconds);
     custody = new GatewayCustody(copies, movement, keyring, platform.clock());
     cacheBudget =
