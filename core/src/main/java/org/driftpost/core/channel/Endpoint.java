@@ -1,12 +1,10 @@
 package org.driftpost.core.channel;
 
-import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.api.Messenger;
@@ -75,11 +73,11 @@ import org.driftpost.core.time.NodeClock;
 
 /** The end-to-end layer, as the node and its encounters see it. Not thread-safe. */
 public final class Endpoint {
-  private static final int MAX_RECEIVING_ZONES = 4;
 
   // Tests read the fields without a modifier.
   final Channels channels;
   final AddressTable addresses;
+  final ZoneResolver zones;
   final PacketBuilder packets;
   final Receiver receiver;
   final Dispatcher dispatcher;
@@ -111,7 +109,7 @@ public final class Endpoint {
     suspensions = new Suspensions(records);
     channels = new Channels(store, changes, suspensions);
     Identity identity = new Identity(store, create, () -> channels.recoverPrivateKey(random));
-    ZoneResolver zones = new ZoneResolver(policy, network.getZoneMap(), carrier, this::isOperator);
+    zones = new ZoneResolver(policy, network.getZoneMap(), carrier, this::isOperator);
     Timeouts timeouts = new Timeouts(policy, clock, random, zones);
     Handshaker handshaker = new Handshaker(channels, identity, clock, random, zones);
     Devices devices = new Devices(channels, identity, random, zones, handshaker);
@@ -379,25 +377,15 @@ public final class Endpoint {
     }
   }
 
-  /** Appends the zones that contacts may still address to this node, the likeliest first. */
-  public void collectReceivingZones(IntArrayList receivingZones) {
-    addresses.collectZones(MAX_RECEIVING_ZONES, receivingZones);
-  }
-
-  /** Appends the expected addresses of announcement lists, which must never be requested. */
-  public void collectListAddresses(LongArrayList expected) {
-    addresses.collectListed(expected);
-  }
-
   /**
-   * Appends the expected addresses that pass {@code isCarried}: of all, or of those that are new
-   * since the last call.
+   * Appends the expected addresses of {@code carried}: all, or those that are new since the last
+   * call.
    */
   public void collectCarriedAddresses(
-      boolean isFullScan, LongPredicate isCarried, LongArrayList carried) {
+      boolean isFullScan, AddressTable.Carried carried, LongArrayList expected) {
     reconciler.runDeferredTasks();
     if (reconciler.isReady()) {
-      addresses.collectCarried(isFullScan, isCarried, carried);
+      addresses.collectCarried(isFullScan, carried, expected);
     }
   }
 

@@ -16,6 +16,7 @@ import org.driftpost.core.encounter.EncounterTable;
 import org.driftpost.core.encounter.Extension;
 import org.driftpost.core.encounter.LinkEncounter;
 import org.driftpost.core.encounter.NodeParts;
+import org.driftpost.core.encounter.SearchBuffers;
 import org.driftpost.core.encounter.relay.RelayLinks;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.link.LinkProperties;
@@ -153,7 +154,8 @@ public final class LoadedNode implements EncounterHost {
             committer,
             clock,
             platform,
-            counters);
+            counters,
+            new SearchBuffers());
     relayLinks = new RelayLinks(parts, storage);
     encounters = new EncounterTable(platform.clock(), role == Role.PHONE);
     stateSavedMillis = platform.clock().getMonotonicMillis();

@@ -2,7 +2,6 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.carrotsearch.hppc.IntArrayList;
 import java.util.List;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.envelope.Envelope;
@@ -366,9 +365,7 @@ class ZoneUpdateTest extends EndpointPairFixture {
     importChannel();
   }
 
-  private static int[] listReceivingZones(TestEndpoint endpoint) {
-    IntArrayList zones = new IntArrayList();
-    endpoint.endpoint.collectReceivingZones(zones);
-    return zones.toArray();
+  private int[] listReceivingZones(TestEndpoint endpoint) {
+    return endpoint.getInternals().listReceivingZones(clock.getWallMillis() / 1000);
   }
 }

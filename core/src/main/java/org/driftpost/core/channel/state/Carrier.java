@@ -67,6 +67,11 @@ public interface Carrier {
     return -1;
   }
 
+  /** Returns the most heap that the node may use. */
+  default long getHeapBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns the holder number of the phone's village code, also of a revoked one; or -1. */
   default int getVillageHolder() {
     return -1;
