@@ -175,3 +175,22 @@ The kind `extended` has its own seeds, so the others kept their histories. Its f
 | An introduction, a roster or a block names a home that the contact has since left | The search finds it after 3 days, or after at most 6 h if a message is pending |
 
 The last two only delay a channel, but the deadline of 8 round trips was not extended for them. With a deadline of 150, each of the 12 such runs that were tried converged, within 74.
+
+## A denser search
+
+Three runs of 100,000 seeds each found new causes, at 9 core-hours a run, and 7 of the last 8 violations needed a restore. The kind `dense` always restores, and a step is an action in 56% of the draws, not 34%.
+A run has about 14 restores and costs up to twice as much.
+
+| Seeds | Code | Violations |
+|---|---|---|
+| 3,001 | Before [GR156](bugs/GR156.md) and [GR157](bugs/GR157.md) | 2, with the symptoms of the false gap and of GR156: eight times the rate of the default seeds |
+| 9,501 | After them | 1, an error of the checker |
+
+**A roster that agreed by chance.** In 3000000010337, and in 3000000000019 at 06d61e56, every disk had lost a member's last addition, and the restored creator listed the member by its first one.
+The checker recorded that as the expected roster while another phone still held the Leave or the Remove in between, which then rightly arrived. Convergence now also requires that
+each peer of a restored creator has returned all its facts of the group. That is a new check, and no exemption.
+
+**The alarms' reserve** failed 3 of 1,500 storage seeds: its 4 kB had to fit in the same commit as the send, and took a quarter of the smallest store. It now needs only space in the store, and at most an eighth of it.
+
+**Damage that the parity does not repair** has become rare in the simulator. A trial deleted the parity with half of the damaged regions. Its failures are two documented outcomes that the checks do not model:
+a sent message whose contact's record is lost has no recipient's name, and a contact whose device's record is lost refuses a send. Modelling them needs two exemptions, so the trial is not part of the simulator.

@@ -3,9 +3,11 @@ package org.driftpost.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
@@ -42,6 +44,21 @@ class ContactCapacityTest {
     Messenger larger = Node.open(createPlatform(2 * HEAP_BYTES)).getMessenger();
     larger.createInvitation("last");
     assertThat(larger.listContacts()).hasSize(MAX_CONTACT_COUNT + 1);
+  }
+
+  @Test
+  void staffBeyondTheHeapIsRefusedAsAWhole() {
+    Messenger messenger =
+        Node.create(createPlatform(HEAP_BYTES), Role.PHONE, CAPACITY_BYTES, NetworkFile.getAdHoc())
+            .getMessenger();
+    List<StaffEntry> rows =
+        IntStream.rangeClosed(0, MAX_CONTACT_COUNT)
+            .mapToObj(
+                index -> new StaffEntry("id" + index, "c" + index, "Ridge", "", "", List.of()))
+            .toList();
+
+    assertThatThrownBy(() -> messenger.getOffice().putStaff(rows)).hasMessageContaining("-Xmx");
+    assertThat(messenger.listContacts()).isEmpty();
   }
 
   private Platform createPlatform(long heapBytes) {

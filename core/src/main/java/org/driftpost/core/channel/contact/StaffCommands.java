@@ -95,6 +95,13 @@ public record StaffCommands(
         ids.add(entry.id());
       }
     }
+    long addedCount =
+        entries.stream()
+            .filter(entry -> contacts.findBySubject(deriveSubject(entry)) == null)
+            .count();
+    if (addedCount > 0) {
+      store.requireHeap(contacts.getAll().size() + (int) addedCount);
+    }
     for (StaffEntry entry : entries) {
       store.commitIfStagingIsFull();
       putEntry(
@@ -106,11 +113,15 @@ public record StaffCommands(
   /**
    * The subject derives from the ID, so that a restored office recognizes its lost disk's facts.
    */
+  private long deriveSubject(StaffEntry entry) {
+    byte[] staffId = entry.id().getBytes(UTF_8);
+    return Fields.hash64(Kdf.derive(identity.getPrivateKey(), "driftpost staff subject", staffId))
+        | 1;
+  }
+
   private void putEntry(StaffEntry entry, boolean hasNamesake) {
     invitations.requireHandshake();
-    byte[] staffId = entry.id().getBytes(UTF_8);
-    long subject =
-        Fields.hash64(Kdf.derive(identity.getPrivateKey(), "driftpost staff subject", staffId)) | 1;
+    long subject = deriveSubject(entry);
     ContactRecord known = contacts.findBySubject(subject);
     ContactRecord contact = known != null ? known : new ContactRecord(subject, Status.REMOVED, "");
     StaffEntry previous = contact.findPresentEntry();

@@ -23,6 +23,9 @@ public final class ChannelStore {
   /** A contact takes up to 6.5 kB, and the index of a full store a third of the default heap. */
   private static final int HEAP_BYTES_PER_CONTACT = 10_000;
 
+  /** A reserve takes at most one part in this many, so that the smallest store still receives. */
+  private static final int MAX_FREE_DIVISOR = 8;
+
   /** For reading and staging. */
   public final RecordStore records;
 
@@ -52,7 +55,8 @@ public final class ChannelStore {
   }
 
   /** The first attempt evicts for both amounts, but also fails unless both fit in this commit. */
-  private boolean reserveBytes(int recordBytes, int freeBytes) {
+  private boolean reserveBytes(int recordBytes, int maxFreeBytes) {
+    int freeBytes = (int) Math.min(maxFreeBytes, records.getLiveLimitBytes() / MAX_FREE_DIVISOR);
     return spaceReserver.test(recordBytes + freeBytes)
         || (freeBytes > 0
             && records.getLiveBytes() + recordBytes + freeBytes <= records.getLiveLimitBytes()

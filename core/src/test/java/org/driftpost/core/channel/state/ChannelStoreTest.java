@@ -12,15 +12,27 @@ class ChannelStoreTest {
   private final RecordStore records =
       RecordStore.create(new MemoryStorage(), 32_000, 0, NodeListener.NONE);
 
-  @Test
-  void freeBytesMustFitInTheStoreButNotInTheCommit() {
-    int maxCommitBytes = 3000;
-    long limitBytes = records.getLiveLimitBytes();
-    IntPredicate reserver = recordBytes -> recordBytes <= Math.min(maxCommitBytes, limitBytes);
-    ChannelStore store = new ChannelStore(records, reserver);
+  private final int limitBytes = (int) records.getLiveLimitBytes();
 
-    assertThat(store.reserveSpace(100, maxCommitBytes)).isTrue();
-    assertThat(store.reserveSpace(100, (int) limitBytes)).isFalse();
-    assertThat(store.reserveSpace(maxCommitBytes, 100)).isFalse();
+  @Test
+  void freeBytesNeedNotFitInTheCommit() {
+    ChannelStore store = createStore(2000);
+
+    assertThat(store.reserveSpace(100, 1000)).isTrue();
+    assertThat(store.reserveSpace(1000, 100)).isFalse();
+  }
+
+  @Test
+  void freeBytesMustFitInTheStoreUpToAnEighthOfIt() {
+    ChannelStore store = createStore(limitBytes);
+    int bodyLength = limitBytes * 4 / 5;
+
+    assertThat(store.reserveSpace(bodyLength)).isTrue();
+    assertThat(store.reserveSpace(bodyLength, limitBytes)).isFalse();
+    assertThat(store.reserveSpace(limitBytes / 2, limitBytes)).isTrue();
+  }
+
+  private ChannelStore createStore(int maxCommitBytes) {
+    return new ChannelStore(records, (IntPredicate) recordBytes -> recordBytes <= maxCommitBytes);
   }
 }
