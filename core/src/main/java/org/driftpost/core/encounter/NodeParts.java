@@ -30,7 +30,8 @@ public record NodeParts(
     NodeClock clock,
     Platform platform,
     Counters counters,
-    ReleaseStore releases) {
+    ReleaseStore releases,
+    SearchBuffers searchBuffers) {
   public Role role() {
     return keyring.getRole();
   }

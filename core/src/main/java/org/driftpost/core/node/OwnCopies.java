@@ -61,10 +61,25 @@ final class OwnCopies implements Carrier {
   }
 
   @Override
+  public int getVillageHolder() {
+    return node.keyring.getVillageHolder();
+  }
+
+  @Override
+  public boolean applyKeyGrant(byte[] sealed, byte[] staticPrivateKey) {
+    return node.grantHandler.test(sealed, staticPrivateKey);
+  }
+
+  @Override
   public boolean reserveSpace(int recordBytes) {
     return node.records.hasDiskSpace()
         && eviction.reserveForOwner(recordBytes)
         && node.records.canStage(recordBytes);
+  }
+
+  @Override
+  public long getHeapBytes() {
+    return node.platform.heapBytes();
   }
 
   @Override
@@ -76,7 +91,7 @@ final class OwnCopies implements Carrier {
     int slot = copies.addAuthored(envelope, count);
     if (slot != CopyIndex.ABSENT) {
       CopyIndex index = copies.getCopies(Label.PRIVATE);
-      index.setWeight(slot, copy.weight());
+      index.setWeight(slot, copy.getWeight(index.getZone(slot)));
       index.setFlag(slot, CopyIndex.CONTROL, control);
       index.setFlag(slot, CopyIndex.URGENT, priority == Priority.URGENT);
     }
@@ -94,7 +109,10 @@ final class OwnCopies implements Carrier {
     index.setFlag(slot, CopyIndex.URGENT, priority == Priority.URGENT);
     if (copies.isUnsent(index, slot)) {
       index.setWeight(
-          slot, Math.max(index.getWeight(slot), policy.getCopyRules().message().weight()));
+          slot,
+          Math.max(
+              index.getWeight(slot),
+              policy.getCopyRules().message().getWeight(index.getZone(slot))));
     }
     return true;
   }

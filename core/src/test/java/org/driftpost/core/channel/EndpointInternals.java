@@ -1,5 +1,6 @@
 package org.driftpost.core.channel;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -9,11 +10,13 @@ import java.util.function.UnaryOperator;
 import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.contact.Directory;
+import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.ReceiveChain;
 import org.driftpost.core.channel.device.SendChain;
 import org.driftpost.core.channel.device.Session;
 import org.driftpost.core.channel.device.ZoneState;
+import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.crypto.Siv;
@@ -37,6 +40,19 @@ record EndpointInternals(Endpoint endpoint) {
       previous = device.getDelaySeconds();
       device.addDelaySample(delaySeconds);
     }
+  }
+
+  /** Returns the zones in which any channel expects an envelope that can be unexpired. */
+  int[] listReceivingZones(long nowSeconds) {
+    IntArrayList zones = new IntArrayList();
+    for (int epoch = Epochs.getOldestLiveEpoch(nowSeconds);
+        epoch <= Epochs.getEpoch(nowSeconds) + 1;
+        epoch++) {
+      for (Channel channel : endpoint.channels.getListening()) {
+        zones.addAll(endpoint.zones.getReceivingZones(channel, epoch));
+      }
+    }
+    return Arrays.stream(zones.toArray()).distinct().toArray();
   }
 
   long getRankingCount() {
@@ -125,6 +141,11 @@ record EndpointInternals(Endpoint endpoint) {
     byte[] header = Arrays.copyOf(envelope, Envelope.HEADER_BYTES);
     return org.bouncycastle.util.Arrays.concatenate(
         header, Siv.seal(getEnvelopeKey(envelope), header, output.array()));
+  }
+
+  boolean isOnListChain(byte[] envelope) {
+    AddressTable.Match match = findMatch(envelope);
+    return match != null && match.window().chain.kind == ReceiveChain.Kind.LIST;
   }
 
   private long getStream(byte[] envelope) {

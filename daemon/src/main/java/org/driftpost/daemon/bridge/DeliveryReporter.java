@@ -16,7 +16,6 @@ import org.driftpost.host.api.ApiError;
 import org.driftpost.host.api.Json;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.loop.DaemonLog;
-import org.jspecify.annotations.Nullable;
 
 /** Tells the far end, at least once, whether each of its messages was delivered. */
 public final class DeliveryReporter {
@@ -87,10 +86,7 @@ public final class DeliveryReporter {
     String state = DELIVERED;
     for (JsonNode messageId : task.path(MESSAGE_IDS)) {
       String partState = findState(messageId.asText());
-      if (partState == null) {
-        // The retention has passed, or the owner has deleted it, so the outcome is unknown.
-        return true;
-      } else if (partState.equals("queued") || partState.equals("sent")) {
+      if (partState.equals("queued") || partState.equals("sent")) {
         return false;
       } else if (!partState.equals(DELIVERED)) {
         state = partState;
@@ -105,13 +101,14 @@ public final class DeliveryReporter {
     return true;
   }
 
-  private @Nullable String findState(String messageId) throws IOException {
+  /** After a restore, a deletion or the retention, nothing will confirm the message. */
+  private String findState(String messageId) throws IOException {
     try {
       JsonNode messages = node.callDaemon(Route.LIST_OUTBOX, createObject().put("id", messageId));
       return messages.path(0).path("state").asText();
     } catch (ApiError e) {
       if (e.getCode().equals("unknown_message")) {
-        return null;
+        return "unconfirmed";
       }
       throw e;
     }

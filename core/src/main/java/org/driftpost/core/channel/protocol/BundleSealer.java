@@ -109,7 +109,7 @@ public final class BundleSealer {
             ? 0
             : Dispatcher.ALARM_RESERVE_BYTES;
     if (!sealer.canSend(
-        chain, bundle.destinations, (bundle.entries.size() - 1) * recordBytes + reserveBytes)) {
+        chain, bundle.destinations, (bundle.entries.size() - 1) * recordBytes, reserveBytes)) {
       return false;
     }
     boolean keepsAddresses = keepsAddresses(chain, bundle);

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
@@ -19,14 +20,22 @@ public final class ChannelStore {
   /** More than one send, invitation or introduction stages. */
   private static final int MAX_CHANGE_BYTES = 32_000;
 
+  /** A contact takes up to 6.5 kB, and the index of a full store a third of the default heap. */
+  private static final int HEAP_BYTES_PER_CONTACT = 10_000;
+
+  /** A reserve takes at most one part in this many, so that the smallest store still receives. */
+  private static final int MAX_FREE_DIVISOR = 8;
+
   /** For reading and staging. */
   public final RecordStore records;
 
   private final IntPredicate spaceReserver;
+  private LongSupplier heapLimit = () -> Long.MAX_VALUE;
   private int batchDepth;
 
   public ChannelStore(RecordStore records, Carrier carrier) {
     this(records, (IntPredicate) carrier::reserveSpace);
+    heapLimit = carrier::getHeapBytes;
   }
 
   /** {@code spaceReserver} does what {@link Carrier#reserveSpace} does. */
@@ -37,7 +46,21 @@ public final class ChannelStore {
 
   /** Frees space for a record of {@code bodyLength} and for a change of one channel. */
   public boolean reserveSpace(int bodyLength) {
-    return spaceReserver.test(RecordStore.getRecordBytes(bodyLength) + CHANNEL_GROWTH_BYTES);
+    return reserveSpace(bodyLength, 0);
+  }
+
+  /** As {@link #reserveSpace(int)}, and keeps {@code freeBytes} of the store for later commits. */
+  public boolean reserveSpace(int bodyLength, int freeBytes) {
+    return reserveBytes(RecordStore.getRecordBytes(bodyLength) + CHANNEL_GROWTH_BYTES, freeBytes);
+  }
+
+  /** The first attempt evicts for both amounts, but also fails unless both fit in this commit. */
+  private boolean reserveBytes(int recordBytes, int maxFreeBytes) {
+    int freeBytes = (int) Math.min(maxFreeBytes, records.getLiveLimitBytes() / MAX_FREE_DIVISOR);
+    return spaceReserver.test(recordBytes + freeBytes)
+        || (freeBytes > 0
+            && records.getLiveBytes() + recordBytes + freeBytes <= records.getLiveLimitBytes()
+            && spaceReserver.test(recordBytes));
   }
 
   /** As {@link #reserveSpace} for a channel that a deletion changes, also on a full disk. */
@@ -53,18 +76,40 @@ public final class ChannelStore {
 
   /** As {@link #reserveSpace}, but leaves enough for receipts to arrive in a full store. */
   public void requireSpace(int bodyLength) {
-    requireBytes(RecordStore.getRecordBytes(bodyLength) + 2 * CHANNEL_GROWTH_BYTES);
+    requireSpace(bodyLength, 0);
+  }
+
+  public void requireSpace(int bodyLength, int freeBytes) {
+    requireBytes(RecordStore.getRecordBytes(bodyLength) + 2 * CHANNEL_GROWTH_BYTES, freeBytes);
   }
 
   /** Refuses unless {@code recordBytes} fit, for which it may use the space left for receipts. */
   public void requireBytes(int recordBytes) {
+    requireBytes(recordBytes, 0);
+  }
+
+  private void requireBytes(int recordBytes, int freeBytes) {
     if (!records.hasDiskSpace()) {
       throw new RefusedException("store_full", "The disk is full: free some space, then try again");
     }
-    if (!spaceReserver.test(recordBytes)) {
+    if (!reserveBytes(recordBytes, freeBytes)) {
       throw new RefusedException(
           "store_full",
           "the store is full: its capacity is " + records.getCapacityBytes() + " bytes");
+    }
+  }
+
+  /** Refuses unless the heap has space for {@code contactCount} contacts and groups. */
+  public void requireHeap(int contactCount) {
+    long heapBytes = heapLimit.getAsLong();
+    if (contactCount > heapBytes / HEAP_BYTES_PER_CONTACT) {
+      throw new RefusedException(
+          "store_full",
+          "the Java heap of "
+              + heapBytes / 1_000_000
+              + " MB takes no more than "
+              + heapBytes / HEAP_BYTES_PER_CONTACT
+              + " contacts and groups; raise -Xmx in JAVA_OPTS by 10 MB for each 1,000 more");
     }
   }
 
