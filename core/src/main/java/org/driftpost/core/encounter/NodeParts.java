@@ -11,6 +11,7 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.policy.RoutingPolicy;
+import org.driftpost.core.release.ReleaseStore;
 import org.driftpost.core.routing.MovementTracker;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ public record NodeParts(
     NodeClock clock,
     Platform platform,
     Counters counters,
+    ReleaseStore releases,
     SearchBuffers searchBuffers) {
   public Role role() {
     return keyring.getRole();

@@ -2,6 +2,7 @@ package org.driftpost.operator.directory;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.driftpost.core.model.Position;
+import org.driftpost.core.network.AppRelease;
 import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.OfficeKeys.OfficeEntry;
@@ -17,6 +19,7 @@ import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.text.NetworkTable;
 import org.driftpost.operator.plan.NameList;
 import org.driftpost.operator.plan.RelayRow;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A signed update that is not yet published, and how it differs from the previous file.
@@ -49,6 +52,15 @@ public record NetworkChange(
         .skip(previous.network().getTextCodec().getNetworkTables().size())
         .forEach(
             table -> lines.add("Added a text table of " + table.getEncoded().length + " bytes."));
+    AppRelease release = findNewRelease();
+    if (release != null) {
+      lines.add(
+          "Released the app %s of %s bytes. Its certificate has the SHA-256 %s."
+              .formatted(
+                  release.getVersionName(),
+                  release.getLength(),
+                  HexFormat.of().formatHex(release.getCertificateHash())));
+    }
     for (RelayEntry relay : next.relays()) {
       RelayEntry old = previousEntries.get(relay.name());
       if (old == null) {
@@ -85,6 +97,12 @@ public record NetworkChange(
       lines.add("Your node moves to " + next.office() + "; --office names another village.");
     }
     return lines;
+  }
+
+  private @Nullable AppRelease findNewRelease() {
+    AppRelease before = previous.network().getAppRelease();
+    AppRelease after = next.network().getAppRelease();
+    return before != null && after != null && before.getId() == after.getId() ? null : after;
   }
 
   private void describeCourier(Courier old, Set<String> lines) {
@@ -157,6 +175,13 @@ public record NetworkChange(
               before.getZoneMap().getActiveZoneCount(),
               after.getZoneMap().getActiveZoneCount(),
               movedCount));
+    }
+    AppRelease release = findNewRelease();
+    AppRelease oldRelease = before.getAppRelease();
+    if (release != null && oldRelease != null && !release.hasSameCertificate(oldRelease)) {
+      risks.add(
+          "the APK has another signing key than release %s, so no phone that runs that will install it"
+              .formatted(oldRelease.getVersionName()));
     }
     if (before.getDesign() != after.getDesign()) {
       risks.add("the design becomes " + after.getDesign().name().toLowerCase(Locale.ROOT));
