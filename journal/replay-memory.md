@@ -125,4 +125,4 @@ A checkpoint of day 4 now takes 0.98 MB a phone. One of day 5 took 1.8 MB before
 At full size (e2436501) the workers held 102 GB of heap and 83 GB of disks, against about 140 and 220 GB at c347a28d, which are extrapolated from one worker's heap on day 4 and the checkpoint of day 3.
 The heap is 90% arrays of the copy indexes, and cannot spill. So 128 GB would leave nothing for the collector and the cache files' references, which are read at random.
 By calculation, over half of the disks is the state log, at 7 to 14 bytes a copy against 4 for its reference. Both follow the number of copies that a phone holds, so
-holding fewer worthless copies, or smaller index entries, is the remaining lever; the simulator's own share is small.
+holding fewer worthless copies, or smaller index entries, is the remaining lever; the simulator's own share is small. [index-layout.md](index-layout.md) continues from there.

@@ -304,6 +304,11 @@ public final class CopyIndex {
     prefetchedSum += (int) entries.getAttributes(slot);
   }
 
+  /** As {@link #prefetchAttributes}, for a search of {@code address}. */
+  void prefetchEntry(long address) {
+    prefetchedSum += table == null ? 0 : table.prefetchChain(address);
+  }
+
   /** Returns the slots whose expiry hours are outside the inclusive range, ascending. */
   IntArrayList listExpiringOutside(int minHour, int maxHour) {
     IntArrayList slots = new IntArrayList();

@@ -92,6 +92,13 @@ public final class CopyStore {
     return indexes.get(2 + label.ordinal());
   }
 
+  /** Starts the cache misses of finding {@code address} in every index. */
+  public void prefetchAddress(long address) {
+    for (int i = 0; i < indexes.size(); i++) {
+      indexes.get(i).prefetchEntry(address);
+    }
+  }
+
   /** Frees the indexes' hash tables. The next search of each builds it again. */
   public void releaseTables() {
     indexes.forEach(CopyIndex::releaseTable);

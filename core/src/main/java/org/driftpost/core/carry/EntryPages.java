@@ -6,6 +6,7 @@ import java.util.Arrays;
  * The entries of a {@link CopyIndex}, 20 bytes each: an address, a word of attributes and 32 bits
  * for the payload. They are in pages of one size, so growing copies nothing, and less than a page
  * is spare. A page has a column for each of the three, since most scans read only one.
+ * journal/index-layout.md has the alternatives.
  */
 final class EntryPages {
   private static final int PAGE_BITS = 10;

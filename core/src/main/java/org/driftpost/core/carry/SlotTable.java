@@ -90,6 +90,11 @@ final class SlotTable {
     return count;
   }
 
+  /** Loads what a search for {@code address} will read first, and returns a meaningless value. */
+  int prefetchChain(long address) {
+    return links[heads[getBucket(hashPrefix(address))]];
+  }
+
   void insert(long address, int slot) {
     long hash = hashPrefix(address);
     links[slot + 1] = getTag(hash) | heads[getBucket(hash)];

@@ -74,6 +74,9 @@ final class HandoffReceiver {
 
   /** Delivers and stores cache copies. */
   void handleCopies(Batch batch, Forwarding forwarding) {
+    for (int offset : batch.offsets()) {
+      node.copies().prefetchAddress(Envelope.getAddress(batch.buffer(), offset));
+    }
 
     for (int item = 0; item < batch.offsets().length; item++) {
       node.receiver().deliverIfOwn(batch.buffer(), batch.offsets()[item]);

@@ -7,7 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -20,9 +20,12 @@ import org.driftpost.core.platform.Storage;
  */
 public final class SimulatedDisk implements Storage {
   private final ChunkPool pool;
-  private Map<String, SimulatedFile> files = new HashMap<>();
-  private Map<String, SimulatedFile> durableFiles = new HashMap<>();
-  private long createdFileCount;
+
+  /** In the order of their creation, which an image keeps. */
+  private Map<String, SimulatedFile> files = new LinkedHashMap<>();
+
+  private Map<String, SimulatedFile> durableFiles = new LinkedHashMap<>();
+
   private long usedBytes;
   private long peakBytes;
 
@@ -57,8 +60,7 @@ public final class SimulatedDisk implements Storage {
 
   @Override
   public void append(String name, byte[] source, int offset, int length) {
-    SimulatedFile file =
-        files.computeIfAbsent(name, unused -> new SimulatedFile(pool, name, createdFileCount++));
+    SimulatedFile file = files.computeIfAbsent(name, unused -> new SimulatedFile(pool, name));
     int oldTokenBytes = file.tokens.size;
     file.append(source, offset, length);
     usedBytes += length;
@@ -71,12 +73,12 @@ public final class SimulatedDisk implements Storage {
     spillOldest(1 + (file.tokens.size - oldTokenBytes) / ChunkPool.CHUNK_BYTES);
   }
 
-  /** Spills while the pool is above its limit. Encounters mostly read what is recent. */
+  /** Spills while the pool is above its limit. The cache's oldest segments are rarely read. */
   private void spillOldest(int maxExtentCount) {
     for (int i = 0; i < maxExtentCount && pool.memory.getUsedBytes() > pool.memoryBytes; i++) {
       files.values().stream()
           .filter(file -> file.tokens.canSpill())
-          .min(Comparator.comparingLong(file -> file.number))
+          .min(Comparator.comparing(file -> !file.cacheFile))
           .ifPresent(file -> file.tokens.spillExtent());
     }
   }
@@ -117,13 +119,13 @@ public final class SimulatedDisk implements Storage {
   @Override
   public void syncDirectory() {
     releaseFilesMissingFrom(durableFiles, files);
-    durableFiles = new HashMap<>(files);
+    durableFiles = new LinkedHashMap<>(files);
   }
 
   /** Drops everything that is not durable. */
   public void losePower() {
     releaseFilesMissingFrom(files, durableFiles);
-    files = new HashMap<>(durableFiles);
+    files = new LinkedHashMap<>(durableFiles);
     usedBytes = 0;
     for (SimulatedFile file : files.values()) {
       file.truncate(file.syncedSize);

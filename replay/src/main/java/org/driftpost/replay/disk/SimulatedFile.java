@@ -21,15 +21,15 @@ final class SimulatedFile {
   private static final int ENVELOPE_TYPE_CODE = 4;
   private static final int TYPE_TO_BODY_BYTES = 12;
 
-  /** The order of creation on the disk. */
-  final long number;
-
   /** Whether a node reads the file only when it starts. */
   final boolean cold;
 
+  /** Whether the file is a segment of the cache. */
+  final boolean cacheFile;
+
   final ChunkList tokens;
   private final SharedItems items;
-  private final boolean cacheFile;
+
   private final boolean opaque;
 
   /** The first token that starts in each interval: its file position above its token offset. */
@@ -43,8 +43,7 @@ final class SimulatedFile {
   int syncedSize;
 
   /** By its name, a file has cache items, or log entries, or no items at all. */
-  SimulatedFile(ChunkPool pool, String name, long number) {
-    this.number = number;
+  SimulatedFile(ChunkPool pool, String name) {
     cacheFile = name.startsWith(SharedStorage.CACHE_PREFIX) && name.endsWith(".log");
     opaque = name.startsWith(SharedStorage.CACHE_PREFIX) && !cacheFile;
     items = pool.getItems();

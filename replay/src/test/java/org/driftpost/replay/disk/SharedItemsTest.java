@@ -111,15 +111,16 @@ class SharedItemsTest {
   }
 
   @Test
-  void oldestFileSpillsBeforeTheOneThatGrows() throws IOException {
+  void oldestCacheSegmentSpillsBeforeOtherFiles() throws IOException {
     byte[] bytes = new byte[1 << 20];
-    try (ChunkPool pool = new ChunkPool(bytes.length * 3 / 2, directory)) {
+    try (ChunkPool pool = new ChunkPool(bytes.length * 5 / 2, directory)) {
       SimulatedDisk disk = new SimulatedDisk(pool);
-      disk.append("old", bytes, 0, bytes.length);
-      disk.append("new", bytes, 0, bytes.length);
+      for (String name : List.of("log", "cache-1.log", "cache-2.log")) {
+        disk.append(name, bytes, 0, bytes.length);
+      }
       assertThat(pool.memory.getUsedBytes()).isLessThanOrEqualTo(pool.memoryBytes);
 
-      disk.delete("old");
+      disk.delete("cache-1.log");
 
       assertThat(pool.spill.getUsedBytes()).isZero();
     }
