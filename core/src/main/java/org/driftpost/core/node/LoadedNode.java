@@ -3,6 +3,7 @@ package org.driftpost.core.node;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.driftpost.core.carry.CopyLoader;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.HandoffLedger;
@@ -15,6 +16,7 @@ import org.driftpost.core.encounter.EncounterTable;
 import org.driftpost.core.encounter.Extension;
 import org.driftpost.core.encounter.LinkEncounter;
 import org.driftpost.core.encounter.NodeParts;
+import org.driftpost.core.encounter.SearchBuffers;
 import org.driftpost.core.encounter.relay.RelayLinks;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.link.LinkProperties;
@@ -67,6 +69,7 @@ public final class LoadedNode implements EncounterHost {
   final Committer committer;
   final RoutingPolicy policy;
   final OwnCopies ownCopies;
+  BiPredicate<byte[], byte[]> grantHandler = (grant, privateKey) -> false;
 
   private final UsageMeter usage;
   private final CopyReceiver receivedCopies;
@@ -151,7 +154,8 @@ public final class LoadedNode implements EncounterHost {
             committer,
             clock,
             platform,
-            counters);
+            counters,
+            new SearchBuffers());
     relayLinks = new RelayLinks(parts, storage);
     encounters = new EncounterTable(platform.clock(), role == Role.PHONE);
     stateSavedMillis = platform.clock().getMonotonicMillis();
@@ -189,6 +193,16 @@ public final class LoadedNode implements EncounterHost {
   /** Sets the side protocols, in wire order. */
   public void setExtensions(List<Extension.Factory> factories) {
     extensions = factories;
+  }
+
+  /** Sets what {@link OwnCopies#applyKeyGrant} does. */
+  public void setGrantHandler(BiPredicate<byte[], byte[]> handler) {
+    grantHandler = handler;
+  }
+
+  /** As {@link #reserveSpace}, without a commit. */
+  public boolean tryReserveSpace(int recordBytes) {
+    return ownCopies.reserveSpace(recordBytes);
   }
 
   public void commit() {

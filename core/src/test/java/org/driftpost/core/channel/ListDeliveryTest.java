@@ -2,13 +2,10 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.channel.direct.DirectExchange;
-import org.driftpost.core.envelope.Envelope;
-import org.driftpost.core.model.Role;
 import org.driftpost.core.testing.IncompressibleText;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -195,12 +192,7 @@ class ListDeliveryTest extends GroupFixture {
   /** Returns those of {@code envelopes} that bob expects on a list's chain. */
   private List<byte[]> selectShared(List<byte[]> envelopes) {
     bob.runDueTasks();
-    LongArrayList addresses = new LongArrayList();
-    bob.endpoint.collectExpectedAddresses(Role.RELAY, new LongArrayList());
-    bob.endpoint.collectListAddresses(addresses);
-    return envelopes.stream()
-        .filter(envelope -> addresses.contains(Envelope.getAddress(envelope, 0)))
-        .toList();
+    return envelopes.stream().filter(bob.getInternals()::isOnListChain).toList();
   }
 
   /** Gives alice {@code count} contacts that never answer, and returns their names. */
