@@ -61,11 +61,16 @@ I expected the table to be free, since a new one is in the processor's cache. It
 | An 8-bit filter in each bucket's head | Searching; building | 2,270; 1,410 | 2,300; 2,240 | No |
 | Trusting a selection's slots unless the log of removals names them | Creating offers; answering them | 4,180; 4,260 | 3,630; 4,610 | No: the misses moved |
 | Prefetching items in a bulk read | Opening a phone of 77,000 entries, ms | 40 | 46, under the profiler | No, for the second time |
+| Valuating straight from the bits of heavy slots, with the page in a register | A whole selection, us | 1,680 | 1,500 | No: 1% of a replay for a second loop |
 | Inserting four addresses at once, or in two loops | Building a table, ns an address | 2.5 | 2.2; 2.9 | No |
 
-The first two rows are a microbenchmark on 60 phones of a checkpoint, and the next two 12 hours of `survey` 0.02. The three rows after the compiler's, and the prefetch of chains, are `highlands` 0.02 with `--load 3`.
-A candidate still takes 37 ns on a busy core, which is about 180 instructions. Fusing the loops would save a quarter of them, or 2 to 3% of a replay.
-Valuating only a quarter of the light copies of a sample would save 1.6% (estimates). **The goals of a quarter and a fifth of 0.4.0's CPU time are missed.** They need fewer offered entries and fewer copies held.
+The selections and the opening are microbenchmarks on phones of a checkpoint. Samples are from 10 to 12 hours after one: of `survey` 0.02 for the disk, the successor and the compiler, and otherwise of `highlands` 0.02 with `--load 3`.
+A candidate still takes 37 ns on a busy core, which is about 180 instructions. Valuating only a quarter of the light copies of a sample would save 1.6% (estimate).
+
+**Valuation on demand cannot help a pass over the whole store.** I expected most links to end among the valuable copies. In 5,565 such passes at `--load 3`, 90% went on to strata that barely pay.
+A pass had 48,000 candidates, offered 10,000 of them from all levels, and found 7% wanted. Those entries cost twice as much as the selection.
+
+**The goals of a quarter and a fifth of 0.4.0's CPU time are missed.** They need fewer offered entries and fewer copies held.
 
 ## The simulated disk
 
