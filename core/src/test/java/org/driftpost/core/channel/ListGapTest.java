@@ -16,13 +16,14 @@ class ListGapTest extends GroupFixture {
   }
 
   @Test
-  void voidWithoutANewKeyShowsNoGap() {
+  void voidInAStreamThatARestoreHasEndedShowsNoGap() {
     setMembers("ben");
     exchangeAll(RECEIPT_HOURS);
     alice.getMessenger().cancelMessage(alice.send("group", "while cai is out"));
     setMembers("ben", "cai");
     alice.getMessenger().cancelMessage(alice.send("group", "for cai too"));
-    exchangeAll(RECEIPT_HOURS);
+    restore(alice, alice.storage.copy());
+    exchangeAll(2 * RECEIPT_HOURS);
 
     assertThat(cai.getContact("group").missingCount()).isZero();
   }
