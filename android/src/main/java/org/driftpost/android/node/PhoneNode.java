@@ -7,11 +7,14 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.text.Normalizer;
+import java.util.Collections;
+import java.util.function.Function;
 import org.driftpost.core.Node;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.Clock;
+import org.driftpost.core.release.ReleaseStore;
 import org.driftpost.host.api.ApiHost;
 import org.driftpost.host.api.ChangeListener;
 import org.driftpost.host.api.NodeApi;
@@ -23,6 +26,7 @@ import org.driftpost.host.storage.Backup;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.KeyWrapper;
 import org.driftpost.host.storage.StoredNode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The phone's open node, on the same event loop and API handlers as a daemon's. It uses no Android
@@ -104,6 +108,14 @@ public final class PhoneNode implements Closeable {
   public PageBridge.Response handleRequest(String method, String path, String parametersJson)
       throws IOException {
     return loop.call(() -> bridge.handleRequest(method, path, parametersJson));
+  }
+
+  /** Runs {@code action} on the node's thread. */
+  public <T extends @Nullable Object> T callReleases(Function<ReleaseStore, T> action)
+      throws IOException {
+    return loop.call(
+            () -> Collections.singletonList(action.apply(storedNode.getNode().getReleases())))
+        .get(0);
   }
 
   public void writeBackup(OutputStream output, String passphrase) throws IOException {

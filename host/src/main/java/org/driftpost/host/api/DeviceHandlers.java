@@ -6,12 +6,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Objects;
 import org.driftpost.core.Node;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Trip;
 import org.driftpost.core.model.UsageLimits;
+import org.driftpost.core.network.AppRelease;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.time.NodeClock;
 
@@ -112,6 +114,12 @@ record DeviceHandlers(ApiHost host, Node node, Parameters parameters) {
   JsonNode updateNetwork() {
     node.updateNetwork(NetworkFile.decode(parameters.getBytes("file")));
     return Json.createObject().put("network_serial_number", node.getNetwork().getSerialNumber());
+  }
+
+  JsonNode importReleaseSegment() {
+    int index = (int) parameters.getLong("index", 0, AppRelease.MAX_SEGMENT_COUNT - 1);
+    node.getReleases().importSegment(index, parameters.getBytes("data"));
+    return Objects.requireNonNull(JsonViews.describeRelease(node.getReleases()));
   }
 
   JsonNode enrollNode() {
