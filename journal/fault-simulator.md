@@ -189,6 +189,8 @@ A run has about 14 restores and costs up to twice as much.
 **A roster that agreed by chance.** In 3000000010337, and in 3000000000019 at 06d61e56, every disk had lost a member's last addition, and the restored creator listed the member by its first one.
 The checker recorded that as the expected roster while another phone still held the Leave or the Remove in between, which then rightly arrived. Convergence now also requires that
 each peer of a restored creator has returned all its facts of the group. That is a new check, and no exemption.
+It found a fault in 3000000030574 at fc9bb96e: a member returned its Remove before the restored creator's request had reached it, the catch-up stopped asking it, and the later Bind never returned.
+The member went on showing the list as active. A creator that catches up now asks each device that sends it the header (`RestoredCreatorRosterTest.memberThatReturnsItsRemovalIsStillAskedForTheAdditionAfterIt`).
 
 **The alarms' reserve** failed 3 of 1,500 storage seeds: its 4 kB had to fit in the same commit as the send, and took a quarter of the smallest store. It now needs only space in the store, and at most an eighth of it.
 

@@ -234,6 +234,29 @@ class RestoredCreatorRosterTest extends GroupFixture {
   }
 
   @Test
+  void memberThatReturnsItsRemovalIsStillAskedForTheAdditionAfterIt() {
+    TestEndpoint cai = addContact("cai");
+    createGroup(true, "ben", "cai");
+    MemoryStorage backup = alice.storage.copy();
+    setMembers("cai");
+    exchangeAll(RECEIPT_HOURS);
+    restore(alice, alice.storage.copy());
+    exchangeAll(2 * RECEIPT_HOURS);
+    setMembers("ben", "cai");
+    exchangeAll(RECEIPT_HOURS);
+    inFlight.clear();
+
+    restore(alice, backup);
+    // Only the reset reaches ben, whose header and Remove then precede a repeat of the request.
+    ben.fetch(listEnvelopesFor(ben, alice.takeEnvelopes()).subList(0, 1));
+    alice.fetch(ben.takeEnvelopes());
+    exchangeAll(3 * RECEIPT_HOURS, cai);
+
+    assertThat(listMemberNames(alice)).containsExactly("cai");
+    assertThat(getMembership(ben)).isEqualTo(Membership.REMOVED);
+  }
+
+  @Test
   void memberWhoseBindHasLostItsParentForGoodBecomesAContact() {
     TestEndpoint cai = addContact("cai");
     createGroup(false, "ben");

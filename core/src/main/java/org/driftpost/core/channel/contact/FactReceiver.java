@@ -141,6 +141,9 @@ record FactReceiver(
         && Roster.of(group, rules).findActiveMember(device.getId()) == null) {
       // It counts itself a member, by facts that this node lacks.
       inventories.request(device, group.logId);
+    } else if (group != null && group.logId.issuerId() == rules.ownId() && group.isCatchingUp()) {
+      // The catch-up stops asking once an end returns, which an addition may have followed.
+      inventories.requestOnce(device, group.logId);
     }
     return true;
   }

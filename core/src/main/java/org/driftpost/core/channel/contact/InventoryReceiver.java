@@ -96,6 +96,13 @@ record InventoryReceiver(
     }
   }
 
+  /** Asks unless the device has acknowledged a request of this incarnation. */
+  void requestOnce(Device device, LogId logId) {
+    if (peers.get(device, logId).askedIncarnation != identity.getIncarnation()) {
+      request(device, logId);
+    }
+  }
+
   void request(Device device, LogId logId) {
     PeerLog peer = peers.get(device, logId);
     if (peer.dueInventory != DueInventory.REQUEST) {
