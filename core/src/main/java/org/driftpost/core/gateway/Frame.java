@@ -45,6 +45,9 @@ record Frame(byte[] bytes, Consumer<Boolean> outcomeListener) {
   /** From a hub: another instance uses the receiver's key, and may have had packets alone. */
   static final byte CODE_SHARED = 12;
 
+  /** A record of the transfer of the app's release. */
+  static final byte RELEASE = 13;
+
   Frame(byte[] bytes) {
     this(bytes, confirmed -> {});
   }

@@ -35,6 +35,7 @@ import org.driftpost.core.platform.Platform;
 import org.driftpost.core.policy.Policies;
 import org.driftpost.core.policy.RoutingPolicy;
 import org.driftpost.core.policy.UsageMeter;
+import org.driftpost.core.release.ReleaseStore;
 import org.driftpost.core.routing.MovementTracker;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
@@ -88,6 +89,7 @@ public final class LoadedNode implements EncounterHost {
       SharedStorage storage,
       RecordStore records,
       Counters counters,
+      ReleaseStore releases,
       boolean create) {
     this.platform = platform;
     this.storage = storage;
@@ -95,6 +97,7 @@ public final class LoadedNode implements EncounterHost {
     enforceCapacity(storage, records);
     role = NodeRecords.readRole(records);
     network = StoredNetwork.read(records);
+    releases.setRelease(network.getAppRelease());
     preferences = Preferences.load(records);
     committer = new Committer(records);
     clock = new NodeClock(platform.clock(), records);
@@ -155,6 +158,7 @@ public final class LoadedNode implements EncounterHost {
             clock,
             platform,
             counters,
+            releases,
             new SearchBuffers());
     relayLinks = new RelayLinks(parts, storage);
     encounters = new EncounterTable(platform.clock(), role == Role.PHONE);
@@ -259,6 +263,7 @@ public final class LoadedNode implements EncounterHost {
       // Before the new zone is staged, so that the next fix repeats an erasure that failed.
       copies.eraseCache(RemovalReason.WITHDRAWN);
       copies.removeAll(RemovalReason.WITHDRAWN);
+      parts.releases().eraseIfIncomplete();
     }
     movement.recordFix(position);
     if (erasing) {
@@ -412,6 +417,11 @@ public final class LoadedNode implements EncounterHost {
   public void handlePeer(int coarseTime) {
     peerClocks.recordPeerTime(coarseTime, clock.getNowSeconds());
     lastEncounterSeconds = clock.getWallSeconds();
+  }
+
+  @Override
+  public boolean hasSpareAirtime(LinkProperties link) {
+    return usage.hasSpareAirtime(link) && !encounters.hasRoundTraffic();
   }
 
   @Override
