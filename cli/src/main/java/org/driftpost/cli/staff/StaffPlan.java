@@ -15,9 +15,14 @@ import org.driftpost.host.api.StaffHandlers;
  * The difference between an office's rows and a sheet.
  *
  * @param storedCount how many workers the office has before the change
+ * @param rows the whole sheet
  */
 record StaffPlan(
-    List<StaffSheet.Row> added, List<Change> changed, List<StaffEntry> departed, int storedCount) {
+    List<StaffSheet.Row> added,
+    List<Change> changed,
+    List<StaffEntry> departed,
+    int storedCount,
+    List<StaffSheet.Row> rows) {
   /** {@code rejoins} says that the worker has left a group, and is invited to it again. */
   record Change(StaffEntry before, StaffSheet.Row row, boolean rejoins) {}
 
@@ -39,7 +44,7 @@ record StaffPlan(
         changed.add(new Change(before, row, leaverIds.contains(before.id())));
       }
     }
-    return new StaffPlan(added, changed, List.copyOf(remaining.values()), stored.size());
+    return new StaffPlan(added, changed, List.copyOf(remaining.values()), stored.size(), rows);
   }
 
   boolean isEmpty() {
@@ -88,6 +93,21 @@ record StaffPlan(
     changed.forEach(change -> lines.add(formatChange(change)));
     departed.forEach(entry -> lines.add("Remove " + format(entry)));
     return lines;
+  }
+
+  /** Shows at a glance whether every column was understood. */
+  String formatTotals() {
+    List<StaffEntry> entries = rows.stream().map(StaffSheet.Row::entry).toList();
+    return "Workers: %s. Teams: %s. Lists: %s. Workers with a supervisor: %s."
+        .formatted(
+            entries.size(),
+            entries.stream()
+                .map(StaffEntry::team)
+                .filter(team -> !team.isEmpty())
+                .distinct()
+                .count(),
+            entries.stream().flatMap(entry -> entry.lists().stream()).distinct().count(),
+            entries.stream().filter(entry -> !entry.supervisorId().isEmpty()).count());
   }
 
   private static String formatChange(Change change) {

@@ -38,8 +38,8 @@ final class StaffSheet {
     "id|staff id|worker id|employee id",
     "name|full name|worker",
     "village",
-    "team",
-    "supervisor|supervisor id",
+    "team|teams",
+    "supervisor|supervisor id|manager",
     "lists|list"
   };
 
@@ -53,20 +53,29 @@ final class StaffSheet {
       Pattern.compile("\\d([.,]\\d{1,20})?[eE]\\+\\d{1,2}");
 
   /** As a team's name, it would connect everyone who has no team. */
-  private static final Pattern NO_VALUE = Pattern.compile("(?i)[-–—]+|#?n/?a|none|null");
+  private static final Pattern NO_VALUE = Pattern.compile("(?i)[-–—]+|n/?a|none|null");
+
+  private static final Pattern FORMULA_ERROR = Pattern.compile("#(N/A|[A-Z/0]+!)");
 
   private final Path file;
+  private final List<String> ignoredLabels;
   private final List<Row> typedRows = new ArrayList<>();
 
   /** Reads the whole file, and refuses a row that is wrong by itself. */
   StaffSheet(Path file) {
     this.file = file;
     try (TableReader reader = new TableReader(file, REQUIRED_COLUMN_COUNT, COLUMNS)) {
+      ignoredLabels =
+          reader.getOtherFields().values().stream().filter(label -> !label.isEmpty()).toList();
       reader.forEachRow(() -> typedRows.add(readRow(reader)));
     }
     if (typedRows.isEmpty()) {
       throw new MalformedDataException(file + " has no rows below its header");
     }
+  }
+
+  List<String> getIgnoredLabels() {
+    return ignoredLabels;
   }
 
   private Row readRow(TableReader reader) {
@@ -87,9 +96,9 @@ final class StaffSheet {
             .toList();
     StaffEntry entry =
         new StaffEntry(
-            expandExponent(reader, ID, reader.getName(ID)),
-            reader.getName(NAME),
-            reader.getName(VILLAGE),
+            expandExponent(reader, ID, readCell(reader, ID)),
+            readCell(reader, NAME),
+            readCell(reader, VILLAGE),
             readOptional(reader, TEAM),
             expandExponent(reader, SUPERVISOR, readOptional(reader, SUPERVISOR)),
             lists);
@@ -100,8 +109,19 @@ final class StaffSheet {
     return new Row(reader.getLocation(), entry);
   }
 
-  private static String readOptional(TableReader reader, int column) {
+  private static String readCell(TableReader reader, int column) {
     String value = reader.getName(column);
+    if (FORMULA_ERROR.matcher(value).matches()) {
+      throw reader.createError(column, "a value, and not a formula's error");
+    }
+    return value;
+  }
+
+  private static String readOptional(TableReader reader, int column) {
+    String value = readCell(reader, column);
+    if (value.equals("0") && column != SUPERVISOR) {
+      throw reader.createError(column, "empty or another name, since a lookup of nothing gives 0");
+    }
     return NO_VALUE.matcher(value).matches() ? "" : value;
   }
 

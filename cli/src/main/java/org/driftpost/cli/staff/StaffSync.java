@@ -13,6 +13,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.driftpost.cli.CommandSupport;
 import org.driftpost.cli.node.NodeSession;
@@ -59,13 +61,15 @@ final class StaffSync implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    StaffSheet sheet = new StaffSheet(sheetFile);
+    // For a large staff, reading the sheet takes about as long as opening the node.
+    CompletableFuture<StaffSheet> reading =
+        CompletableFuture.supplyAsync(() -> new StaffSheet(sheetFile));
     JsonNode office = node.execute(Route.GET_OFFICE);
     checkState(office);
     JsonNode workers = node.execute(Route.LIST_STAFF);
+    StaffSheet sheet = waitForSheet(reading);
     StaffPlan plan = createPlan(sheet, workers);
-    plan.formatLines(dryRun ? Integer.MAX_VALUE : MAX_SHOWN_ADDITION_COUNT)
-        .forEach(node::printText);
+    printPlan(plan, sheet);
     ObjectNode summary =
         createObject()
             .put("added", plan.added().size())
@@ -75,7 +79,7 @@ final class StaffSync implements Callable<Integer> {
     String counts =
         "%s added, %s changed, %s removed"
             .formatted(plan.added().size(), plan.changed().size(), plan.departed().size());
-    plan.listRisks().forEach(risk -> node.printDiagnostic("warning: " + risk));
+
     if (dryRun) {
       node.printRecord(summary, "This was a dry run: " + counts + ", had it been applied.");
       return ExitCode.OK;
@@ -105,6 +109,24 @@ final class StaffSync implements Callable<Integer> {
             + cards.size()
             + (cardFiles == null && !cards.isEmpty() ? "; --cards DIR writes them." : "."));
     return ExitCode.OK;
+  }
+
+  private static StaffSheet waitForSheet(CompletableFuture<StaffSheet> reading) {
+    try {
+      return reading.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private void printPlan(StaffPlan plan, StaffSheet sheet) {
+    plan.formatLines(dryRun ? Integer.MAX_VALUE : MAX_SHOWN_ADDITION_COUNT)
+        .forEach(node::printText);
+    node.printText(plan.formatTotals());
+    if (!sheet.getIgnoredLabels().isEmpty()) {
+      node.printText("Ignored columns: " + String.join(", ", sheet.getIgnoredLabels()));
+    }
+    plan.listRisks().forEach(risk -> node.printDiagnostic("warning: " + risk));
   }
 
   private static void checkState(JsonNode office) {

@@ -127,7 +127,11 @@ class StaffCommandsTest {
                 ford;3.0;Ram;2;ALL;red;Sita
                 Ridge ;2.00e+00;Ram;3;All;RED;7
                 """))
-        .isEqualTo("Synced: 0 added, 0 changed, 0 removed. Unused cards: 3.");
+        .isEqualTo(
+            """
+            Workers: 3. Teams: 1. Lists: 2. Workers with a supervisor: 2.
+            Ignored columns: Phone
+            Synced: 0 added, 0 changed, 0 removed. Unused cards: 3.""");
   }
 
   @Test
@@ -149,6 +153,18 @@ class StaffCommandsTest {
             "line 7: the supervisor \"Ram\" fits 2 rows",
             "line 72: the team \"Big\" has 65 rows");
     assertThat(office.run("contact", "list")).isEmpty();
+  }
+
+  @Test
+  void resultOfAFailedLookupIsNoNameTeamOrList() throws IOException {
+    TestNode.Result result =
+        office.tryRun(
+            "staff",
+            "sync",
+            writeSheet(HEADER + "1,#N/A,Ridge\n2,Ram,Ridge,0\n3,Jay,Ridge,,,#REF!"));
+
+    assertThat(result.err())
+        .contains("line 2: name must", "line 3: team must", "line 4: lists must");
   }
 
   @Test
@@ -240,6 +256,7 @@ class StaffCommandsTest {
         .doesNotContain("switch keys");
     desk.run("network", "install", networkFile);
     desk.checkFailure(1, "revoked", "staff", "sync", sheet);
+    assertThat(desk.run("status")).contains("revoked this office");
     assertThat(TestNode.execute("network", "add-office", "Again", key, directory).err())
         .contains("revoked for ever");
   }

@@ -27,6 +27,10 @@ class OfficeConvergenceTest extends OfficeFixture {
   private static final int WORKER_COUNT = 5;
   private static final int STEP_COUNT = 40;
   private static final int CATCH_UP_HOURS = 4 * 24;
+
+  /** Each has shown a fault of a restored office; see journal/offices.md. */
+  private static final long[] REGRESSION_SEEDS = {6, 10, 45, 141, 162, 217, 223, 348, 382, 1222};
+
   private static final List<String> TEAMS = List.of("Red", "Red", "Blue", "");
 
   private final Map<String, StaffEntry> sheet = new TreeMap<>();
@@ -37,7 +41,9 @@ class OfficeConvergenceTest extends OfficeFixture {
 
   static LongStream listSeeds() {
     long first = Long.getLong("office.firstSeed", 0);
-    return LongStream.range(first, first + Long.getLong("office.seedCount", 4));
+    return LongStream.concat(
+        LongStream.of(REGRESSION_SEEDS),
+        LongStream.range(first, first + Long.getLong("office.seedCount", 4)));
   }
 
   @ParameterizedTest

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import org.driftpost.core.Node;
 import org.driftpost.core.NodeStatus;
 import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.Office;
 import org.driftpost.core.keys.EnrollmentStatus;
 import org.driftpost.core.keys.EnrollmentStatus.CodeState;
 import org.driftpost.core.keys.EnrollmentStatus.State;
@@ -110,6 +111,8 @@ final class StatusReport {
     List<String> suspendedNames = status.suspendedNames();
     Warning.CONTACT_SUSPENDED.addIf(
         !suspendedNames.isEmpty(), warnings, String.join(", ", suspendedNames));
+    Warning.OFFICE_REVOKED.addIf(
+        messenger.getOffice().getState() == Office.State.REVOKED, warnings);
     Warning.CLOCK_UNTRUSTED.addIf(!status.clockTrusted(), warnings);
     Warning.CLOCK_DIFFERS.addIf(status.peersDisagreeOnTime(), warnings);
     long ageSeconds = host.getWallMillis() / 1000 - messenger.getRestoreSeconds();

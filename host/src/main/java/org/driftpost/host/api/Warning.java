@@ -47,6 +47,7 @@ enum Warning {
   GATEWAY_REFUSED("The hubs refuse this gateway. Its code is revoked, or its key file differs."),
   GATEWAY_CODE_SHARED(
       "Another device uses this gateway's code, so both receive messages several times, at a cost in data. Give each its own code."),
+  OFFICE_REVOKED("The operator has revoked this office. Its workers accept nothing from it."),
   CONTACT_NEEDS_DECISION("%s of your contacts need a decision. Run 'driftpost contact list'."),
   MESSAGES_REFUSED(
       "%s of your messages are missing on a recipient's device, which may have shown them earlier."

@@ -92,7 +92,7 @@ record StaffIntroductions(
   }
 
   private static long findEndPosition(Member member, Fact bind) {
-    return member.select(fact -> fact.getKind() != Fact.Kind.LEAVE && fact.hasParent(bind)).stream()
+    return member.select(fact -> fact.getPosition() > bind.getPosition()).stream()
         .mapToLong(Fact::getPosition)
         .min()
         .orElse(Long.MAX_VALUE);
