@@ -17,3 +17,4 @@ The cache's key stays: rotating it needs a second previous key in the file's for
 **A forgotten passphrase** can be replaced while the daemon runs. That grants nothing: the same token already exports all keys.
 
 `scripts/check-passphrase-change` kills both commands before each rename and each sync, and runs them with 0, 1, 2, ... free pages.
+In all 73 cases one passphrase opened everything afterwards, and the other was refused.

@@ -28,7 +28,7 @@ record NodeOpener(Path path, SecretSource secrets, boolean dryRun, Consumer<Stri
       }
       NodeConnection.createNode(path, state, secret);
       noticeListener.accept(
-          "created the missing node in %s; it has neither later updates nor the keys of earlier relays' reports: see Restore in the operator guide"
+          "created the missing node in %s; it has neither later updates nor the keys of earlier relays' reports: see Restore in operator-directory.md"
               .formatted(NodeConnection.getNodePath(path)));
     }
     return new NodeConnection(path, secrets);
