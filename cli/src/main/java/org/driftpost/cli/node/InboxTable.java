@@ -2,13 +2,8 @@ package org.driftpost.cli.node;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import de.siegmar.fastcsv.writer.CsvWriter;
-import java.io.IOException;
-import java.io.StringWriter;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.driftpost.cli.CsvTables;
 import org.driftpost.cli.TerminalText;
@@ -26,7 +21,8 @@ final class InboxTable {
     ObjectNode fields = MessageFields.convertMessage(message);
     fields.put("id", MessageFields.ID_PREFIX + fields.path("id").asText());
     return CsvTables.formatRecords(
-        List.of(MessageFields.NAMES.stream().map(fields::path).map(InboxTable::formatCell).toList()));
+        List.of(
+            MessageFields.NAMES.stream().map(fields::path).map(InboxTable::formatCell).toList()));
   }
 
   private static String formatCell(JsonNode value) {
