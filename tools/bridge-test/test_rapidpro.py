@@ -112,7 +112,9 @@ class ForwardingTest(RapidProTestCase):
         self.send_reports(["poison"])
         self.send_reports(["later"])
         self.wait_for_courier(["later"])
-        wait_until("one unread message", lambda: self.office.call_api("unread")["unread_count"] == 1)
+        last_number = self.office.call_api("inbox?limit=1")[0]["sequence_number"]
+        wait_until("the cursor", lambda: self.office.call_api("cursors")[0]["sequence_number"] == last_number)
+        self.assertEqual(self.office.call_api("unread")["unread_count"], 1)
         self.bridge.kill()
         self.courier.fault = lambda text: None
         self.bridge.start()
