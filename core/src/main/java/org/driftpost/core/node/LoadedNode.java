@@ -16,6 +16,7 @@ import org.driftpost.core.encounter.EncounterTable;
 import org.driftpost.core.encounter.Extension;
 import org.driftpost.core.encounter.LinkEncounter;
 import org.driftpost.core.encounter.NodeParts;
+import org.driftpost.core.encounter.SearchBuffers;
 import org.driftpost.core.encounter.relay.RelayLinks;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.link.LinkProperties;
@@ -34,6 +35,7 @@ import org.driftpost.core.platform.Platform;
 import org.driftpost.core.policy.Policies;
 import org.driftpost.core.policy.RoutingPolicy;
 import org.driftpost.core.policy.UsageMeter;
+import org.driftpost.core.release.ReleaseStore;
 import org.driftpost.core.routing.MovementTracker;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
@@ -87,6 +89,7 @@ public final class LoadedNode implements EncounterHost {
       SharedStorage storage,
       RecordStore records,
       Counters counters,
+      ReleaseStore releases,
       boolean create) {
     this.platform = platform;
     this.storage = storage;
@@ -94,6 +97,7 @@ public final class LoadedNode implements EncounterHost {
     enforceCapacity(storage, records);
     role = NodeRecords.readRole(records);
     network = StoredNetwork.read(records);
+    releases.setRelease(network.getAppRelease());
     preferences = Preferences.load(records);
     committer = new Committer(records);
     clock = new NodeClock(platform.clock(), records);
@@ -153,7 +157,9 @@ public final class LoadedNode implements EncounterHost {
             committer,
             clock,
             platform,
-            counters);
+            counters,
+            releases,
+            new SearchBuffers());
     relayLinks = new RelayLinks(parts, storage);
     encounters = new EncounterTable(platform.clock(), role == Role.PHONE);
     stateSavedMillis = platform.clock().getMonotonicMillis();
@@ -257,6 +263,7 @@ public final class LoadedNode implements EncounterHost {
       // Before the new zone is staged, so that the next fix repeats an erasure that failed.
       copies.eraseCache(RemovalReason.WITHDRAWN);
       copies.removeAll(RemovalReason.WITHDRAWN);
+      parts.releases().eraseIfIncomplete();
     }
     movement.recordFix(position);
     if (erasing) {
@@ -410,6 +417,11 @@ public final class LoadedNode implements EncounterHost {
   public void handlePeer(int coarseTime) {
     peerClocks.recordPeerTime(coarseTime, clock.getNowSeconds());
     lastEncounterSeconds = clock.getWallSeconds();
+  }
+
+  @Override
+  public boolean hasSpareAirtime(LinkProperties link) {
+    return usage.hasSpareAirtime(link) && !encounters.hasRoundTraffic();
   }
 
   @Override
