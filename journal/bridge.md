@@ -24,6 +24,11 @@ Reports reached no other system. RapidPro, the Community Health Toolkit and DHIS
 - That check then stalled after a kill. The cursor moved before the read mark, so a kill between them left a message unread, and pinned, until its retention ended. The mark now comes first.
 - Kannel's HTTP centre has no setting for its interface, so the tests run in a network namespace.
 
+## Speed
+
+One run on a heavily overloaded machine (load 100 on 32 cores), with the tests' small heaps and first-tier compiler: 41 messages a second from a backlog of 5,000, and 36 a second to `/send` from one client.
+That is 3 million a day, where the whole network sends 1.5 million, so each message keeps its own commits, and a kill repeats only one.
+
 ## Not done
 
 No real RapidPro, CHT or DHIS2 was run. An outage of a day was not waited for: the retry has no count and no deadline, and the tests' outages last seconds.

@@ -20,6 +20,7 @@ import org.driftpost.host.storage.Backup;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.DirectoryWiper;
 import org.driftpost.host.storage.KeyWrapper;
+import org.driftpost.host.storage.PassphraseCipher;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +119,7 @@ public final class NodeController {
   private static Backup readBackup(Callable<InputStream> source, String passphrase)
       throws Exception {
     try (InputStream input = source.call()) {
-      return Backup.read(input, "the file", () -> PhoneNode.encodePassphrase(passphrase));
+      return Backup.read(input, "the file", () -> PassphraseCipher.encodePassphrase(passphrase));
     }
   }
 

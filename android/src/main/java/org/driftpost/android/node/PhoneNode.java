@@ -1,12 +1,9 @@
 package org.driftpost.android.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.text.Normalizer;
 import java.util.Collections;
 import java.util.function.Function;
 import org.driftpost.core.Node;
@@ -25,6 +22,7 @@ import org.driftpost.host.loop.PhoneProfile;
 import org.driftpost.host.storage.Backup;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.KeyWrapper;
+import org.driftpost.host.storage.PassphraseCipher;
 import org.driftpost.host.storage.StoredNode;
 import org.jspecify.annotations.Nullable;
 
@@ -120,12 +118,7 @@ public final class PhoneNode implements Closeable {
 
   public void writeBackup(OutputStream output, String passphrase) throws IOException {
     new Backup(loop.call(() -> Backup.createArchive(storedNode.getStore())))
-        .write(output, encodePassphrase(passphrase));
-  }
-
-  /** Keyboards differ in how they compose accented letters. The CLI uses the same form. */
-  static byte[] encodePassphrase(String passphrase) {
-    return Normalizer.normalize(passphrase, Normalizer.Form.NFC).getBytes(UTF_8);
+        .write(output, PassphraseCipher.encodePassphrase(passphrase));
   }
 
   @Override
