@@ -128,8 +128,9 @@ public final class NetworkBuilder {
             < old.getVersionCode() + (old.hasSameCertificate(release) ? 1L : 0)) {
       throw new RefusedException(
           String.format(
-              "the APK has version %s, but %s is already released; build a higher version",
-              release.getVersionName(), old.getVersionName()));
+              "the APK has the version code %s, but %s is already released with %s; build a"
+                  + " higher version",
+              release.getVersionCode(), old.getVersionName(), old.getVersionCode()));
     }
     appRelease = release;
     return this;
