@@ -13,7 +13,7 @@ EARTH_RADIUS_METRES = 6_371_009
 SIGNATURE_BYTES = 64
 BLOCK_BYTES = 208
 KEYS, DESIGN, ORIGIN, ZONES, SETTINGS, REVOCATIONS, GENERATIONS, NAMES = range(1, 9)
-EDITIONS, RELAY_EDITION = 10, 11
+EDITIONS, RELAY_EDITION, APP_RELEASE = 10, 11, 19
 Generation = collections.namedtuple("Generation", "start_time zone_public_keys records")
 
 
@@ -83,6 +83,14 @@ class NetworkFile:
         for tag in sorted(contents):
             data += encode_uint(tag) + encode_length_prefixed(contents[tag])
         return NetworkFile(data + entry.read_bytes(SIGNATURE_BYTES))
+
+    def read_release(self):
+        """Returns the APK's length, version code, version name, hash and segments' hashes."""
+        reader = Reader(self._contents[APP_RELEASE])
+        length, version_code = reader.read_uint(), reader.read_uint()
+        version_name = read_length_prefixed(reader).decode()
+        apk_hash, _ = reader.read_bytes(32), reader.read_bytes(32)
+        return length, version_code, version_name, apk_hash, bytes(reader.remaining)
 
     def _read_generations(self, reader):
         self.generations = {}
