@@ -113,15 +113,24 @@ final class StaffGroups {
   }
 
   /** Rule 8 waits for a missing parent, which after the catch-up is lost for good. */
-private void bindIncompleteMembers(GroupRecord group) {
-FactIssuer issuer = signer.createIssuer(group);
-for (Member member : rules.facts().getLog(group.logId).getMembers()) {
-ContactRecord contact = member.getStatus() == Member.Status.AWAITING_DEVICE ? contacts.findBySubject(member.getSubject()) : null;
-if (contact != null && canBind(contact) && !member.isComplete()) { signer.bind(issuer, group, member.getSubject(), contact); } }
-facts.add(issuer.getIssued()); }
+  private void bindIncompleteMembers(GroupRecord group) {
+    FactIssuer issuer = signer.createIssuer(group);
+    for (Member member : rules.facts().getLog(group.logId).getMembers()) {
+      ContactRecord contact =
+          member.getStatus() == Member.Status.AWAITING_DEVICE
+              ? contacts.findBySubject(member.getSubject())
+              : null;
+      if (contact != null && canBind(contact) && !member.isComplete()) {
+        signer.bind(issuer, group, member.getSubject(), contact);
+      }
+    }
+    facts.add(issuer.getIssued());
+  }
 
-void addJoiningMembers(GroupRecord group) {
-if (signer.identity().getIncarnation() != 0 && !group.isCatchingUp()) { bindIncompleteMembers(group); }
+  void addJoiningMembers(GroupRecord group) {
+    if (signer.identity().getIncarnation() != 0 && !group.isCatchingUp()) {
+      bindIncompleteMembers(group);
+    }
     SheetGroup sheetGroup = getSheetGroup(group);
     Set<Long> contactIds = joiningIds.get(sheetGroup);
     if (contactIds != null) {
