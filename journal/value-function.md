@@ -127,7 +127,7 @@ One run each, so a difference under 0.3 is not established.
 | Relay uploads of 260 kB for couriers | -0.2 | -0.5 |
 | At most 60,000, 40,000 or 25,000 copies on a phone, to save memory | -0.7; -1.8; -3.5 | -3.2; -6.3; -10.7 |
 
-The large stores are those of travellers, so a cap evicts what matters most. Dropping copies below a value of 0.0003 costs nothing and stores 15% fewer (four samples); it is not built.
+The large stores are those of travellers, so a cap evicts what matters most. Dropping copies below a value of 0.0003 costs nothing and stores 15% fewer (four samples). It was built later, with the rules of [full-encounters.md](full-encounters.md).
 
 ## Movers
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class SaltedLookup {
   /**
    * One value in 1,000 falsely matches a store of 67,000 entries. That withholds a copy for one
-   * round, and costs less than longer offers would: journal/value-function.md.
+   * round, and costs less than longer offers would: journal/full-encounters.md.
    */
   public static final int VALUE_BITS = 26;
 
