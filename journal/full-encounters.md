@@ -64,6 +64,7 @@ The same rules before and after, on other inputs. Pairs are within 24 h / 72 h, 
 | Input | Samples | 0.4.0 | Before | After | Other | Airtime |
 |---|---|---|---|---|---|---|
 | `harvest` | 1 | 36.7/66.4 | 38.9/73.2 | 38.8/73.1 | 42.6 to 43.3 | 11.7 to 11.3 |
+| `survey` | 1 | 41.5/82.2 | 43.6/87.4 | 43.5/87.6 | 54.3 to 55.7 | 14.4 to 13.6 |
 | `monsoon` | 1 | 42.6/80.6 | 44.3/85.5 | 44.3/85.7 | 47.3 to 48.2 | 10.1 to 9.6 |
 | `highlands` at three times the load | 1 | 45.0/74.6 | 44.5/82.7 | 44.4/82.9 | 43.9 to 45.9 | 19.5 to 18.8 |
 | `harvest` with texts | 2 | | 42.5/80.4 | 42.4/80.5 | 58.5 to 59.3 | 10.6 to 9.9 |
