@@ -1,17 +1,17 @@
 package org.driftpost.android.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.text.Normalizer;
+import java.util.Collections;
+import java.util.function.Function;
 import org.driftpost.core.Node;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.Clock;
+import org.driftpost.core.release.ReleaseStore;
 import org.driftpost.host.api.ApiHost;
 import org.driftpost.host.api.ChangeListener;
 import org.driftpost.host.api.NodeApi;
@@ -22,7 +22,9 @@ import org.driftpost.host.loop.PhoneProfile;
 import org.driftpost.host.storage.Backup;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.KeyWrapper;
+import org.driftpost.host.storage.PassphraseCipher;
 import org.driftpost.host.storage.StoredNode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The phone's open node, on the same event loop and API handlers as a daemon's. It uses no Android
@@ -106,14 +108,17 @@ public final class PhoneNode implements Closeable {
     return loop.call(() -> bridge.handleRequest(method, path, parametersJson));
   }
 
-  public void writeBackup(OutputStream output, String passphrase) throws IOException {
-    new Backup(loop.call(() -> Backup.createArchive(storedNode.getStore())))
-        .write(output, encodePassphrase(passphrase));
+  /** Runs {@code action} on the node's thread. */
+  public <T extends @Nullable Object> T callReleases(Function<ReleaseStore, T> action)
+      throws IOException {
+    return loop.call(
+            () -> Collections.singletonList(action.apply(storedNode.getNode().getReleases())))
+        .get(0);
   }
 
-  /** Keyboards differ in how they compose accented letters. The CLI uses the same form. */
-  static byte[] encodePassphrase(String passphrase) {
-    return Normalizer.normalize(passphrase, Normalizer.Form.NFC).getBytes(UTF_8);
+  public void writeBackup(OutputStream output, String passphrase) throws IOException {
+    new Backup(loop.call(() -> Backup.createArchive(storedNode.getStore())))
+        .write(output, PassphraseCipher.encodePassphrase(passphrase));
   }
 
   @Override

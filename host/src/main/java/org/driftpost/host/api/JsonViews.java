@@ -22,7 +22,9 @@ import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.keys.EnrollmentStatus;
 import org.driftpost.core.model.Trip;
+import org.driftpost.core.network.AppRelease;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.release.ReleaseStore;
 import org.jspecify.annotations.Nullable;
 
 /** How the API shows the node's values. */
@@ -82,6 +84,18 @@ public final class JsonViews {
         .put("village", Villages.formatZone(network, trip.zone()))
         .put("zone", trip.zone())
         .put("until", formatTime(trip.untilSeconds()));
+  }
+
+  static @Nullable ObjectNode describeRelease(ReleaseStore releases) {
+    AppRelease release = releases.getRelease();
+    return release == null
+        ? null
+        : Json.createObject()
+            .put("version", release.getVersionName())
+            .put("sha256", Hex.toHexString(release.getHash()))
+            .put("size_bytes", release.getLength())
+            .put("segment_count", release.getSegmentCount())
+            .put("held_segment_count", releases.getHeldCount());
   }
 
   static ObjectNode describeSettings(Node node, NodeStatus status) {
