@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Arrays;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.Office;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.testing.MemoryStorage;
@@ -48,6 +49,23 @@ class DepartureTest extends OfficeFixture {
     assertThat(describeContacts(bina)).contains("Asha DEPARTED", "Chet");
     assertThatThrownBy(() -> sita.send("Asha", "text"))
         .hasMessageContaining("removed it from the staff");
+  }
+
+  @Test
+  void departedSupervisorIsNoReachableAlarmRecipient() {
+    Messenger messenger = asha.getMessenger();
+    messenger.setAlarmRecipients(
+        List.of(messenger.findContact("Sita").id(), messenger.findContact("Red").id()));
+    assertThat(messenger.listAlarmRecipients())
+        .map(Contact::isReachable)
+        .containsExactly(true, true);
+
+    removeRow(north, "sita");
+    settle();
+
+    assertThat(messenger.listAlarmRecipients())
+        .map(Contact::isReachable)
+        .containsExactly(false, true);
   }
 
   @Test

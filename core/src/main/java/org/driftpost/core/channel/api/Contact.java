@@ -38,8 +38,9 @@ public record Contact(
   /** Returns whether a new message would leave now, and neither wait nor be refused. */
   public boolean isReachable() {
     return state == State.ESTABLISHED
-        && (problem == null || problem == Problem.UNANSWERED || problem == Problem.DEPARTED)
-        && (group == null || group.membership() == Membership.ACTIVE);
+        && (problem == null || problem == Problem.UNANSWERED)
+        && (group == null
+            || (group.membership() == Membership.ACTIVE && !group.memberIds().isEmpty()));
   }
 
   /**
