@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.driftpost.core.channel.api.Office;
 import org.driftpost.core.channel.api.StaffEntry;
-import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.FactIssuer;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.state.Changes;
@@ -100,7 +99,7 @@ final class StaffGroups {
     for (Member member : rules.facts().getLog(group.logId).getMembers()) {
       ContactRecord contact = contacts.findBySubject(member.getSubject());
       if (isExcess(group, member, contact)) {
-        retireIfUnknown(issuer, group, member, contact);
+
         // This may end the offer of a lost disk's Bind, which has held the contact.
         changes.markContact(contact == null ? 0 : contact.id);
         issuer.remove(member.getSubject());
@@ -139,18 +138,6 @@ final class StaffGroups {
       contactIds.clear();
       // A later batch of the same sync may free a full team's slots.
       joining.forEach(contact -> contactIds.add(contact.id));
-    }
-  }
-
-  /** Only a lost disk knew this phone of a departed worker, so no other fact retires it. */
-  private static void retireIfUnknown(
-      FactIssuer issuer, GroupRecord group, Member member, @Nullable ContactRecord contact) {
-    Fact bind = group.isList ? null : member.findBind();
-    if (bind != null
-        && (contact == null
-            || (contact.findPresentEntry() == null
-                && !contact.formerDeviceIds.contains(bind.getDeviceId())))) {
-      issuer.retire(member.getSubject(), bind.getDeviceId());
     }
   }
 

@@ -129,14 +129,33 @@ record StaffIntroductions(
 
   /** Retires whom a lost disk has introduced to the device, and no row has now. */
   private void retireUnknownSubjects(long recipientId) {
-    FactIssuer issuer = signer.createIssuer(recipientId).supersedeEarlierIncarnations();
     for (Member member : rules.facts().getLog(new LogId(rules.ownId(), recipientId)).getMembers()) {
-      if (member.isPresent() && contacts.findBySubject(member.getSubject()) == null) {
-        listBoundDevices(member).forEach(id -> issuer.retire(member.getSubject(), id));
-        issuer.remove(member.getSubject());
+      if (contacts.findBySubject(member.getSubject()) == null) {
+        listBinds(member).forEach(bind -> reportDeparture(recipientId, bind));
       }
     }
-    facts.add(issuer.getIssued());
+  }
+
+  /** The same for the teammates of a lost disk's member. */
+  void retireUnknownMembers(Roster team) {
+    for (Member member : team.log().getMembers()) {
+      if (contacts.findBySubject(member.getSubject()) == null) {
+        for (Fact bind : listBinds(member)) {
+          listTeammates(member, bind).forEach(recipientId -> reportDeparture(recipientId, bind));
+        }
+      }
+    }
+  }
+
+  private void reportDeparture(long recipientId, Fact bind) {
+    FactIssuer issuer = signer.createIssuer(recipientId).supersedeEarlierIncarnations();
+    Member member = issuer.findMember(bind.getSubject());
+    if (member == null || member.isPresent() || !member.isRetired(bind.getDeviceId())) {
+      issuer.retire(bind.getSubject(), bind.getDeviceId());
+      issuer.remove(bind.getSubject());
+      store.commitIfStagingIsFull();
+      facts.add(issuer.getIssued());
+    }
   }
 
   private static Set<Long> listBoundDevices(Member member) {

@@ -46,6 +46,9 @@ record StaffReconciler(
     }
     groupReconciler.reconcile(group);
     if (isManaging) {
+      if (!group.isList) {
+        introductions.retireUnknownMembers(Roster.of(group, rules));
+      }
       staffGroups.addJoiningMembers(group);
     }
   }
