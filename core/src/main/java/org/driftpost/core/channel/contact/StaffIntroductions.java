@@ -108,7 +108,7 @@ record StaffIntroductions(
       return;
     }
     boolean hasDeparted = worker.findPresentEntry() == null;
-    if (hasDeparted || !rules.isHeld(worker)) {
+    if (hasDeparted || !(rules.isHeld(worker) || hasLostBind(worker))) {
       for (long deviceId : knownDeviceIds) {
         if (deviceId != worker.deviceId && (member == null || !member.isRetired(deviceId))) {
           signer.retire(issuer, subject, worker, deviceId);
@@ -125,6 +125,12 @@ record StaffIntroductions(
     }
     store.commitIfStagingIsFull();
     facts.add(issuer.getIssued());
+  }
+
+  /** Two such facts that disagree make no offer, and either may name the present phone. */
+  private boolean hasLostBind(ContactRecord worker) {
+    return rules.listSuccessors(worker).stream()
+        .anyMatch(bind -> bind.getLog().issuerId() == rules.ownId());
   }
 
   /** Retires whom a lost disk has introduced to the device, and no row has now. */
