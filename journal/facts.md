@@ -126,6 +126,8 @@ The limit is out of reach without removing behaviour: deleting all of `contact` 
 | One codec for both directions of a record | The three hand-written records have about 130 lines, of which it would save half, and it needs as many itself |
 | `PeerLog` into `FactLog` | No duplicate: one is what a log has, the other what one incarnation of a peer has acknowledged |
 | No provisional facts: an upgraded team waits for its creator's log | It would save about 400 lines. A team whose creator is gone would stop, with its pending messages, and imported lists use them too |
+| `lostDiskSeconds` as a floor that the upgrade sets once | The floors also mark new messages with a short TTL, for three days after a restore, and `receive` omits marked ones. It is 5 lines |
+| The list of a list's addresses, and the ranking's zones | Removed: only tests read them |
 | One object with all dependencies, in place of constructor parameters | About 170 lines, at the price of hiding what each class uses |
 
 ## Adding an issuer

@@ -66,12 +66,43 @@ The index has spare capacity for the addresses that follow a match. By itself th
 **Cost.** The office's encounter with a nearly empty visitor takes about three times as long. Two options would keep the shorter time, and were not built.
 Runs that double in length bound the passes, but a short visit loses up to half of the pages that it received. Streaming only short announcements keeps two code paths.
 
+## An index without addresses
+
+Of 212 MB of objects, the address lists took 58 and the idle windows with their keys 40. One run for each step, at a load of 50 to 130, so only heap and allocation are exact.
+
+| Step | Cause | Gain by itself |
+|---|---|---|
+| One table of 4-byte slots for all addresses, with some address bits and the number of a run of indexes; a hit derives the run again. Beyond 8,192 channels, idle windows are dropped. The ranking is a counting sort in three passes, and keeps nothing for a window | Each address had 21 bytes, and kept its window alive | Heap 212 to 157 MB. No time |
+| The loops that index an announcement's addresses and remove the delivered ones use plain arrays | `IntArrayList.add` between the loads kept their cache misses from overlapping: 4 to 7 ms in a test with arrays, 30 in the node | Encounter 67 to 35 ms |
+| A large search keeps its arrays for the next one | They outlived a young collection, and forced a full one every five encounters | Allocation 24 to 5 MB an encounter, for 17 MB of heap |
+| A window's key is loaded into Conscrypt | The JDK takes 1.5 µs for a key and 8 blocks, Conscrypt 0.4 | The first maintenance allocates 1.7 GB, not 2.2. Its time stays within the noise |
+| The daemon's heap has a young generation of 24 MB and 20 to 40% free, with one malloc arena | The collector committed three times the objects | Resident 715 to 414 MB by the young generation, and to 324 by the ratios, with 2 processors. The full collections of a run take 3.8 s, not 2.4 |
+| Two compiler threads | With 32 processors, the arenas of twelve stayed resident | Resident about 420 to 375 MB, on different machines |
+
+The scan for own envelopes now looks each carried copy up in the index, in place of each address among the copies. A bit filter keeps that at 0.4% of a replay's CPU (`survey` 0.02); the whole package takes 4.3%.
+
+**Not built.** Runs with full addresses would have saved only 6 MB. Scanning a short announcement without an index takes 1 ms a page, so it wins below about six pages; real visitors have more.
+**Wrong guess.** I expected one key schedule for each window, in place of up to three, to shorten the start by a second. The cache of single addresses had saved most of them already, and dropped windows derive their keys again.
+
+On an idle 32-core EPYC, alternately, three runs each. The phone has 4,000 contacts and 517,000 copies, and runs with `-XX:TieredStopAtLevel=1`.
+
+| | f09c5adb | 5f45d394 | Floor |
+|---|---|---|---|
+| Office: encounter, ms | 28.2, 28.1, 29.9 | 21.7, 20.6, 22.2 | 20 |
+| Office: opening and the first maintenance, s of the node's thread | 5.3, 5.5, 5.6 | 5.3, 4.8, 5.0 | 5 |
+| Office: the first encounter, ms | 352, 325, 315 | 538, 589, 576 | |
+| Office: live heap, MB | 216 | 176 | |
+| Office: peak resident memory, MB | 759, 774, 792 | 426, 407, 424 | 300 |
+| Phone: repeated encounter, ms | 111, 104, 118 | 103, 108, 108 | 100 |
+
+The figures of 75 ms and 174 ms above were mostly the load of the machine.
+
 ## What remains
 
-- **An encounter misses its goal of 20 ms,** because it indexes 960,000 addresses.
-- **Resident memory misses its goal by far.** The collector commits 625 MB for 216 MB of objects. `-XX:MaxNewSize=64m -XX:MinHeapFreeRatio=20` gave 617 MB in all, and tighter ratios 546 MB with a pause of 0.5 s every dozen encounters, so the options are unchanged.
-  The goal needs about 130 MB of objects. Address lists take about 65 MB, idle windows 46, sessions and devices about 45, and contacts about 25. An idle chain would need no window and no index for each address if a match derived them again.
-- **A start** ranks 3 million addresses, each an AES block and a SHA-256, under 360,000 keys. It is one call, which blocks a phone with 4,000 contacts for a second without the optimizing compiler.
-  The other excess over 0.4.0 is the full reconciliation, which is what makes a missed mark harmless.
+- **Every floor is still missed or just met.** The start's figure omits the collector's pauses, which the smaller heap has lengthened.
+- **An encounter** hashes and indexes 960,000 addresses (half of its time), and hashes 120,000 direct addresses twice.
+- **Memory:** of 176 MB, addresses take 32, the search's arrays 17, and devices, sessions and contacts about 110, in some 50 small objects for each contact. Keeping an idle channel only in the store would meet the floor.
+- **A start** derives 360,000 keys and 2.7 million addresses in one call, which blocks a phone with 4,000 contacts for 0.9 s without the optimizing compiler. The other excess over 0.4.0 is the full reconciliation, which is what makes a missed mark harmless.
+- **The phone** spends two thirds of an encounter in the JDK's AES without its instructions, nearly all for its copies and not for its contacts. Android's AES is native, which the benchmark does not model.
 - A list's departure records each member's incarnation, where 0.4.0 set one bit.
 - A channel from an invitation also has a pair chain, with five more windows, which the benchmark's imported channels lack.

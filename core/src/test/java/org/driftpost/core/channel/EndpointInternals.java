@@ -144,8 +144,12 @@ record EndpointInternals(Endpoint endpoint) {
   }
 
   boolean isOnListChain(byte[] envelope) {
+    return isOnChain(ReceiveChain.Kind.LIST, envelope);
+  }
+
+  boolean isOnChain(ReceiveChain.Kind kind, byte[] envelope) {
     AddressTable.Match match = findMatch(envelope);
-    return match != null && match.window().chain.kind == ReceiveChain.Kind.LIST;
+    return match != null && match.window().chain.kind == kind;
   }
 
   private long getStream(byte[] envelope) {

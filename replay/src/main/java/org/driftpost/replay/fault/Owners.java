@@ -118,7 +118,8 @@ final class Owners {
     phone.removePeer(other);
     // An open invitation would admit that device again.
     for (Contact contact : phone.listContacts(other.owner)) {
-      if (contact.hasInvitation() && contact.name().contains(INVITATION_SUFFIX)) {
+      if ((contact.hasInvitation() || contact.problem() == Contact.Problem.RECONNECT_REQUESTED)
+          && contact.name().contains(INVITATION_SUFFIX)) {
         phone.change(messenger -> messenger.removeContact(contact.name()));
       }
     }

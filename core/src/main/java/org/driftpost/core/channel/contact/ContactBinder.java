@@ -68,7 +68,14 @@ record ContactBinder(
 
   /** Follows the contact's invitations that have ended, and saves. */
   void reconcileInvitations(ContactRecord contact) {
-    if (!contact.isListed() || contact.claimantId != 0) {
+    if (!contact.isListed()) {
+      return;
+    }
+    if (contact.claimantId != 0) {
+      if (listInvitations(contact).stream()
+          .anyMatch(invitation -> isOverruled(invitation, contact.claimantId))) {
+        inviteAgain(contact);
+      }
       return;
     }
     for (PendingInvitation invitation : listInvitations(contact)) {
@@ -122,14 +129,18 @@ record ContactBinder(
     }
   }
 
-  private void askAboutClaimant(
-      ContactRecord contact, PendingInvitation invitation, long deviceId) {
+  /** Unlike a block in the backup, a backup's invitation cannot have overridden a later block. */
+  private boolean isOverruled(PendingInvitation invitation, long deviceId) {
     ContactRecord holder = rules.findContact(deviceId);
-    if (invitation.isFromBackup()
+    return invitation.isFromBackup()
         && holder != null
         && holder.isBlocked()
-        && holder.blockIncarnation == identity.getIncarnation()) {
-      // Unlike a block in the backup, the invitation cannot have overridden this one.
+        && holder.blockIncarnation == identity.getIncarnation();
+  }
+
+  private void askAboutClaimant(
+      ContactRecord contact, PendingInvitation invitation, long deviceId) {
+    if (isOverruled(invitation, deviceId)) {
       inviteAgain(contact);
     } else {
       store.reserveSpace(0);

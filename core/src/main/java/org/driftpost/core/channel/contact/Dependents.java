@@ -103,6 +103,10 @@ record Dependents(
     changes.markDevice(group.logId.issuerId());
     changes.markDevice(group.sourceDeviceId);
     peers.listDevices(group.logId).forEach(changes::markDevice);
+    // The requests for its header end once the group is known.
+    peers
+        .listDevices(new LogId(FactSender.UNKNOWN_ISSUER_ID, group.getShortId()))
+        .forEach(changes::markDevice);
     for (Member member : facts.getLog(group.logId).getMembers()) {
       member.getFacts().forEach(fact -> changes.markDevice(fact.getDeviceId()));
     }
@@ -117,6 +121,7 @@ record Dependents(
       long deviceId = queue.remove();
       changes.markDevice(deviceId);
       contacts.listUsers(deviceId).forEach(this::markContact);
+      contacts.listByClaimant(deviceId).forEach(this::markContact);
       logIds.addAll(facts.listLogs(deviceId));
       facts.listRelatedDevices(deviceId).stream().filter(deviceIds::add).forEach(queue::add);
     }

@@ -1,6 +1,7 @@
 package org.driftpost.core.channel.device;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.driftpost.core.channel.wire.Fields;
 
 /** A Noise message or a reset that this node repeats until the contact proves that it arrived. */
@@ -23,6 +24,9 @@ public final class PendingHandshake {
 
   /** Not stored. */
   private int retractedCount;
+
+  /** The drawn addresses of its latest send. Not stored. */
+  private long[] addresses = Fields.NO_LONGS;
 
   public PendingHandshake(
       ReceiveChain.Kind kind,
@@ -65,6 +69,17 @@ public final class PendingHandshake {
     handshake.sendCount = input.get();
 
     return handshake;
+  }
+
+  public void addAddress(long address) {
+    addresses = Arrays.copyOf(addresses, addresses.length + 1);
+    addresses[addresses.length - 1] = address;
+  }
+
+  public long[] takeAddresses() {
+    long[] taken = addresses;
+    addresses = Fields.NO_LONGS;
+    return taken;
   }
 
   public void schedule(long seconds) {

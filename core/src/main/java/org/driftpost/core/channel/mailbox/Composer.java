@@ -259,11 +259,16 @@ record Composer(
     if (current == State.QUEUED) {
       withdraw(entry);
     } else if (current != State.CANCELLED
-        && !(entry.hasAnyFlag(OutboxEntry.STOPPED) && !entry.awaitsOwner())) {
+        && !(entry.hasAnyFlag(OutboxEntry.STOPPED) && !mayBeSentByLostDisk(entry))) {
       throw new RefusedException(
           "already_sent",
           "the message cannot be cancelled: it has left this device, or has expired");
     }
+  }
+
+  /** A resend since the restore was stopped by its cancellation, which may be repeated. */
+  private boolean mayBeSentByLostDisk(OutboxEntry entry) {
+    return entry.awaitsOwner() && !state.isAfterRestore(entry.getLatest().listNumber());
   }
 
   /** Erases the message, or only its earlier attempts if {@code row} has a pending resend. */

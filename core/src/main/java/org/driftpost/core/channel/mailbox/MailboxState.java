@@ -89,6 +89,10 @@ public final class MailboxState {
     lastListNumber = Math.max(lastListNumber, number);
   }
 
+  boolean isAfterRestore(long listNumber) {
+    return restoreListNumber != 0 && listNumber > restoreListNumber;
+  }
+
   long getLastListNumber() {
     return lastListNumber;
   }

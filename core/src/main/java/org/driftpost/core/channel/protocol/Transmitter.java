@@ -104,6 +104,7 @@ public record Transmitter(
     if (!carrier.receivesEnvelopes()) {
       withdrawEarlierEnvelopes(handshake.chain, destinations);
     }
+    unsentResets.withdrawEnvelopes(handshake);
     sendHandshakePackets(
         channel, handshake.chain, destinations, handshake.message, handshake, false);
     return true;
@@ -169,7 +170,7 @@ public record Transmitter(
       @Nullable PendingHandshake pending,
       boolean isSearch) {
     boolean isRecovery = channel.getSession().isRecoveryChain(chain);
-    boolean isAnswer = isRecovery && body[0] != Reset.Type.REQUEST.ordinal();
+    boolean isAnswer = isRecovery && usesAnswerIndexes(channel.getSession(), body[0]);
     // A blind relay tells its handshakes from its reports by this priority.
     Priority priority =
         isSearch || !carrier.receivesEnvelopes() ? Priority.CONTROL : Priority.ORDINARY;
@@ -183,6 +184,14 @@ public record Transmitter(
         sealer.sendNext(channel, chain, payload, zone, priority);
       }
     }
+  }
+
+  /** The peer tests those indexes only until the day after its reset, or while that is pending. */
+  private boolean usesAnswerIndexes(Session session, int resetType) {
+    int requestEpoch = Epochs.getEpoch(session.recovery.getPeerId().serial());
+    return resetType == Reset.Type.NOTICE.ordinal()
+        || (resetType == Reset.Type.ANSWER.ordinal()
+            && requestEpoch + 1 >= Epochs.getEpoch(clock.getNowSeconds()));
   }
 
   private record Target(SendChain chain, Sealer.Payload payload, int zone, Priority priority) {}
@@ -210,7 +219,8 @@ public record Transmitter(
     if (isAnswer && repeated.getSendCount() > 0) {
       // The envelopes of a lost disk may occupy all of today's addresses.
       int nextSpace = AddressSpace.addEpochs(space, 1);
-      sendAt(target, nextSpace, chain.drawAnswerIndex(nextSpace, random));
+      unsentResets.addOverflowEnvelope(
+          sendAt(target, nextSpace, chain.drawAnswerIndex(nextSpace, random)), session, repeated);
     }
   }
 

@@ -41,6 +41,7 @@ public final class UnsentResets {
 
   void addEnvelope(long address, Session session, PendingHandshake reset) {
     unoffered.put(address, new Entry(session, reset, false));
+    reset.addAddress(address);
   }
 
   /**
@@ -48,6 +49,18 @@ public final class UnsentResets {
    */
   void addOverflowEnvelope(long address, Session session, PendingHandshake reset) {
     unoffered.put(address, new Entry(session, reset, true));
+    reset.addAddress(address);
+  }
+
+  /** Precedes a repeat. No eviction takes an unsent envelope, so they could fill a small store. */
+  void withdrawEnvelopes(PendingHandshake reset) {
+    for (long address : reset.takeAddresses()) {
+      if (carrier.holdsUnsentEnvelope(address)) {
+        unoffered.remove(address);
+        offered.remove(address);
+        carrier.removeOwnEnvelope(address);
+      }
+    }
   }
 
   public void handleEncounter() {
