@@ -57,3 +57,4 @@ paired by seed. A village is named as worse only after Bonferroni's correction, 
 
 A forecast of three villages took minutes, and its tests 6 of the CI's 20. Such a map has 23 nodes and 8,800 encounters a run, which depend on each other in one chain: 7 runs on 2 threads took 130 s and 210 s of CPU on an overloaded machine.
 The runs are independent, so they now run concurrently, as far as they have 1,500 phones together. That bounds the heap by that of one full sample. The CPU time is unchanged; 18% of it sorts a relay's log at each visit, and 12% makes ephemeral keys.
+On 4 threads the same forecast then took 72 s, with the same figures. Five of the six tests with replays use a packet radio, which takes 105 s of CPU where BLE takes 209.

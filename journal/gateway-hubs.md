@@ -98,8 +98,32 @@ In a replay each gateway dials one hub every 10 minutes, with the real bytes. A 
 
 [The manual](../docs/gateways.md#measurements) has the results of `scripts/run-benchmark hub`. An independent test on real daemons got 3,769 of 3,769 messages once, the slowest after 12 s, with one or both hubs paused, killed or wiped, and with origin and exit killed.
 
-Still open: on links of 20 s at 2,400 bit/s the source spent 200 kB of its cap on 54 kB of copies, probably because each break loses what is in flight and also starts a failover. It was not traced.
-A gateway's first exchange with each peer costs a key agreement, which may be why the first seconds after 300 gateways start are slower.
+**Links that last 20 s.** The source spent 200 kB of its cap on 54 kB of copies. The window's floor of 4 kB was sized for a round trip of 12 s, and a break wastes the window. It now follows the round trip.
+In virtual time (43 kB, stream bytes only), the old floor took 10 links and 92 kB, one packet 14 links and 63 kB, and two packets, which are chosen, 10 links and 72 kB. On real sockets that is 255 s and 164 kB, against 284 s and 211 kB.
+Of the rest, 92 kB is what the `slow` case counts without any break, estimated headers included, and most of the remainder should be the handshakes with two hubs.
 
-The hub's roofline is two cipher calls, a write and a read for a packet of 8 copies and for its outcomes: 414,000 copies for each CPU second by the JDK's ChaCha20-Poly1305, 1,030,000 by the page cache, and 295,000 by both.
-The hub reaches 39% of that, its warm-up included. The rest was not profiled, since the region needs 3.5 copies a second.
+**The first 22 s.** All 300 gateways start at once in one cold JVM, and each tells each other its epoch, with a key agreement. On a quiet machine, in three alternating runs:
+
+| | Packets through one hub | CPU of the gateways, set-up included | 99th percentile |
+|---|---|---|---|
+| All at once (f09c5adb) | 91,000 to 101,000 | 171 to 214 s | 1.2, 1.9, 3.1 s |
+| One every 2 s (fdef1ed5) | 13,000 to 14,000 | 121 to 167 s | 1.0, 1.2, 2.7 s |
+
+The ranges of the delay overlap, so those packets are not its main cause. Without any of them an overloaded machine still gave 3.6 s (11.6 s with them), which leaves the cold JVM.
+The pacing stays because it also follows each restart of a hub. Its price is that the hubs take 0.55 of a core in place of 0.42 for the first 10 minutes, and that the last of 300 peers hears of a loss that late.
+
+**Saturation.** The hub's roofline is two cipher calls, a write and a read for a packet of 8 copies and for its outcomes. In those six runs it was 240,000 to 331,000 copies for each CPU second, of which the JDK's ChaCha20-Poly1305 is three quarters.
+The hub reached 40 to 52% of that, its warm-up included. The rest was not profiled, since the region needs 3.5 copies a second.
+
+**The gateways' keys.** A gateway's code opens its zone and the adjoining ones. On six full-size maps the 20 planned gateways' zones have 25 to 27% of the workers, and with the adjoining ones 87 to 97%.
+So relays with all 20 codes are close to `every_zone`; two gateways at a tenth of the size gave 0.57 for tracking, against 0.77. A box that never moves needs only its own zone's key, but no such code exists yet.
+
+| Requirement | Benchmark case | Test in virtual time, unless named |
+|---|---|---|
+| The rate, the delay and the hub's memory | `steady`, `saturation` | |
+| A hub is killed, paused, cut off or emptied | `faults` | `HubFailureTest` |
+| A day's backlog, by deadline and within the cap | `backlog` | `CustodyTest`, `DataBudgetTest` |
+| An idle link; 2,400 bit/s; links of 20 s | `idle`, `slow`, `short` | `HubFailureTest` |
+| A revoked gateway, a stranger, a malformed frame | `load` | `AdmissionTest` |
+| A flood starves nobody and fills no disk | `load` | `HubFailureTest` |
+| The app | | `UplinkTest`, with a real hub daemon |

@@ -26,6 +26,11 @@ A hub for each gateway, or longer cycles, were not built: the first is not what 
 
 The placement now also prices a gateway's visits as a relay's, and sends their turns at once. Before, 7% of them crossed two workers.
 
+## Real nodes
+
+One day of `highlands` 0.05 with 14 gateways gives the same `deliveries.csv` on 3 threads and on 3 workers. Delivery within 10 h went from 64.4% to 64.2%, and a gateway's bytes rose by 3%.
+That size cannot show the gain: its chain is 7 s of 590 s of CPU, before and after. Its workers were 86% busy before and 81% after, in single runs on an overloaded machine, and 89% without uplinks. **The 85% above is the model's, and has not been measured.**
+
 ## What remains
 
 A gateway's visitors, up to 14,600 a week, still run one after the other, since each changes its weights. That is most of the chain of the first row.

@@ -87,7 +87,7 @@ One run each at 31109351, on 14 workers without checkpoints; the limit on them i
 | The longest chain of dependent tasks | 197 s | 1,254 s |
 
 **With gateways the workers wait, so their coordination must change.** All of them finish each day within seconds of each other, and the longest chain is six times longer.
-The likely cause is the one simulated hub: every gateway dials it every 10 minutes, which joins all districts that often. It was not isolated. The gateways' own code took about 1% of the CPU, or less, on most workers.
+The likely cause is the one simulated hub: every gateway dials it every 10 minutes, which joins all districts that often. [replay-hub.md](replay-hub.md) confirms that in a model, and has the change. The gateways' own code took about 1% of the CPU, or less, on most workers.
 
 ## A message's time
 

@@ -21,6 +21,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NetworkForecastCommandTest {
+  /** Halves the CPU time of a forecast whose links do not matter to the test. */
+  private static final String CHEAP_LINKS = "--links=lora-default";
+
   @TempDir Path directory;
   private final StringWriter output = new StringWriter();
 
@@ -81,7 +84,7 @@ class NetworkForecastCommandTest {
     Collections.reverse(lines.subList(1, lines.size()));
     Path reversed = Files.write(directory.resolve("reversed.csv"), lines);
 
-    assertThat(runForecast("--daily-messages=2", "--relays=" + reversed)).isZero();
+    assertThat(runForecast(CHEAP_LINKS, "--daily-messages=2", "--relays=" + reversed)).isZero();
 
     assertThat(output.toString())
         .contains("reversed.csv", "0.0 (0.0 to 0.0) points, which may be chance");
@@ -121,7 +124,7 @@ class NetworkForecastCommandTest {
         Bridge,-3.350,36.700,6,
         """);
 
-    assertThat(runForecast("--daily-messages=1", "--relays=" + variant))
+    assertThat(runForecast(CHEAP_LINKS, "--daily-messages=1", "--relays=" + variant))
         .as(output::toString)
         .isZero();
 
@@ -141,7 +144,7 @@ class NetworkForecastCommandTest {
         "--yes",
         "--network-dir=" + directory.resolve("net"));
 
-    assertThat(runForecast("--daily-messages=2")).as(output::toString).isZero();
+    assertThat(runForecast(CHEAP_LINKS, "--daily-messages=2")).as(output::toString).isZero();
 
     JsonNode report = new ObjectMapper().readTree(directory.resolve("out/report.json").toFile());
     assertThat(report.at("/delivery_by_village/3/village").asText()).isEqualTo("Pass");
@@ -156,7 +159,7 @@ class NetworkForecastCommandTest {
     Path variant =
         Files.writeString(directory.resolve("variant.csv"), rows.replace("Ford (1)", "Ford (0)"));
 
-    assertThat(runForecast("--daily-messages=2", "--relays=" + variant)).isZero();
+    assertThat(runForecast(CHEAP_LINKS, "--daily-messages=2", "--relays=" + variant)).isZero();
 
     assertThat(output.toString())
         .contains("Your changes cut off: <Ridge>.")
@@ -174,7 +177,7 @@ class NetworkForecastCommandTest {
         "--yes",
         "--network-dir=" + directory.resolve("net"));
 
-    assertThat(runForecast("--daily-messages=4")).isZero();
+    assertThat(runForecast(CHEAP_LINKS, "--daily-messages=4")).isZero();
 
     assertThat(output.toString())
         .contains(
