@@ -55,3 +55,16 @@ Failed, on seed 2 with the old planner (58.9/98.4, 37.3/96.3):
 
 **Gateways that stay off.** With every second of 20 gateways dead, and their incoming copies going to the next nearest, seed 2 gives 55.3/97.0 and 20.2/89.1. If the network file no longer lists them, it gives 55.9/97.8 and 21.6/93.9.
 So phones that still route toward a dead gateway cost 4.8 points between districts, which is about what the other ten gain. Only the operator's update ends that; phones have no way to learn it.
+
+## On real nodes
+
+Every second phone of `highlands` 0.1 (`harnesses/thin_scenario.py`: 2,000 phones in two districts), with `--hardware android --load 0.4 --set min_zone_population=50 --gateway-count 4`. One run each, and none broke a promise.
+
+| `--gateway-uptime` | All | Same district | Other district | A gateway's MB a day |
+|---|---|---|---|---|
+| 1 | 46.3/86.8 | 28.1/80.1 | 29.1/83.6 | 2.5 |
+| 0.25 | 40.3/85.5 | 22.7/79.5 | 10.5/78.4 | 2.8 |
+| 0 | 39.3/84.1 | 20.6/78.4 | 9.8/73.8 | 0 |
+
+Here a quarter of the day keeps half of the gain within 72 h, and almost none within 24 h, which is less than in the model. With four gateways the phases of the signals decide much. The outages cost a tenth more data.
+The plan was not compared with the largest villages on real nodes.
