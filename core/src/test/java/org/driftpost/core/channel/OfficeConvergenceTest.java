@@ -30,7 +30,8 @@ class OfficeConvergenceTest extends OfficeFixture {
 
   /** Each has shown a fault of a restored office; see journal/offices.md. */
   private static final long[] REGRESSION_SEEDS = {
-    6, 10, 45, 141, 162, 217, 223, 348, 382, 1222, 1234, 1345, 2018, 3562};
+    6, 10, 45, 141, 162, 217, 223, 348, 382, 1222, 1234, 1345, 2018, 3562
+  };
 
   private static final List<String> TEAMS = List.of("Red", "Red", "Blue", "");
 

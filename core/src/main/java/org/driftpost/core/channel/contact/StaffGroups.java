@@ -81,9 +81,10 @@ final class StaffGroups {
       } else if (member.isPresent() || hasLeft(member, contact)) {
         missing.remove(getSheetGroup(group));
       }
-if (member.getStatus() == Member.Status.ACTIVE && !member.isActiveOn(contact.deviceId)) {
-// No index leads from the contact to a lost disk's Bind of a device that it has never had.
-changes.markGroup(group.id); }
+      if (member.getStatus() == Member.Status.ACTIVE && !member.isActiveOn(contact.deviceId)) {
+        // No index leads from the contact to a lost disk's Bind of a device that it has never had.
+        changes.markGroup(group.id);
+      }
     }
     for (SheetGroup sheetGroup : missing) {
       List<GroupRecord> existing = getParts(sheetGroup);
