@@ -43,7 +43,7 @@ class UnknownRecordTest {
 
   /** The gaps between the kinds, and those above the extensions, with and without a body. */
   private ScriptedPeer addUnknownRecords(ScriptedPeer peer) {
-    IntStream.concat(IntStream.of(0, 26, 31, 34, 63), IntStream.range(80, 256))
+    IntStream.concat(IntStream.of(0, 26, 31, 35, 63), IntStream.range(80, 256))
         .forEach(
             kind ->
                 peer.addRecord(RecordKind.createRecord(kind, new byte[0]))

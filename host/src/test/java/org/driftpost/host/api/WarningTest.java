@@ -9,12 +9,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class WarningTest {
-  /** The page shows the two excluded warnings in their conversations. */
+  /** The page shows the excluded warnings in the alarm banner or in their conversations. */
   @ParameterizedTest
   @EnumSource(
       value = Warning.class,
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"CONTACT_NEEDS_DECISION", "MESSAGES_REFUSED"})
+      names = {"ALARMS_OPEN", "CONTACT_NEEDS_DECISION", "MESSAGES_REFUSED"})
   void warningHasATitleAndATextOnThePage(Warning warning) throws IOException {
     String key = "warning." + JsonViews.formatName(warning);
     try (InputStream input =
