@@ -9,6 +9,9 @@ The same run gives the delivery on the map that the routing model is tuned on.
 A second question needs 25 more such machines: which values of the routing model's 65 constants deliver most at today's airtime, over 25 full-size maps of four profiles?
 A model run takes a minute and has a noise of 0.2 points, so a few cores cannot resolve that.
 
+After the smaller indexes, offers and stores, three more: does the week now need less than one machine's 128 GB, and do real nodes still deliver as much within the airtime?
+Do 100,000 new seeds of the fault simulator break a promise? And how fast do a release and an alarm spread on two districts? One shared machine would need four hours for these.
+
 ## Method
 
 `highlands` at scale 1, generator seed 1, `--hardware android`: 19.1 million encounters in seven days. Each column is **one run**, on rented AMD EPYC machines of 8 cores and 32 GB,
