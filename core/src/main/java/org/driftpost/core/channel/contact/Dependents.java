@@ -3,6 +3,7 @@ package org.driftpost.core.channel.contact;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.driftpost.core.channel.fact.Fact;
@@ -53,6 +54,17 @@ record Dependents(
         markContact(named);
       }
     }
+    if (group != null
+        && group.isManaged
+        && !group.isList
+        && id.issuerId() == ownId
+        && !added.get(0).isLocal()) {
+      // A lost disk's member is one more teammate to whom the office reports each end.
+      facts.getLog(id).getMembers().stream()
+          .map(member -> contacts.findBySubject(member.getSubject()))
+          .filter(Objects::nonNull)
+          .forEach(this::markContact);
+    }
     markLog(id);
     if (id.issuerId() == ownId && added.stream().allMatch(Fact::isLocal)) {
       // They tell the owner nothing new.
@@ -91,6 +103,10 @@ record Dependents(
     changes.markDevice(group.logId.issuerId());
     changes.markDevice(group.sourceDeviceId);
     peers.listDevices(group.logId).forEach(changes::markDevice);
+    // The requests for its header end once the group is known.
+    peers
+        .listDevices(new LogId(FactSender.UNKNOWN_ISSUER_ID, group.getShortId()))
+        .forEach(changes::markDevice);
     for (Member member : facts.getLog(group.logId).getMembers()) {
       member.getFacts().forEach(fact -> changes.markDevice(fact.getDeviceId()));
     }
@@ -105,6 +121,7 @@ record Dependents(
       long deviceId = queue.remove();
       changes.markDevice(deviceId);
       contacts.listUsers(deviceId).forEach(this::markContact);
+      contacts.listByClaimant(deviceId).forEach(this::markContact);
       logIds.addAll(facts.listLogs(deviceId));
       facts.listRelatedDevices(deviceId).stream().filter(deviceIds::add).forEach(queue::add);
     }
@@ -126,6 +143,9 @@ record Dependents(
       ContactRecord named = contacts.find(id.id());
       for (ContactRecord recipient : named != null ? List.of(named) : contacts.listUsers(id.id())) {
         changes.markDevice(recipient.deviceId);
+        if (recipient.staffEntry != null) {
+          changes.markContact(recipient.id);
+        }
       }
     }
   }

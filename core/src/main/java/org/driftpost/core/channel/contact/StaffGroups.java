@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.driftpost.core.channel.api.Office;
 import org.driftpost.core.channel.api.StaffEntry;
-import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.FactIssuer;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.state.Changes;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * A list has the worker from the start, as a member that awaits a device.
  */
 final class StaffGroups {
-  /** A team or a list as the sheet names it. A list can have several parts. */
+  /** A team or a list as the sheet names it. Each can have several parts. */
   private record SheetGroup(boolean isList, String name) {}
 
   private final ChannelStore store;
@@ -82,6 +81,10 @@ final class StaffGroups {
       } else if (member.isPresent() || hasLeft(member, contact)) {
         missing.remove(getSheetGroup(group));
       }
+      if (member.getStatus() == Member.Status.ACTIVE && !member.isActiveOn(contact.deviceId)) {
+        // No index leads from the contact to a lost disk's Bind of a device that it has never had.
+        changes.markGroup(group.id);
+      }
     }
     for (SheetGroup sheetGroup : missing) {
       List<GroupRecord> existing = getParts(sheetGroup);
@@ -95,12 +98,14 @@ final class StaffGroups {
     }
   }
 
-  void reconcileGroup(GroupRecord group) {
+  void removeExcessMembers(GroupRecord group) {
     FactIssuer issuer = signer.createIssuer(group);
     for (Member member : rules.facts().getLog(group.logId).getMembers()) {
       ContactRecord contact = contacts.findBySubject(member.getSubject());
       if (isExcess(group, member, contact)) {
-        retireIfUnknown(issuer, group, member, contact);
+
+        // This may end the offer of a lost disk's Bind, which has held the contact.
+        changes.markContact(contact == null ? 0 : contact.id);
         issuer.remove(member.getSubject());
       } else if (contact != null && member.getStatus() == Member.Status.OUT) {
         // A fact of a lost disk may have ended a membership that the row has.
@@ -108,23 +113,35 @@ final class StaffGroups {
       }
     }
     facts.add(issuer.getIssued());
+  }
+
+  /** Rule 8 waits for a missing parent, which after the catch-up is lost for good. */
+  private void bindIncompleteMembers(GroupRecord group) {
+    FactIssuer issuer = signer.createIssuer(group);
+    for (Member member : rules.facts().getLog(group.logId).getMembers()) {
+      ContactRecord contact =
+          member.getStatus() == Member.Status.AWAITING_DEVICE
+              ? contacts.findBySubject(member.getSubject())
+              : null;
+      if (contact != null && canBind(contact) && !member.isComplete()) {
+        signer.bind(issuer, group, member.getSubject(), contact);
+      }
+    }
+    facts.add(issuer.getIssued());
+  }
+
+  void addJoiningMembers(GroupRecord group) {
+    if (signer.identity().getIncarnation() != 0 && !group.isCatchingUp()) {
+      bindIncompleteMembers(group);
+    }
     SheetGroup sheetGroup = getSheetGroup(group);
     Set<Long> contactIds = joiningIds.get(sheetGroup);
     if (contactIds != null) {
-      addMembers(sheetGroup, contactIds);
-      joiningIds.remove(sheetGroup);
-    }
-  }
-
-  /** Only a lost disk knew this phone of a departed worker, so no other fact retires it. */
-  private static void retireIfUnknown(
-      FactIssuer issuer, GroupRecord group, Member member, @Nullable ContactRecord contact) {
-    Fact bind = group.isList ? null : member.findBind();
-    if (bind != null
-        && (contact == null
-            || (contact.findPresentEntry() == null
-                && !contact.formerDeviceIds.contains(bind.getDeviceId())))) {
-      issuer.retire(member.getSubject(), bind.getDeviceId());
+      Deque<ContactRecord> joining = selectJoining(sheetGroup, contactIds);
+      addMembers(sheetGroup, joining);
+      contactIds.clear();
+      // A later batch of the same sync may free a full team's slots.
+      joining.forEach(contact -> contactIds.add(contact.id));
     }
   }
 
@@ -138,7 +155,8 @@ final class StaffGroups {
   Map<String, List<String>> listSplitLists() {
     Map<String, List<String>> namesBySheetName = new TreeMap<>();
     for (List<GroupRecord> listParts : parts.values()) {
-      for (GroupRecord part : listParts.size() > 1 ? listParts : List.<GroupRecord>of()) {
+      for (GroupRecord part :
+          listParts.size() > 1 && listParts.get(0).isList ? listParts : List.<GroupRecord>of()) {
         ContactRecord label = contacts.find(part.id);
         if (label != null
             && contacts.find(part.sheetName) == null
@@ -177,18 +195,22 @@ final class StaffGroups {
         && member.getHeads().get(0).getDeviceId() == contact.deviceId;
   }
 
-  private static boolean isExcess(
-      GroupRecord group, Member member, @Nullable ContactRecord contact) {
+  private boolean isExcess(GroupRecord group, Member member, @Nullable ContactRecord contact) {
     return member.getStatus() != Member.Status.OUT
-        && (contact == null || !listSheetGroups(contact).contains(getSheetGroup(group)));
+        && (contact == null
+            || !listSheetGroups(contact).contains(getSheetGroup(group))
+            || hasSuccessor(group));
+  }
+
+  private boolean hasSuccessor(GroupRecord group) {
+    return !group.isList && group.partNumber < getParts(getSheetGroup(group)).size();
   }
 
   private boolean canBind(ContactRecord contact) {
     return signer.canName(contact) && !rules.isDisputed(contact);
   }
 
-  /** A full team takes nobody, and a full list gets another part. */
-  private void addMembers(SheetGroup sheetGroup, Set<Long> contactIds) {
+  private Deque<ContactRecord> selectJoining(SheetGroup sheetGroup, Set<Long> contactIds) {
     Deque<ContactRecord> joining = new ArrayDeque<>();
     for (long contactId : contactIds) {
       ContactRecord contact = contacts.find(contactId);
@@ -199,9 +221,24 @@ final class StaffGroups {
         joining.add(contact);
       }
     }
+    return joining;
+  }
+
+  /**
+   * A full list gets another part. A team whose log is full gets a successor, to which all move.
+   */
+  private void addMembers(SheetGroup sheetGroup, Deque<ContactRecord> joining) {
     List<GroupRecord> existing = getParts(sheetGroup);
-    for (int index = 0; !joining.isEmpty() && (sheetGroup.isList() || index == 0); index++) {
-      fillPart(index < existing.size() ? existing.get(index) : addPart(sheetGroup), joining);
+    for (int index = sheetGroup.isList() ? 0 : existing.size() - 1; !joining.isEmpty(); index++) {
+      GroupRecord part = index < existing.size() ? existing.get(index) : addPart(sheetGroup);
+      fillPart(part, joining);
+      if (!part.isList) {
+        if (rules.facts().getLog(part.logId).getFacts().size()
+            < GroupCommands.getMaxFactCount(part)) {
+          return;
+        }
+        changes.markGroup(joining.isEmpty() ? 0 : part.id);
+      }
     }
   }
 
