@@ -170,6 +170,7 @@ The constants were fitted for Bluetooth and 128 MB.
 | c347a28d: the rules of 0.4.0 | 48.7/83.8 | 97.7 | 90.8 | 42.2 | 9.73 |
 | e2436501: renewal by zone size and whole trips, before the search and bundles | 49.6/86.8 | 97.4 | 93.1 | 53.3 | 9.16 |
 | 31109351: the fitted constants, and bundles; not run apart | 50.8/89.5 | 98.5 | 95.5 | 59.6 | 9.64 |
+| c144b63e: shorter offers, lighter local messages, whole weights from keyless visitors, no worthless copies; not run apart | 50.7/89.6 | 98.0 | 95.5 | 60.9 | 9.31 |
 | **Changed inputs** | | | | | |
 | 0e5f67b9: texts and 130 couriers, with the lower price for short messages | 53.7/94.3 | 98.9 | 97.3 | 79.0 | 8.67 |
 | 31109351: texts, 130 couriers and 20 gateways | 59.5/97.7 | 99.0 | 97.4 | 95.5 | 7.76 |

@@ -92,6 +92,29 @@ One run each at 31109351, on 14 workers without checkpoints; the limit on them i
 **With gateways the workers wait, so their coordination must change.** All of them finish each day within seconds of each other, and the longest chain is six times longer.
 The likely cause is the one simulated hub: every gateway dials it every 10 minutes, which joins all districts that often. [replay-hub.md](replay-hub.md) confirms that in a model, and has the change. The gateways' own code took about 1% of the CPU, or less, on most workers.
 
+## After the smaller indexes
+
+One run at c144b63e, with the same inputs, on 12 workers without checkpoints. The limit on them is 260 s.
+
+| | |
+|---|---|
+| Wall time; its multiple of the limit | 1,772 s; 6.8 |
+| CPU for an encounter: mean, median, 99th percentile | 7.8, 3.3, 53 ms |
+| Half, 90% and all workers had finished day 1, s | 192, 206, 386 |
+| Day 2; day 3 | 374, 589, 972; 589, 878, 1,327 |
+| Day 4; day 5 | 899, 1,143, 1,458; 1,209, 1,458, 1,568 |
+| Day 6; day 7 | 1,491, 1,548, 1,569; 1,684, 1,752, 1,760 |
+| The long tail, from 90% to the last | 7 s |
+| Computing encounters; sends, restarts and moves | 79%; 5.8% |
+| Garbage collection; compiling; sending; disk | 3.4%; 1.4%; 0.8%; 0 |
+| Waiting for other workers; for the end of the run | 1.7%; 4.1% |
+| Heap and simulated disk | 70 and 53 GB: 3.1 MB a phone, from 4.6 |
+
+The shares are of the whole run. The two last workers had more work: they never waited, and the first ones ended 102 s before them. A day's late finish is a node that was idle until then, and delays nobody.
+
+**Memory fell by a third, and CPU did not fall.** The machines are still busy, and the profile of a worker on day 4 is still flat: ranking 12%, the salted pass 11%, the daily reload 11%, reading the simulated disk 10%, frames' ciphers 4%.
+The live heap was 61 GB on day 4, of which index pages are about 70%. So one machine of 128 GB should hold the week if it spills about 30 GB of disk. That was not run, and its 41 core-hours are 78 minutes on 32 cores.
+
 ## A message's time
 
 The same runs, for the job that the replay stands for. At c347a28d the median message took 24.6 h, and more than a tenth never arrived, so the slowest 1% is infinite.
