@@ -110,7 +110,7 @@ One run at c144b63e, with the same inputs, on 12 workers without checkpoints. Th
 | Waiting for other workers; for the end of the run | 1.7%; 4.1% |
 | Heap and simulated disk | 70 and 53 GB: 3.1 MB a phone, from 4.6 |
 
-The shares are of the whole run. The two last workers had more work: they never waited, and the first ones ended 102 s before them. A day's late finish is a node that was idle until then, and delays nobody.
+The shares are of the whole run. The two last workers had more work: they never waited, and the first ones ended 102 s before them. A day's late finish is probably a node that was idle until then; no worker waited long for it.
 
 **Memory fell by a third, and CPU did not fall.** The machines are still busy, and the profile of a worker on day 4 is still flat: ranking 12%, the salted pass 11%, the daily reload 11%, reading the simulated disk 10%, frames' ciphers 4%.
 The live heap was 61 GB on day 4, of which index pages are about 70%. So one machine of 128 GB should hold the week if it spills about 30 GB of disk. That was not run, and its 41 core-hours are 78 minutes on 32 cores.
