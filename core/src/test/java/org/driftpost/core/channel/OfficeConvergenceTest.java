@@ -15,8 +15,10 @@ import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Office;
 import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Random histories of an office and its staff, after which every message must reach exactly whom
@@ -46,6 +48,14 @@ class OfficeConvergenceTest extends OfficeFixture {
     return LongStream.concat(
         LongStream.of(REGRESSION_SEEDS),
         LongStream.range(first, first + Long.getLong("office.seedCount", 4)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "GR190: a member misses the list's shared envelope, and waits for its own copy",
+      withExceptions = AssertionError.class)
+  void listMessageArrivesBeforeItsTimeout() {
+    messagesFollowTheSheet(344);
   }
 
   @ParameterizedTest
@@ -189,8 +199,6 @@ class OfficeConvergenceTest extends OfficeFixture {
         sendToAll(endpoint, "excluded");
       }
     }
-    // A list's member may get its copy only after a timeout.
-    exchangeAll(2 * SETTLE_HOURS);
     settle();
 
     expected.forEach(
