@@ -87,6 +87,14 @@ class ForwardingTest(RapidProTestCase):
         self.assertEqual(self.send_message(50, "coming", to="017")[0], 200)
         wait_until("the reply", lambda: phone.list_texts() == ["coming"])
 
+    def test_number_that_matches_a_name_and_a_padded_staff_id_is_rejected(self):
+        rows = [{"id": "007", "name": "Sita", "village": "Ford"}, {"id": "8", "name": "7", "village": "Ford"}]
+        self.office.call_api("staff", {"rows": rows}, "PUT")
+        status, response = self.send_message(51, "for Sita", to="7")
+        self.assertEqual((status, response["result"]), (400, "rejected"))
+        self.assertIn("'007'", response["error"])
+        self.assertEqual(self.send_message(52, "for nobody", to="70")[1]["code"], "unknown_contact")
+
     def test_backlog_arrives_in_order_after_an_outage(self):
         self.server.kill()
         texts = [*SPECIAL_TEXTS, "yes", "yes"]

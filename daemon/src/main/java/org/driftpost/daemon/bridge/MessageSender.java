@@ -2,11 +2,13 @@ package org.driftpost.daemon.bridge;
 
 import static org.driftpost.host.api.Json.createObject;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.daemon.api.NodeClient;
@@ -59,7 +61,25 @@ record MessageSender(SharedNode node, String bridgeName, DeliveryReporter report
       if (!ApiError.convertException(e).getCode().equals("unknown_contact")) {
         throw e;
       }
+      checkNotStaffIdVariant(client, recipient);
       return sendParts(client, request.put("to", recipient), key, parts);
+    }
+  }
+
+  /** A far end may drop or add leading zeros, so such a number could mean a worker or a name. */
+  private static void checkNotStaffIdVariant(NodeClient client, String recipient)
+      throws IOException {
+    if (!recipient.matches("\\d+")) {
+      return;
+    }
+    Pattern variants = Pattern.compile("0*" + recipient.replaceFirst("^0+(?=.)", ""));
+    for (JsonNode worker : client.execute(Route.LIST_STAFF, createObject())) {
+      String staffId = worker.path("id").asText();
+      if (variants.matcher(staffId).matches()) {
+        throw new MalformedDataException(
+            "parameter 'to' is ambiguous: '%s' differs from the staff ID '%s' only in leading zeros; use that ID, or id:CONTACT_ID"
+                .formatted(recipient, staffId));
+      }
     }
   }
 
