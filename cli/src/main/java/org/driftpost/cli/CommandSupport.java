@@ -1,8 +1,11 @@
 package org.driftpost.cli;
 
 import java.io.Console;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Locale;
 import org.driftpost.core.model.RefusedException;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,20 @@ public abstract class CommandSupport {
   public static void checkNotDirectory(Path file) {
     if (Files.isDirectory(file)) {
       throw new RefusedException(file + " is a directory, not a file");
+    }
+  }
+
+  /**
+   * Refuses an existing {@code file} unless it starts with {@code header}, as earlier output does.
+   */
+  public static void checkReplaceable(Path file, byte[] header) throws IOException {
+    checkNotDirectory(file);
+    if (Files.exists(file)) {
+      try (InputStream input = Files.newInputStream(file)) {
+        if (!Arrays.equals(input.readNBytes(header.length), header)) {
+          throw new RefusedException(file + " already exists, and is another kind of file");
+        }
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package org.driftpost.cli.operator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +47,7 @@ final class NetworkPlanCommand extends OperatorSupport implements Callable<Integ
     List<GatewayPlanner.Choice> choices =
         GatewayPlanner.create(layout, map).selectSites(gatewayCount);
     if (mapFile != null) {
+      checkReplaceable(mapFile, GatewayPlanPage.renderHeader().getBytes(UTF_8));
       Files.writeString(mapFile, GatewayPlanPage.renderHtml(layout, map, choices));
     }
     for (int index = 0; index < choices.size(); index++) {

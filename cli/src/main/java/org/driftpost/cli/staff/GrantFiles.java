@@ -1,17 +1,13 @@
 package org.driftpost.cli.staff;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import org.driftpost.cli.CommandSupport;
 import org.driftpost.cli.CsvTables;
 import org.driftpost.core.crypto.X25519;
-import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.KeyGrant;
 import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.operator.table.TableReader;
@@ -70,16 +66,8 @@ public final class GrantFiles {
   /** Replaces only an earlier table of the same kind, so that a mistyped name costs no sheet. */
   private static void writeTable(Path file, String column, List<List<String>> rows)
       throws IOException {
-    CommandSupport.checkNotDirectory(file);
     List<List<String>> table = new ArrayList<>(List.of(List.of(KEY_COLUMN, column)));
-    byte[] header = CsvTables.format(table);
-    if (Files.exists(file)) {
-      try (InputStream input = Files.newInputStream(file)) {
-        if (!Arrays.equals(input.readNBytes(header.length), header)) {
-          throw new RefusedException(file + " already exists, and is another kind of file");
-        }
-      }
-    }
+    CommandSupport.checkReplaceable(file, CsvTables.format(table));
     table.addAll(rows);
     PrivateFiles.replaceFile(file, CsvTables.format(table));
   }

@@ -14,13 +14,18 @@ public final class HtmlPage {
 
   /** Starts the page with {@code title} and the opening {@code sentences}. */
   public HtmlPage(String title, List<String> sentences) {
-    html.append("<!DOCTYPE html><html lang='en'><meta charset='utf-8'>");
-    html.append("<meta name='viewport' content='width=device-width,initial-scale=1'>");
-    html.append(
-        "<title>" + escape(title) + "</title><style>" + readResource("page.css") + "</style>");
+    html.append(renderHeader(title)).append("<style>" + readResource("page.css") + "</style>");
     html.append("<h1>" + escape(title) + "</h1>");
     sentences.forEach(sentence -> html.append("<p class='lead'>" + escape(sentence) + "</p>"));
     html.append("<div class='grid'>");
+  }
+
+  /** Returns the start of every page with {@code title}. */
+  static String renderHeader(String title) {
+    return "<!DOCTYPE html><html lang='en'><meta charset='utf-8'>"
+        + "<meta name='viewport' content='width=device-width,initial-scale=1'><title>"
+        + escape(title)
+        + "</title>";
   }
 
   public void addSection(String title, String note, String contentHtml) {
