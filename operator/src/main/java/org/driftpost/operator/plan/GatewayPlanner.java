@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.routing.RouteTable;
@@ -60,6 +61,9 @@ public final class GatewayPlanner {
 
   private final List<Site> placedSites;
 
+  /** The component with the most workers; the others are cut off. */
+  private final int largestComponent;
+
   /** A route above the mean gains nothing from a gateway. */
   private final float meanCost;
 
@@ -99,10 +103,11 @@ public final class GatewayPlanner {
     meanCost = computeMeanCost();
     Map<Integer, Long> workerCounts = new TreeMap<>();
     groups.forEach(group -> workerCounts.merge(group.site.component, group.workerCount, Long::sum));
-    int largest = Collections.max(workerCounts.entrySet(), Map.Entry.comparingByValue()).getKey();
+    largestComponent =
+        Collections.max(workerCounts.entrySet(), Map.Entry.comparingByValue()).getKey();
     initialCosts = new float[groups.size()];
     for (int index = 0; index < initialCosts.length; index++) {
-      boolean cutOff = groups.get(index).site.component != largest;
+      boolean cutOff = groups.get(index).site.component != largestComponent;
       initialCosts[index] = cutOff ? CUT_OFF_FACTOR * meanCost : meanCost;
     }
   }
@@ -116,7 +121,7 @@ public final class GatewayPlanner {
     for (int swap = 0; swap < swapCount; swap++) {
       sites.remove(0);
       List<Site> others = candidates.stream().filter(site -> !sites.contains(site)).toList();
-      sites.add(findBestSite(others, computeNearestCosts(sites)));
+      sites.add(findBestSite(filterEligibleSites(others, sites), computeNearestCosts(sites)));
     }
     return rankSites(sites, count);
   }
@@ -130,12 +135,24 @@ public final class GatewayPlanner {
             .sum();
     List<Choice> choices = new ArrayList<>();
     while (choices.size() < count && !remaining.isEmpty()) {
-      Site best = findBestSite(remaining, nearestCosts);
+      List<Site> added = choices.stream().map(Choice::site).toList();
+      Site best = findBestSite(filterEligibleSites(remaining, added), nearestCosts);
       remaining.remove(best);
       double gain = computeSaving(best, nearestCosts) / Math.max(1, totalCost);
       choices.add(new Choice(best, gain, addGateway(best, nearestCosts)));
     }
     return choices;
+  }
+
+  /** A gateway connects a cut-off component only once the largest component has one. */
+  private List<Site> filterEligibleSites(List<Site> sites, List<Site> added) {
+    Predicate<Site> isInLargest = site -> site.component == largestComponent;
+    if (placedSites.stream().anyMatch(isInLargest) || added.stream().anyMatch(isInLargest)) {
+      return sites;
+    }
+    List<Site> eligible = sites.stream().filter(isInLargest).toList();
+    // MAX_CANDIDATE_COUNT may have excluded all of them.
+    return eligible.isEmpty() ? sites : eligible;
   }
 
   /** A small village passes little on, however central it is. */

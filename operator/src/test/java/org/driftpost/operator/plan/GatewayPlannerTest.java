@@ -68,6 +68,24 @@ class GatewayPlannerTest {
   }
 
   @Test
+  void largestComponentGetsAGatewayBeforeAnyCutOffOne() {
+    addRows(3, false);
+    sites.set(2, new GatewayPlanner.Site(2, 2, 0, 110));
+
+    for (int count = 1; count <= 3; count++) {
+      assertThat(selectSites(count))
+          .extracting(choice -> choice.site().component())
+          .startsWith(0)
+          .doesNotHaveDuplicates()
+          .hasSize(count);
+    }
+    placedSites.add(sites.get(2));
+    assertThat(selectSites(2))
+        .extracting(choice -> choice.site().component())
+        .containsExactlyInAnyOrder(1, 2);
+  }
+
+  @Test
   void centralVillageLosesItsGatewayOnceEachDistrictHasOne() {
     // The first greedy choice is at the poor route between the two rows.
     addRows(2, true);
