@@ -81,7 +81,8 @@ class ForwardingTest(RapidProTestCase):
     def test_staff_id_is_the_address_in_both_directions(self):
         self.office.call_api("staff", {"rows": [{"id": "017", "name": "Ram", "village": "Ford"}]}, "PUT")
         phone = self.start_service(Node(self.root / "phone", 23103, "--peer=127.0.0.1:23101"))
-        phone.call_api("contacts", {"name": "Office", "uri": self.office.call_api("staff")[0]["card"]})
+        [card] = [worker["card"] for worker in self.office.call_api("staff") if worker["id"] == "017"]
+        phone.call_api("contacts", {"name": "Office", "uri": card})
         phone.call_api("messages", {"to": "Office", "text": "SOS", "alarm": True})
         wait_until("the courier", lambda: self.courier.messages == [("017", "SOS")])
         self.assertEqual(self.send_message(50, "coming", to="017")[0], 200)
