@@ -67,14 +67,16 @@ The same rules before and after, on other inputs. Pairs are within 24 h / 72 h, 
 | `survey` | 1 | 41.5/82.2 | 43.6/87.4 | 43.5/87.6 | 54.3 to 55.7 | 14.4 to 13.6 |
 | `monsoon` | 1 | 42.6/80.6 | 44.3/85.5 | 44.3/85.7 | 47.3 to 48.2 | 10.1 to 9.6 |
 | `highlands` at three times the load | 1 | 45.0/74.6 | 44.5/82.7 | 44.4/82.9 | 43.9 to 45.9 | 19.5 to 18.8 |
+| `highlands` with 100,000 phones | 1 | 44.1/78.2 | | 47.7/88.9 | 58.1 | 9.8 |
 | `harvest` with texts | 2 | | 42.5/80.4 | 42.4/80.5 | 58.5 to 59.3 | 10.6 to 9.9 |
 | `highlands` with texts and 130 couriers | 2 | | 53.8/94.3 | 53.6/94.3 | 82.2 to 82.1 | 9.5 to 8.8 |
 
 The lighter local messages and the heavier arrivals cost about 0.1 within 24 h.
+*Real* nodes on the scenario's own packet radio, which the model lacks, give 67.8/99.6 before and after, at 16.9 and 16.7 minutes (five days of `highlands` 0.02, seed 5, one run each).
 
 ## Not built
 
-Effects of the same designs. None exceeds twice its error in the wanted direction, except the first.
+Effects of the same designs, unless a row names its runs. None exceeds twice its error in the wanted direction, except the first.
 
 | Idea | 72 h | Other | Airtime |
 |---|---|---|---|
@@ -90,6 +92,9 @@ Effects of the same designs. None exceeds twice its error in the wanted directio
 | Messages for nearby zones start with 7 | +0.03 | +0.7 | -0.2 |
 | No age discount for heavy copies, such as re-sends | -0.09 | -0.3 | 0 |
 | Deadlines in hours of daylight; trips by the hour of the day | +0.07; +0.05 | +0.3; +0.2 | -0.1 |
+| With texts, 0.62 of the prices, to spend the free airtime (four runs) | 0 | +0.1 | +1.1 |
+| Three times the cost of an offer's entry, to save CPU time (six samples) | -0.16 | -0.3 | -0.8 |
+| An author does not restore its weight (six samples) | -0.25 | -0.3 | -0.4 |
 | Dropping copies below 0.001: another 11% fewer | -0.09 | -0.3 | +0.3 |
 | A relay's stream: more rotation, no tiers, slower ageing, a longer index, hints in blocks | within 0.15 | within 0.4 | |
 | Uploads: other ranks and weights; 35 kB; 110 kB | within 0.1; -0.19; +0.07 | within 0.4; -0.6; -0.3 | |

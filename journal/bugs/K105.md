@@ -8,7 +8,7 @@
 **Cause:** An author offers its new envelopes with a weight that no carried copy has. In a zone whose key they hold, relays count each phone's envelopes by destination zone and size.
 A conversation goes both ways, so the sender's contact is one of the few phones that write to the sender's zone. [The measurements](../privacy-attacks.md#lengths-and-the-map-of-one-district) separate the zone from the size.
 
-**Fix:** None. The first weight could be hidden, but the author would still be the first to offer the envelope.
+**Fix:** None. Without the restoring of an author's weight the figure stays. The same section has two untried designs.
 
 **Cost:** None.
 
