@@ -71,8 +71,10 @@ The same rules before and after, on other inputs. Pairs are within 24 h / 72 h, 
 | `harvest` with texts | 2 | | 42.5/80.4 | 42.4/80.5 | 58.5 to 59.3 | 10.6 to 9.9 |
 | `highlands` with texts and 130 couriers | 2 | | 53.8/94.3 | 53.6/94.3 | 82.2 to 82.1 | 9.5 to 8.8 |
 
-The lighter local messages and the heavier arrivals cost about 0.1 within 24 h.
-*Real* nodes on the scenario's own packet radio, which the model lacks, give 67.8/99.6 before and after, at 16.9 and 16.7 minutes (five days of `highlands` 0.02, seed 5, one run each).
+The lighter local messages and the heavier arrivals cost about 0.1 within 24 h. **Within a village, the six samples fall from 98.8 to 98.5,** which we noticed only when real nodes lost as much.
+The likely cause is the lighter local message in a zone of several villages. Renewal at each further site, with three other changes, gave 98.7.
+*Real* nodes on the scenario's own packet radio, which the model lacks, give 67.8/99.6 before and after the shorter offers, at 16.9 and 16.7 minutes (five days of `highlands` 0.02, seed 5, one run each).
+The new weights ran on that radio only in `DeliveryRegressionTest`, whose shares stayed within their tolerance, and whose airtime fell from 448 to 424 s.
 
 ## Not built
 

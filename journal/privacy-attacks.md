@@ -298,7 +298,7 @@ The attacks got these features:
 - **Both:** the exact lengths of a link's first six short frames.
 
 All figures are from three days of `highlands` 0.05, seed 11, with texts and the app's hardware: one district, and six zones, of which the code opens four. They are one run for each set of keys, cross-validated over phones,
-before the shorter offers. "Without" masks the new features in the same trials. With shuffled labels, every metric of `relay` and `one_phone` is within 0.01 of chance.
+before the shorter offers. "Without" masks the new features in the same trials. With shuffled labels, every metric is within 0.01 of chance.
 
 | Keys | Metric | With | Without | Without records | Trials |
 |---|---|---|---|---|---|
@@ -306,7 +306,7 @@ before the shorter offers. "Without" masks the new features in the same trials. 
 | | `sender_recipient`; `same_zone` | 0.032; 0.040 | 0.033; 0.039 | 0.018; 0.025 | 977; 2,077 |
 | `one_phone` | `active_tracking` | 0.872 | 0.874 | 0.205 | 741 |
 | | `sender_recipient`, senders outside its zones | **0.145** | 0.066 | 0.034 | 241 |
-| `every_zone` | `sender_recipient` | not finished | 0.191 | 0.018 | 977 |
+| `every_zone` | `sender_recipient` | 0.198 | 0.191 | 0.018 | 977 |
 | | With private travel: `active_tracking`; `targeted_tracking` | 0.399; 0.240 | 0.380; 0.343 | 0.080; 0.050 | 126; 66 |
 
 We had expected lengths to follow private travel. They add nothing to any tracking. But they take `one_phone` past its limit of 3 times: [K105](bugs/K105.md).
@@ -314,11 +314,11 @@ The evidence is the *candidate's* own envelopes, which relays read in a zone who
 
 | Defence | Result |
 |---|---|
-| An author does not restore its weight, so that an envelope is heavy only for its first few transfers | 0.141 against 0.154, within the noise. It costs 0.25 points of delivery in the model. Not built |
+| An author does not restore its weight, so that an envelope is heavy only for its first few transfers | 0.141, against 0.145 and 0.154 in two runs of earlier commits. It costs 0.25 points of delivery in the model. Not built |
 | A cap on the share in offers and copies | Not tried. It would defeat this attack's threshold, but own envelopes would still lead the offers and have the highest counts |
 | An author gives a new envelope, with its whole weight, to only one or two residents, and then keeps a light copy that it refreshes rarely | Not tried, and the likeliest. Carriers would then hold the heavy copies. A relay still gets those that it is the first to meet. A first peer that stores nothing delays the message, so it needs a timer |
 
 **`marker_tracing`, 0.96 against 0.60.** Our guess was elimination among few zones. It was wrong: without the claims' headings and the queries, the attack scores exactly 0.595.
 The marked visits are in zones with a key, and most of these phones are visitors on their way home. The zones that a query named gave 0.959 alone, and the headings 0.733.
-We removed the zones from the query, and taught the attack to test a query against all known envelopes. **It then scored 0.959 again,** and 0.873 in the run without restored weights: on so small a map, relays know an envelope for nearly every phone.
-The zones stay out, since they served no purpose any more, and a phone for which relays know no envelope is hidden. [K53](bugs/K53.md) stays open.
+We removed the zones from the query, and taught the attack to test a query against all known envelopes. **It then scored 0.873, which still misses the limit.** That run also had the lighter local messages and no restored weights.
+On so small a map, relays probably know an envelope for most phones. [K53](bugs/K53.md) stays open.

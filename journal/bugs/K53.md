@@ -7,7 +7,7 @@ On a map of one district, the zones alone let `marker_tracing` reach [0.96 again
 
 **Cause:** The holder must find a recipient's envelopes without listing its store. The zones saved it from hashing all of it.
 
-**Fix:** Offers now make the holder hash its whole store in any case, so a query names no zone. That did not lower the figure.
+**Fix:** Offers now make the holder hash its whole store in any case, so a query names no zone. The figure is then 0.87.
 
 **Still open:** A known envelope that matches names its zone, and the claim's heading can point to a traveller's home.
 Announcements avoid the first, and private travel uses them, but they list only this zone's envelopes ([the measurements](../phone-round.md)).
