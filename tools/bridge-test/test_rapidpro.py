@@ -81,11 +81,20 @@ class ForwardingTest(RapidProTestCase):
     def test_staff_id_is_the_address_in_both_directions(self):
         self.office.call_api("staff", {"rows": [{"id": "017", "name": "Ram", "village": "Ford"}]}, "PUT")
         phone = self.start_service(Node(self.root / "phone", 23103, "--peer=127.0.0.1:23101"))
-        phone.call_api("contacts", {"name": "Office", "uri": self.office.call_api("staff")[0]["card"]})
+        [card] = [worker["card"] for worker in self.office.call_api("staff") if worker["id"] == "017"]
+        phone.call_api("contacts", {"name": "Office", "uri": card})
         phone.call_api("messages", {"to": "Office", "text": "SOS", "alarm": True})
         wait_until("the courier", lambda: self.courier.messages == [("017", "SOS")])
         self.assertEqual(self.send_message(50, "coming", to="017")[0], 200)
         wait_until("the reply", lambda: phone.list_texts() == ["coming"])
+
+    def test_number_that_matches_a_name_and_a_padded_staff_id_is_rejected(self):
+        rows = [{"id": "007", "name": "Sita", "village": "Ford"}, {"id": "8", "name": "7", "village": "Ford"}]
+        self.office.call_api("staff", {"rows": rows}, "PUT")
+        status, response = self.send_message(51, "for Sita", to="7")
+        self.assertEqual((status, response["result"]), (400, "rejected"))
+        self.assertIn("'007'", response["error"])
+        self.assertEqual(self.send_message(52, "for nobody", to="70")[1]["code"], "unknown_contact")
 
     def test_backlog_arrives_in_order_after_an_outage(self):
         self.server.kill()
