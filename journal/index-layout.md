@@ -7,7 +7,7 @@ A class histogram of one worker on day 4 gave 2.4 MB a phone, of which 2.2 were 
 The heap also needed 40% of headroom, because the indexes grew by copying and were rebuilt daily.
 
 All runs below use `--hardware android`, seed 7 and async-profiler, on a shared AMD EPYC with a load of 60 to 120. Compared variants ran concurrently, once each; 3% of a total is noise.
-**The design size was not run with this layout.** Its figures here are extrapolated.
+**The design size was not run on one machine.**
 
 ## An entry
 
@@ -99,7 +99,27 @@ A parse of every fifth phone of a checkpoint at 72 h, in kB a phone:
 | Simulated disk that encounters read | 0.8 | 32 |
 | State logs | 0.57 | 23 |
 
-That is 3.2 MB, **above the floor of 2.7,** and fits 128 GB only with the state logs and the oldest references spilled.
+The week then ran on 12 workers at c144b63e, with 7.8 ms of CPU an encounter. Their heaps held 69.9 GB after their last collections (60.9 live on day 4), and the disks peaked at 53.3 GB.
+That is 3.1 MB a phone instead of 4.6, **above the floor of 2.7.** It fits 128 GB only with the state logs and the oldest references spilled, and 32 cores would need at least 78 minutes, against a floor of 75.
+
+**A failure:** `highlands` 0.1 with an old generation of 5.5 GB filled it during day 4, and the watchdog stopped the run. It had needed four full collections until day 3.
+
+## Timed against 0.4.0
+
+By the method of [encounter-cost.md](encounter-cost.md#timed-against-040): four days at scale 0.05, three alternating runs on 32 idle cores. 6b295595 also has other changes, such as sorted offers.
+
+| Scenario | Commit | CPU seconds | Ratio of the medians; in each pair | Within 24 h; by the end, % | Median peak resident memory, GiB |
+|---|---|---|---|---|---|
+| `highlands` | 4d300bdd | 6,269; 4,931; 4,995 | | 64.91; 91.30 | 23.1 |
+| | 6b295595 | 2,768; 2,317; 2,201 | 0.46; 0.44, 0.47, 0.44 | 66.17; 93.40 | 16.1 |
+| `survey` | 4d300bdd | 8,920; 7,219; 6,455 | | 55.39; 89.09 | 28.5 |
+| | 6b295595 | 3,268; 2,977; 2,716 | 0.41; 0.37, 0.41, 0.42 | 56.72; 91.13 | 18.1 |
+
+26bfcc65 had 0.46 and 0.38. So the layout gained no CPU time, and **`survey` now misses its floor of 0.4,** by less than the runs differ.
+A phone took 1.3 MB of heap and 0.8 of simulated disk in `highlands`, and 2.1 and 1.1 in `survey`.
+
+A full phone (`scripts/run-benchmark phone`, C1, on the busy machine, concurrently with the old layout) allocates 34 MB at opening instead of 38.
+A change of zone takes 166 ms instead of 242, because the labels merge before the table is built. The first maintenance (272 ms) and a repeated encounter (159 ms) did not change.
 
 ## Three times the load
 
