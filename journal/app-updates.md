@@ -14,6 +14,11 @@ The APK has 1.96 MB, which is 31 segments, or 90 s of Bluetooth. Most encounters
 | How does the operator's command learn the version and the certificate? | A properties file in the APK, and the JAR signature, which the JDK verifies | A parser for the binary manifest and the APK signing block. The phone does not rely on either value: it asks Android |
 | Private travel | Erases a partial download at the border | Keeping it: the set of segments identifies a phone to a holder of two zones' keys |
 
+## The spread
+
+One district (`highlands` 0.05, four days, 1b15cc5d) gave 20, 76, 83 and 88% of the phones after each day, which suggested a long tail. A whole week of two districts (0.1, c144b63e) passed 90% on day 3:
+[the curve](../docs/measurements.md#the-apps-release). Each is one run, and the tail's difference was not traced.
+
 ## What the checks do not show
 
 - Nothing ran on a phone. Robolectric supplied the package manager's answers, and Android's installer was never opened.
