@@ -125,3 +125,11 @@ Nothing was refused or evicted. [value-function.md](value-function.md) continues
 
 At e2436501, 7.4 times the limit, the profile of a worker on day 4 is flat: ranking candidates 17%, the salted pass 12%, the daily reload 12%, reading the simulated disk 8%, frames' ciphers 4%.
 The workers held 102 GB of heap and 83 GB of simulated disk, which is 4.6 MB a phone, so one machine of 128 GB must still spill.
+
+## Questions for the release
+
+One machine holds none of these, or would need a day for them:
+
+1. Beyond the design: do 100,000 phones, with one worker lost, or three times the messages on four districts, cost more than their share, or deliver much less?
+2. What do the final code and 0.4.0 deliver on a map that tuned nothing (generator seed 77), with and without texts, couriers and gateways, and on `harvest` and `monsoon`?
+3. Do 100,000 new simulator seeds, or real power losses and a partition on separate machines, break a promise? What do the attacks learn on the final code?
