@@ -7,6 +7,7 @@ a power loss, continues from its record.
 import json
 import os
 import random
+import shutil
 import signal
 import socket
 import threading
@@ -118,9 +119,10 @@ class NodeRunner:
             self._start_daemon()
             return
         storage_bytes = self._plan.get_storage_bytes(self._index)
-        source = ["--network", self._options.plan / NETWORK_FILE]
         if self._index in self._plan.list_gateways():
             source = ["--enrollment", self._options.plan / get_code_file(self._index)]
+        else:
+            source = ["--network", self._confirm_network_copy()]
         run_command(
             self._options.jar, "init", "--data-dir", self._daemon.data_directory,
             *source, "--no-encrypt", "--storage-bytes", storage_bytes,
@@ -139,6 +141,13 @@ class NodeRunner:
             separation_time=self._options.start_time + self._plan.get_connect_seconds(),
         )  # fmt: skip
         self._sleep_until(0)
+
+    def _confirm_network_copy(self):
+        """An operator's directory that was copied to this machine enrolls only once confirmed."""
+        original = self._options.plan / NETWORK_FILE
+        copy = shutil.copytree(original.parent, self._options.record / "network")
+        run_command(self._options.jar, "network", "confirm", "--network-dir", copy)
+        return copy / original.name
 
     def _start_load(self):
         clock = self._get_elapsed_seconds
