@@ -2,8 +2,10 @@ package org.driftpost.core.gateway;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import org.driftpost.core.carry.CacheManifest;
 import org.driftpost.core.network.FieldReader;
@@ -45,6 +47,12 @@ final class EpochLedger {
   /** The last acknowledgment by peer, and by hub, since only one hub keeps packets in order. */
   private final Map<Long, Map<Long, Checkpoint>> checkpointsByPeer = new HashMap<>();
 
+  /**
+   * The peers that have lost copies, and have not acknowledged them all again. The ration may defer
+   * a repeat, and a crash may undo the change of the copies' acknowledgment flags.
+   */
+  private final Set<Long> repeatPeerIds = new HashSet<>();
+
   private long epochId;
   private long reportedPosition;
 
@@ -65,6 +73,9 @@ final class EpochLedger {
       List<Checkpoint> earlier =
           new FieldReader("epoch history", reader.readLengthPrefixed()).readAll(Checkpoint::read);
       history.addAll(earlier.subList(0, Math.min(earlier.size(), MAX_HISTORY_COUNT - 1)));
+      repeatPeerIds.addAll(
+          new FieldReader("pending repeats", reader.readLengthPrefixed())
+              .readAll(FieldReader::readLong));
     }
     while (reader.hasRemaining()) {
       getCheckpoints(reader.readLong()).put(reader.readLong(), Checkpoint.read(reader));
@@ -111,9 +122,15 @@ final class EpochLedger {
     }
     if (checkpointsByPeer.size() > MAX_PEER_COUNT) {
       checkpointsByPeer.keySet().removeIf(peerId -> !isKnownPeer.test(peerId));
+      repeatPeerIds.retainAll(checkpointsByPeer.keySet());
     }
+    FieldWriter repeats = new FieldWriter();
+    repeatPeerIds.forEach(repeats::writeUnsigned);
     FieldWriter writer =
-        new FieldWriter().writeUnsigned(epochId).writeLengthPrefixed(encodeHistory());
+        new FieldWriter()
+            .writeUnsigned(epochId)
+            .writeLengthPrefixed(encodeHistory())
+            .writeLengthPrefixed(repeats.toByteArray());
     checkpointsByPeer.forEach(
         (peerId, checkpoints) ->
             checkpoints.forEach(
@@ -161,6 +178,19 @@ final class EpochLedger {
         hubId, new Checkpoint(peerEpochId, Math.max(position, acknowledged && !lost ? 1 : 0)));
     changed = true;
     return lost;
+  }
+
+  /** Records that the peer needs a repeat, and returns whether that is new. */
+  boolean addRepeat(long peerId) {
+    return repeatPeerIds.add(peerId);
+  }
+
+  boolean hasRepeat(long peerId) {
+    return repeatPeerIds.contains(peerId);
+  }
+
+  void removeRepeat(long peerId) {
+    changed |= repeatPeerIds.remove(peerId);
   }
 
   private static boolean isIntact(Checkpoint checkpoint, List<Checkpoint> ends) {

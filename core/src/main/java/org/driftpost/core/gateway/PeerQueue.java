@@ -141,6 +141,15 @@ final class PeerQueue {
     resetPending = true;
   }
 
+  boolean isResetPending() {
+    return resetPending;
+  }
+
+  /** Returns whether no copy awaits a reset, its turn or its outcome. Valid only after a scan. */
+  boolean isIdle() {
+    return !resetPending && !hasQueuedCopies() && packetsInFlight.isEmpty();
+  }
+
   /** Forgets the peer's acknowledgments if a reset is due, and returns whether it was. */
   boolean tryApplyReset() {
     long nowMillis = clock.getMonotonicMillis();

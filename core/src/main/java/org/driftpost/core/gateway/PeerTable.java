@@ -155,21 +155,27 @@ final class PeerTable {
     }
   }
 
-  /** Takes the copies that {@code peer} has acknowledged into custody again, after its reset. */
-  void applyResetIfDue(PeerQueue peer) {
+  /**
+   * Takes the copies that {@code peer} has acknowledged into custody again, after its reset.
+   * Returns whether there were any.
+   */
+  boolean applyResetIfDue(PeerQueue peer) {
     // The copies for this zone include the arrivals, and this gateway passes them all on itself.
     if (!peer.tryApplyReset() || peer.member.zone() == gateway.credentials.zone) {
-      return;
+      return false;
     }
+    boolean changed = false;
     for (Label label : Label.VALUES) {
       CopyIndex index = gateway.node.copies().getCopies(label);
       for (int slot = 0; slot < index.getSize(); slot++) {
         if (index.isAcknowledged(slot)
             && getTargets(index.getZone(slot)).exitPeers().contains(peer)) {
           index.setAcknowledged(slot, false);
+          changed = true;
         }
       }
     }
+    return changed;
   }
 
   /** Ends the custody of the copy if each gateway of its exit has acknowledged it. */

@@ -92,6 +92,7 @@ final class Uplink {
   /** Call it after each reload of the node, and each change of the credentials. */
   void handleReload() {
     peers.applyCredentials().forEach(this::announceEpochTo);
+    peers.getPeers().forEach(this::resumeRepeat);
     if (gateway.credentials.isGateway()) {
       // From its first sync, the cache gives up no copy to compact a full disk.
       gateway.node.copies().trySyncCache();
@@ -121,6 +122,23 @@ final class Uplink {
 
   private void announceEpochTo(PeerQueue peer) {
     uninformedPeersByHub.values().forEach(each -> each.add(peer));
+  }
+
+  private void resumeRepeat(PeerQueue peer) {
+    if (epochs.hasRepeat(peer.id)) {
+      peer.requestReset();
+    }
+  }
+
+  private void handlePeerLoss(PeerQueue peer) {
+    peer.requestReset();
+    // At once, so that the outcomes which follow stay valid.
+    boolean needsRepeat = peers.applyResetIfDue(peer) || peer.isResetPending();
+    // The peer states its loss only once.
+    if (needsRepeat && epochs.addRepeat(peer.id)) {
+      saveEpochs();
+    }
+    scanDue = true;
   }
 
   /** Returns null if a working connection leads to the same hub. */
@@ -223,6 +241,9 @@ final class Uplink {
       peers.updateOffPeers();
     }
     peers.scanStore();
+    peers.getPeers().stream()
+        .filter(PeerQueue::isIdle)
+        .forEach(peer -> epochs.removeRepeat(peer.id));
     boolean wasIdle = waitingPeers.isEmpty();
     peers.getPeers().stream().filter(PeerQueue::hasQueuedCopies).forEach(waitingPeers::add);
     waitingPeers.removeIf(peer -> !peer.hasQueuedCopies());
@@ -307,6 +328,7 @@ final class Uplink {
               : null;
       if (added != null) {
         announceEpochTo(added);
+        resumeRepeat(added);
         // The peer may replace one whose zone has changed.
         waitingPeers.clear();
         scanDue = true;
@@ -341,10 +363,7 @@ final class Uplink {
         }
         case PacketCipher.EPOCH -> {
           if (epochs.handleEpoch(peer.id, hubId, number, body)) {
-            peer.requestReset();
-            // At once, so that the outcomes which follow stay valid.
-            peers.applyResetIfDue(peer);
-            scanDue = true;
+            handlePeerLoss(peer);
           }
         }
         case PacketCipher.PROBE ->

@@ -11,6 +11,7 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.testing.TestDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An exit that lacks copies which were acknowledged with its key gets them again. */
@@ -75,6 +76,57 @@ class CacheLossTest extends GatewayFixture {
     restartAndConnect(destination);
 
     assertArrival(destination, addresses, 5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, kill", "1, powerLoss", "5, close", "5, kill", "5, powerLoss"})
+  void repeatSurvivesARestartOfTheOrigin(int lossCount, String stop) throws IOException {
+    List<Long> addresses = transferCopies(20);
+    // The origin saves the acknowledgments.
+    source.gateway.close();
+    restartAndConnect(source);
+    for (int loss = 1; loss < lossCount; loss++) {
+      deleteCacheAndConnect();
+      runFor(1);
+    }
+    // The exit is offline when the origin learns of its last loss.
+    disconnectAll();
+    deleteCacheAndConnect();
+    runFor(1);
+    disconnectAll();
+    connect(source, hub);
+    runFor(TIMEOUT_SECONDS);
+    assertThat(destination.listAddresses()).isEmpty();
+
+    switch (stop) {
+      case "kill" -> source.device.restartAfterProcessKill();
+      case "powerLoss" -> source.device.restartAfterPowerLoss();
+      default -> {
+        source.gateway.close();
+        source.device.restart();
+      }
+    }
+    // Otherwise the hub would deliver the packets of the earlier run.
+    hub.startEmptyHub();
+    connect(source.start(), hub);
+    connect(destination, hub);
+
+    assertArrival(destination, addresses, 5);
+  }
+
+  @Test
+  void completedRepeatIsNotRepeatedAfterARestart() throws IOException {
+    List<Long> addresses = transferCopies(MANY_COPIES);
+    deleteCacheAndConnect();
+    assertArrival(destination, addresses, 5);
+    runFor(1);
+
+    source.gateway.close();
+    source.device.restart();
+    Stream stream = connect(source.start(), hub);
+    runFor(5);
+
+    assertThat(stream.dialerBytes.size()).isLessThan(2000);
   }
 
   @Test
@@ -168,6 +220,15 @@ class CacheLossTest extends GatewayFixture {
     runFor(1);
     assertThat(source.getGauge("gateway_pending_copies")).isZero();
     return addresses;
+  }
+
+  private void deleteCacheAndConnect() throws IOException {
+    destination.device.node.close();
+    for (String name : listCacheFiles()) {
+      destination.device.storage.delete(name);
+    }
+    destination.device.restartAfterProcessKill();
+    connect(destination.start(), hub);
   }
 
   private void restartAndConnect(Host host) {
