@@ -6,6 +6,7 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Writes tables that a spreadsheet opens as text. */
@@ -40,7 +41,10 @@ public final class CsvTables {
   }
 
   public static String escapeCell(String cell) {
-    return FORMULA_START.matcher(cell).replaceAll("'");
+    Matcher matcher = FORMULA_START.matcher(cell);
+    // A search tries the pattern at every index, which takes a second for 40,000 cards.
+    boolean hasOneStart = cell.indexOf(';') < 0 && cell.indexOf('\n') < 0;
+    return hasOneStart && !matcher.lookingAt() ? cell : matcher.replaceAll("'");
   }
 
   /** Reverses {@link #escapeCell}. */

@@ -18,6 +18,7 @@ class PackagedLauncherTest {
     "replay, -XX:MaxRAMPercentage=60, -XX:+ExitOnOutOfMemoryError",
     "worker --threads=2, -XX:MaxRAMPercentage=60, -XX:+ExitOnOutOfMemoryError",
     "network forecast, -XX:MaxRAMPercentage=60, -XX:+ExitOnOutOfMemoryError",
+    "staff sync, -XX:InitialRAMPercentage=25, -XX:FreqInlineSize=100",
     "run, -XX:+UseSerialGC, -Xms16m"
   })
   void commandGetsItsJvmOptions(

@@ -5,15 +5,20 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.api.Office;
 import org.driftpost.core.channel.api.StaffEntry;
@@ -57,32 +62,35 @@ final class StaffSheet {
 
   private static final Pattern FORMULA_ERROR = Pattern.compile("#(N/A|[A-Z/0]+!)");
 
-  private final Path file;
   private final List<String> ignoredLabels;
-  private final List<Row> typedRows = new ArrayList<>();
+  private final List<Row> rows;
 
-  /** Reads the whole file, and refuses a row that is wrong by itself. */
+  /** Reads the whole file, and makes every check that does not need the office. */
   StaffSheet(Path file) {
-    this.file = file;
+    List<Row> typedRows = new ArrayList<>();
     try (TableReader reader = new TableReader(file, REQUIRED_COLUMN_COUNT, COLUMNS)) {
       ignoredLabels =
           reader.getOtherFields().values().stream().filter(label -> !label.isEmpty()).toList();
-      reader.forEachRow(() -> typedRows.add(readRow(reader)));
+      reader.forEachRow(
+          () -> {
+            if (typedRows.size() == MAX_ROW_COUNT) {
+              // This is no row's error, so it ends the reading.
+              throw new RefusedException(file + " exceeds " + MAX_ROW_COUNT + " rows");
+            }
+            typedRows.add(readRow(reader));
+          });
     }
     if (typedRows.isEmpty()) {
       throw new MalformedDataException(file + " has no rows below its header");
     }
+    rows = resolveRows(file, typedRows);
   }
 
   List<String> getIgnoredLabels() {
     return ignoredLabels;
   }
 
-  private Row readRow(TableReader reader) {
-    if (typedRows.size() == MAX_ROW_COUNT) {
-      // This is no row's error, so it ends the reading.
-      throw new RefusedException(file + " exceeds " + MAX_ROW_COUNT + " rows");
-    }
+  private static Row readRow(TableReader reader) {
     if (reader.hasFieldsBeyondHeader()) {
       throw reader.createError(
           "the row has more values than the header; put a name or several lists in quotes");
@@ -137,25 +145,65 @@ final class StaffSheet {
     return number.stripTrailingZeros().toPlainString();
   }
 
+  /** Returns the rows, with the spelling of {@code stored} for each ID, village, team and list. */
+  List<Row> listRows(Collection<StaffEntry> stored) {
+    Map<String, String> ids = findSpellings(stored, e -> List.of(e.id()), StaffSheet::toIdKey);
+    Map<String, String> villages =
+        findSpellings(stored, e -> List.of(e.village()), StaffSheet::toKey);
+    Map<String, String> teams = findSpellings(stored, e -> List.of(e.team()), StaffSheet::toKey);
+    Map<String, String> lists = findSpellings(stored, StaffEntry::lists, StaffSheet::toKey);
+    if (Stream.of(ids, villages, teams, lists).allMatch(Map::isEmpty)) {
+      return rows;
+    }
+    List<Row> respelled = new ArrayList<>();
+    for (Row row : rows) {
+      StaffEntry entry = row.entry();
+      respelled.add(
+          new Row(
+              row.location(),
+              new StaffEntry(
+                  ids.getOrDefault(entry.id(), entry.id()),
+                  entry.name(),
+                  villages.getOrDefault(entry.village(), entry.village()),
+                  teams.getOrDefault(entry.team(), entry.team()),
+                  ids.getOrDefault(entry.supervisorId(), entry.supervisorId()),
+                  entry.lists().stream().map(name -> lists.getOrDefault(name, name)).toList())));
+    }
+    return respelled;
+  }
+
+  /** Maps each value of the column that {@code stored} has only in another spelling to that one. */
+  private Map<String, String> findSpellings(
+      Collection<StaffEntry> stored,
+      Function<StaffEntry, List<String>> column,
+      UnaryOperator<String> keyFunction) {
+    Set<String> storedValues = new LinkedHashSet<>();
+    stored.forEach(entry -> storedValues.addAll(column.apply(entry)));
+    Set<String> unknownValues = new HashSet<>();
+    rows.forEach(row -> unknownValues.addAll(column.apply(row.entry())));
+    storedValues.forEach(unknownValues::remove);
+    Map<String, String> unknownValuesByKey = new HashMap<>();
+    unknownValues.forEach(value -> unknownValuesByKey.put(keyFunction.apply(value), value));
+    Map<String, String> spellings = new HashMap<>();
+    for (String value : unknownValues.isEmpty() ? Set.<String>of() : storedValues) {
+      String unknownValue = unknownValuesByKey.get(keyFunction.apply(value));
+      if (unknownValue != null) {
+        spellings.putIfAbsent(unknownValue, value);
+      }
+    }
+    return spellings;
+  }
+
   /**
-   * Returns the rows with one spelling of each ID, village, team and list: that of {@code stored},
-   * or else the sheet's first. Throws the errors of all rows.
+   * Returns the rows with each supervisor's ID, and the first spelling of each village, team and
+   * list. Throws the errors of all rows.
    */
-  List<Row> resolveRows(Collection<StaffEntry> stored) {
-    Map<String, String> ids = new HashMap<>();
+  private static List<Row> resolveRows(Path file, List<Row> typedRows) {
     Map<String, String> villages = new HashMap<>();
     Map<String, String> teams = new HashMap<>();
     Map<String, String> lists = new HashMap<>();
-    for (StaffEntry entry : stored) {
-      ids.put(toIdKey(entry.id()), entry.id());
-      unifySpelling(villages, entry.village());
-      unifySpelling(teams, entry.team());
-      entry.lists().forEach(name -> unifySpelling(lists, name));
-    }
     Map<String, List<Row>> rowsById = groupRows(typedRows, entry -> toIdKey(entry.id()));
     Map<String, List<Row>> rowsByName = groupRows(typedRows, entry -> toKey(entry.name()));
-    Function<Row, String> idResolver =
-        row -> ids.getOrDefault(toIdKey(row.entry().id()), row.entry().id());
     RowErrors errors = new RowErrors(file);
     List<Row> rows = new ArrayList<>();
     for (Row row : typedRows) {
@@ -165,13 +213,13 @@ final class StaffSheet {
             checkUniqueId(row, Objects.requireNonNull(rowsById.get(toIdKey(typed.id()))).get(0));
             StaffEntry entry =
                 new StaffEntry(
-                    idResolver.apply(row),
+                    typed.id(),
                     typed.name(),
                     unifySpelling(villages, typed.village()),
                     unifySpelling(teams, typed.team()),
                     typed.supervisorId().isEmpty()
                         ? ""
-                        : idResolver.apply(findSupervisor(row, rowsById, rowsByName)),
+                        : findSupervisor(row, rowsById, rowsByName).entry().id(),
                     typed.lists().stream().map(name -> unifySpelling(lists, name)).toList());
             rows.add(new Row(row.location(), entry));
           });

@@ -34,6 +34,9 @@ import picocli.CommandLine.Parameters;
     description =
         "Make this office match a spreadsheet: cards, teams, lists, supervisors and departures.")
 final class StaffSync implements Callable<Integer> {
+  /** A stored row, with the URI of its unused card. */
+  private record Worker(StaffEntry entry, @Nullable String card, boolean hasLeftGroup) {}
+
   private static final int MAX_SHOWN_ADDITION_COUNT = 50;
 
   @Mixin private NodeSession node;
@@ -66,7 +69,7 @@ final class StaffSync implements Callable<Integer> {
         CompletableFuture.supplyAsync(() -> new StaffSheet(sheetFile));
     JsonNode office = node.execute(Route.GET_OFFICE);
     checkState(office);
-    JsonNode workers = node.execute(Route.LIST_STAFF);
+    List<Worker> workers = listWorkers();
     StaffSheet sheet = waitForSheet(reading);
     StaffPlan plan = createPlan(sheet, workers);
     printPlan(plan, sheet);
@@ -92,7 +95,7 @@ final class StaffSync implements Callable<Integer> {
     CardFiles cardFiles = cardDirectory == null ? null : new CardFiles(cardDirectory);
     if (!plan.isEmpty() || !office.path("state").asText().equals("active")) {
       applyPlan(plan);
-      workers = node.execute(Route.LIST_STAFF);
+      workers = listWorkers();
     }
     List<CardFiles.Card> cards = listCards(workers);
     node.releaseNode();
@@ -109,6 +112,18 @@ final class StaffSync implements Callable<Integer> {
             + cards.size()
             + (cardFiles == null && !cards.isEmpty() ? "; --cards DIR writes them." : "."));
     return ExitCode.OK;
+  }
+
+  private List<Worker> listWorkers() {
+    List<Worker> workers = new ArrayList<>();
+    for (JsonNode row : node.execute(Route.LIST_STAFF)) {
+      workers.add(
+          new Worker(
+              StaffHandlers.toEntry((ObjectNode) row),
+              row.path("card").textValue(),
+              row.path("has_left_group").asBoolean()));
+    }
+    return workers;
   }
 
   private static StaffSheet waitForSheet(CompletableFuture<StaffSheet> reading) {
@@ -142,16 +157,16 @@ final class StaffSync implements Callable<Integer> {
     }
   }
 
-  private static StaffPlan createPlan(StaffSheet sheet, JsonNode workers) {
+  private static StaffPlan createPlan(StaffSheet sheet, List<Worker> workers) {
     List<StaffEntry> stored = new ArrayList<>();
     Set<String> leaverIds = new HashSet<>();
-    for (JsonNode worker : workers) {
-      stored.add(StaffHandlers.toEntry((ObjectNode) worker));
-      if (worker.path("has_left_group").asBoolean()) {
-        leaverIds.add(worker.path("id").asText());
+    for (Worker worker : workers) {
+      stored.add(worker.entry());
+      if (worker.hasLeftGroup()) {
+        leaverIds.add(worker.entry().id());
       }
     }
-    return StaffPlan.compare(stored, leaverIds, sheet.resolveRows(stored));
+    return StaffPlan.compare(stored, leaverIds, sheet.listRows(stored));
   }
 
   /** Without a terminal, only a risk needs --yes. */
@@ -189,13 +204,11 @@ final class StaffSync implements Callable<Integer> {
     }
   }
 
-  private static List<CardFiles.Card> listCards(JsonNode workers) {
+  private static List<CardFiles.Card> listCards(List<Worker> workers) {
     List<CardFiles.Card> cards = new ArrayList<>();
-    for (JsonNode worker : workers) {
-      if (worker.hasNonNull("card")) {
-        cards.add(
-            new CardFiles.Card(
-                StaffHandlers.toEntry((ObjectNode) worker), worker.path("card").asText()));
+    for (Worker worker : workers) {
+      if (worker.card() != null) {
+        cards.add(new CardFiles.Card(worker.entry(), worker.card()));
       }
     }
     cards.sort(

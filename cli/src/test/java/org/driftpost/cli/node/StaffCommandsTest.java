@@ -135,6 +135,16 @@ class StaffCommandsTest {
   }
 
   @Test
+  void newRowTakesTheStoredSpellingOfItsSupervisorAndItsGroups() throws IOException {
+    sync(HEADER + "007,Sita,Ridge,Red,,All\n");
+
+    assertThat(sync(HEADER + "8,Ram,RIDGE,red,7,ALL\n7,Sita,ridge,RED,,all\n"))
+        .contains("Add Ram (id 8, Ridge)", "Teams: 1. Lists: 1.", "1 added, 0 changed, 0 removed");
+    assertThat(sync(HEADER + "007,Sita,Ridge,Red,,All\n8,Ram,Ridge,Red,007,All\n"))
+        .contains("0 added, 0 changed, 0 removed");
+  }
+
+  @Test
   void everyWrongRowIsNamedBeforeAnyChange() throws IOException {
     String sheet =
         writeSheet(

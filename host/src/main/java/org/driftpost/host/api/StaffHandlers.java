@@ -82,8 +82,8 @@ public record StaffHandlers(Messenger messenger, Parameters parameters) {
         messenger.getOffice().listStaff(),
         worker ->
             toJson(worker.entry())
-                .put("contact_id", JsonViews.formatId(worker.contact().id()))
-                .put("contact_name", worker.contact().name())
+                .put("contact_id", JsonViews.formatId(worker.contactId()))
+                .put("contact_name", worker.contactName())
                 .put("card", worker.card())
                 .put("has_left_group", worker.hasLeftGroup()));
   }

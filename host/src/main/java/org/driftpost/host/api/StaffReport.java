@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
@@ -65,7 +66,7 @@ final class StaffReport {
 
   ArrayNode toJson() {
     List<StaffMember> staff = new ArrayList<>(messenger.getOffice().listStaff());
-    staff.sort(Comparator.comparing(worker -> worker.contact().name()));
+    staff.sort(Comparator.comparing(StaffMember::contactName));
     Map<String, List<StaffMember>> staffByVillage = new TreeMap<>();
     for (StaffMember worker : staff) {
       staffByVillage
@@ -85,7 +86,8 @@ final class StaffReport {
     ArrayNode undecided = Json.createArray();
     int unusedCardCount = 0;
     for (StaffMember worker : workers) {
-      Contact.Problem problem = worker.contact().problem();
+      Contact.Problem problem =
+          Objects.requireNonNull(messenger.findContact(worker.contactId())).problem();
       if (problem != null && problem.needsDecision()) {
         undecided.add(describeWorker(worker));
       }
@@ -93,7 +95,7 @@ final class StaffReport {
         unusedCardCount++;
         continue;
       }
-      Tally tally = getTally(worker.contact().id());
+      Tally tally = getTally(worker.contactId());
       total.messageCount += tally.messageCount;
       total.confirmedCount += tally.confirmedCount;
       total.pendingCount += tally.pendingCount;
@@ -124,8 +126,8 @@ final class StaffReport {
   private static ObjectNode describeWorker(StaffMember worker) {
     return Json.createObject()
         .put("id", worker.entry().id())
-        .put("name", worker.contact().name())
-        .put("contact_id", JsonViews.formatId(worker.contact().id()))
+        .put("name", worker.contactName())
+        .put("contact_id", JsonViews.formatId(worker.contactId()))
         .put("last_heard", JsonViews.formatOptionalTime(worker.lastHeardSeconds()));
   }
 

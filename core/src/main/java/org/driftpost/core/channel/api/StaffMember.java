@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record StaffMember(
     StaffEntry entry,
-    Contact contact,
+    long contactId,
+    String contactName,
     @Nullable String card,
     boolean hasLeftGroup,
     long lastHeardSeconds,

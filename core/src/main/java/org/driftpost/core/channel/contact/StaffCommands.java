@@ -46,7 +46,7 @@ public record StaffCommands(
     return rules.offices().getName(rules.ownId());
   }
 
-  public List<StaffMember> listStaff(ContactViews views) {
+  public List<StaffMember> listStaff() {
     List<StaffMember> staff = new ArrayList<>();
     for (ContactRecord contact : contacts.getAll()) {
       StaffEntry entry = contact.findPresentEntry();
@@ -55,7 +55,8 @@ public record StaffCommands(
         staff.add(
             new StaffMember(
                 entry,
-                Objects.requireNonNull(views.findContact(contact.id)),
+                contact.id,
+                contact.name,
                 binder.findUri(contact),
                 !staffGroups.listLeftMemberships(contact).isEmpty(),
                 device == null ? 0 : device.getZones().getPeerSeconds(),

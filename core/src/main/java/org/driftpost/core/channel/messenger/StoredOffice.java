@@ -30,7 +30,7 @@ record StoredOffice(StoredMessenger messenger, StaffCommands staff) implements O
 
   @Override
   public List<StaffMember> listStaff() {
-    return staff.listStaff(messenger.views());
+    return staff.listStaff();
   }
 
   @Override
