@@ -55,6 +55,10 @@ final class GroupConversion {
     }
   }
 
+  long getOwnDeviceId() {
+    return Fields.hash64(ownKey);
+  }
+
   private Member convertMember(OldGroup group, OldMember member, int index) {
     OldChannel contact = store.findContact(member.contactId());
     long contactId = contact == null ? 0 : contact.id();
@@ -164,7 +168,7 @@ final class GroupConversion {
         imported.stream()
             .filter(member -> member.state() == MemberState.ACTIVE)
             .map(member -> Fields.hash64(member.device().key()))
-            .filter(id -> id != Fields.hash64(ownKey) && id != getCreatorId(group))
+            .filter(id -> id != getOwnDeviceId() && id != getCreatorId(group))
             .distinct()
             .forEach(deviceId -> importer.addDueInventory(label.id(), deviceId));
       }
@@ -265,7 +269,7 @@ final class GroupConversion {
               .filter(member -> Arrays.equals(member.device().key(), ownKey))
               .max((first, second) -> second.state().compareTo(first.state()))
               .orElse(null);
-      long ownId = Fields.hash64(ownKey);
+      long ownId = getOwnDeviceId();
       long subject =
           stored != null ? stored.subject() : bySubject.containsKey(ownId) ? ~ownId : ownId;
       MemberState state =

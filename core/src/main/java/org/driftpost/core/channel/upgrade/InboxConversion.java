@@ -128,7 +128,8 @@ final class InboxConversion {
   private long getFirstId(OldInboxEntry entry) {
     OldGroup team = findTeam(entry);
     return team != null && LamportKeys.isLamportKey(entry.orderKey())
-        ? LamportKeys.computeMessageId(team, entry.createdSeconds(), entry.orderKey())
+        ? LamportKeys.computeMessageId(
+            team, getAuthorDeviceId(entry), entry.createdSeconds(), entry.orderKey())
         : entry.firstId();
   }
 

@@ -16,10 +16,15 @@ final class LamportKeys {
     return orderKey < 1L << (Integer.SIZE + Short.SIZE);
   }
 
-  /** Each member's copy had an ID of its own, so the author and the members derive a common one. */
-  static long computeMessageId(OldGroup team, long createdSeconds, long lamportKey) {
-    ByteBuffer input = ByteBuffer.allocate(3 * Long.BYTES);
-    input.putLong(team.id()).putLong(createdSeconds).putLong(lamportKey >>> Short.SIZE);
+  /**
+   * Each member's copy had an ID of its own, so the author and the members derive a common one. A
+   * Lamport clock is unique only for one {@code authorDeviceId}.
+   */
+  static long computeMessageId(
+      OldGroup team, long authorDeviceId, long createdSeconds, long lamportKey) {
+    ByteBuffer input = ByteBuffer.allocate(4 * Long.BYTES);
+    input.putLong(team.id()).putLong(authorDeviceId);
+    input.putLong(createdSeconds).putLong(lamportKey >>> Short.SIZE);
     return Fields.hash64(input.array());
   }
 }

@@ -116,7 +116,7 @@ final class OutboxConversion {
       orderKey =
           progress.recipientCount() > 0 ? LamportKeys.create(last.sequence()) : progress.orderKey();
       if (LamportKeys.isLamportKey(orderKey)) {
-        id = LamportKeys.computeMessageId(group, writtenSeconds, orderKey);
+        id = LamportKeys.computeMessageId(group, groups.getOwnDeviceId(), writtenSeconds, orderKey);
         hasOtherIds |= message.hasEverLeft();
       } else {
         // A resend of release 0.3.0 keeps only its position, which precedes its own time.
