@@ -13,11 +13,14 @@ An urgent envelope was already flooded in its zone, but the recipient could not 
 | Size | Every urgent envelope has 340 bytes | Natural sizes: carriers see the priority, and a short one with a position would be an alarm |
 | The direct slot | Still 299 bytes. Only the longest alarm to a list misses it, and goes by the zone's flood | A larger slot costs about 20 bytes in every direct exchange |
 | Full inbox, outbox or store | Small reserves for alarms | Evicting a message: it breaks a promise for a rare case |
+| A full disk | The host keeps a file of 4 MB while recipients are chosen, and deletes it before every alarm. It returns once 8 MB are free | Deleting cache files: each encounter on a full disk already does that, and other programs take the space. The store's own reserve: it is gone after the first failed write, and removals need it. Deleting only when the disk looks full: a quota does not show |
+| An untrusted clock | A refusal in a dialog, which offers to confirm the date and then sends | Sealing by the estimated time: it lacks the downtime, so the alarm could be expired or of a dead epoch when it leaves, and its sender would believe it sent. Queueing it until the date is right gives the same false belief |
 | A phone without a recent fix | The alarm leaves at once, and a second one follows with the fix | Waiting for satellites can take minutes indoors |
 
 ## Limits
 
-- A full disk and an implausible clock refuse an alarm, like any message.
+- An implausible clock refuses an alarm. A recipient with a full disk receives none: it needs space before it can open an envelope and see that it is one.
+- `AlarmLimitsTest` shows on a full tmpfs that the alarm is stored and sealed. No test runs Android's storage.
 - An alarm behind over 8 undelivered envelopes of that day to the same contact is beyond the recipient's address window. It is recognized only after an earlier one, or a count marker, has arrived at ordinary speed.
 - A computer has no long press with a fix: its user types the position.
 

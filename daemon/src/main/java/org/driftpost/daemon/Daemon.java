@@ -38,7 +38,7 @@ public final class Daemon implements Closeable {
   // A daemon that has just been killed may hold the lock a little longer.
   private static final long OTHER_DAEMON_TIMEOUT_MILLIS = 1000;
 
-  private static final long RESTORE_RETRY_MILLIS = 30_000;
+  private static final long STORAGE_TASK_MILLIS = 30_000;
 
   /** Adds transports or periodic tasks to the loop, before the loop starts. */
   public interface Extension {
@@ -71,7 +71,7 @@ public final class Daemon implements Closeable {
       loop.addTransport(udp);
       udp.setStaticPeers(settings.peers());
       loop.addPeriodicTask(PhoneProfile.MAINTENANCE_PERIOD_MILLIS, Node::runDueTasks);
-      loop.addPeriodicTask(RESTORE_RETRY_MILLIS, node -> host.tryFinishRestore());
+      loop.addPeriodicTask(STORAGE_TASK_MILLIS, node -> host.runPeriodicTasks());
       for (Extension extension : extensions) {
         extension.attachTo(loop);
       }

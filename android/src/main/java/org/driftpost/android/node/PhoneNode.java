@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * class. Thread-safe; its methods block, so the main thread must not call them.
  */
 public final class PhoneNode implements Closeable {
-  private static final long RESTORE_RETRY_MILLIS = 60_000;
+  private static final long STORAGE_TASK_MILLIS = 60_000;
 
   private final StoredNode storedNode;
   private final EventLoop loop;
@@ -41,7 +41,7 @@ public final class PhoneNode implements Closeable {
     this.storedNode = storedNode;
     loop = new EventLoop(storedNode.getNode(), clock, log);
     loop.addPeriodicTask(PhoneProfile.MAINTENANCE_PERIOD_MILLIS, Node::runDueTasks);
-    loop.addPeriodicTask(RESTORE_RETRY_MILLIS, node -> storedNode.tryFinishRestore());
+    loop.addPeriodicTask(STORAGE_TASK_MILLIS, node -> storedNode.runPeriodicTasks());
     bridge = new PageBridge(new NodeApi(new PhoneApiHost(storedNode, clock)), loop::reportFailure);
     loop.start();
   }
@@ -147,6 +147,11 @@ public final class PhoneNode implements Closeable {
     @Override
     public long getUsableDiskBytes() {
       return storedNode.getStore().getUsableDiskBytes();
+    }
+
+    @Override
+    public void releaseAlarmReserve() {
+      storedNode.releaseAlarmReserve();
     }
 
     @Override

@@ -38,9 +38,10 @@ class AlarmPageTest extends PageFixture {
   void longPressWithoutRecipientsSaysThatNothingWasSent() throws Exception {
     page.open(startPhone("Nurse"));
 
-    page.holdUntil(BELL, () -> !page.listTexts("#toast").isEmpty());
+    page.holdUntil(BELL, () -> !page.listTexts("dialog").isEmpty());
 
-    page.waitForText("#toast", "No alarm was sent. First choose");
+    page.waitForText("dialog", "No alarm was sent. First choose");
+    page.tapButtons("action.close");
     page.waitForText("[data-key='alarm.recipients']", "Nobody yet");
   }
 
@@ -54,9 +55,29 @@ class AlarmPageTest extends PageFixture {
     page.waitForText("[data-key='alarm.unreachable']", "Invited, no answer yet");
     page.tapButtons("action.back");
 
-    page.holdUntil(BELL, () -> !page.listTexts("#toast").isEmpty());
+    page.holdUntil(BELL, () -> !page.listTexts("dialog").isEmpty());
 
-    page.waitForText("#toast", "No alarm can go to Clinic now.");
+    page.waitForText("dialog", "No alarm can go to Clinic now.");
+  }
+
+  @Test
+  void alarmThatAnUntrustedClockRefusesIsSentOnceTheDateIsConfirmed() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    startContact(nurse, "Clinic");
+    nurse.execute(Route.SET_ALARM_RECIPIENTS, "names", List.of("Clinic"));
+    nurse.close();
+    nurse.getCommands().resetClockToEpoch();
+    nurse.start();
+    page.open(nurse);
+
+    page.holdUntil(BELL, () -> !page.listTexts("dialog").isEmpty());
+
+    page.waitForText("dialog", "No alarm was sent. The date looks wrong");
+    page.waitForText("dialog", "Get help another way");
+    assertThat(nurse.execute(Route.LIST_OUTBOX)).isEmpty();
+    page.tapButtons("clock.title", "clock.submit");
+    page.waitForText(".sent-alarms", "Not acknowledged yet");
+    assertThat(nurse.listField(Route.LIST_OUTBOX, "text")).containsExactly("I need help.");
   }
 
   @Test

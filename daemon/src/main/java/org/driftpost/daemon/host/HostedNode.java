@@ -127,9 +127,14 @@ public final class HostedNode implements ApiHost, Closeable {
     return storedNode.getStore();
   }
 
-  /** See {@link StoredNode#tryFinishRestore}. */
-  public boolean tryFinishRestore() {
-    return storedNode.tryFinishRestore();
+  /** See {@link StoredNode#runPeriodicTasks}. */
+  public void runPeriodicTasks() {
+    storedNode.runPeriodicTasks();
+  }
+
+  @Override
+  public void releaseAlarmReserve() {
+    storedNode.releaseAlarmReserve();
   }
 
   @Override

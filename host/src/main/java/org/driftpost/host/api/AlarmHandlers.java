@@ -12,6 +12,7 @@ import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.model.RefusedException;
+import org.jspecify.annotations.Nullable;
 
 /** The operations on alarms, for one request. */
 record AlarmHandlers(Messenger messenger, Parameters parameters) {
@@ -84,7 +85,7 @@ record AlarmHandlers(Messenger messenger, Parameters parameters) {
     Alarm alarm = getAlarm();
     String key = parameters.getIdempotencyKey();
     if (key == null) {
-      long id = messenger.sendAlarm(contact.name(), bytes, ttlSeconds, null, alarm);
+      long id = storeAlarm(contact, bytes, ttlSeconds, null, alarm);
       return MessageHandlers.describeSend(id, contact.name());
     }
     // An ordinary message with the same key and text must not make the alarm vanish.
@@ -92,10 +93,20 @@ record AlarmHandlers(Messenger messenger, Parameters parameters) {
     SentMessage stored = MessageHandlers.findKeyedMessage(messenger, contact, alarmKey, text);
     String scopedKey = MessageHandlers.scopeKey(contact.id(), alarmKey, text);
     return MessageHandlers.describeSend(
-        stored != null
-            ? stored.id()
-            : messenger.sendAlarm(contact.name(), bytes, ttlSeconds, scopedKey, alarm),
+        stored != null ? stored.id() : storeAlarm(contact, bytes, ttlSeconds, scopedKey, alarm),
         contact.name());
+  }
+
+  private long storeAlarm(
+      Contact contact, byte[] text, int ttlSeconds, @Nullable String key, Alarm alarm) {
+    try {
+      return messenger.sendAlarm(contact.name(), text, ttlSeconds, key, alarm);
+    } catch (RefusedException refusal) {
+      String remedy = refusal.getCode().equals("clock_untrusted") ? " ('driftpost clock set')" : "";
+      throw new RefusedException(
+          refusal.getCode(),
+          "THE ALARM WAS NOT SENT, so also get help another way: " + refusal.getMessage() + remedy);
+    }
   }
 
   private Alarm getAlarm() {

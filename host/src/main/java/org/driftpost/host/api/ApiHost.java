@@ -24,6 +24,9 @@ public interface ApiHost {
 
   long getUsableDiskBytes();
 
+  /** Frees the disk space that the host holds for an alarm. */
+  default void releaseAlarmReserve() {}
+
   /** Returns whether opening found the store to be a copy. */
   boolean wasRestored();
 

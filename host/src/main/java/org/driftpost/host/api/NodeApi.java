@@ -69,6 +69,11 @@ public final class NodeApi {
       // This must work even if the store cannot be read.
       return device.wipeNode();
     }
+    if (route == Route.RAISE_ALARM
+        || (route == Route.SEND_MESSAGE && parameters.getFlag("alarm"))) {
+      // Always, since under a quota the reported free space does not show whether a write fits.
+      host.releaseAlarmReserve();
+    }
     Messenger messenger = node.getMessenger();
     ContactHandlers contacts = new ContactHandlers(messenger, parameters);
     MessageHandlers messages = new MessageHandlers(messenger, parameters);

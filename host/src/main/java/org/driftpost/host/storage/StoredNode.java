@@ -22,6 +22,7 @@ public final class StoredNode implements Closeable {
   private final DirectoryLock lock;
   private final StoreFiles store;
   private final ReleaseDirectory releases;
+  private final AlarmReserve alarmReserve;
   private final Node node;
   private final boolean restored;
   private boolean restorePending;
@@ -45,6 +46,7 @@ public final class StoredNode implements Closeable {
     releases =
         new ReleaseDirectory(
             directory.getPath().resolve(DataDirectory.RELEASE_NAME), !store.isInMemory());
+    alarmReserve = new AlarmReserve(directory.getPath());
     node.getReleases().attachStorage(releases, releases::hasSpace);
     // A failed first attempt deletes the reserve file, which frees space for the second.
     if (!tryFinishRestore()) {
@@ -164,12 +166,41 @@ public final class StoredNode implements Closeable {
     return restored;
   }
 
+  /** Does what has waited for free disk space. A host calls this periodically. */
+  public void runPeriodicTasks() {
+    tryFinishRestore();
+    updateAlarmReserve();
+  }
+
+  /** Frees the disk space that is held for an alarm, until the next periodic call or close. */
+  public void releaseAlarmReserve() {
+    if (!store.isInMemory()) {
+      alarmReserve.release();
+    }
+  }
+
+  /** Only a node whose owner has chosen alarm recipients holds the space. */
+  private void updateAlarmReserve() {
+    // A wiped directory is not writable.
+    if (store.isInMemory() || restorePending || !directory.isWritable()) {
+      return;
+    }
+    try {
+      if (node.getMessenger().listAlarmRecipients().isEmpty()) {
+        alarmReserve.release();
+      } else {
+        alarmReserve.tryCreate();
+      }
+    } catch (StorageException ignored) {
+      // The next request reports it, and the reserve stays as it is.
+    }
+  }
+
   /**
    * Commits the response to a restore that a full disk has delayed, and returns whether none is
-   * pending. Until then the store is read-only, so that the old state delivers nothing twice. A
-   * host calls this periodically.
+   * pending. Until then the store is read-only, so that the old state delivers nothing twice.
    */
-  public boolean tryFinishRestore() {
+  private boolean tryFinishRestore() {
     if (restorePending) {
       store.setReadOnly(false);
       try {
@@ -189,6 +220,7 @@ public final class StoredNode implements Closeable {
         store;
         releases) {
       if (!restorePending) {
+        updateAlarmReserve();
         tryCloseNode();
         tryRenewMarker();
       }

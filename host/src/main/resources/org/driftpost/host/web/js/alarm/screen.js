@@ -8,6 +8,7 @@ import { formatDayAndTime, translate } from '../i18n.js';
 import { goBack, openScreen, openTopScreen } from '../router.js';
 import { createPickerScreen } from '../screens/group.js';
 import { parseCoordinates } from '../screens/position.js';
+import { confirmClock } from '../screens/warnings.js';
 import { changeNode, compareNames, getAlarms, listConversations, refreshStore } from '../store.js';
 import {
   createButton,
@@ -17,7 +18,7 @@ import {
   createMenuItem,
   createParagraph,
 } from '../widgets/controls.js';
-import { openFormDialog } from '../widgets/dialog.js';
+import { openFormDialog, openMenuDialog } from '../widgets/dialog.js';
 import { createLiveScreen } from '../widgets/layout.js';
 import { addLongPress } from '../widgets/long-press.js';
 import { showToast } from '../widgets/toast.js';
@@ -27,26 +28,49 @@ const MAX_RECIPIENT_COUNT = 4;
 
 const joinNames = (names) => names.join(', ');
 
-/** The app adds the phone's position by itself. */
+/** A toast would vanish before a person in danger has read it. */
+function openFailureDialog(text, items = []) {
+  const content = [createElement('p', { role: 'alert' }, text), createParagraph('alarm.other_help')];
+  openMenuDialog(translate('alarm.title'), content, items);
+}
+
+function reportRefusal(error, parameters) {
+  const retryAlarm = () => raiseAlarm(parameters);
+  const item =
+    error.code === 'clock_untrusted'
+      ? { key: 'clock.title', icon: 'clock', action: () => confirmClock(retryAlarm) }
+      : { key: 'alarm.raise.submit', icon: 'repeat', action: retryAlarm, isDanger: true };
+  // The usual text for the clock leads to its warning, which the item replaces.
+  const reason =
+    error.code === 'clock_untrusted' ? translate('warning.clock_untrusted') : describeError(error);
+  openFailureDialog(translate('alarm.failed', { reason }), [error.code !== 'no_alarm_recipients' && item]);
+}
+
+/** Raises an alarm, and shows the result on the alarm screen. The app adds the position by itself. */
 async function raiseAlarm(parameters) {
-  const { sent, refused } = await callSlowApi('POST', IS_APP ? '/app/alarm' : '/v1/alarms', parameters);
+  let result;
+  try {
+    result = await callSlowApi('POST', IS_APP ? '/app/alarm' : '/v1/alarms', parameters);
+  } catch (error) {
+    await openTopScreen('alarm');
+    reportRefusal(error, parameters);
+    return;
+  }
   await refreshStore();
-  const failed = [...refused, ...sent.filter(({ reachable }) => reachable === false)];
-  const [key, results] = failed.length > 0 ? ['alarm.unreachable', failed] : ['alarm.raised', sent];
-  showToast(translate(key, { names: joinNames(results.map(({ to }) => to)) }));
+  await openTopScreen('alarm');
+  const formatNames = (results) => ({ names: joinNames(results.map(({ to }) => to)) });
+  const failed = [...result.refused, ...result.sent.filter(({ reachable }) => reachable === false)];
+  if (failed.length > 0) {
+    openFailureDialog(translate('alarm.unreachable', formatNames(failed)));
+  } else {
+    showToast(translate('alarm.raised', formatNames(result.sent)));
+  }
 }
 
 /** Creates the button whose long press raises an alarm, and whose tap opens the alarm screen. */
 export function createAlarmButton() {
-  const openAlarmScreen = () => openTopScreen('alarm');
-  return addLongPress(createIconButton('alarm.title', 'alarm', openAlarmScreen), async () => {
-    try {
-      await raiseAlarm({ text: translate('alarm.default_text') });
-    } catch (error) {
-      showToast(translate('alarm.failed', { reason: describeError(error) }));
-    }
-    await openAlarmScreen();
-  });
+  const button = createIconButton('alarm.title', 'alarm', () => openTopScreen('alarm'));
+  return addLongPress(button, () => raiseAlarm({ text: translate('alarm.default_text') }));
 }
 
 function describeProgress(alarm) {
@@ -75,11 +99,11 @@ function openRaiseDialog() {
       !IS_APP && createField('coordinates.field', coordinates),
     ],
     isDanger: true,
-    action: () =>
-      raiseAlarm({
-        text: text.value.trim() || translate('alarm.default_text'),
-        ...(coordinates.value.trim() ? parseCoordinates(coordinates.value) : {}),
-      }),
+    action: () => ({
+      text: text.value.trim() || translate('alarm.default_text'),
+      ...(coordinates.value.trim() ? parseCoordinates(coordinates.value) : {}),
+    }),
+    onDone: raiseAlarm,
   });
 }
 

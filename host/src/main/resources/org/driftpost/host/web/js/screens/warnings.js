@@ -22,7 +22,7 @@ const DISMISSIBLE_CODES = [
   'update_ready',
 ];
 
-function confirmClock() {
+export function confirmClock(onDone) {
   const isSameClock = Math.abs(Date.parse(getStatus().time) - Date.now()) < CLOCK_TOLERANCE_MILLIS;
   openFormDialog('clock', {
     children: createParagraph('clock.text', {
@@ -30,10 +30,11 @@ function confirmClock() {
     }),
     action: () =>
       changeNode('PUT', '/v1/clock', isSameClock ? {} : { time: new Date().toISOString() }),
+    onDone,
   });
 }
 
-const CLOCK_STEP = ['clock.title', confirmClock];
+const CLOCK_STEP = ['clock.title', () => confirmClock()];
 const POSITION_STEP = ['position.title', () => openScreen('position')];
 const ENROLLMENT_STEP = ['enrollment.title', () => openScreen('enrollment')];
 const APP_STEP = ['menu.app', () => callSlowApi('POST', '/app/settings')];
