@@ -27,8 +27,11 @@ public final class AppSettings {
     GATEWAY
   }
 
-  /** The daily caps that a gateway's owner can choose. The first is the default. */
+  /** The daily caps that a gateway's owner can choose. */
   public static final List<Integer> GATEWAY_MEGABYTES = List.of(5, 20, 100);
+
+  /** A gateway passes on a release of up to an eighth of its cap, and the APK has about 2 MB. */
+  private static final int DEFAULT_GATEWAY_MEGABYTES = 20;
 
   private static final String LANGUAGE = "LANGUAGE";
   private static final String GATEWAY_CAP = "GATEWAY_MEGABYTES";
@@ -48,7 +51,7 @@ public final class AppSettings {
   }
 
   public int getGatewayMegabytes() {
-    return preferences.getInt(GATEWAY_CAP, GATEWAY_MEGABYTES.get(0));
+    return preferences.getInt(GATEWAY_CAP, DEFAULT_GATEWAY_MEGABYTES);
   }
 
   public void setGatewayMegabytes(int megabytes) {

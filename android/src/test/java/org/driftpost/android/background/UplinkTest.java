@@ -80,10 +80,11 @@ public class UplinkTest {
     assertThat(getGauges(ford)).doesNotContainKey("gateway_bytes_today");
 
     Activity settings = toggleConsent(ford);
-    Screens.listViews(settings, RadioButton.class).get(1).performClick();
+    assertThat(ford.getApp().settings.getGatewayMegabytes()).isEqualTo(20);
+    Screens.listViews(settings, RadioButton.class).get(0).performClick();
     toggleConsent(pass);
     phones.runFor(2);
-    assertThat(ford.getApp().settings.getGatewayMegabytes()).isEqualTo(20);
+    assertThat(ford.getApp().settings.getGatewayMegabytes()).isEqualTo(5);
     assertThat(getGauges(ford)).containsEntry("gateway_bytes_today", 0L);
 
     forEachCallback(callback -> callback.onAvailable(network));
