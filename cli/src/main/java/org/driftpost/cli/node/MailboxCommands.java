@@ -15,7 +15,6 @@ import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.daemon.api.NodeClient;
 import org.driftpost.daemon.host.RetryTimer;
-import org.driftpost.host.api.ApiError;
 import org.driftpost.host.api.ApiRequest;
 import org.driftpost.host.api.MessageListing;
 import org.driftpost.host.api.Route;
@@ -91,13 +90,14 @@ public final class MailboxCommands {
     // With a key, the client can safely repeat a request whose answer was lost.
     request.put("idempotency_key", key == null ? UUID.randomUUID().toString() : key);
     position.addParameters(request.put("urgent", urgent).put("alarm", alarm));
-    List<String> names = !batch ? words.subList(0, 1) : recipients == null ? List.of() : recipients;
-    if (!batch && trySend(node, request, names.get(0))) {
+    if (!batch) {
+      JsonNode result = node.execute(Route.SEND_MESSAGE, request.put("to", words.get(0)));
+      printSend(node, result, result.path("id").asText());
       return ExitCode.OK;
     }
     Recipients targets =
         new Recipients(
-            Recipients.expandSplitLists(node, names),
+            recipients == null ? List.of() : recipients,
             recipientFiles == null ? List.of() : recipientFiles);
     if (recipientFiles != null) {
       targets.checkRows(new ContactIndex(node));
@@ -106,21 +106,15 @@ public final class MailboxCommands {
         Route.SEND_MESSAGE,
         targets.getNames(),
         name -> request.deepCopy().put("to", name),
-        (name, message) -> node.printRecord(message, message.path("id").asText() + "  " + name));
+        (name, result) -> printSend(node, result, result.path("id").asText() + "  " + name));
   }
 
-  /** Returns false, with nothing sent, if {@code name} stands for the parts of a split list. */
-  private static boolean trySend(NodeSession node, ObjectNode request, String name) {
-    try {
-      node.printFields(
-          node.execute(Route.SEND_MESSAGE, request.deepCopy().put("to", name)), "%s", "id");
-      return true;
-    } catch (RefusedException | ApiError e) {
-      if (!ApiError.convertException(e).getCode().equals("unknown_contact")
-          || Recipients.expandSplitLists(node, List.of(name)).contains(name)) {
-        throw e;
-      }
-      return false;
+  /** Prints {@code line}, or for a split list one line for each part. */
+  private static void printSend(NodeSession node, JsonNode result, String line) {
+    if (result.has("parts")) {
+      result.path("parts").forEach(part -> node.printFields(part, "%s  %s", "id", "to"));
+    } else {
+      node.printRecord(result, line);
     }
   }
 

@@ -9,10 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.host.api.Route;
 import org.driftpost.operator.table.RowErrors;
 
 /** The contacts that a command's arguments and spreadsheets name. */
@@ -27,18 +25,6 @@ final class Recipients {
       rows.forEach(row -> names.add(row.name()));
       rowsByFile.put(file, rows);
     }
-  }
-
-  /** Replaces the name of each list that an office has split by the names of its parts. */
-  static List<String> expandSplitLists(NodeSession node, List<String> names) {
-    JsonNode splitLists = node.execute(Route.GET_OFFICE).path("split_lists");
-    return names.stream()
-        .flatMap(
-            name -> {
-              JsonNode parts = splitLists.get(ContactNames.normalize(name));
-              return parts == null ? Stream.of(name) : parts.valueStream().map(JsonNode::asText);
-            })
-        .toList();
   }
 
   Set<String> getNames() {

@@ -87,6 +87,12 @@ public final class StaffCommand {
                 + ", last heard "
                 + worker.path("last_heard").asText("never"));
       }
+      for (JsonNode worker : village.path("reused_cards")) {
+        node.printText(
+            "Card tried by a second phone: "
+                + formatWorker(village, worker)
+                + "; unless the worker has the first one, run 'contact replace'");
+      }
       for (JsonNode worker : village.path("needs_decision")) {
         node.printText(
             "Needs a decision: " + formatWorker(village, worker) + "; see 'contact list'");

@@ -2,9 +2,13 @@ package org.driftpost.cli.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.driftpost.host.api.Route;
 import org.junit.jupiter.api.Test;
 
 /** Cards, departures and the office's status. */
@@ -74,6 +78,24 @@ class StaffTest extends PageFixture {
     page.waitForTexts("#screen .preview", "No messages yet", "50% of 2 confirmed");
     page.tap("#screen .name", "Ridge");
     page.waitForText("dialog", "Half were confirmed within 1 h");
+  }
+
+  @Test
+  void apiWritesToEveryPartOfASplitListAndThePageSaysThatAPartIsNotAll() throws Exception {
+    office = startPhone("Office");
+    sync(
+        IntStream.rangeClosed(1, 4001)
+            .mapToObj(id -> id + ",Worker " + id + ",Ridge,,All\n")
+            .collect(Collectors.joining()));
+
+    Object[] request = {"to", "All", "text", "pay day", "idempotency_key", "key"};
+    JsonNode result = office.execute(Route.SEND_MESSAGE, request);
+
+    assertThat(result.path("parts").findValuesAsText("to")).containsExactly("All (1)", "All (2)");
+    assertThat(office.execute(Route.SEND_MESSAGE, request)).isEqualTo(result);
+    assertThat(office.listField(Route.LIST_OUTBOX, "recipient_count")).containsExactly("4000", "1");
+    page.openChat(office, "All (2)");
+    page.waitForText(".notice", "one of 2 parts of the list All");
   }
 
   @Test

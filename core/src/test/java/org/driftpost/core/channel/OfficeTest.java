@@ -15,6 +15,26 @@ import org.junit.jupiter.api.Test;
 
 class OfficeTest extends OfficeFixture {
   @Test
+  void secondUseOfACardShowsAtTheOfficeUntilThePhoneIsReplaced() {
+    putRows(north, createRow("Ram", "Red", ""));
+    String card = getWorker(north, "ram").card();
+    scanCard(createPhone(), north, "ram");
+    settle();
+    assertThat(getWorker(north, "ram").isCardReused()).isFalse();
+
+    createPhone().getMessenger().acceptInvitation("", card);
+    settle();
+    north.restart();
+    assertThat(getWorker(north, "ram").isCardReused()).isTrue();
+
+    north.getMessenger().replaceContact("Ram");
+    assertThat(getWorker(north, "ram").isCardReused()).isFalse();
+    scanCard(createPhone(), north, "ram");
+    settle();
+    assertThat(getWorker(north, "ram").isCardReused()).isFalse();
+  }
+
+  @Test
   void oneCardConnectsTheTeamTheListAndTheSupervisor() {
     TestEndpoint asha = hire("Asha", "Red", "sita");
     TestEndpoint bina = hire("Bina", "Red", "");

@@ -86,9 +86,13 @@ record MessageSender(SharedNode node, String bridgeName, DeliveryReporter report
   private static List<String> sendParts(
       NodeClient client, ObjectNode request, String key, List<String> parts) throws IOException {
     List<String> messageIds = new ArrayList<>();
-    for (String part : parts) {
-      request.put("text", part).put("idempotency_key", key + "\n" + messageIds.size());
-      messageIds.add(client.execute(Route.SEND_MESSAGE, request).path("id").asText());
+    for (int index = 0; index < parts.size(); index++) {
+      request.put("text", parts.get(index)).put("idempotency_key", key + "\n" + index);
+      JsonNode result = client.execute(Route.SEND_MESSAGE, request);
+      // A split list has one message for each of its own parts.
+      for (JsonNode message : result.has("parts") ? result.get("parts") : List.of(result)) {
+        messageIds.add(message.path("id").asText());
+      }
     }
     return messageIds;
   }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.api.Conversation;
 import org.driftpost.core.channel.api.MessageQuery;
 import org.driftpost.core.channel.api.Messenger;
@@ -61,10 +62,44 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
         parameters.getCount(
             "ttl_seconds", Messenger.MAX_TTL_SECONDS, Messenger.DEFAULT_TTL_SECONDS);
     String key = parameters.getIdempotencyKey();
-    Contact contact =
-        parameters.has("staff_id")
-            ? StaffHandlers.getWorker(messenger, parameters)
-            : parameters.getContact(messenger, "to", "contact_id");
+    List<String> partNames = listPartNames();
+    if (partNames.isEmpty()) {
+      return sendTo(
+          parameters.has("staff_id")
+              ? StaffHandlers.getWorker(messenger, parameters)
+              : parameters.getContact(messenger, "to", "contact_id"),
+          text,
+          ttlSeconds,
+          key);
+    }
+    ArrayNode parts = Json.createArray();
+    for (String name : partNames) {
+      try {
+        parts.add(sendTo(Parameters.findContactByName(messenger, name), text, ttlSeconds, key));
+      } catch (RefusedException refusal) {
+        throw new RefusedException(
+            refusal.getCode(),
+            String.format(
+                "the message is stored for %s of the list's %s parts, but not for '%s': %s",
+                parts.size(), partNames.size(), name, refusal.getMessage()));
+      }
+    }
+    return parts.get(0).<ObjectNode>deepCopy().set("parts", parts);
+  }
+
+  /** Returns the parts of the office's split list that {@code to} names, or none. */
+  private List<String> listPartNames() {
+    if (!parameters.has("to") || parameters.has("staff_id") || parameters.has("contact_id")) {
+      return List.of();
+    }
+    String name = ContactNames.normalize(parameters.getText("to"));
+    // A known name is the usual case, and its lookup does not visit all of an office's groups.
+    return messenger.findContact(name) != null
+        ? List.of()
+        : messenger.getOffice().listSplitLists().getOrDefault(name, List.of());
+  }
+
+  private ObjectNode sendTo(Contact contact, String text, int ttlSeconds, @Nullable String key) {
     boolean urgent = parameters.getFlag("urgent");
     if (parameters.getFlag("alarm")) {
       return new AlarmHandlers(messenger, parameters).sendAlarm(contact, ttlSeconds);

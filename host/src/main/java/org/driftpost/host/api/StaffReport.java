@@ -84,12 +84,16 @@ final class StaffReport {
     List<Long> delays = new ArrayList<>();
     ArrayNode silent = Json.createArray();
     ArrayNode undecided = Json.createArray();
+    ArrayNode reusedCards = Json.createArray();
     int unusedCardCount = 0;
     for (StaffMember worker : workers) {
       Contact.Problem problem =
           Objects.requireNonNull(messenger.findContact(worker.contactId())).problem();
       if (problem != null && problem.needsDecision()) {
         undecided.add(describeWorker(worker));
+      }
+      if (worker.isCardReused()) {
+        reusedCards.add(describeWorker(worker));
       }
       if (worker.card() != null) {
         unusedCardCount++;
@@ -120,6 +124,7 @@ final class StaffReport {
             .put("median_delay_seconds", findPercentile(delays, 50))
             .put("p90_delay_seconds", findPercentile(delays, 90));
     village.set("silent", silent);
+    village.set("reused_cards", reusedCards);
     return village.set("needs_decision", undecided);
   }
 

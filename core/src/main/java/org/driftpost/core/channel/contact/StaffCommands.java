@@ -17,6 +17,7 @@ import org.driftpost.core.channel.contact.ContactRecord.Status;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.device.Invitations;
+import org.driftpost.core.channel.device.Session;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
@@ -52,12 +53,15 @@ public record StaffCommands(
       StaffEntry entry = contact.findPresentEntry();
       if (entry != null) {
         Device device = devices.find(contact.deviceId);
+        Session.UsedInvitation used =
+            device == null ? null : device.getSession().getUsedInvitation();
         staff.add(
             new StaffMember(
                 entry,
                 contact.id,
                 contact.name,
                 binder.findUri(contact),
+                used != null && used.rejectionChain().hasUsedAddress(),
                 !staffGroups.listLeftMemberships(contact).isEmpty(),
                 device == null ? 0 : device.getZones().getPeerSeconds(),
                 ReceiptDelays.decode(contacts.getState(contact))));

@@ -73,6 +73,11 @@ public final class SendChain {
     return counts.getOrDefault(space, 0);
   }
 
+  /** Returns whether the chain has used an address in an epoch that is not erased. */
+  public boolean hasUsedAddress() {
+    return !counts.isEmpty();
+  }
+
   /** Returns the addresses used in {@code epoch}, in all zones. */
   public int getEpochCount(int epoch) {
     return counts.keySet().stream()

@@ -51,13 +51,14 @@ function openVillageDialog(village) {
         slow: toHours(village.p90_delay_seconds),
       }),
     village.needs_decision.map((worker) => createWorkerRow(worker, translate('staff.needs_decision'))),
+    village.reused_cards.map((worker) => createWorkerRow(worker, translate('staff.card_reused'))),
     village.silent.map((worker) => createWorkerRow(worker, describeSilence(worker))),
   ];
   const dialog = openMenuDialog(village.name, content, []);
 }
 
 function createVillageRow(village) {
-  const count = village.silent.length + village.needs_decision.length;
+  const count = village.silent.length + village.needs_decision.length + village.reused_cards.length;
   const share = describeShare(village);
   const detail = count > 0 ? `${translate('staff.attention', { count })} · ${share}` : share;
   return createTwoLineRow(village.name, detail, count > 0, () => openVillageDialog(village));
