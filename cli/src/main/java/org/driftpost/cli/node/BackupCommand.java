@@ -38,7 +38,7 @@ public final class BackupCommand extends CommandSupport {
       name = "restore",
       description = {
         "Create a data directory from a backup. Stop using the original first.",
-        "Messages written to you before the restore are refused, so that none arrives twice."
+        "Messages that the original may have shown are marked as possible duplicates."
       })
   void restoreBackup(
       @Mixin NodeOptions options,
