@@ -1,4 +1,4 @@
-"""docs/radio.md, over the controlling side of a pseudoterminal."""
+"""docs/protocol/radio.md, over the controlling side of a pseudoterminal."""
 
 import os
 import select

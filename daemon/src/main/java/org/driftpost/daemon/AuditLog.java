@@ -15,8 +15,8 @@ import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.storage.PrivateFiles;
 
 /**
- * Logs envelope counts for an external checker, in the format of docs/fault-tests.md. Writes are
- * unbuffered, so that a killed daemon has logged every change that can have reached its store.
+ * Logs envelope counts for an external checker, in the format of tools/fault-test/README.md. Writes
+ * are unbuffered, so that a killed daemon has logged every change that can have reached its store.
  */
 final class AuditLog implements NodeListener, Closeable {
   private final OutputStream output;

@@ -15,8 +15,8 @@ import org.driftpost.core.platform.RandomSource;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node's encounters on a shared half-duplex channel, as docs/radio.md describes. It performs no
- * I/O except through its ledger, reads no clock, and is not thread-safe.
+ * One node's encounters on a shared half-duplex channel, as docs/protocol/radio.md describes. It
+ * performs no I/O except through its ledger, reads no clock, and is not thread-safe.
  */
 final class RadioChannel {
   /** A node at the limit sends no beacon, so a beacon needs one tag less. */
