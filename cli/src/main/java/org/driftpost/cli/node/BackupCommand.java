@@ -38,7 +38,7 @@ public final class BackupCommand extends CommandSupport {
       name = "restore",
       description = {
         "Create a data directory from a backup. Stop using the original first.",
-        "Messages that the original may have shown are marked as possible duplicates."
+        "A message that the original may already have shown arrives marked as a possible duplicate."
       })
   void restoreBackup(
       @Mixin NodeOptions options,
