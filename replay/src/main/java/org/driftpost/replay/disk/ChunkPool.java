@@ -10,17 +10,21 @@ import java.nio.file.StandardOpenOption;
  * The space of all simulated disks of a process, in fixed-size chunks outside the Java heap.
  *
  * <p>A chunk is filled in memory. While the pool is above its memory limit, each disk that grows
- * moves its oldest full chunks to a temporary file. Cold files move in extents of several chunks.
- * The last extent of each file counts against the limit, but never moves. Thread-safe.
+ * moves its oldest chunks to a temporary file, in extents that are larger for cold files. The last
+ * extent of each file counts against the limit, but never moves. Thread-safe.
  */
 public final class ChunkPool implements AutoCloseable {
-  static final int CHUNK_BYTES = 1 << 12;
+  /** Each file wastes half of its last chunk. */
+  static final int CHUNK_BYTES = 1 << 10;
+
+  /** One page, so that the kernel writes an extent without reading it. */
+  static final int EXTENT_BYTES = 1 << 12;
 
   /**
    * A disk moves large blocks faster, and files that a node reads only when it starts are read
    * whole.
    */
-  private static final int COLD_EXTENT_BYTES = 8 * CHUNK_BYTES;
+  private static final int COLD_EXTENT_BYTES = 8 * EXTENT_BYTES;
 
   final long memoryBytes;
 
@@ -44,7 +48,7 @@ public final class ChunkPool implements AutoCloseable {
     spillChannel = openTemporaryFile(spillDirectory);
     coldSpillChannel = openTemporaryFile(spillDirectory);
     memory = new MemoryChunks(emptyChannel);
-    spill = new SpillFile(spillChannel, spillDirectory, CHUNK_BYTES);
+    spill = new SpillFile(spillChannel, spillDirectory, EXTENT_BYTES);
     coldSpill = new SpillFile(coldSpillChannel, spillDirectory, COLD_EXTENT_BYTES);
   }
 

@@ -14,7 +14,7 @@ import java.util.Arrays;
  * writes back and which, unlike direct buffers, no JVM option limits. Thread-safe.
  */
 final class MemoryChunks {
-  private static final int CHUNKS_PER_SLAB = 1 << 13;
+  private static final int CHUNKS_PER_SLAB = 1 << 15;
   private static final int SLAB_BYTES = CHUNK_BYTES * CHUNKS_PER_SLAB;
 
   /** Chunk numbers must fit an int. */

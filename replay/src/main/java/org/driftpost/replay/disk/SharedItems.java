@@ -19,6 +19,9 @@ import org.driftpost.core.carry.CacheItem;
 public final class SharedItems {
   public static final int SLOT_BITS = 10;
 
+  /** More items would need over 24 GB. */
+  static final int REFERENCE_BITS = 30;
+
   private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
   private static final int STRIPE_BITS = 8;
   private static final int ABSENT = -1;
@@ -195,6 +198,10 @@ public final class SharedItems {
   private synchronized int allocateSlot(int length) {
     IntStack freeReferences = freeReferencesByLength[length];
     if (freeReferences.isEmpty()) {
+      if (pageCount == 1 << (REFERENCE_BITS - SLOT_BITS)) {
+        throw new IllegalStateException(
+            "the simulated disks exceed 2^" + REFERENCE_BITS + " distinct items; add workers");
+      }
       PageTable grown = table;
       if (pageCount == grown.pages.length) {
         grown =
@@ -206,7 +213,7 @@ public final class SharedItems {
       grown.itemLengths[pageCount] = (char) length;
       table = grown;
       pageBytes += (long) getSlotBytes(length) << SLOT_BITS;
-      int firstReference = Math.multiplyExact(pageCount++, 1 << SLOT_BITS);
+      int firstReference = pageCount++ << SLOT_BITS;
       for (int slot = SLOT_MASK; slot >= 0; slot--) {
         freeReferences.push(firstReference + slot);
       }

@@ -70,7 +70,7 @@ public final class SimulatedDisk implements Storage {
         && pool.memory.getUsedBytes() > pool.coldMemoryBytes) {
       file.tokens.spillExtent();
     }
-    spillOldest(1 + (file.tokens.size - oldTokenBytes) / ChunkPool.CHUNK_BYTES);
+    spillOldest(1 + (file.tokens.size - oldTokenBytes) / ChunkPool.EXTENT_BYTES);
   }
 
   /** Spills while the pool is above its limit. The cache's oldest segments are rarely read. */

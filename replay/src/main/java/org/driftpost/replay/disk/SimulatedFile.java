@@ -2,7 +2,6 @@ package org.driftpost.replay.disk;
 
 import static org.driftpost.replay.disk.TokenBuffer.MAX_LITERAL_BYTES;
 
-import com.carrotsearch.hppc.LongArrayList;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.SharedStorage;
 
@@ -12,9 +11,6 @@ import org.driftpost.core.carry.SharedStorage;
  * less. Not thread-safe.
  */
 final class SimulatedFile {
-  /** The interval of the seek points, in file bytes. It exceeds the content of any token. */
-  private static final int SEEK_INTERVAL_BYTES = 2048;
-
   private static final int PREFETCHED_COUNT = 64;
 
   // In docs/protocol/store.md, a body follows its type (1 byte), length (3) and state (8).
@@ -32,8 +28,7 @@ final class SimulatedFile {
 
   private final boolean opaque;
 
-  /** The first token that starts in each interval: its file position above its token offset. */
-  private final LongArrayList seekPoints = new LongArrayList();
+  private final SeekPoints seekPoints = new SeekPoints();
 
   /** Never read: it keeps the compiler from removing the loads of a prefetch. */
   @SuppressWarnings("UnusedVariable")
@@ -90,9 +85,7 @@ final class SimulatedFile {
    * length.
    */
   private int appendToken(TokenBuffer buffer, byte[] source, int offset, int start, int end) {
-    if (size / SEEK_INTERVAL_BYTES == seekPoints.size()) {
-      seekPoints.add((long) size << Integer.SIZE | (tokens.size + buffer.size));
-    }
+    seekPoints.addIfFirst(size, tokens.size + buffer.size);
     int length = getItemLength(source, offset, start, end);
     if (length > 0) {
       buffer.addItem(items.acquire(source, start, length));
@@ -145,10 +138,12 @@ final class SimulatedFile {
     }
     int start = (int) position;
     int end = start + length;
-    int first = findSeekPoint(start);
+    int first = seekPoints.findPoint(start);
     TokenBuffer buffer =
-        TokenBuffer.load(tokens, getTokenOffset(first), getTokenOffset(findSeekPoint(end - 1) + 1));
-    ArraySink sink = new ArraySink(items, start - getPosition(first), target, offset, length);
+        TokenBuffer.load(
+            tokens, getTokenOffset(first), getTokenOffset(seekPoints.findPoint(end - 1) + 1));
+    ArraySink sink =
+        new ArraySink(items, start - seekPoints.getPosition(first), target, offset, length);
     while (!sink.isFull()) {
       buffer.decodeNext(sink);
     }
@@ -166,31 +161,21 @@ final class SimulatedFile {
     if (newSize >= size) {
       return;
     }
-    int point = findSeekPoint((int) newSize);
-    byte[] retained = new byte[(int) newSize - getPosition(point)];
-    read(getPosition(point), retained, 0, retained.length);
+    int point = seekPoints.findPoint((int) newSize);
+    byte[] retained = new byte[(int) newSize - seekPoints.getPosition(point)];
+    read(seekPoints.getPosition(point), retained, 0, retained.length);
     if (!opaque) {
       TokenBuffer.load(tokens, getTokenOffset(point), tokens.size).releaseItems(items);
     }
     tokens.truncate(getTokenOffset(point));
-    size = getPosition(point);
-    seekPoints.resize(point);
+    size = seekPoints.getPosition(point);
+    seekPoints.truncate(point);
     append(retained, 0, retained.length);
     syncedSize = Math.min(syncedSize, size);
   }
 
-  /** Returns the last seek point at or before {@code position}, which is below the size. */
-  private int findSeekPoint(int position) {
-    int point = Math.min(position / SEEK_INTERVAL_BYTES, seekPoints.size() - 1);
-    return getPosition(point) <= position ? point : point - 1;
-  }
-
-  private int getPosition(int point) {
-    return (int) (seekPoints.get(point) >>> Integer.SIZE);
-  }
-
   /** Returns the end of the tokens for the index after the last seek point. */
   private int getTokenOffset(int point) {
-    return point == seekPoints.size() ? tokens.size : (int) seekPoints.get(point);
+    return point == seekPoints.getSize() ? tokens.size : seekPoints.getTokenOffset(point);
   }
 }

@@ -5,16 +5,27 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * Writes and reads the tokens in which a file's content is kept. A token is 4 bytes: a reference to
- * {@link SharedItems}, or the negated length of the literal bytes that follow it. Each thread
- * reuses one instance.
+ * Writes and reads the tokens in which a file's content is kept. A token is a little-endian number
+ * whose low bits give its kind and its length: a reference to {@link SharedItems} in 3 or 4 bytes,
+ * or in 2 bytes the length of the literal bytes that follow it. Each thread reuses one instance.
  */
 final class TokenBuffer {
   static final int MAX_LITERAL_BYTES = 1024;
 
+  /** A short reference has the low bit 0, and the other tokens have a tag of 2 bits. */
+  private static final int SHORT_REFERENCE_BYTES = 3;
+
+  private static final int SHORT_REFERENCE_LIMIT = 1 << (SHORT_REFERENCE_BYTES * Byte.SIZE - 1);
+  private static final int TAG_BITS = Integer.SIZE - SharedItems.REFERENCE_BITS;
+  private static final int TAG_MASK = (1 << TAG_BITS) - 1;
+  private static final int LITERAL_TAG = 1;
+  private static final int LONG_REFERENCE_TAG = 3;
+
+  /** Each token is read and written as an int, which may extend beyond it. */
   private static final int MAX_TOKEN_BYTES = Integer.BYTES + MAX_LITERAL_BYTES;
+
   private static final VarHandle INTS =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private static final ThreadLocal<TokenBuffer> INSTANCES =
       ThreadLocal.withInitial(TokenBuffer::new);
 
@@ -36,7 +47,7 @@ final class TokenBuffer {
   static TokenBuffer load(ChunkList source, int start, int end) {
     TokenBuffer buffer = getEmpty();
     buffer.size = end - start;
-    if (buffer.bytes.length < buffer.size) {
+    if (buffer.bytes.length < buffer.size + Integer.BYTES) {
       buffer.bytes = new byte[buffer.size + buffer.size / 2];
     }
     source.read(start, buffer.bytes, buffer.size);
@@ -48,14 +59,15 @@ final class TokenBuffer {
   }
 
   void addItem(int reference) {
-    INTS.set(bytes, size, reference);
-    size += Integer.BYTES;
+    boolean isShort = reference < SHORT_REFERENCE_LIMIT;
+    INTS.set(bytes, size, isShort ? reference << 1 : reference << TAG_BITS | LONG_REFERENCE_TAG);
+    size += isShort ? SHORT_REFERENCE_BYTES : Integer.BYTES;
   }
 
   void addLiteral(byte[] source, int offset, int length) {
-    INTS.set(bytes, size, -length);
-    System.arraycopy(source, offset, bytes, size + Integer.BYTES, length);
-    size += Integer.BYTES + length;
+    INTS.set(bytes, size, length << TAG_BITS | LITERAL_TAG);
+    System.arraycopy(source, offset, bytes, size + Short.BYTES, length);
+    size += Short.BYTES + length;
   }
 
   void flushTo(ChunkList target) {
@@ -69,23 +81,36 @@ final class TokenBuffer {
 
   /** Passes the next token to {@code sink}. */
   void decodeNext(ContentSink sink) {
-    int token = (int) INTS.get(bytes, nextOffset);
-    nextOffset += Integer.BYTES;
+    int token = readToken();
     if (token >= 0) {
       sink.putItem(token);
     } else {
-      sink.putLiteral(bytes, nextOffset, -token);
-      nextOffset -= token;
+      sink.putLiteral(bytes, nextOffset + token, -token);
     }
   }
 
   void releaseItems(SharedItems items) {
     while (hasNext()) {
-      int token = (int) INTS.get(bytes, nextOffset);
-      nextOffset += Integer.BYTES + Math.max(0, -token);
+      int token = readToken();
       if (token >= 0) {
         items.release(token);
       }
     }
+  }
+
+  /** Skips the next token with its literal, and returns the reference or the negated length. */
+  private int readToken() {
+    int word = (int) INTS.get(bytes, nextOffset);
+    if ((word & 1) == 0) {
+      nextOffset += SHORT_REFERENCE_BYTES;
+      return word >>> 1 & (SHORT_REFERENCE_LIMIT - 1);
+    }
+    if ((word & TAG_MASK) == LONG_REFERENCE_TAG) {
+      nextOffset += Integer.BYTES;
+      return word >>> TAG_BITS;
+    }
+    int length = (char) word >>> TAG_BITS;
+    nextOffset += Short.BYTES + length;
+    return -length;
   }
 }

@@ -63,7 +63,7 @@ class SharedItemsTest {
   }
 
   @Test
-  void cacheFileTakesFourBytesForAKnownEnvelopeOrVaccine() throws IOException {
+  void cacheFileTakesThreeBytesForAKnownEnvelopeOrVaccine() throws IOException {
     ByteBuffer content = ByteBuffer.allocate(STORED_ENVELOPE_COUNT * 2 * Envelope.MAX_BYTES);
     for (int seed = 0; seed < STORED_ENVELOPE_COUNT; seed++) {
       byte[] envelope = createEnvelope(seed);
@@ -75,7 +75,7 @@ class SharedItemsTest {
       long firstBytes = getUsedBytes(pool);
       new SimulatedDisk(pool).append("cache-2.log", content.array(), 0, content.position());
       assertThat(getUsedBytes(pool) - firstBytes)
-          .isLessThan(STORED_ENVELOPE_COUNT * 2 * 4 + ChunkPool.CHUNK_BYTES);
+          .isLessThan(STORED_ENVELOPE_COUNT * 2 * 3 + ChunkPool.CHUNK_BYTES);
     }
   }
 

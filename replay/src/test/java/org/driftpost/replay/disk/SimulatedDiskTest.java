@@ -30,7 +30,7 @@ class SimulatedDiskTest {
       }
       assertThat(Arrays.mismatch(readFile(disk, "log"), expected)).isEqualTo(-1);
       assertThat(pool.memory.getUsedBytes())
-          .isLessThanOrEqualTo(memoryMebibytes * MEBIBYTE + ChunkPool.CHUNK_BYTES);
+          .isLessThanOrEqualTo(memoryMebibytes * MEBIBYTE + ChunkPool.EXTENT_BYTES);
       assertThatThrownBy(() -> disk.read("log", expected.length - 1, new byte[2], 0, 2))
           .isInstanceOf(EOFException.class);
     }
