@@ -12,18 +12,26 @@ import org.driftpost.core.encounter.wire.Page;
  */
 final class TestedAddresses {
   private static final int MIN_BUCKET_COUNT = 1024;
+
+  /**
+   * These buckets fit the level 2 cache. Far more addresses are inserted than looked up, so a
+   * larger table has longer chains instead, of at most {@link #MAX_MEAN_CHAIN_LENGTH}.
+   */
+  private static final int CACHED_BUCKET_COUNT = 1 << 16;
+
+  private static final int MAX_MEAN_CHAIN_LENGTH = 16;
   private static final int BATCH_COUNT = 256;
 
   /** The user appends to it. */
   final LongArrayList addresses = new LongArrayList();
 
-  private int[] values = new int[0];
+  /** The newest entry of each bucket. An entry is an address's position plus 1. */
+  private int[] heads = {};
+
+  /** For each entry, its value above the previous entry of its bucket, or above 0. */
+  private long[] links = {};
+
   private int valueCount;
-
-  /** An element of both is an address's position plus 1, or 0 at the end of a chain. */
-  private int[] heads = values;
-
-  private int[] links = values;
 
   void clear() {
     addresses.elementsCount = 0;
@@ -35,7 +43,7 @@ final class TestedAddresses {
   }
 
   int getValue(int position) {
-    return values[position];
+    return (int) (links[position + 1] >>> Integer.SIZE);
   }
 
   /**
@@ -43,14 +51,13 @@ final class TestedAddresses {
    */
   void addValues(AddressPrf salt, int valueBits) {
     if (valueCount == 0) {
-      int bucketCount = Integer.highestOneBit(Math.max(MIN_BUCKET_COUNT, addresses.size()));
+      int bucketCount = computeBucketCount(addresses.size());
       heads = heads.length == bucketCount ? heads : new int[bucketCount];
       Arrays.fill(heads, 0);
     }
-    if (values.length < addresses.size()) {
-      // Without the spare capacity, each address that follows a match would copy both arrays.
-      values = Arrays.copyOf(values, addresses.size() + addresses.size() / 64 + BATCH_COUNT);
-      links = Arrays.copyOf(links, values.length);
+    if (links.length <= addresses.size()) {
+      // Without the spare capacity, each address that follows a match would copy the array.
+      links = Arrays.copyOf(links, addresses.size() + addresses.size() / 64 + BATCH_COUNT);
     }
     long[] hashes = new long[Math.min(BATCH_COUNT, addresses.size() - valueCount)];
     while (valueCount < addresses.size()) {
@@ -60,26 +67,56 @@ final class TestedAddresses {
     }
   }
 
+  private static int computeBucketCount(int addressCount) {
+    int largeCount = Math.max(CACHED_BUCKET_COUNT, addressCount / (MAX_MEAN_CHAIN_LENGTH / 2));
+    return Integer.highestOneBit(Math.max(MIN_BUCKET_COUNT, Math.min(addressCount, largeCount)));
+  }
+
   /** The loop writes no field, so that its cache misses in {@link #heads} overlap. */
   private void insert(long[] hashes, int count, int valueBits) {
-    int start = valueCount;
+    int firstEntry = valueCount + 1;
     for (int i = 0; i < count; i++) {
       int value = Page.getValue(hashes[i], valueBits);
-      values[start + i] = value;
-      links[start + i] = heads[value & (heads.length - 1)];
-      heads[value & (heads.length - 1)] = start + i + 1;
+      links[firstEntry + i] = (long) value << Integer.SIZE | heads[value & (heads.length - 1)];
+      heads[value & (heads.length - 1)] = firstEntry + i;
     }
     valueCount += count;
   }
 
-  /** Passes the position of each address that has one of {@code pageValues} to {@code handler}. */
+  /**
+   * Passes the position of each address that has one of {@code pageValues} to {@code handler}, in
+   * the order of the page, and then by descending position.
+   */
   void forEachMatch(int[] pageValues, IntConsumer handler) {
-    for (int value : pageValues) {
-      for (int next = heads[value & (heads.length - 1)]; next != 0; next = links[next - 1]) {
-        if (values[next - 1] == value) {
-          handler.accept(next - 1);
-        }
+    int[] pageIndexes = new int[pageValues.length];
+    int[] entries = new int[pageValues.length];
+    for (int i = 0; i < entries.length; i++) {
+      pageIndexes[i] = i;
+      entries[i] = heads[pageValues[i] & (heads.length - 1)];
+    }
+    LongArrayList matches = new LongArrayList();
+    // All chains advance together, so that their cache misses overlap. Entry 0 links to itself.
+    long[] loadedLinks = new long[entries.length];
+    for (int count = entries.length; count > 0; ) {
+      for (int i = 0; i < count; i++) {
+        loadedLinks[i] = links[entries[i]];
       }
+      int remainingCount = 0;
+      for (int i = 0; i < count; i++) {
+        int pageIndex = pageIndexes[i];
+        if ((int) (loadedLinks[i] >>> Integer.SIZE) == pageValues[pageIndex] && entries[i] != 0) {
+          matches.add((long) pageIndex << Integer.SIZE | (valueCount - entries[i]));
+        }
+        int next = (int) loadedLinks[i];
+        pageIndexes[remainingCount] = pageIndex;
+        entries[remainingCount] = next;
+        remainingCount += -next >>> (Integer.SIZE - 1);
+      }
+      count = remainingCount;
+    }
+    Arrays.sort(matches.buffer, 0, matches.size());
+    for (int i = 0; i < matches.size(); i++) {
+      handler.accept(valueCount - 1 - (int) matches.get(i));
     }
   }
 }
