@@ -23,8 +23,8 @@ import java.util.function.IntUnaryOperator;
  * zone rewrites none for that.
  */
 final class CacheState {
-  /** What one cache copy adds to a batch. */
-  static final int ENTRY_BYTES = 6;
+  /** The most that one cache copy adds to a batch. */
+  static final int ENTRY_BYTES = StateRun.LONG_ENTRY_BYTES;
 
   /** The attributes of an item that was garbage at the last save. */
   static final int DEAD = 0;
@@ -32,28 +32,24 @@ final class CacheState {
   /** The attributes of an item that is newer than the last save. */
   static final int UNKNOWN = -1;
 
-  /** Shorter than every item but a checksum, so a rounded offset still identifies its item. */
-  private static final int OFFSET_UNIT_BYTES = 16;
-
   // Attributes have the flags in their low bits, and then these fields.
-  private static final int PRIVATE_BIT = 1 << 7;
+  static final int PRIVATE_BIT = 1 << 7;
   private static final int HINT_SHIFT = 8;
   private static final int WEIGHT_SHIFT = 16;
-  private static final int ACKNOWLEDGED_BIT = 1 << 28;
+  static final int ACKNOWLEDGED_BIT = 1 << 28;
   private static final int BACKOFF_SHIFT = 29;
-  private static final int ATTRIBUTE_BITS = 31;
-  private static final int ATTRIBUTE_MASK = -1 >>> (Integer.SIZE - ATTRIBUTE_BITS);
+  static final int ATTRIBUTE_BITS = 31;
+  static final int ATTRIBUTE_MASK = -1 >>> (Integer.SIZE - ATTRIBUTE_BITS);
 
   private static final int SIZE_UNIT_COUNT = 128;
-  private static final int COUNTED_GROUP = CacheLog.MAX_SEGMENT_COUNT;
   private static final int SEGMENT_HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
   private static final int COUNTED_ENTRY_BYTES = Long.BYTES + Integer.BYTES;
 
   /** The changes that a file may always take before a snapshot replaces it. */
   private static final int MIN_CHANGE_BYTES = 2048;
 
-  /** The entries of one segment in one batch, and whether a stay has ended since. */
-  private record Run(ByteBuffer entries, boolean earlierStay) {}
+  /** A {@link StateRun}, the size that its segment had, and whether a stay has ended since. */
+  private record Run(ByteBuffer entries, int segmentBytes, boolean earlierStay) {}
 
   /** The entries of one segment, and how much of the segment they cover. */
   private static final class SavedSegment {
@@ -99,7 +95,7 @@ final class CacheState {
       indexes.forEach(index -> index.unsavedSlots.setBelow(index.getSize()));
       indexes.forEach(index -> index.reweightedSlots.clear());
     }
-    ByteBuffer batch = encodeBatch(log, indexes, stayId, stayState, snapshot);
+    StateLog.Output batch = encodeBatch(log, indexes, stayId, stayState, snapshot);
     if (snapshot) {
       file.writeSnapshot(batch);
     } else {
@@ -108,52 +104,52 @@ final class CacheState {
   }
 
   /** Encodes the unsaved entries, and marks them as saved. */
-  private static ByteBuffer encodeBatch(
+  private static StateLog.Output encodeBatch(
       CacheLog log, List<CopyIndex> indexes, long stayId, byte[] stayState, boolean snapshot) {
-    int[] entryCounts = new int[COUNTED_GROUP + 1];
+    StateRun[] runs = new StateRun[CacheLog.MAX_SEGMENT_COUNT];
+    for (CacheLog.Segment segment : log.getSegments()) {
+      runs[segment.slot] = new StateRun(segment.size);
+      for (int i = 0; i < segment.releasedLocations.size(); i++) {
+        runs[segment.slot].countEntry(CacheLog.getOffset(segment.releasedLocations.get(i)), DEAD);
+      }
+    }
     List<IntArrayList> unsavedSlots = new ArrayList<>();
+    int countedCount = 0;
     for (CopyIndex index : indexes) {
       IntArrayList slots = index.unsavedSlots.listSlots();
       index.unsavedSlots.clear();
       unsavedSlots.add(slots);
-      for (int i = 0; i < slots.size(); i++) {
-        index.prefetchAttributes(slots.buffer[i]);
-        entryCounts[getGroup(index, slots.buffer[i])]++;
-      }
+      countedCount += countEntries(index, slots, runs);
     }
-    int entryCount = Arrays.stream(entryCounts).sum();
-    int releasedCount = log.getSegments().stream().mapToInt(s -> s.releasedLocations.size()).sum();
+    int entryCount = log.getSegments().stream().mapToInt(s -> runs[s.slot].getEntryCount()).sum();
+    int savedBytes = log.getSegments().stream().mapToInt(s -> runs[s.slot].getSavedBytes()).sum();
     ByteBuffer output =
         StateLog.allocateBatch(
             SEGMENT_HEADER_BYTES * (1 + log.getSegments().size())
                 + stayState.length
                 + Character.BYTES * indexes.size()
-                + ENTRY_BYTES * (entryCount + releasedCount)
-                + (COUNTED_ENTRY_BYTES - ENTRY_BYTES) * entryCounts[COUNTED_GROUP]);
-    output.putLong(stayId).put((byte) stayState.length).put(stayState);
-    int[] positions = new int[entryCounts.length];
-    positions[COUNTED_GROUP] =
-        reserveEntries(output, entryCounts[COUNTED_GROUP], COUNTED_ENTRY_BYTES);
+                + (ENTRY_BYTES * entryCount - savedBytes)
+                + COUNTED_ENTRY_BYTES * countedCount);
+    output.putLong(stayId).put((byte) stayState.length).put(stayState).putInt(countedCount);
+    ByteBuffer countedOutput = output.slice();
+    ((Buffer) output).position(output.position() + COUNTED_ENTRY_BYTES * countedCount);
     for (CacheLog.Segment segment : log.getSegments()) {
-      int count = entryCounts[segment.slot] + segment.releasedLocations.size();
-      if (snapshot || count > 0 || segment.savedSize != segment.size) {
-        int position =
-            reserveEntries(
-                output.putLong(segment.sequence).putInt(segment.size), count, ENTRY_BYTES);
-        for (int i = 0; i < segment.releasedLocations.size(); i++, position += ENTRY_BYTES) {
-          putEntry(output, position, segment.releasedLocations.get(i), DEAD);
+      StateRun run = runs[segment.slot];
+      if (snapshot || run.getEntryCount() > 0 || segment.savedSize != segment.size) {
+        run.reserveSpace(output.putLong(segment.sequence).putInt(segment.size));
+        for (int i = 0; i < segment.releasedLocations.size(); i++) {
+          run.putEntry(output, CacheLog.getOffset(segment.releasedLocations.get(i)), DEAD);
         }
-        positions[segment.slot] = position;
         segment.releasedLocations.release();
         segment.savedSize = segment.size;
       }
     }
     for (int i = 0; i < indexes.size(); i++) {
-      putEntries(
-          indexes.get(i), unsavedSlots.get(i), i % 2 == 0 ? 0 : PRIVATE_BIT, output, positions);
+      int labelBit = i % 2 == 0 ? 0 : PRIVATE_BIT;
+      putEntries(indexes.get(i), unsavedSlots.get(i), labelBit, runs, output, countedOutput);
       output.putChar((char) ((indexes.get(i).getSize() + SIZE_UNIT_COUNT - 1) / SIZE_UNIT_COUNT));
     }
-    return output;
+    return new StateLog.Output(output, savedBytes);
   }
 
   /** Returns the sequence from which a new segment cannot be taken for one that is covered. */
@@ -167,27 +163,26 @@ final class CacheState {
    */
   IntUnaryOperator getAttributes(CacheLog.Segment segment) {
     SavedSegment saved = segmentsBySequence.getOrDefault(segment.sequence, new SavedSegment());
-    int unitCount = segment.size / OFFSET_UNIT_BYTES + 1;
+    int unitCount = StateRun.getUnit(segment.size) + 1;
     if (attributesByUnit.length < unitCount) {
       int maxBytes =
           segmentsBySequence.values().stream().mapToInt(s -> s.coveredBytes).max().orElse(0);
-      attributesByUnit = new int[Math.max(unitCount, maxBytes / OFFSET_UNIT_BYTES + 1)];
+      attributesByUnit = new int[Math.max(unitCount, StateRun.getUnit(maxBytes) + 1)];
     }
     Arrays.fill(attributesByUnit, 0, unitCount, DEAD);
     for (Run run : saved.runs) {
-      ByteBuffer input = run.entries;
-      for (int position = 0; position < input.limit(); position += ENTRY_BYTES) {
-        long entry = toLong(input.getChar(position), input.getInt(position + Character.BYTES));
-        int unit = (int) (entry >>> ATTRIBUTE_BITS);
-        int attributes = (int) entry & ATTRIBUTE_MASK;
-        // A power loss may have truncated the segment.
-        if (unit < unitCount) {
-          attributesByUnit[unit] = run.earlierStay ? applyStayEnd(attributes) : attributes;
-        }
-      }
+      StateRun.forEachEntry(
+          run.entries,
+          run.segmentBytes,
+          (unit, attributes) -> {
+            // A power loss may have truncated the segment.
+            if (unit < unitCount) {
+              attributesByUnit[unit] = run.earlierStay ? applyStayEnd(attributes) : attributes;
+            }
+          });
     }
     return offset ->
-        offset < saved.coveredBytes ? attributesByUnit[offset / OFFSET_UNIT_BYTES] : UNKNOWN;
+        offset < saved.coveredBytes ? attributesByUnit[StateRun.getUnit(offset)] : UNKNOWN;
   }
 
   /** Returns the size that the index numbered {@code number} had at the last save, rounded up. */
@@ -218,51 +213,49 @@ final class CacheState {
     index.setHint(slot, attributes >>> HINT_SHIFT & CopyIndex.NO_HINT);
   }
 
-  /** Returns the slot of the copy's segment, or {@link #COUNTED_GROUP}. */
-  private static int getGroup(CopyIndex index, int slot) {
-    return index.hasFlag(slot, CopyIndex.COUNTED)
-        ? COUNTED_GROUP
-        : CacheLog.getSegmentSlot(index.getLocation(slot));
+  /** Counts each cache copy in the run of its segment, and returns the number of the others. */
+  private static int countEntries(CopyIndex index, IntArrayList slots, StateRun[] runs) {
+    int countedCount = 0;
+    for (int i = 0; i < slots.size(); i++) {
+      int slot = slots.buffer[i];
+      int flags = getSavedFlags(index, slot);
+      int location = index.getLocation(slot);
+      if ((flags & CopyIndex.COUNTED) != 0) {
+        countedCount++;
+      } else {
+        runs[CacheLog.getSegmentSlot(location)].countEntry(CacheLog.getOffset(location), flags);
+      }
+    }
+    return countedCount;
   }
 
-  /** Writes {@code count}, skips that many entries, and returns the position of the first. */
-  private static int reserveEntries(ByteBuffer output, int count, int entryBytes) {
-    int position = output.putInt(count).position();
-    ((Buffer) output).position(position + count * entryBytes);
-    return position;
-  }
-
-  /** Writes each copy at the next of its group's {@code positions}. */
   private static void putEntries(
-      CopyIndex index, IntArrayList slots, int labelBit, ByteBuffer output, int[] positions) {
+      CopyIndex index,
+      IntArrayList slots,
+      int labelBit,
+      StateRun[] runs,
+      ByteBuffer output,
+      ByteBuffer countedOutput) {
     for (int i = 0; i < slots.size(); i++) {
       int slot = slots.buffer[i];
       int location = index.getLocation(slot);
       int attributes =
-          (index.isAcknowledged(slot) ? ACKNOWLEDGED_BIT : 0)
-              | index.getPackedWeight(slot) << WEIGHT_SHIFT
+          index.getPackedWeight(slot) << WEIGHT_SHIFT
               | index.getHint(slot) << HINT_SHIFT
               | labelBit
-              | index.getFlags(slot);
-      int group = getGroup(index, slot);
-      int position = positions[group];
-      if (group == COUNTED_GROUP) {
-        output.putLong(position, getCountedKey(location, index.getAddress(slot)));
-        output.putInt(position + Long.BYTES, attributes);
-        positions[group] += COUNTED_ENTRY_BYTES;
+              | getSavedFlags(index, slot);
+      if ((attributes & CopyIndex.COUNTED) != 0) {
+        countedOutput.putLong(getCountedKey(location, index.getAddress(slot))).putInt(attributes);
       } else {
-        putEntry(output, position, location, index.getBackoff(slot) << BACKOFF_SHIFT | attributes);
-        positions[group] += ENTRY_BYTES;
+        attributes |= index.getBackoff(slot) << BACKOFF_SHIFT;
+        runs[CacheLog.getSegmentSlot(location)].putEntry(
+            output, CacheLog.getOffset(location), attributes);
       }
     }
   }
 
-  /** The entry of a cache item is its rounded offset above its attributes. */
-  private static void putEntry(ByteBuffer output, int position, int location, int attributes) {
-    long entry =
-        (long) (CacheLog.getOffset(location) / OFFSET_UNIT_BYTES) << ATTRIBUTE_BITS | attributes;
-    output.putChar(position, (char) (entry >>> Integer.SIZE));
-    output.putInt(position + Character.BYTES, (int) entry);
+  private static int getSavedFlags(CopyIndex index, int slot) {
+    return (index.isAcknowledged(slot) ? ACKNOWLEDGED_BIT : 0) | index.getFlags(slot);
   }
 
   private void decodeBatch(ByteBuffer input, boolean earlierStay) {
@@ -278,15 +271,9 @@ final class CacheState {
       SavedSegment saved =
           segmentsBySequence.computeIfAbsent(input.getLong(), sequence -> new SavedSegment());
       saved.coveredBytes = input.getInt();
-      long entryBytes = ENTRY_BYTES * Integer.toUnsignedLong(input.getInt());
-      if (entryBytes > input.remaining()) {
-        throw new BufferUnderflowException();
-      }
       // The entries are decoded one segment at a time, which keeps the heap small.
-      ByteBuffer entries = input.slice();
-      ((Buffer) entries).limit((int) entryBytes);
-      saved.runs.add(new Run(entries, earlierStay));
-      ((Buffer) input).position(input.position() + entries.limit());
+      ByteBuffer entries = StateRun.sliceRun(input, saved.coveredBytes);
+      saved.runs.add(new Run(entries, saved.coveredBytes, earlierStay));
     }
     indexSizes = input.asCharBuffer();
   }
@@ -300,10 +287,6 @@ final class CacheState {
 
   /** A record ID is reused, so the key includes part of the address. */
   private static long getCountedKey(int recordId, long address) {
-    return Long.MIN_VALUE | toLong(recordId, (int) address);
-  }
-
-  private static long toLong(int highBits, int lowBits) {
-    return (long) highBits << Integer.SIZE | Integer.toUnsignedLong(lowBits);
+    return Long.MIN_VALUE | (long) recordId << Integer.SIZE | Integer.toUnsignedLong((int) address);
   }
 }

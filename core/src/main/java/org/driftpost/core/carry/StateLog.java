@@ -25,7 +25,13 @@ final class StateLog {
   /** The size of the current file, or -1 until this instance has written it whole. */
   private long fileBytes = -1;
 
+  /** What short entries have saved in the current file. */
+  private long savedBytes;
+
   private boolean stayEnded;
+
+  /** A filled buffer from {@link #allocateBatch}, and what short entries have saved in it. */
+  record Output(ByteBuffer buffer, int savedBytes) {}
 
   /** One body, and whether a stay has ended since the previous one. */
   record Batch(boolean newStay, ByteBuffer body) {}
@@ -46,10 +52,13 @@ final class StateLog {
     return batches;
   }
 
-  /** Returns whether the file can take changes: it is intact, and smaller than {@code maxBytes}. */
+  /**
+   * Returns whether the file can take changes: it is intact, and would be smaller than {@code
+   * maxBytes} with long entries only. So the number of entries decides, whatever their flags.
+   */
   boolean canAppend(long maxBytes) {
     // The durable log may have reclaimed the file.
-    return fileBytes == storage.getKnownSize(fileName) && fileBytes < maxBytes;
+    return fileBytes == storage.getKnownSize(fileName) && fileBytes + savedBytes < maxBytes;
   }
 
   /** Returns a buffer for a body of at most {@code maxBodyBytes}. */
@@ -64,9 +73,10 @@ final class StateLog {
     stayEnded = true;
   }
 
-  void appendChanges(ByteBuffer batch) {
+  void appendChanges(Output batch) {
     try {
-      appendBatch(batch.put(0, stayEnded ? NEW_STAY : SAME_STAY));
+      batch.buffer.put(0, stayEnded ? NEW_STAY : SAME_STAY);
+      appendBatch(batch);
       if (stayEnded) {
         // A power loss that undid the start of a stay would make its copies private.
         storage.sync(fileName);
@@ -78,13 +88,14 @@ final class StateLog {
   }
 
   /** Writes the next file, and then deletes the earlier ones; before, if both do not fit. */
-  void writeSnapshot(ByteBuffer batch) {
+  void writeSnapshot(Output batch) {
     List<String> oldNames = storage.listCacheFiles(PREFIX);
     fileName = String.format(Locale.ROOT, "%s%010d", PREFIX, ++fileNumber);
     fileBytes = 0;
+    savedBytes = 0;
     stayEnded = false;
     try {
-      if (!storage.hasSpace(batch.position() + Integer.BYTES)) {
+      if (!storage.hasSpace(batch.buffer.position() + Integer.BYTES)) {
         oldNames.forEach(storage::tryDelete);
       }
       appendBatch(batch);
@@ -99,11 +110,13 @@ final class StateLog {
     }
   }
 
-  private void appendBatch(ByteBuffer batch) throws IOException {
+  private void appendBatch(Output output) throws IOException {
+    ByteBuffer batch = output.buffer;
     batch.putInt(1, batch.position() - HEADER_BYTES);
     batch.putInt(CacheLog.computeChecksum(batch.array(), 0, batch.position()));
     storage.append(fileName, batch.array(), 0, batch.position());
     fileBytes += batch.position();
+    savedBytes += output.savedBytes;
   }
 
   private List<Batch> readFile(String name) {
