@@ -24,13 +24,16 @@ public final class AddressPrf {
   /** The buffers of a batch fit in the level 1 cache. */
   private static final int BATCH_BLOCKS = 256;
 
+  /** For fewer inputs of a loaded key, the call of a native provider costs more than it saves. */
+  private static final int MIN_BULK_COUNT = 128;
+
   private static final String ALGORITHM = "AES/ECB/NoPadding";
   private static final ThreadLocal<Engine> ENGINES =
       Backend.cachePerThread(() -> new Engine(Cipher.getInstance(ALGORITHM)));
 
   private static volatile ThreadLocal<Engine> bulkEngines = ENGINES;
 
-  private static volatile ThreadLocal<Engine> keyLoadingEngines = ENGINES;
+  private static volatile ThreadLocal<Engine> onceEngines = ENGINES;
 
   // A node holds hundreds of keys, so they are not kept as key objects.
   private final long keyLow;
@@ -53,13 +56,9 @@ public final class AddressPrf {
     bulkEngines = Backend.cachePerThread(() -> new Engine(Cipher.getInstance(ALGORITHM, provider)));
   }
 
-  /**
-   * Makes this process map small arrays under a new key with {@code provider}. Conscrypt loads a
-   * key and maps 8 values in 0.4 µs, and the JDK in 1.5.
-   */
+  /** Makes this process use {@code provider} for {@link #applyOnce}. */
   public static void useKeyLoadingProvider(Provider provider) {
-    keyLoadingEngines =
-        Backend.cachePerThread(() -> new Engine(Cipher.getInstance(ALGORITHM, provider)));
+    onceEngines = Backend.cachePerThread(() -> new Engine(Cipher.getInstance(ALGORITHM, provider)));
   }
 
   public long apply(long input) {
@@ -71,10 +70,25 @@ public final class AddressPrf {
 
   /** Maps {@code count} inputs. {@code output} may be {@code input}, at the same offset. */
   public void apply(long[] input, int offset, int count, long[] output, int outputOffset) {
-    Engine engine = bulkEngines.get();
-    if (count < BATCH_BLOCKS && engine.loadedPrf != this) {
-      engine = keyLoadingEngines.get();
-    }
+    apply(
+        (count < MIN_BULK_COUNT ? ENGINES : bulkEngines).get(),
+        input,
+        offset,
+        count,
+        output,
+        outputOffset);
+  }
+
+  /**
+   * Maps {@code values} in place, with a key that the next call is unlikely to use. Conscrypt loads
+   * a key and maps 8 values in 0.4 µs, and the JDK in 1.5.
+   */
+  public void applyOnce(long[] values) {
+    apply(onceEngines.get(), values, 0, values.length, values, 0);
+  }
+
+  private void apply(
+      Engine engine, long[] input, int offset, int count, long[] output, int outputOffset) {
     long[] words = engine.words;
     for (int start = 0; start < count; start += BATCH_BLOCKS) {
       int blockCount = Math.min(BATCH_BLOCKS, count - start);

@@ -104,9 +104,9 @@ class PrimitivesTest {
     long[] inputs = new Random(1).longs(700).toArray();
     long[] outputs = new long[700];
     prf.apply(inputs, 3, 697, outputs, 1);
-    long[] smallBatch = Arrays.copyOfRange(inputs, 3, 200);
-    new AddressPrf(key).apply(smallBatch, 0, smallBatch.length, smallBatch, 0);
-    assertThat(smallBatch).isEqualTo(Arrays.copyOfRange(outputs, 1, 198));
+    long[] mappedOnce = Arrays.copyOfRange(inputs, 3, 700);
+    prf.applyOnce(mappedOnce);
+    assertThat(mappedOnce).isEqualTo(Arrays.copyOfRange(outputs, 1, 698));
     for (int i = 0; i < 697; i++) {
       assertThat(zeroKeyPrf.apply(0)).isEqualTo(Long.reverseBytes(0x66e94bd4ef8a2c3bL));
       assertThat(outputs[1 + i]).isEqualTo(prf.apply(inputs[3 + i]));

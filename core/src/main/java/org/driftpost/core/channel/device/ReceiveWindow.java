@@ -90,7 +90,7 @@ public final class ReceiveWindow {
   public long[] computeAddresses(int[] indexes) {
     long[] addresses = new long[indexes.length];
     Arrays.setAll(addresses, position -> AddressSpace.getPrfInput(space, indexes[position]));
-    getAddressPrf().apply(addresses, 0, addresses.length, addresses, 0);
+    getAddressPrf().applyOnce(addresses);
     Arrays.setAll(addresses, position -> toAddress(addresses[position]));
     return addresses;
   }
@@ -113,7 +113,7 @@ public final class ReceiveWindow {
 
   private long computeSecret(long input) {
     long[] values = {input};
-    getAddressPrf().apply(values, 0, 1, values, 0);
+    getAddressPrf().applyOnce(values);
     return values[0];
   }
 
