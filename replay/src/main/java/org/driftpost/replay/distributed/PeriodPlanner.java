@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.driftpost.replay.engine.Event;
 import org.driftpost.replay.engine.ScenarioEvents;
@@ -58,8 +59,17 @@ final class PeriodPlanner implements AutoCloseable {
     if (firstPeriod > 0) {
       placement.startFrom(checkpoint.findHolders(run.scenario().getNodeCount()));
     }
+    // Both readers must pass the days before a checkpoint, and the workers wait for both.
+    CompletableFuture<Void> skipping =
+        CompletableFuture.runAsync(
+            () -> events.skipUntil((long) firstPeriod * run.settings().periodSeconds()));
     placement.readPeriod(firstPeriod);
     firstPlan = placement.createPlan(threadCounts, loads);
+    try {
+      skipping.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
   }
 
   /** Thread-safe. */
@@ -74,9 +84,8 @@ final class PeriodPlanner implements AutoCloseable {
     long sentCost = 0;
     long moveCount = 0;
     for (int period = firstPeriod; ; period++) {
-      long startSeconds = (long) period * run.settings().periodSeconds();
-      long endSeconds = startSeconds + run.settings().periodSeconds();
-      long cost = sendEvents(startSeconds, endSeconds, plan);
+      long endSeconds = (period + 1L) * run.settings().periodSeconds();
+      long cost = sendEvents(endSeconds, plan);
       if (endSeconds >= run.settings().scenario().durationSeconds()) {
         connections.forEach(connection -> connection.send(MessageType.EVENTS, Connection.EMPTY));
         return moveCount;
@@ -137,20 +146,15 @@ final class PeriodPlanner implements AutoCloseable {
     return moveCount;
   }
 
-  /**
-   * Sends the events from {@code startSeconds} to before {@code endSeconds}, and returns their cost
-   * by {@link EventCost}. Earlier events are dropped.
-   */
-  private long sendEvents(long startSeconds, long endSeconds, int[] workerByNode)
+  /** Sends the events before {@code endSeconds}, and returns their cost by {@link EventCost}. */
+  private long sendEvents(long endSeconds, int[] workerByNode)
       throws InterruptedException {
     long cost = 0;
     for (Event event; (event = events.readBefore(endSeconds)) != null; ) {
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
-      if (event.timeSeconds() >= startSeconds) {
-        cost += routeEvent(event, workerByNode);
-      }
+      cost += routeEvent(event, workerByNode);
     }
     IntStream.range(0, batches.size()).forEach(this::flushBatch);
     return cost;

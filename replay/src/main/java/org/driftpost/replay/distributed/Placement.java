@@ -4,10 +4,10 @@ import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
+import org.driftpost.replay.engine.EncounterSlicer;
 import org.driftpost.replay.engine.Event;
 import org.driftpost.replay.engine.RunSettings;
 import org.driftpost.replay.engine.ScenarioEvents;
-import org.driftpost.replay.scenario.RowReader;
 import org.driftpost.replay.scenario.Scenario;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,7 @@ final class Placement implements AutoCloseable {
   private final Scenario scenario;
   private final int periodSeconds;
   private final int workerCount;
-  private final RowReader<Event.EncounterSlice> events;
+  private final EncounterSlicer events;
 
   /** Where the last plan leaves each node. */
   private int @Nullable [] lastWorkerByNode;
@@ -52,7 +52,7 @@ final class Placement implements AutoCloseable {
   /** Reads the encounters of {@code period}, for the next call of {@link #createPlan}. */
   void readPeriod(int period) {
     long startSeconds = (long) period * periodSeconds;
-    events.readWhile(slice -> slice.timeSeconds() < startSeconds, skipped -> {});
+    events.skipUntil(startSeconds);
     events.readWhile(
         slice -> slice.timeSeconds() < startSeconds + periodSeconds, this::addEncounter);
   }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * the smaller of its two nodes' shares. Airtime that one side cannot use is not passed on to
  * another encounter.
  */
-final class EncounterSlicer extends RowReader<Event.EncounterSlice> {
+public final class EncounterSlicer extends RowReader<Event.EncounterSlice> {
   /** A longer contact is a series of encounters, so that what a node learns meanwhile spreads. */
   static final int SLICE_SECONDS = 120;
 
@@ -61,6 +61,9 @@ final class EncounterSlicer extends RowReader<Event.EncounterSlice> {
   private long rowCount;
   private long encounterCount;
 
+  /** Slices that start earlier are only counted. */
+  private long firstSeconds;
+
   EncounterSlicer(
       RowReader<EncounterRow> rows,
       List<FaultRow> faults,
@@ -76,16 +79,19 @@ final class EncounterSlicer extends RowReader<Event.EncounterSlice> {
     }
   }
 
+  /** Drops the slices before {@code startSeconds}, much faster than reading them would. */
+  public void skipUntil(long startSeconds) {
+    firstSeconds = startSeconds;
+    readWhile(slice -> slice.timeSeconds() < startSeconds, skipped -> {});
+  }
+
   @Override
   protected Event.@Nullable EncounterSlice computeNext() {
-    while (window.isEmpty() || window.getLast().startSeconds < window.getFirst().endSeconds) {
-      OpenSlice slice = pollSlice();
-      if (slice == null) {
-        break;
-      }
-      admit(slice);
+    OpenSlice slice;
+    while ((slice = pollWindow()) != null && slice.startSeconds < firstSeconds) {
+      slice.overlaps.clear();
+      encounterCount++;
     }
-    OpenSlice slice = window.poll();
     if (slice == null) {
       return null;
     }
@@ -101,6 +107,18 @@ final class EncounterSlicer extends RowReader<Event.EncounterSlice> {
         row.position(),
         cut && faults.findNext(row.nodeA(), slice.startSeconds) == slice.endSeconds,
         cut && faults.findNext(row.nodeB(), slice.startSeconds) == slice.endSeconds);
+  }
+
+  /** Returns the next slice, once all that overlap it are known. */
+  private @Nullable OpenSlice pollWindow() {
+    while (window.isEmpty() || window.getLast().startSeconds < window.getFirst().endSeconds) {
+      OpenSlice slice = pollSlice();
+      if (slice == null) {
+        break;
+      }
+      admit(slice);
+    }
+    return window.poll();
   }
 
   private @Nullable OpenSlice pollSlice() {
@@ -131,8 +149,8 @@ final class EncounterSlicer extends RowReader<Event.EncounterSlice> {
       // A long contact goes on once the device has restarted.
       continuations.add(new OpenSlice(row, slice.rowIndex, faultSeconds + SLICE_SECONDS));
     }
-    // Each gateway has its own link to the hub.
-    if (row.link() != LinkType.INTERNET) {
+    // Each gateway has its own link to the hub, and a skipped slice needs no airtime.
+    if (row.link() != LinkType.INTERNET && slice.endSeconds > firstSeconds) {
       addOverlaps(slice, row.nodeA(), -1);
       addOverlaps(slice, row.nodeB(), row.nodeA());
     }

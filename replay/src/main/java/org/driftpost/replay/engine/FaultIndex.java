@@ -1,26 +1,29 @@
 package org.driftpost.replay.engine;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.TreeSet;
 import org.driftpost.replay.scenario.FaultRow;
 
 /** The faults of a scenario, by node. A fault precedes an encounter that starts at its time. */
 final class FaultIndex {
-  /** Each is a node above a time. */
-  private final TreeSet<Long> faultKeys = new TreeSet<>();
+  /** By node, the times of its faults, ascending. */
+  private final int[][] faultSeconds;
 
   private final int[] destroySeconds;
 
   FaultIndex(List<FaultRow> faults, int nodeCount) {
+    IntArrayList[] times = new IntArrayList[nodeCount];
+    Arrays.setAll(times, node -> new IntArrayList(0));
     destroySeconds = new int[nodeCount];
     Arrays.fill(destroySeconds, Integer.MAX_VALUE);
     for (FaultRow fault : faults) {
-      faultKeys.add(NodeLog.pack(fault.node(), fault.timeSeconds()));
+      times[fault.node()].add(fault.timeSeconds());
       if (fault.kind() == FaultRow.FaultKind.DESTROY) {
         destroySeconds[fault.node()] = Math.min(destroySeconds[fault.node()], fault.timeSeconds());
       }
     }
+    faultSeconds = Arrays.stream(times).map(list -> list.sort().toArray()).toArray(int[][]::new);
   }
 
   boolean isDestroyed(int node, int timeSeconds) {
@@ -29,7 +32,9 @@ final class FaultIndex {
 
   /** Returns the time of the node's first fault after {@code timeSeconds}, or the largest int. */
   int findNext(int node, int timeSeconds) {
-    Long next = faultKeys.higher(NodeLog.pack(node, timeSeconds));
-    return next != null && NodeLog.getHigh(next) == node ? next.intValue() : Integer.MAX_VALUE;
+    int[] times = faultSeconds[node];
+    int index = Arrays.binarySearch(times, timeSeconds + 1);
+    index = index < 0 ? ~index : index;
+    return index < times.length ? times[index] : Integer.MAX_VALUE;
   }
 }

@@ -15,7 +15,7 @@ public final class ScenarioEvents implements AutoCloseable {
   private final int durationSeconds;
   private final ArrayDeque<FaultRow> faults;
   private final RowReader<MessageRow> messages;
-  private final RowReader<Event.EncounterSlice> encounters;
+  private final EncounterSlicer encounters;
   private final @Nullable Broadcasts broadcasts;
 
   public ScenarioEvents(Scenario scenario, RunSettings settings) {
@@ -27,7 +27,7 @@ public final class ScenarioEvents implements AutoCloseable {
   }
 
   /** Opens the encounters alone. */
-  public static RowReader<Event.EncounterSlice> openEncounters(
+  public static EncounterSlicer openEncounters(
       Scenario scenario, RunSettings settings) {
     return new EncounterSlicer(
         scenario.openEncounters(), scenario.readFaults(), settings, scenario::isRelay);
@@ -35,6 +35,7 @@ public final class ScenarioEvents implements AutoCloseable {
 
   /** Drops the events before {@code startSeconds}, whose effects a checkpoint has. */
   public void skipUntil(long startSeconds) {
+    encounters.skipUntil(startSeconds);
     while (readBefore(startSeconds) != null) {
       // Reading an event updates the state from which later ones are derived.
     }

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.driftpost.core.link.LinkKind;
 import org.driftpost.replay.engine.Event.EncounterSlice;
 import org.driftpost.replay.scenario.EncounterRow;
@@ -73,6 +74,30 @@ class EncounterSlicerTest {
         .containsExactly(112_500, 30_000, 0);
   }
 
+  @Test
+  void skippingLeavesTheLaterSlicesUnchanged() {
+    Random random = new Random(1);
+    EncounterRow[] rows = new EncounterRow[100];
+    for (int index = 0; index < rows.length; index++) {
+      int node = random.nextInt(4);
+      int peer = (node + 1 + random.nextInt(3)) % 4;
+      rows[index] = createRow(10 * index, 10 * index + 1 + random.nextInt(300), node, peer);
+    }
+    List<FaultRow> faults =
+        List.of(
+            new FaultRow(300, 1, FaultRow.FaultKind.CRASH),
+            new FaultRow(455, 1, FaultRow.FaultKind.CRASH),
+            new FaultRow(700, 2, FaultRow.FaultKind.DESTROY));
+    LinkSettings link = new LinkSettings(LinkKind.RADIO, 1_000, 90, 10, 0, 2, 9, 1, 1, 0, 0);
+    List<EncounterSlice> all = readEncounters(link, faults, rows);
+
+    for (int startSeconds = 0; startSeconds <= 1_000; startSeconds++) {
+      int firstSeconds = startSeconds;
+      assertThat(readEncountersFrom(startSeconds, link, faults, rows))
+          .isEqualTo(all.stream().filter(slice -> slice.timeSeconds() >= firstSeconds).toList());
+    }
+  }
+
   private static List<EncounterSlice> readEncounters(List<FaultRow> faults, EncounterRow... rows) {
     return readEncounters(
         new LinkSettings(LinkKind.RADIO, 1_000, 90, 10, 0, 0, 0, 1, 1, 0, 0), faults, rows);
@@ -80,6 +105,11 @@ class EncounterSlicerTest {
 
   private static List<EncounterSlice> readEncounters(
       LinkSettings link, List<FaultRow> faults, EncounterRow... rows) {
+    return readEncountersFrom(0, link, faults, rows);
+  }
+
+  private static List<EncounterSlice> readEncountersFrom(
+      int startSeconds, LinkSettings link, List<FaultRow> faults, EncounterRow... rows) {
     ScenarioSettings scenario =
         new ScenarioSettings(
             "test", 1_000, 1_000, 0, 1_000, Map.of(LinkType.RADIO, link, LinkType.WIFI, link));
@@ -95,6 +125,7 @@ class EncounterSlicerTest {
         };
     List<EncounterSlice> encounters = new ArrayList<>();
     try (EncounterSlicer stream = new EncounterSlicer(reader, faults, settings, node -> false)) {
+      stream.skipUntil(startSeconds);
       for (EncounterSlice slice; (slice = stream.read()) != null; ) {
         encounters.add(slice);
       }
