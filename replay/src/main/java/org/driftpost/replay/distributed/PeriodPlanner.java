@@ -147,8 +147,7 @@ final class PeriodPlanner implements AutoCloseable {
   }
 
   /** Sends the events before {@code endSeconds}, and returns their cost by {@link EventCost}. */
-  private long sendEvents(long endSeconds, int[] workerByNode)
-      throws InterruptedException {
+  private long sendEvents(long endSeconds, int[] workerByNode) throws InterruptedException {
     long cost = 0;
     for (Event event; (event = events.readBefore(endSeconds)) != null; ) {
       if (Thread.interrupted()) {

@@ -27,8 +27,7 @@ public final class ScenarioEvents implements AutoCloseable {
   }
 
   /** Opens the encounters alone. */
-  public static EncounterSlicer openEncounters(
-      Scenario scenario, RunSettings settings) {
+  public static EncounterSlicer openEncounters(Scenario scenario, RunSettings settings) {
     return new EncounterSlicer(
         scenario.openEncounters(), scenario.readFaults(), settings, scenario::isRelay);
   }
