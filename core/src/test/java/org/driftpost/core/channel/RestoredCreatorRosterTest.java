@@ -364,4 +364,27 @@ class RestoredCreatorRosterTest extends GroupFixture {
 
     assertThat(newPhone.getMessenger().findContact("crew")).isNotNull();
   }
+
+  /** No node can tell the two histories apart, because no other device had the addition (GR181). */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateRemovalAppliesAlsoIfTheAdditionAfterItIsLostFromEveryDisk(boolean isAddedAgain) {
+    TestEndpoint cai = addContact("cai");
+    createGroup(true, "ben", "cai");
+    MemoryStorage backup = alice.storage.copy();
+    setMembers("ben");
+    exchangeAll(RECEIPT_HOURS, cai);
+    if (isAddedAgain) {
+      setMembers("ben", "cai");
+    }
+    inFlight.clear();
+    restore(alice, backup);
+    exchangeAll(96, ben);
+    assertThat(listMemberNames(alice)).containsExactly("ben", "cai");
+
+    exchangeAll(96);
+
+    assertThat(listMemberNames(alice)).containsExactly("ben");
+    assertThat(getMembership(cai)).isEqualTo(Membership.REMOVED);
+  }
 }

@@ -127,11 +127,27 @@ final class ConvergenceChecker {
             Statistic.EXEMPT_REPLACEMENT_UNKNOWN_TO_THE_CREATOR);
         entry.pendingAuthors.clear();
         entry.additionPending = false;
+        expectSurvivingEnd(group, entry);
         if (entry.member == roster.contains(entry.owner)
             && !members.isEmpty()
             && (!entry.witnesses.isEmpty() || isStoredAtCreator(group, entry))) {
           entry.witnesses.addAll(group.announceOnly ? List.of(group.creator) : members);
         }
+      }
+    }
+  }
+
+  /**
+   * An addition that is lost from every disk cannot undo the end before it. If a phone without a
+   * channel to the creator still holds that end, the roster must apply it once the two connect.
+   */
+  private void expectSurvivingEnd(GroupModel group, GroupModel.Entry entry) {
+    if (entry.member && entry.witnesses.isEmpty()) {
+      entry.witnesses.addAll(
+          new StoredRoster(group).listHoldersOfUnreturnedEnd(group.creator, entry.owner, phones));
+      entry.member = entry.witnesses.isEmpty();
+      if (!entry.member) {
+        context.log("%s must drop %s once an unreturned end arrives", group, entry.owner);
       }
     }
   }

@@ -4,9 +4,12 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.contact.GroupSnapshot;
 import org.driftpost.core.channel.fact.Fact;
+import org.driftpost.core.channel.fact.FactLog;
+import org.driftpost.core.channel.fact.RosterChange;
 import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.store.RecordType;
@@ -48,6 +51,38 @@ final class StoredRoster {
     return listFacts(device).stream()
         .filter(fact -> group != null && fact.getLog().equals(group.logId()))
         .toList();
+  }
+
+  /**
+   * Returns the phones with a fact that the creator lacks and that ends the membership of {@code
+   * owner}. Empty if the facts of all {@code phones} together do not end it.
+   */
+  List<Phone> listHoldersOfUnreturnedEnd(Phone creator, String owner, List<Phone> phones) {
+    if (group == null) {
+      return List.of();
+    }
+    FactLog known = FactLog.createEmpty(group.logId()).merge(listGroupFacts(creator.device));
+    List<Long> subjects = creator.listContacts(owner).stream().map(Contact::id).toList();
+    long incarnation = creator.device.readIncarnation();
+    // The creator repeats an addition since its restore over any earlier end.
+    Predicate<FactLog> hasMember =
+        log ->
+            log.getMembers().stream()
+                .filter(member -> subjects.contains(member.getSubject()))
+                .anyMatch(
+                    member ->
+                        member.isPresent()
+                            || RosterChange.isAddedSinceRestore(member, incarnation));
+    List<Phone> holders = new ArrayList<>();
+    FactLog union = known;
+    for (Phone phone : phones) {
+      List<Fact> facts = listGroupFacts(phone.device);
+      union = union.merge(facts);
+      if (!hasMember.test(known.merge(facts))) {
+        holders.add(phone);
+      }
+    }
+    return hasMember.test(known) && !hasMember.test(union) ? holders : List.of();
   }
 
   boolean isCaughtUp() {
