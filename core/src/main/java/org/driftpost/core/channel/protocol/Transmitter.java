@@ -1,6 +1,7 @@
 package org.driftpost.core.channel.protocol;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.PendingHandshake;
@@ -175,6 +176,9 @@ public record Transmitter(
     Priority priority =
         isSearch || !carrier.receivesEnvelopes() ? Priority.CONTROL : Priority.ORDINARY;
     Sealer.Payload payload = new Sealer.Payload(packets.createHandshake(channel, body), 0);
+    if (pending != null && chain.keys.isRatcheted()) {
+      withdrawUnsentRepeats(chain, destinations);
+    }
     for (int zone : destinations) {
       // A node can lose the counts of a recovery or a pair chain, so it draws their indexes.
       if (isRecovery || (pending != null && !chain.keys.isRatcheted())) {
@@ -182,6 +186,27 @@ public record Transmitter(
         sendAtDrawnIndexes(channel.getSession(), target, isAnswer, isSearch ? null : pending);
       } else {
         sealer.sendNext(channel, chain, payload, zone, priority);
+      }
+    }
+  }
+
+  /**
+   * Precedes a repeat on a handshake's ratcheted chain, because no eviction takes an unsent
+   * envelope. The first of the current epoch stays: a busy recipient tests only the lowest indexes.
+   */
+  private void withdrawUnsentRepeats(SendChain chain, int[] destinations) {
+    for (int zone : destinations) {
+      int currentSpace = sealer.getSpace(chain, zone);
+      for (int space : chain.listLiveSpaces(clock.getNowSeconds())) {
+        if (AddressSpace.getZone(space) == AddressSpace.getZone(currentSpace)) {
+          LongStream.Builder addresses = LongStream.builder();
+          chain.forEachAddress(space, chain.getCount(space), addresses);
+          addresses
+              .build()
+              .filter(carrier::holdsUnsentEnvelope)
+              .skip(space == currentSpace ? 1 : 0)
+              .forEach(carrier::removeOwnEnvelope);
+        }
       }
     }
   }
