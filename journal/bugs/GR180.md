@@ -1,4 +1,4 @@
-# GR180: ten rare simulator violations (one is open)
+# GR180: ten rare simulator violations
 
 **Found by.** 100,800 default seeds from 41008400, 3,000 `dense` and 1,200 `extended` ones at c144b63e, after [GR157](GR157.md). Each seed reproduces only at that commit. The tests are in `RestoreSequenceTest`.
 
@@ -10,8 +10,16 @@
 | 41074875 | A full reconciliation changes a node | One member's header made the request to another needless, and nothing marked that device | A group's change marks it |
 | 41011237 | A resent message never arrives | The owner cancelled the resend, a power loss hid the answer, and the repeated call was refused as `already_sent` | The repetition succeeds |
 | 2000041000913 | A blocked device is a contact again | The device had used an invitation of the backup before the block, and its request stayed for the owner to accept. In the other order the block ended it | It ends in both orders. The simulated owner, who removes a blocked phone's open invitations, now also removes such a one |
-| 41022911 | A restored phone stays `connecting` | **Open,** see below | |
+| 41022911 | A restored phone stays `connecting` | The notice of a higher generation travelled only in an envelope; see below | It also returns on the direct link that carried the reset |
 
-**Open.** A phone is restored twice, and the second generation is the lower one, because the clock went back or both fell in one second. Its contact answers with a notice, which travels only in an envelope.
-With private travel, that contact erased the envelope at each move before any peer took it, although the two kept meeting. The channel recovers with the first notice that a carrier takes.
-A direct record for the notice needs a second reset on the offered chain, and a request in its place would let any replayed reset rekey a working channel. `restoreWithALowerGenerationRecoversByDirectExchangesAlone` is expected to fail.
+**Seed 41022911.** A phone is restored twice, and the second generation is the lower one, because the clock went back or both fell in one second. Its contact answers with a notice, which travelled only in an envelope.
+With private travel, that contact erased the envelope at each move before any peer took it, although the two kept meeting.
+
+| Option | Result |
+|---|---|
+| Offer the notice as a pending handshake | Not built: the session needs a state for it, and a rule that ends it |
+| A request in its place | Any replayed reset would rekey a working channel |
+| The higher generation in the answer to the offer | Only the root key authenticates that answer, so an old stolen backup could stop the channel |
+| **The notice in a Receipts record, after the reset** | No stored state. The rule and `recovery_model.py` are unchanged, since the model has no transport |
+
+The last slot of a packet radio has 56 bytes, so there the notice still needs its envelope.

@@ -7,7 +7,8 @@ import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.device.ReceiveChain;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The simulator's rare sequences of restores, which journal/bugs/GR180.md describes. */
 class RestoreSequenceTest extends GroupFixture {
@@ -105,11 +106,10 @@ class RestoreSequenceTest extends GroupFixture {
     assertThat(ben.getMessenger().findContact("group")).isNotNull();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "GR180: the notice of a higher generation travels only in an envelope",
-      withExceptions = AssertionError.class)
-  void restoreWithALowerGenerationRecoversByDirectExchangesAlone() {
+  @ParameterizedTest
+  @ValueSource(longs = {20_000, 1_000_000})
+  void restoreWithALowerGenerationRecoversByDirectExchangesAlone(long bytesPerSecond) {
+    endpoints.forEach(endpoint -> endpoint.bytesPerSecond = bytesPerSecond);
     MemoryStorage backup = alice.storage.copy();
     clock.advanceSeconds(600);
     alice.restore(backup);
@@ -123,5 +123,10 @@ class RestoreSequenceTest extends GroupFixture {
     }
 
     assertThat(alice.getContact("ben").state()).isEqualTo(Contact.State.ESTABLISHED);
+    alice.send("ben", "to ben");
+    ben.send("alice", "to alice");
+    meetAll();
+    assertThat(ben.receiveTexts()).containsExactly("to ben");
+    assertThat(alice.receiveTexts()).containsExactly("to alice");
   }
 }

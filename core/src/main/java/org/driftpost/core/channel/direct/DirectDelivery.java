@@ -2,6 +2,7 @@ package org.driftpost.core.channel.direct;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -90,6 +91,9 @@ public record DirectDelivery(
   /** Returns whether it staged a change. */
   boolean applyAnswer(DirectOffer offer, Packet packet) {
     PendingHandshake handshake = offer.handshake();
+    if (packet.kind() == Packet.Kind.HANDSHAKE) {
+      return receiver.applyDirectNotice(offer.session().getChannel(), packet);
+    }
     boolean isRejection =
         handshake != null
             && handshake.kind == ReceiveChain.Kind.INVITATION
@@ -107,6 +111,16 @@ public record DirectDelivery(
     }
     channels.save(channel);
     return true;
+  }
+
+  /** Returns the notice that answers {@code packet} on {@code chain}, or null if none does. */
+  @Nullable Packet createNotice(ReceiveChain chain, Packet packet) {
+    Channel channel = chain.getChannel();
+    byte[] notice =
+        chain.kind == ReceiveChain.Kind.RECOVERY
+            ? handshakes.resets().createNotice(channel.getSession(), packet.body())
+            : null;
+    return notice == null ? null : packets.createHandshake(channel, notice);
   }
 
   /** Returns the IDs of the items that {@code channel} can carry now. */
@@ -196,9 +210,9 @@ public record DirectDelivery(
     return filled.packet();
   }
 
-  /** Returns how many packets were applied before the first that is malformed or deferred. */
-  int applyItems(ReceiveWindow current, ByteBuffer input) {
-    int appliedCount = 0;
+  /** Returns the packets that were applied before the first that is malformed or deferred. */
+  List<Packet> applyItems(ReceiveWindow current, ByteBuffer input) {
+    List<Packet> applied = new ArrayList<>();
     while (input.remaining() > DirectRecords.ITEM_PREFIX_BYTES && current.isLive()) {
       int space = input.getInt();
       int flaggedIndex = input.getInt();
@@ -216,7 +230,7 @@ public record DirectDelivery(
       if (outcome == Outcome.DEFERRED) {
         break;
       }
-      appliedCount++;
+      applied.add(packet);
       ReceiveWindow window = retireEnvelope(current, space, index);
       if (window != null && outcome == Outcome.APPLIED && index != flaggedIndex) {
         carrier.addOwnVaccine(
@@ -224,7 +238,7 @@ public record DirectDelivery(
             packet.getEndSeconds() + Envelope.MAX_EXPIRY_SLACK_SECONDS);
       }
     }
-    return appliedCount;
+    return applied;
   }
 
   /**

@@ -47,6 +47,9 @@ final class DirectReceiver {
 
   private final ArrayDeque<Integer> receiptsDue = new ArrayDeque<>(0);
 
+  /** The records that answer resets of a lower generation. */
+  private final ArrayDeque<byte[]> noticesDue = new ArrayDeque<>(0);
+
   DirectReceiver(DirectDelivery delivery, byte[] ownSalt, byte[] peerSalt) {
     this.delivery = delivery;
     this.ownSalt = ownSalt;
@@ -93,11 +96,14 @@ final class DirectReceiver {
   }
 
   boolean hasDueRecord() {
-    return !receiptsDue.isEmpty();
+    return !receiptsDue.isEmpty() || !noticesDue.isEmpty();
   }
 
   /** Returns a receipts record of at most {@code maxBytes}, or null. */
   byte @Nullable [] pollRecord(int maxBytes) {
+    if (!noticesDue.isEmpty() && noticesDue.element().length <= maxBytes) {
+      return noticesDue.remove();
+    }
     receiptsDue.removeIf(entry -> !Objects.requireNonNull(matches.get(entry)).isLive());
     ReceiveWindow window = matches.get(receiptsDue.peek());
     Packet packet =
@@ -113,6 +119,10 @@ final class DirectReceiver {
         && delivery.hasPendingAnswers(window.chain.getChannel())) {
       receiptsDue.add(entry);
     }
+    return sealAnswer(entry, window, packet);
+  }
+
+  private byte[] sealAnswer(int entry, ReceiveWindow window, Packet packet) {
     byte[] plaintext = Fields.encode(output -> DirectRecords.putPacket(output, packet, 0));
     return DirectRecords.seal(DirectRecords.RECEIPTS, entry, deriveKey(window), plaintext);
   }
@@ -124,8 +134,14 @@ final class DirectReceiver {
       return false;
     }
     ByteBuffer plaintext = DirectRecords.open(DirectRecords.PACKETS, deriveKey(window), ciphertext);
-    if (plaintext == null || delivery.applyItems(window, plaintext) == 0) {
+    List<Packet> applied =
+        plaintext == null ? Collections.emptyList() : delivery.applyItems(window, plaintext);
+    if (applied.isEmpty()) {
       return false;
+    }
+    Packet notice = delivery.createNotice(window.chain, applied.get(0));
+    if (notice != null) {
+      noticesDue.add(sealAnswer(entry, window, notice));
     }
     delivery.channels().saveIfStored(window.chain.getChannel());
     if (window.chain.kind.carriesMessages() && !receiptsDue.contains(entry)) {

@@ -208,6 +208,17 @@ public record Receiver(
     }
   }
 
+  /** Applies a peer's notice in answer to a direct reset. Returns whether it staged a change. */
+  public boolean applyDirectNotice(Channel channel, Packet packet) {
+    ReceiveChain chain = channel.getSession().findReceiveChain(ReceiveChain.Kind.RECOVERY, 0);
+    if (chain == null || !store.reserveSpace(0)) {
+      return false;
+    }
+    dispatchPacket(chain, packet);
+    channels.saveIfStored(chain.getChannel());
+    return true;
+  }
+
   private void applyStatus(Channel channel, Packet packet) {
     channels.markAnswered(channel, clock.getNowSeconds());
     zoneUpdater.applyZones(channel, packet);

@@ -16,6 +16,7 @@ import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Reset;
 import org.driftpost.core.model.Durations;
 import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the response to each reset. docs/protocol/channels.md has the rules as a table, and
@@ -36,16 +37,18 @@ public record ResetHandler(
         || (reset.type() != Reset.Type.NOTICE && !Invitation.isValidKey(reset.publicKey()))) {
       return false;
     }
-    for (int index = 0; index < session.recoveryKeys.getCount(); index++) {
-      byte[] key = session.recoveryKeys.getKey(index, session.getRootKey());
-      if (Reset.isAuthentic(packet.body(), key)) {
-
-        if (reset.type() == Reset.Type.REQUEST) {
-          listenOnEarlyChain(session, reset, key, Epochs.getEpoch(packet.sealedSeconds()));
-        }
-        return applyReset(
-            session, reset, index, HandshakeHandler.getSenderZones(packet), packet.sealedSeconds());
+    int keyIndex = findKeyIndex(session, packet.body());
+    if (keyIndex >= 0) {
+      if (reset.type() == Reset.Type.REQUEST) {
+        byte[] key = session.recoveryKeys.getKey(keyIndex, session.getRootKey());
+        listenOnEarlyChain(session, reset, key, Epochs.getEpoch(packet.sealedSeconds()));
       }
+      return applyReset(
+          session,
+          reset,
+          keyIndex,
+          HandshakeHandler.getSenderZones(packet),
+          packet.sealedSeconds());
     }
     Recovery recovery = session.recovery;
     Reset previous = recovery.getUnverifiedReset();
@@ -61,6 +64,33 @@ public record ResetHandler(
       channels.markStatus(session.getChannel());
     }
     return false;
+  }
+
+  /** Returns the index of the recovery key that authenticates {@code resetBody}, or -1. */
+  private static int findKeyIndex(Session session, byte[] resetBody) {
+    for (int index = 0; index < session.recoveryKeys.getCount(); index++) {
+      if (Reset.isAuthentic(resetBody, session.recoveryKeys.getKey(index, session.getRootKey()))) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  /** Returns the notice that answers an authentic share of a lower generation, or else null. */
+  public byte @Nullable [] createNotice(Session session, byte[] resetBody) {
+    Reset reset = Reset.decode(resetBody);
+    int keyIndex = reset == null ? -1 : findKeyIndex(session, resetBody);
+    return reset == null || keyIndex < 0 ? null : createNotice(session, reset, keyIndex);
+  }
+
+  private byte @Nullable [] createNotice(Session session, Reset reset, int keyIndex) {
+    if (reset.type() == Reset.Type.NOTICE
+        || reset.id().generation() >= session.recovery.getPeerId().generation()) {
+      return null;
+    }
+    return handshaker
+        .createReset(session, Reset.Type.NOTICE, new byte[Fields.KEY_BYTES], 0)
+        .encode(session.recoveryKeys.getKey(keyIndex, session.getRootKey()));
   }
 
   /** Accepts the reset that awaits the owner. Its restored sender accepts the root key. */
@@ -93,12 +123,10 @@ public record ResetHandler(
     if (reset.type() == Reset.Type.NOTICE) {
       return false;
     }
-    if (reset.id().generation() < recovery.getPeerId().generation()) {
-      Reset notice =
-          handshaker.createReset(session, Reset.Type.NOTICE, new byte[Fields.KEY_BYTES], 0);
-      byte[] key = session.recoveryKeys.getKey(keyIndex, session.getRootKey());
+    byte[] notice = createNotice(session, reset, keyIndex);
+    if (notice != null) {
       transmitter.sendToSender(
-          session.getChannel(), session.getRecoverySendChain(), senderZones, notice.encode(key));
+          session.getChannel(), session.getRecoverySendChain(), senderZones, notice);
     }
     if (recovery.getPeerId().isAfter(reset.id())) {
       return false;
