@@ -474,7 +474,7 @@ public final class Node implements AutoCloseable {
 
           @Override
           public void runDueTasks() {
-            loaded.prepareRound();
+            loaded.prepareUplink();
           }
 
           @Override

@@ -97,6 +97,20 @@ public final class CopyReceiver {
     }
   }
 
+  /**
+   * Stages the deliveries, envelopes and count markers that are due. They are committed before the
+   * next record leaves, so on a link without the zone key the caller must {@linkplain
+   * Committer#requestSync request a sync}: a conditional fsync would show that one was due.
+   */
+  public void sealDueEnvelopes() {
+    runAutomaticTask(
+        () -> {
+          deliverCarriedIfDue();
+          endpoint.runDueTasks();
+          endpoint.sendDueMarkers();
+        });
+  }
+
   private record Carried(CopyIndex localCopies, CopyIndex privateCopies)
       implements AddressTable.Carried {
     @Override

@@ -46,15 +46,9 @@ public final class DeliveryQueue {
     queuedBytes = 0;
     // The host may close a link long after its last frame, and expiry is judged now.
     node.clock().update();
-    node.receiver().runAutomaticTask(() -> applyBatch(batch));
+    node.receiver().runAutomaticTask(() -> batch.forEach(Runnable::run));
+    // A later task would otherwise seal the answer to a handshake, with an fsync of its own.
+    node.receiver().sealDueEnvelopes();
     node.committer().requestSync();
-  }
-
-  private void applyBatch(List<Runnable> batch) {
-    batch.forEach(Runnable::run);
-    // The next round would otherwise seal the answer to a handshake, with an fsync of its own.
-    node.receiver().deliverCarriedIfDue();
-    node.endpoint().runDueTasks();
-    node.endpoint().sendDueMarkers();
   }
 }

@@ -7,8 +7,8 @@ import org.driftpost.core.link.LinkProperties;
 /** The node, as its encounters see it outside their rounds. */
 public interface EncounterHost {
 
-  /** Applies what time has made due, and durably seals what a peer is to take in this round. */
-  void prepareRound();
+  /** Applies what time has made due to the copies and the position. Seals and commits nothing. */
+  void runCarrierTasks();
 
   /** Returns whether the stay in which the open encounters began has lapsed without a fix. */
   boolean hasStayLapsed();

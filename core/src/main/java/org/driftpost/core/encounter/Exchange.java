@@ -91,9 +91,7 @@ final class Exchange implements Link.Handler {
     timer.handleRoundStarted(linkClock.getMonotonicMillis(), hasChanged());
     lapsed |= host.hasStayLapsed();
     getSession().deliveries().flush();
-    host.prepareRound();
-    seenChangeCount = node.receiver().getChangeCount();
-    seenOwnerChangeCount = node.receiver().getOwnerChangeCount();
+    host.runCarrierTasks();
     roundNumber++;
     pendingProof = getSession().createProof();
     byte[] codes =
@@ -287,6 +285,8 @@ final class Exchange implements Link.Handler {
       }
     }
     round = lapsed ? Round.EMPTY : createRound(proof, hello);
+    seenChangeCount = node.receiver().getChangeCount();
+    seenOwnerChangeCount = node.receiver().getOwnerChangeCount();
     // The peer's records follow its hello, so a round that this side has offered cannot wait.
     suspended &= !hasProvedPeer();
     pendingProof = null;

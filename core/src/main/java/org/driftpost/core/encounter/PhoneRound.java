@@ -41,6 +41,10 @@ final class PhoneRound implements Round {
     this.proof = proof;
     this.peerRole = peerRole;
     peerClass = provedClass;
+    session.node().receiver().sealDueEnvelopes();
+    if (!Disclosure.isTrusted(provedClass)) {
+      session.node().committer().requestSync();
+    }
     direct = session.startDirectExchange(number);
     byte[] padding = session.node().random().nextBytes(ZoneKey.SIGNATURE_BYTES);
     // Only a peer without the zone key could not verify this side's code.

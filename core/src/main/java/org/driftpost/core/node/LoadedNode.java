@@ -331,8 +331,10 @@ public final class LoadedNode implements EncounterHost {
     }
   }
 
-  private boolean isStateSaveDue() {
-    return platform.clock().getMonotonicMillis() - stateSavedMillis >= STATE_SAVE_MILLIS;
+  private void saveStateIfDue() {
+    if (platform.clock().getMonotonicMillis() - stateSavedMillis >= STATE_SAVE_MILLIS) {
+      saveState();
+    }
   }
 
   private void saveState() {
@@ -371,8 +373,8 @@ public final class LoadedNode implements EncounterHost {
     lastEncounterSeconds = previous.lastEncounterSeconds;
   }
 
-  @Override
-  public void prepareRound() {
+  /** Applies what time has made due, and durably seals what a gateway's uplink is to take. */
+  public void prepareUplink() {
     runDueTasks();
     receivedCopies.runAutomaticTask(endpoint::sendDueMarkers);
     committer.commitIfDue();
@@ -380,17 +382,26 @@ public final class LoadedNode implements EncounterHost {
 
   /** Applies what time has made due. New own envelopes are durable before they can leave. */
   public void runDueTasks() {
-    copies.removeExpired();
-    relayLinks.runDueTasks();
-    movement.runDueTasks();
-    policy.runDueTasks();
+    updateCopies();
     receivedCopies.runAutomaticTask(receivedCopies::deliverCarriedIfDue);
     receivedCopies.runAutomaticTask(endpoint::runDueTasks);
     committer.commitIfDue();
     ownCopies.runDueTasks();
-    if (isStateSaveDue()) {
-      saveState();
-    }
+    saveStateIfDue();
+  }
+
+  @Override
+  public void runCarrierTasks() {
+    updateCopies();
+    ownCopies.runDueTasks();
+    saveStateIfDue();
+  }
+
+  private void updateCopies() {
+    copies.removeExpired();
+    relayLinks.runDueTasks();
+    movement.runDueTasks();
+    policy.runDueTasks();
   }
 
   @Override
@@ -438,8 +449,6 @@ public final class LoadedNode implements EncounterHost {
     commit();
     ownCopies.runDueTasks();
     copies.flush();
-    if (isStateSaveDue()) {
-      saveState();
-    }
+    saveStateIfDue();
   }
 }

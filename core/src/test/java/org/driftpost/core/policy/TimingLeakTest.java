@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.testing.ScriptedPeer;
@@ -53,8 +54,8 @@ class TimingLeakTest {
     List<byte[]> envelopes = network.sealMessages(phone, 1, 1);
     network.sealMessages(bystander, 1, 1);
 
-    assertThat(listSyncSteps(phone, createSender(kind, envelopes)))
-        .isEqualTo(listSyncSteps(bystander, createSender(kind, envelopes)));
+    assertThat(listSecondVisitSyncSteps(phone, createSender(kind, envelopes)))
+        .isEqualTo(listSecondVisitSyncSteps(bystander, createSender(kind, envelopes)));
     assertThat(phone.receiveTexts()).hasSize(1);
   }
 
@@ -69,8 +70,8 @@ class TimingLeakTest {
     byte[] vaccine = network.createPeer(0, 0).probe(envelopes).visit(recipient).vaccines.get(0);
     byte[] record = RecordKind.createRecord(RecordKind.VACCINES, vaccine);
 
-    assertThat(listSyncSteps(phone, createObserver().addRecord(record)))
-        .isEqualTo(listSyncSteps(bystander, createObserver().addRecord(record)));
+    assertThat(listSecondVisitSyncSteps(phone, createObserver().addRecord(record)))
+        .isEqualTo(listSecondVisitSyncSteps(bystander, createObserver().addRecord(record)));
     assertThat(phone.getCounts()).isEmpty();
   }
 
@@ -90,17 +91,44 @@ class TimingLeakTest {
 
   /** A count marker is sealed when a peer can take it, and is durable before it leaves. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void authorOfABurstNeedsNoSyncBeforeItsHello() {
-    network.connect(phone, "phone", bystander, "contact");
-    for (int i = 0; i < 60; i++) {
-      phone.send("contact", "hello");
-    }
+    sendBurst();
     long syncCount = phone.storage.getSyncCount();
 
     createObserver().removeKeys().visit(phone);
 
     assertThat(phone.storage.getSyncCount()).isEqualTo(syncCount);
+  }
+
+  @Test
+  void authorOfABurstSyncsAtTheSameFramesOfAWorkerLinkAsABystander() {
+    // Neither phone is isolated, so neither gives its envelopes to a worker.
+    network.meet(phone, bystander);
+    sendBurst();
+    int envelopeCount = phone.getCounts().size();
+
+    assertThat(listSyncSteps(phone, createObserver()))
+        .isEqualTo(listSyncSteps(bystander, createObserver()));
+    assertThat(phone.getCounts()).as("with the count marker").hasSizeGreaterThan(envelopeCount);
+  }
+
+  @Test
+  void authorOfABurstSyncsAtTheSameFramesOfARelayLinkAsABystander() {
+    sendBurst();
+    int envelopeCount = phone.getCounts().size();
+
+    assertThat(listSyncSteps(phone, network.addRelay(0).node.startEncounter(TestLink.WIFI)))
+        .isEqualTo(
+            listSyncSteps(bystander, network.addRelay(0).node.startEncounter(TestLink.WIFI)));
+    assertThat(phone.getCounts()).as("with the count marker").hasSizeGreaterThan(envelopeCount);
+  }
+
+  /** Makes a count marker due at {@link #phone}. */
+  private void sendBurst() {
+    network.connect(phone, "phone", bystander, "contact");
+    for (int i = 0; i < 60; i++) {
+      phone.send("contact", "hello");
+    }
   }
 
   /** Returns the envelopes of a device that has accepted an invitation of {@link #phone}. */
@@ -135,10 +163,14 @@ class TimingLeakTest {
     return phone.node.getCounters().get(Counter.CONTROL_BYTES) > controlBytes;
   }
 
-  /** Returns the steps of one visit in which {@code device} syncs its disk. */
-  private List<Integer> listSyncSteps(TestDevice device, ScriptedPeer peer) {
-    // Commits what time has made due.
+  /** As {@link #listSyncSteps}, after a visit that commits what time has made due. */
+  private List<Integer> listSecondVisitSyncSteps(TestDevice device, ScriptedPeer peer) {
     createObserver().visit(device);
+    return listSyncSteps(device, peer);
+  }
+
+  /** Returns the steps of one visit in which {@code device} syncs its disk. */
+  private List<Integer> listSyncSteps(TestDevice device, Encounter peer) {
     TestLink link =
         new TestLink(network.clock, TestLink.WIFI, peer, device.node.startEncounter(TestLink.WIFI));
     List<Integer> steps = new ArrayList<>();

@@ -222,6 +222,7 @@ final class PhoneEnd implements RelaySession {
    */
   private void sealUploads(BlockCipher siteCipher) {
     if (uploader == null) {
+      node.receiver().sealDueEnvelopes();
       uploader = new Uploader(node, getVisit(), indexes, allowance.getVisitCount());
     }
     int count = Math.min(uploadCount, Math.max(1, Math.min(MAX_UPLOAD_BATCH_COUNT, sealedCount)));

@@ -121,6 +121,7 @@ final class RelayEnd implements RelaySession {
   @Override
   public void startRound(LinkProof roundProof) {
     commit();
+    node.receiver().sealDueEnvelopes();
     proof = roundProof;
     peerEnded = false;
     if (signed) {
