@@ -165,8 +165,14 @@ final class Exchange implements Link.Handler {
   /** Returns whether the owner's daily limit is used up, and the owner has written nothing new. */
   private boolean isPaused() {
     return round instanceof PhoneRound phoneRound
-        && seenOwnerChangeCount == node.receiver().getOwnerChangeCount()
+        && !hasOwnerWrittenFor(phoneRound)
         && phoneRound.isAirtimeExhausted();
+  }
+
+  /** A round for a message that the peer cannot take would only show when the owner writes. */
+  private boolean hasOwnerWrittenFor(PhoneRound phoneRound) {
+    return seenOwnerChangeCount != node.receiver().getOwnerChangeCount()
+        && phoneRound.mayTakeOwnMessage();
   }
 
   /** Returns whether a record since the last call may make the peer end the encounter. */
@@ -315,7 +321,7 @@ final class Exchange implements Link.Handler {
   /** The timer ignores what the peer may not see, since an early round shows a change. */
   private boolean hasChanged() {
     if (round instanceof PhoneRound phoneRound && !phoneRound.isPeerTrusted()) {
-      return seenOwnerChangeCount != node.receiver().getOwnerChangeCount();
+      return hasOwnerWrittenFor(phoneRound);
     }
     return (hasProvedPeer() || node.role() == Role.RELAY)
         && seenChangeCount != node.receiver().getChangeCount();

@@ -33,6 +33,7 @@ final class PhoneRound implements Round {
   private @Nullable Claim ownClaim;
   private @Nullable Round exchange;
   private boolean released;
+  private boolean offersAuthoredCopies;
 
   PhoneRound(
       LinkSession session, int number, LinkProof proof, LinkClass provedClass, Role peerRole) {
@@ -103,6 +104,7 @@ final class PhoneRound implements Round {
             .node()
             .policy()
             .createForwarding(session.rate().getMeasuredLink(), peerClass, ownClaim, peerClaim);
+    offersAuthoredCopies = forwarding.disclosure().authoredCopies();
     exchange = new PhoneExchange(session, number, peerRole, forwarding);
   }
 
@@ -131,6 +133,11 @@ final class PhoneRound implements Round {
 
   boolean isPeerTrusted() {
     return Disclosure.isTrusted(peerClass);
+  }
+
+  /** Returns whether the peer could take a new message, as a carrier or as its recipient. */
+  boolean mayTakeOwnMessage() {
+    return isPeerTrusted() || offersAuthoredCopies || direct.mayReachRecipient();
   }
 
   boolean isAirtimeExhausted() {

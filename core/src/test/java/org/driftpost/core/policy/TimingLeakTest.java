@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.encounter.wire.RecordKind;
+import org.driftpost.core.link.LinkKind;
+import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.testing.ScriptedPeer;
 import org.driftpost.core.testing.ScriptedUploader;
@@ -15,7 +17,6 @@ import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a peer without the zone key can learn from the times of a phone's rounds and fsyncs. */
 class TimingLeakTest {
@@ -37,15 +38,54 @@ class TimingLeakTest {
     assertThat(phone.getCounts()).hasSizeGreaterThan(handshakes.size());
   }
 
-  /** The peer may be the contact, which would otherwise wait up to 64 s for the message. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void ownersMessageStartsNoEarlyRoundWithAStranger() {
     network.connect(phone, "phone", bystander, "contact");
     TestLink link = createIdleWorkerLink();
     phone.send("contact", "hello");
 
     assertThat(startsEarlyRound(link)).isFalse();
+  }
+
+  /** Neither phone has had anything pending, so neither has offered a chain. */
+  @ParameterizedTest
+  @ValueSource(ints = {22_000, 250_000, 2_700})
+  void firstMessageReachesAContactOnAnIdleWorkerLinkWithinSeconds(int bytesPerSecond) {
+    TestDevice contact = addVisitor();
+    network.connect(phone, "phone", contact, "contact");
+    LinkProperties properties = new LinkProperties(LinkKind.WIFI, 670, bytesPerSecond);
+    TestLink link = new TestLink(phone, contact, properties).runFor(130, false);
+
+    phone.send("contact", "hello");
+    link.runFor(3, false);
+
+    assertThat(contact.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void acceptedInvitationCompletesOnAnIdleWorkerLinkWithinSeconds() {
+    TestDevice inviter = addVisitor();
+    TestLink link = new TestLink(phone, inviter, TestLink.WIFI).runFor(130, false);
+
+    String uri = inviter.node.getMessenger().createInvitation("invitee");
+    phone.node.getMessenger().acceptInvitation("inviter", uri);
+    phone.send("inviter", "hello");
+    link.runFor(3, false);
+
+    assertThat(inviter.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void isolatedAuthorGivesANewEnvelopeToAWorkerWithinSeconds() {
+    network.connect(phone, "phone", bystander, "contact");
+    network.clock.advanceSeconds(2 * 86_400);
+    TestDevice carrier = addVisitor();
+    TestLink link = new TestLink(phone, carrier, TestLink.WIFI).runFor(130, false);
+
+    phone.send("contact", "hello");
+    link.runFor(3, false);
+
+    assertThat(carrier.getCounts()).containsKeys(phone.getCounts().keySet().toArray(Long[]::new));
   }
 
   @ParameterizedTest
@@ -151,10 +191,14 @@ class TimingLeakTest {
     };
   }
 
-  private TestLink createIdleWorkerLink() {
+  private TestDevice addVisitor() {
     TestDevice visitor = network.addPhone(FAR_SITE);
     visitor.moveTo(0);
-    return new TestLink(phone, visitor, TestLink.WIFI).runFor(130, false);
+    return visitor;
+  }
+
+  private TestLink createIdleWorkerLink() {
+    return new TestLink(phone, addVisitor(), TestLink.WIFI).runFor(130, false);
   }
 
   private boolean startsEarlyRound(TestLink link) {

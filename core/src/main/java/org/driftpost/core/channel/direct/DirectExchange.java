@@ -101,6 +101,14 @@ public final class DirectExchange {
     }
   }
 
+  /**
+   * Returns whether another round could deliver to the peer: it has proved to be a contact, or this
+   * round's summary omits a channel that now has something pending. A slow link has no summary.
+   */
+  public boolean mayReachRecipient() {
+    return !receiver.matches.isEmpty() || sender.mayReachRecipient();
+  }
+
   private void fillSlot(ByteBuffer slot) {
     while (true) {
       int maxBytes = slot.remaining() - Short.BYTES;

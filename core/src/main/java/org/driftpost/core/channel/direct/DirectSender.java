@@ -34,7 +34,10 @@ final class DirectSender {
   private int offerCount;
   private PendingChains pending;
 
-  /** The chains that the peer's request has named, or null before it. */
+  /** Whether the peer's request has named a chain, pending or idle. */
+  private boolean isRequested;
+
+  /** The pending chains that the peer's request has named, or null before it. */
   private @Nullable Map<SendChain, Channel> requestedChains;
 
   /** For each offer that the peer has answered, the IDs of the items still to send. */
@@ -61,9 +64,16 @@ final class DirectSender {
   void handleRequest(ByteBuffer input) {
     if (requestedChains == null && input.remaining() == DirectSummary.REQUEST_BYTES - 1) {
       requestedChains = pending.findRequested(input, peerSalt);
+      isRequested = !requestedChains.isEmpty();
+      requestedChains.values().retainAll(pending.getChannels());
       requestedChains.values().forEach(this::requestOffer);
       queueRequestedPackets();
     }
+  }
+
+  /** Returns false only if the peer has not recognized a chain of any channel that is active. */
+  boolean mayReachRecipient() {
+    return isRequested || !unsentIds.isEmpty() || pending.hasUnlistedActiveChannel();
   }
 
   /** A metered link has no slots for the answer to a later offer, so the request stands for it. */

@@ -15,20 +15,26 @@ import org.driftpost.core.channel.device.ReceiveChain;
 import org.driftpost.core.channel.device.SendChain;
 import org.driftpost.core.channel.wire.DirectRecords;
 import org.driftpost.core.channel.wire.DirectSummary;
+import org.jspecify.annotations.Nullable;
 
-/** The send chains that a round's summary lists, and the order of their channels in its offers. */
+/**
+ * The send chains that a round's summary lists, and the order of their channels in its offers. Idle
+ * channels replace the summary's padding, so the peer's request shows whether it is a contact.
+ */
 final class PendingChains {
   private static final int QUARTER_OFFER_COUNT = DirectRecords.OFFER_ENTRY_COUNT / 4;
 
   private record ListedChain(long address, Channel channel, SendChain chain) {}
 
   private final DirectDelivery delivery;
+  private final boolean ready;
   private final Set<Channel> channels = new LinkedHashSet<>();
   private final List<ListedChain> listedChains = new ArrayList<>();
 
   /** Selects nothing unless {@code ready}. */
   PendingChains(DirectDelivery delivery, boolean ready) {
     this.delivery = delivery;
+    this.ready = ready;
     if (ready) {
       selectChannels();
     }
@@ -40,9 +46,20 @@ final class PendingChains {
 
   byte[] createSummary(byte[] ownSalt) {
     selectChains();
+    if (ready) {
+      selectIdleChains();
+    }
     List<Long> addresses = new ArrayList<>(listedChains.size());
     listedChains.forEach(listed -> addresses.add(listed.address()));
     return DirectSummary.encode(ownSalt, addresses, delivery.random());
+  }
+
+  /** Returns whether a channel that the summary omits now has something for its peer. */
+  boolean hasUnlistedActiveChannel() {
+    Set<Channel> listedChannels = new HashSet<>();
+    listedChains.forEach(listed -> listedChannels.add(listed.channel()));
+    return delivery.channels().listActive().stream()
+        .anyMatch(channel -> findSendChain(channel) != null && !listedChannels.contains(channel));
   }
 
   /** Returns the listed chains that the body of a {@code request} names, with their channels. */
@@ -95,8 +112,8 @@ final class PendingChains {
   private void selectChains() {
     Map<SendChain, Channel> furtherChains = new LinkedHashMap<>();
     for (Channel channel : channels) {
-      SendChain sendChain = channel.getSession().getSendChain();
-      if (delivery.channels().isOpen(channel) && sendChain != null) {
+      SendChain sendChain = findSendChain(channel);
+      if (sendChain != null) {
         List<SendChain> chains = new ArrayList<>(2);
         chains.add(sendChain);
         for (PendingHandshake handshake : channel.getSession().getHandshakes()) {
@@ -109,6 +126,23 @@ final class PendingChains {
       }
     }
     furtherChains.forEach(this::addChain);
+  }
+
+  private void selectIdleChains() {
+    for (Channel channel : delivery.channels().getListening()) {
+      if (listedChains.size() == DirectSummary.VALUE_COUNT) {
+        return;
+      }
+      SendChain sendChain = channels.contains(channel) ? null : findSendChain(channel);
+      if (sendChain != null) {
+        addChain(sendChain, channel);
+      }
+    }
+  }
+
+  /** Returns null unless {@code channel} can send. */
+  private @Nullable SendChain findSendChain(Channel channel) {
+    return delivery.channels().isOpen(channel) ? channel.getSession().getSendChain() : null;
   }
 
   private void addChain(SendChain chain, Channel channel) {
