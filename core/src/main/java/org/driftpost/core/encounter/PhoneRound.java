@@ -33,6 +33,7 @@ final class PhoneRound implements Round {
   private @Nullable Claim ownClaim;
   private @Nullable Round exchange;
   private boolean released;
+  private boolean offersAuthoredCopies;
 
   PhoneRound(
       LinkSession session, int number, LinkProof proof, LinkClass provedClass, Role peerRole) {
@@ -41,6 +42,10 @@ final class PhoneRound implements Round {
     this.proof = proof;
     this.peerRole = peerRole;
     peerClass = provedClass;
+    session.node().receiver().sealDueEnvelopes();
+    if (!Disclosure.isTrusted(provedClass)) {
+      session.node().committer().requestSync();
+    }
     direct = session.startDirectExchange(number);
     byte[] padding = session.node().random().nextBytes(ZoneKey.SIGNATURE_BYTES);
     // Only a peer without the zone key could not verify this side's code.
@@ -99,6 +104,7 @@ final class PhoneRound implements Round {
             .node()
             .policy()
             .createForwarding(session.rate().getMeasuredLink(), peerClass, ownClaim, peerClaim);
+    offersAuthoredCopies = forwarding.disclosure().authoredCopies();
     exchange = new PhoneExchange(session, number, peerRole, forwarding);
   }
 
@@ -127,6 +133,11 @@ final class PhoneRound implements Round {
 
   boolean isPeerTrusted() {
     return Disclosure.isTrusted(peerClass);
+  }
+
+  /** Returns whether the peer could take a new message, as a carrier or as its recipient. */
+  boolean mayTakeOwnMessage() {
+    return isPeerTrusted() || offersAuthoredCopies || direct.mayReachRecipient();
   }
 
   boolean isAirtimeExhausted() {
