@@ -35,7 +35,7 @@ The cost is that a district's colleagues cannot write to each other, also in an 
 
 `OfficeConvergenceTest` plays 40 random steps with restores of the office and of phones, and then checks every delivery. Of its first 30 histories, 4 failed. Four later runs of 600 new histories, each after the fixes of the one before, had 3, 1, 1 and 0 failures, so rarer faults of a restored office are likely to remain.
 Those five were: a lost Bind without an end; a list member with a parent lost for good; an unknown member's former teammates; two lost Bind facts that disagreed; and a list that kept a replaced phone until a restart.
-In one history without a restore, a list's member missed the shared envelope for an unknown reason, and got its copy after 15 to 24 h.
+In one history without a restore, a list's member missed the shared envelope: [GR190](bugs/GR190.md).
 Its carrier loses nothing and has one zone. The fault simulator has no offices, so crashes within a commit and full disks are untested for them.
 
 ## Speed

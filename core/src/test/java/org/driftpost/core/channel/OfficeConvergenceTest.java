@@ -5,20 +5,24 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Office;
 import org.driftpost.core.channel.api.StaffEntry;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.StorageException;
 import org.driftpost.core.testing.MemoryStorage;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Random histories of an office and its staff, after which every message must reach exactly whom
@@ -43,6 +47,9 @@ class OfficeConvergenceTest extends OfficeFixture {
   private final List<String> history = new ArrayList<>();
   private Random random;
 
+  /** Null in a history without kills. It is separate, so that a seed's other steps are the same. */
+  private @Nullable SplittableRandom killRandom;
+
   static LongStream listSeeds() {
     long first = Long.getLong("office.firstSeed", 0);
     return LongStream.concat(
@@ -50,12 +57,25 @@ class OfficeConvergenceTest extends OfficeFixture {
         LongStream.range(first, first + Long.getLong("office.seedCount", 4)));
   }
 
+  /** GR190: two keys of the list are created within one second. */
   @Test
-  @ExpectedToFail(
-      value = "GR190: a member misses the list's shared envelope, and waits for its own copy",
-      withExceptions = AssertionError.class)
   void listMessageArrivesBeforeItsTimeout() {
     messagesFollowTheSheet(344);
+  }
+
+  static LongStream listKillSeeds() {
+    long first = Long.getLong("office.firstSeed", 0);
+    return LongStream.range(first, first + Long.getLong("office.seedCount", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listKillSeeds")
+  void messagesFollowTheSheetAfterKillsInsideCommits(long seed) {
+    killRandom = new SplittableRandom(~seed);
+
+    messagesFollowTheSheet(seed);
+
+    assertThat(history).anyMatch(step -> step.startsWith("kill "));
   }
 
   @ParameterizedTest
@@ -92,7 +112,7 @@ class OfficeConvergenceTest extends OfficeFixture {
         && north.getMessenger().findContact(id) != null) {
       history.add("replace " + id);
       phonesById.remove(id);
-      north.getMessenger().replaceContact(id);
+      runCommand(() -> north.getMessenger().replaceContact(id));
     } else if (choice < 13) {
       saveOrRestore("office", north);
     } else if (choice < 14 && phone != null) {
@@ -102,8 +122,58 @@ class OfficeConvergenceTest extends OfficeFixture {
     } else {
       int hourCount = 1 + random.nextInt(6);
       history.add(hourCount + " h without " + id);
-      exchangeAll(hourCount, phone == null ? south : phone);
+      Runnable exchange = () -> exchangeAll(hourCount, phone == null ? south : phone);
+      if (!tryRunWithoutKill(selectVictim(), exchange)) {
+        exchange.run();
+      }
     }
+  }
+
+  /** After a kill the office may run with a part of the change, until the command is repeated. */
+  private void runCommand(Runnable command) {
+    if (!tryRunWithoutKill(north, command)) {
+      exchangeAll(killRandom.nextInt(3));
+      command.run();
+    }
+  }
+
+  private TestEndpoint selectVictim() {
+    return killRandom == null || killRandom.nextBoolean()
+        ? north
+        : endpoints.get(killRandom.nextInt(endpoints.size()));
+  }
+
+  /** Returns false if a random write of {@code victim} has failed, after which it has restarted. */
+  private boolean tryRunWithoutKill(TestEndpoint victim, Runnable action) {
+    if (killRandom == null) {
+      action.run();
+      return true;
+    }
+    MemoryStorage storage = victim.storage;
+    if (killRandom.nextBoolean()) {
+      storage.failAfter(killRandom.nextInt(1 << killRandom.nextInt(5)));
+    } else {
+      storage.tearAppendAt(storage.getTotalBytes() + killRandom.nextInt(3000));
+    }
+    try {
+      action.run();
+    } catch (StorageException e) {
+      assertThat(victim.store.isFailed()).as("a failure of the victim: %s", e).isTrue();
+    }
+    storage.failAfter(Long.MAX_VALUE);
+    storage.tearAppendAt(Long.MAX_VALUE);
+    if (!victim.store.isFailed()) {
+      return true;
+    }
+    history.add("kill " + (victim == north ? "office" : "phone " + endpoints.indexOf(victim)));
+    // A process kill keeps the unsynced writes, and a power loss drops them.
+    victim.storage = killRandom.nextBoolean() ? storage.copy() : storage;
+    // A node stores its envelopes with the commit, but this carrier has them from their creation.
+    Set<Long> unsentAddresses = new HashSet<>(victim.usedAddresses);
+    inFlight.forEach(envelope -> unsentAddresses.remove(Envelope.getAddress(envelope, 0)));
+    unsentAddresses.forEach(victim::removeOwnEnvelope);
+    victim.restart();
+    return false;
   }
 
   private void changeRow(String id) {
@@ -116,6 +186,10 @@ class OfficeConvergenceTest extends OfficeFixture {
   }
 
   private void sync() {
+    runCommand(this::applySheet);
+  }
+
+  private void applySheet() {
     Office office = north.getMessenger().getOffice();
     office.removeStaff(
         office.listStaff().stream()

@@ -232,12 +232,12 @@ public record ListPublisher(
 
   private ListKey createKey(OwnedList list) {
     long groupId = list.getGroupId();
+    // A holder that has not acknowledged the removed key may have it, and has no record any more.
     long latestVersion =
         LongStream.concat(
                 list.listHolders().stream().mapToLong(list::getLatestVersion),
                 list.listEnvelopes().stream().mapToLong(SharedEnvelopes::version))
-            .max()
-            .orElse(0);
+            .reduce(list.getRemovedVersion(), Math::max);
     return ListKey.derive(
         random.nextBytes(Fields.KEY_BYTES),
         Generations.drawNext(latestVersion, clock.getNowSeconds(), random),

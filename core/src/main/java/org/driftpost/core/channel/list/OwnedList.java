@@ -36,6 +36,9 @@ final class OwnedList {
   /** Null from a holder's departure until the next message. */
   private @Nullable ListKey key;
 
+  /** That of the latest key which this instance has removed. Not stored. */
+  private long removedVersion;
+
   private byte[] publicSignatureKey = new byte[0];
   private int keyRecordId = -1;
 
@@ -106,9 +109,14 @@ final class OwnedList {
   void removeKey() {
     if (key != null) {
       store.records.remove(keyRecordId);
+      removedVersion = key.version();
     }
     key = null;
     keyRecordId = -1;
+  }
+
+  long getRemovedVersion() {
+    return removedVersion;
   }
 
   @Nullable KeyHolder findHolder(long deviceId) {
