@@ -20,4 +20,8 @@ An export refuses a row with a contact's name, and `--new-people` says that it i
 **Rows with an invitation.** At first any row with a URI skipped the check. An independent test, by a model, showed two wrong recipients: a worker's own row for a second `Gita`,
 and an exported row whose contact was removed and whose name was used again. The node forgets a URI once it is used, so the export now adds the column `contact_id`, and only
 that exempts a row. Storing a hash of each invitation would also cover imported rows, but needs a field in every contact and in the API; such a row is refused if its name fits two.
-A row that 0.4.0 exported still goes to a new contact of the same name. Test: `RepeatedRowTest`.
+Test: `RepeatedRowTest`.
+
+**Rows that 0.4.0 exported** have an invitation and no ID. One is refused if a removed contact of its name is still blocked, as every connected one is by default.
+It still reaches a successor of the same name if the first contact never connected, was renamed or unblocked, or its conversation was deleted, which erases the name. The node then has nothing that shows two people.
+Comparing the row's URI with an open invitation would cover the days until the successor connects, for one request a row; it was not built.

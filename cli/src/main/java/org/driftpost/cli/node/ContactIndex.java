@@ -3,8 +3,10 @@ package org.driftpost.cli.node;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -22,8 +24,12 @@ final class ContactIndex {
 
   private final Map<String, JsonNode> contactsByKey = new HashMap<>();
   private final Map<String, List<String>> numberedNamesByKey = new HashMap<>();
+  private final Set<String> blockedKeys = new HashSet<>();
 
   ContactIndex(NodeSession node) {
+    for (JsonNode contact : node.execute(Route.LIST_BLOCKED_CONTACTS)) {
+      blockedKeys.add(ContactNames.getKey(contact.path("name").asText()));
+    }
     for (JsonNode contact : node.execute(Route.LIST_CONTACTS)) {
       String name = contact.path("name").asText();
       String key = ContactNames.getKey(name);
@@ -37,6 +43,11 @@ final class ContactIndex {
 
   @Nullable JsonNode findContact(String name) {
     return contactsByKey.get(ContactNames.getKey(name));
+  }
+
+  /** Returns whether a contact has {@code name}, and a removed, blocked one also had it. */
+  boolean isNameReused(String name) {
+    return findContact(name) != null && blockedKeys.contains(ContactNames.getKey(name));
   }
 
   String getContactId(String name) {

@@ -56,6 +56,12 @@ final class Recipients {
       }
       return;
     }
+    // Release 0.4.0 exported an invitation without the contact's ID.
+    if (!row.uri().isEmpty() && contacts.isNameReused(row.name())) {
+      throw new MalformedDataException(
+          "%s: '%s' is also the name of a removed contact, whose invitation this may be; delete the row, or empty its uri if it means the present contact"
+              .formatted(row.location(), row.name()));
+    }
     List<String> namesakes = contacts.listNamesakes(row.name());
     if (namesakes.size() > 1
         && !namesakes.stream().map(ContactNames::getKey).allMatch(keys::contains)) {

@@ -68,6 +68,24 @@ class RepeatedRowTest {
   }
 
   @Test
+  void rowOfRelease040DoesNotAddressTheSuccessorOfARemovedContact() throws Exception {
+    TestNode node = TestNode.create(root, "a");
+    TestNode.create(root, "Sita").establishWith(node);
+    // The node has forgotten the used URI, and that release wrote no contact ID.
+    Path ford = Files.writeString(root.resolve("ford.csv"), "name,uri\nSita,driftpost:used");
+    node.run("send", "--to-file=" + ford, "for Ford");
+    node.run("contact", "remove", "Sita");
+    Path ridge = exportRows(node, "Sita,Ridge");
+
+    node.checkFailure(1, "also the name of a removed contact", "send", "--to-file=" + ford, "x");
+
+    node.run("send", "--to-file=" + ridge, "for Ridge");
+    node.run("send", "--to-file=" + writeRows("Sita,Ridge"), "by name");
+    assertThat(node.listField("text", "outbox"))
+        .containsExactly("for Ford", "for Ridge", "by name");
+  }
+
+  @Test
   void importedRowThatFitsTwoContactsIsRefused() throws Exception {
     TestNode node = TestNode.create(root, "a");
     String uri = "";
