@@ -143,8 +143,10 @@ final class ConvergenceChecker {
    */
   private void expectSurvivingEnd(GroupModel group, GroupModel.Entry entry) {
     if (entry.member && entry.witnesses.isEmpty()) {
-      entry.witnesses.addAll(
-          new StoredRoster(group).listHoldersOfUnreturnedEnd(group.creator, entry.owner, phones));
+      new StoredRoster(group)
+          .listHoldersOfUnreturnedEnd(group.creator, entry.owner, phones).stream()
+              .filter(holder -> !group.reachesCreator(holder))
+              .forEach(entry.witnesses::add);
       entry.member = entry.witnesses.isEmpty();
       if (!entry.member) {
         context.log("%s must drop %s once an unreturned end arrives", group, entry.owner);
