@@ -12,4 +12,4 @@ Repeats remain: "switched off from t1 to t2" and "ran, and was rolled back to t1
 
 **Cost.** On that day, a lost receipt costs a re-send or leaves `unconfirmed`, where the vaccine was enough. A network with `receipts=0` keeps the fault.
 
-**Test.** `RestoreRepeatTest.vaccineOfALostMessageIsNoReceiptAfterARollback`.
+**Test.** `RestoreRepeatTest.vaccineOfALostMessageIsNoReceiptAfterARollback`. The two tests of a rollback in `OpenRestoreBugTest` are expected to fail.

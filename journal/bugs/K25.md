@@ -25,3 +25,5 @@ that contact seals only for the copy. So the sign always follows the last envelo
 Only a lease avoids step 1: the original would hand out nothing without a fresh word from the sender, which costs every message a round trip of hours or days.
 Everything else can be required, and `RunningOriginalTest` checks it in random histories of private, team and list messages: the two never hand out the same message; all that is written
 after the sender has heard from the copy is handed out by the copy alone; and the copy gets every message, at the latest by the resend of those reported as lost. 300 histories pass.
+
+`OpenRestoreBugTest.runningOriginalReceivesNothingAfterItsBackupIsRestored` shows what remains, and is expected to fail.

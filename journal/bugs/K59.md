@@ -10,4 +10,4 @@
 
 **Cost.** A record for each contact that was warned, with its latest 60 keys. A report that the contact had declined can come again.
 
-**Test.** `ReplacementReportTest.reportIsSentAgainAfterItsRecipientsRestore`.
+**Test.** `ReplacementReportTest.reportIsSentAgainAfterItsRecipientsRestore`. `OpenRestoreBugTest.blockAfterTheBackupSurvivesARestore` is expected to fail.

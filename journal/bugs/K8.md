@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `ExclusionTest.ownerThatHasLostAListEndsItsMemberships`.
+**Test.** `ExclusionTest.ownerThatHasLostAListEndsItsMemberships`. `OpenRestoreBugTest.listMemberAddedAfterTheBackupSurvivesARestore` is expected to fail.

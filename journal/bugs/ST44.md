@@ -12,4 +12,4 @@
 
 **Test.** `TeamMigrationTest.memberThatHadRemovedTheCreatorLearnsOfALaterRemoval` is expected to fail.
 
-**Outcome.** By [merge rule 9](../facts.md), the other members tell it of each removal and replaced phone, so it stops writing to those. It can learn of no addition ([the proof](../facts.md#what-no-node-can-know)), and the team shows `unanswered`. Test: `TeamMigrationTest.memberThatHadRemovedTheCreatorLearnsOfALaterRemoval`.
+**Outcome.** By [merge rule 9](../facts.md), the other members tell it of each removal and replaced phone, so it stops writing to those. It can learn of no addition ([the proof](../facts.md#what-no-node-can-know)), and the team shows `unanswered`. Test: `TeamMigrationTest.memberThatHadRemovedTheCreatorLearnsOfALaterRemoval`. `memberThatHadRemovedTheCreatorWritesToALaterMember` shows what remains, and is expected to fail.

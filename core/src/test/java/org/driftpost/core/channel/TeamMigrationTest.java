@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Alice's groups from the records of release 0.2.0. Ben has removed dawa, a member of "group".
@@ -217,6 +218,24 @@ class TeamMigrationTest extends GroupFixture {
     assertThat(describeConversation(ben, "group")).containsExactly("new", "not for dawa");
     assertThat(describeInbox(dawa)).isEmpty();
     assertThat(carol.getContact("group").problem()).isEqualTo(Contact.Problem.UNANSWERED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ST44: release 0.2.0 erased the only key that verifies the creator's additions",
+      withExceptions = AssertionError.class)
+  void memberThatHadRemovedTheCreatorWritesToALaterMember() {
+    readRecords("carol").eraseChannel("alice").loadInto(carol);
+    exchangeAll(3);
+    setMembers("dawa", "ben", "carol", "emil");
+    exchangeAll(3);
+    acceptGroup(emil);
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    carol.send("group", "new");
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(describeConversation(emil, "group")).containsExactly("new");
   }
 
   @Test

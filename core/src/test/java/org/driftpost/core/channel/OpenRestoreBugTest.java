@@ -1,0 +1,97 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The known issues of restores that lose data or answer wrongly. Each bug file has the proof. */
+class OpenRestoreBugTest extends GroupFixture {
+  private final TestEndpoint ben = addContact("ben");
+
+  @Test
+  @ExpectedToFail(
+      value = "K59: only the lost disk had the block",
+      withExceptions = AssertionError.class)
+  void blockAfterTheBackupSurvivesARestore() {
+    MemoryStorage backup = alice.storage.copy();
+    alice.getMessenger().removeContact("ben");
+    exchangeAll(RECEIPT_HOURS);
+
+    restore(alice, backup);
+    exchangeAll(RECEIPT_HOURS);
+    ben.send("alice", "from a blocked device");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(describeInbox(alice)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K8: only the lost disk knew whether it had removed the member again",
+      withExceptions = AssertionError.class)
+  void listMemberAddedAfterTheBackupSurvivesARestore() {
+    TestEndpoint cai = addContact("cai");
+    createGroup(true, "ben");
+    MemoryStorage backup = alice.storage.copy();
+    setMembers("ben", "cai");
+    exchangeAll(2);
+    acceptGroup(cai);
+    exchangeAll(RECEIPT_HOURS);
+
+    restore(alice, backup);
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(listMemberNames(alice)).containsExactly("ben", "cai");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K25: the original cannot know of its copy before the sender does",
+      withExceptions = AssertionError.class)
+  void runningOriginalReceivesNothingAfterItsBackupIsRestored() {
+    startCopy(alice);
+
+    ben.send("alice", "after the restore");
+    alice.fetch(ben.takeEnvelopes());
+
+    assertThat(alice.receiveTexts()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K11: a disk that was rolled back equals one that was switched off",
+      withExceptions = AssertionError.class)
+  void rollbackOfTheDiskRepeatsNoMessage() {
+    MemoryStorage image = alice.storage.copy();
+    ben.send("alice", "once");
+    List<byte[]> envelopes = ben.takeEnvelopes();
+    alice.fetch(envelopes);
+    List<String> textsBeforeRollback = alice.receiveTexts();
+
+    alice.storage = image;
+    alice.restart();
+    alice.fetch(envelopes);
+
+    assertThat(List.of(textsBeforeRollback, alice.receiveTexts()))
+        .containsExactly(List.of("once"), List.of());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K11: a disk that was rolled back equals one that was switched off",
+      withExceptions = AssertionError.class)
+  void rollbackOfTheDiskRevivesNoCancelledMessage() {
+    long messageId = alice.send("ben", "cancelled");
+    MemoryStorage image = alice.storage.copy();
+    alice.getMessenger().cancelMessage(messageId);
+
+    alice.storage = image;
+    alice.restart();
+    meetAll();
+
+    assertThat(ben.receiveAllTexts()).isEmpty();
+  }
+}
