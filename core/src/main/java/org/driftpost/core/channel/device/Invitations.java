@@ -169,6 +169,22 @@ public record Invitations(
     finish(invitation, PendingInvitation.State.SUCCEEDED);
   }
 
+  /**
+   * Stages the removal of each invitation that has the root key of its device. It has passed its
+   * keys on, and damage has revived its record; the two sessions would supersede each other.
+   */
+  public void removeRevived() {
+    for (PendingInvitation invitation : list()) {
+      byte[] rootKey = invitation.getSession().rootKey;
+      if (rootKey != null
+          && invitation.device != null
+          && Arrays.equals(rootKey, invitation.device.getSession().rootKey)) {
+        store.commitIfStagingIsFull();
+        remove(invitation);
+      }
+    }
+  }
+
   /** Stages the invitation's final state, without keys. */
   public void finish(PendingInvitation invitation, PendingInvitation.State state) {
     long secretHash = invitation.getSession().acceptedInvitationHash;

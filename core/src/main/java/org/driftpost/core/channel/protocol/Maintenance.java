@@ -44,6 +44,7 @@ public record Maintenance(
 
   /** Stages a reset of every session, for the new incarnation. It may commit in between. */
   public void handleRestore() {
+    invitations.removeRevived();
     long nowSeconds = clock.getNowSeconds();
     boolean searchesAtOnce = channels.getListening().size() <= MAX_SEARCHED_CHANNEL_COUNT;
     channels.list(Device.class).forEach(dispatcher::withdrawAll);
