@@ -195,4 +195,5 @@ The member went on showing the list as active. A creator that catches up now ask
 **The alarms' reserve** failed 3 of 1,500 storage seeds: its 4 kB had to fit in the same commit as the send, and took a quarter of the smallest store. It now needs only space in the store, and at most an eighth of it.
 
 **Damage that the parity does not repair** has become rare in the simulator. A trial deleted the parity with half of the damaged regions. Its failures are two documented outcomes that the checks do not model:
-a sent message whose contact's record is lost has no recipient's name, and a contact whose device's record is lost refuses a send. Modelling them needs two exemptions, so the trial is not part of the simulator.
+a sent message whose contact's record is lost has no recipient's name, and a contact whose device's record is lost refuses a send. Modelling them needs two exemptions, so they stay violations, in a kind of their own, `damage` ([ST71](bugs/ST71.md)).
+That kind makes every parity file unreadable, because a running node would otherwise write a new one from its memory. A second trial also found [ST72](bugs/ST72.md).

@@ -31,7 +31,7 @@ A repair undoes nothing, so the node does not treat it as a restore: no channel 
   A store without such a record, like most relays', keeps none.
 - **Crashes.** Two names alternate, and the old file goes only once the new one is synced. Recovery writes one before it deletes a retired segment.
 - **Erasure.** An old checkpoint and the remaining segments would give the XOR of an erased segment. So it is deleted with that segment, even if a full disk leaves no space for the next.
-- **Not covered:** two runs at once, and a missing file. Recovery then loses the records that they touch, so `LostContacts` stays.
+- **Not covered:** two runs at once, and a missing file. Recovery then loses the records that they touch, so `LostContacts` stays. [ST71](bugs/ST71.md) has what that loses.
 
 ## Measured
 

@@ -203,10 +203,12 @@ final class DeliveryChecker implements Device.Observer {
     if (message == null
         || message.refusal != null
         || message.recipient != device
-        || !message.sender.name.equals(received.from())
         || (message.id != 0 && message.id != received.id())
         || received.expirySeconds() != message.getExpirySeconds()) {
       throw new Violation("P3", "%s has message %s, never sent so", device, received.id());
+    }
+    if (!message.sender.name.equals(received.from())) {
+      throw new Violation("P3", "%s is listed under the name '%s'", message, received.from());
     }
     message.id = received.id();
     return message;

@@ -37,16 +37,19 @@ final class FaultPhase {
   private final boolean hasByzantinePeers;
   private final boolean hasDiskErrors;
   private final boolean hasCacheDamage;
+  private final boolean hasParityDamage;
   private final long maxWaitMillis;
 
   /** Of a clock fault, and of a data loss, in each step. */
   private final double faultProbability;
 
-  FaultPhase(SimulationContext context, Population population, boolean isDense) {
+  FaultPhase(SimulationContext context, Population population, Simulator.Kind kind) {
+    boolean isDense = kind == Simulator.Kind.DENSE;
     this.context = context;
     this.population = population;
     hasClockFaults = context.drawChance(isDense ? 0.9 : 0.35);
-    hasDataLoss = context.drawChance(isDense ? 0.6 : 0.3);
+    hasParityDamage = kind == Simulator.Kind.DAMAGE;
+    hasDataLoss = hasParityDamage || context.drawChance(isDense ? 0.6 : 0.3);
     faultProbability = isDense ? 0.3 : 0.15;
     hasByzantinePeers = context.drawChance(0.4);
     hasDiskErrors = context.drawChance(0.5);
@@ -219,6 +222,10 @@ final class FaultPhase {
       device.restoreFrom(backup);
     } else if (draw < 7 && !device.damaged && device.storage.damageRegion()) {
       context.recordEvent(Statistic.DAMAGED_REGIONS, "%s has a damaged region", device);
+      if (hasParityDamage) {
+        context.recordEvent(Statistic.DAMAGED_PARITIES, "%s has a damaged parity", device);
+        device.storage.damageParity();
+      }
       device.damaged = true;
       device.reportDataLoss(Device.DataLoss.DAMAGE);
     } else if (draw == 7) {

@@ -4,6 +4,7 @@ import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -21,6 +22,8 @@ final class FaultyStorage implements Storage {
     IO_ERROR
   }
 
+  private static final String PARITY_PREFIX = "parity-";
+
   final long capacityBytes;
   private final SimulationContext context;
   private final boolean canRunOutOfSpace;
@@ -29,6 +32,7 @@ final class FaultyStorage implements Storage {
   private @Nullable Fault scheduledFault;
   private int remainingOperationCount;
   private long limitBytes = Long.MAX_VALUE;
+  private boolean isParityDamaged;
 
   /** Set when a call fails on purpose. The device clears it. */
   boolean errorInjected;
@@ -48,6 +52,7 @@ final class FaultyStorage implements Storage {
     FaultyStorage copy = createEmpty();
     files.forEach((name, file) -> copy.files.put(name, file.copy()));
     copy.durableFiles.putAll(copy.files);
+    copy.isParityDamaged = isParityDamaged;
     return copy;
   }
 
@@ -97,6 +102,14 @@ final class FaultyStorage implements Storage {
         listFiles(false).stream().map(files::get).filter(file -> file.settledBytes > 0).toList();
     FaultyFile file = candidates.isEmpty() ? null : context.drawElement(candidates);
     return file != null && file.damagePrefix(file.settledBytes, context);
+  }
+
+  /**
+   * Makes every parity file read as zeros, also a later one: a running node would otherwise write a
+   * new checkpoint from its memory, and repair the log after all.
+   */
+  void damageParity() {
+    isParityDamaged = true;
   }
 
   /** Overwrites part of a cache file. Returns false if there is none. */
@@ -166,6 +179,9 @@ final class FaultyStorage implements Storage {
       throw new EOFException(name + " ends at " + bytes.length + ", before " + (position + length));
     }
     System.arraycopy(bytes, (int) position, target, offset, length);
+    if (isParityDamaged && name.startsWith(PARITY_PREFIX)) {
+      Arrays.fill(target, offset, offset + length, (byte) 0);
+    }
   }
 
   @Override

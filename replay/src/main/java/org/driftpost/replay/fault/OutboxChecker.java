@@ -30,9 +30,11 @@ record OutboxChecker(Device device, Map<String, Message> messagesByText)
       Message message = messagesByText.get(new String(sent.text(), UTF_8));
       if (message == null
           || message.sender != device
-          || !message.recipient.name.equals(sent.to())
           || (message.acknowledged && message.id != sent.id())) {
         throw new Violation("P1", "%s lists message %s, never sent so", device, sent.id());
+      }
+      if (!message.recipient.name.equals(sent.to())) {
+        throw new Violation("P1", "%s is listed under the name '%s'", message, sent.to());
       }
       if (message.refusal != null) {
         throw new Violation("P1", "%s was refused, but is in the outbox", message);

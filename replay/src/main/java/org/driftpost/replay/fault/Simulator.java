@@ -39,13 +39,19 @@ public final class Simulator {
      */
     DENSE,
     /** A conversation in which most messages are alarms, and their readers acknowledge some. */
-    ALARMS
+    ALARMS,
+    /**
+     * A storage run with data losses, in which damage also destroys the log's parity. Some of these
+     * runs fail: journal/bugs/ST71.md.
+     */
+    DAMAGE
   }
 
   public static final long FIRST_RESTORES_SEED = 1_000_000_000_000L;
   public static final long FIRST_EXTENDED_SEED = 2 * FIRST_RESTORES_SEED;
   public static final long FIRST_DENSE_SEED = 3 * FIRST_RESTORES_SEED;
   public static final long FIRST_ALARMS_SEED = 4 * FIRST_RESTORES_SEED;
+  public static final long FIRST_DAMAGE_SEED = 5 * FIRST_RESTORES_SEED;
 
   /** The totals of a set of runs, and why each failed seed failed. */
   public record Result(Map<Statistic, Long> statistics, SortedMap<Long, Throwable> failures) {}
@@ -91,8 +97,8 @@ public final class Simulator {
     SimulationContext context = new SimulationContext(seed, log);
     try {
       Kind kind = getKind(seed);
-      if (kind == Kind.STORAGE || (kind == Kind.DENSE && seed % 10 < 2)) {
-        runStorage(context, kind == Kind.DENSE);
+      if (kind == Kind.STORAGE || kind == Kind.DAMAGE || (kind == Kind.DENSE && seed % 10 < 2)) {
+        runStorage(context, kind);
       } else if (kind == Kind.KEYS) {
         new KeyRun(context).run();
       } else {
@@ -109,6 +115,9 @@ public final class Simulator {
   }
 
   private static Kind getKind(long seed) {
+    if (seed >= FIRST_DAMAGE_SEED) {
+      return Kind.DAMAGE;
+    }
     if (seed >= FIRST_DENSE_SEED) {
       return seed < FIRST_ALARMS_SEED ? Kind.DENSE : Kind.ALARMS;
     }
@@ -118,9 +127,9 @@ public final class Simulator {
     return seed % 10 < 5 ? Kind.STORAGE : seed % 10 < 9 ? Kind.CONVERSATION : Kind.KEYS;
   }
 
-  private static void runStorage(SimulationContext context, boolean isDense) {
+  private static void runStorage(SimulationContext context, Kind kind) {
     Population population = new Population(context);
-    new FaultPhase(context, population, isDense).run();
+    new FaultPhase(context, population, kind).run();
     new LivenessPhase(context, population).run();
     population.handoffChecker.countHandoffs();
   }

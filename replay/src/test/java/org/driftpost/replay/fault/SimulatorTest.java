@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulatorTest {
   /**
@@ -42,6 +43,7 @@ class SimulatorTest {
             case EXTENDED -> runSeeds(kind, Simulator.FIRST_EXTENDED_SEED, 60);
             case DENSE -> runSeeds(kind, Simulator.FIRST_DENSE_SEED, 30);
             case ALARMS -> runSeeds(kind, Simulator.FIRST_ALARMS_SEED, 30);
+            case DAMAGE -> runSeeds(kind, Simulator.FIRST_DAMAGE_SEED, 200);
             default -> runSeeds(kind, 1, 800);
           });
     }
@@ -55,11 +57,19 @@ class SimulatorTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = "DAMAGE", mode = EnumSource.Mode.EXCLUDE)
   void fixedSeedsBreakNoPromise(Simulator.Kind kind) throws InterruptedException {
     assertThat(getResult(kind).failures().entrySet())
         .map(failure -> Simulator.describeFailure(failure.getKey(), failure.getValue()))
         .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ST71: without the parity, damage can take a contact's name or a device's keys",
+      withExceptions = AssertionError.class)
+  void damageSeedsBreakNoPromise() throws InterruptedException {
+    fixedSeedsBreakNoPromise(Simulator.Kind.DAMAGE);
   }
 
   @ParameterizedTest
