@@ -29,6 +29,9 @@ unless that hello proves `resident`; a resident is offered the new envelopes any
 | Bytes written per phone and day | 2.543 MB | 2.549 MB |
 | CPU per encounter | 4.25 ms | 4.37 ms |
 
+On the first day, the state logs had 254 commits for each phone before the fix, and 256 with it. The first guess, an fsync before every hello except on a known `resident` link, had 392.
+Each commit is an fsync; the counts include the 6 relays.
+
 A `worker` link that stays up, as on Wi-Fi, has one more fsync in each idle round: 78 an hour instead of 19. An idle `resident` link keeps its 26.
 In virtual time, which has no fsync, the delay between two contacts is unchanged; on a real `worker` link it grows by one fsync on each side, and the two overlap.
 
