@@ -33,6 +33,11 @@ final class TestedAddresses {
 
   private int valueCount;
 
+  // The buffers of a page's search.
+  private int[] pageIndexes = {};
+  private int[] entries = {};
+  private long[] loadedLinks = {};
+
   void clear() {
     addresses.elementsCount = 0;
     valueCount = 0;
@@ -88,16 +93,18 @@ final class TestedAddresses {
    * the order of the page, and then by descending position.
    */
   void forEachMatch(int[] pageValues, IntConsumer handler) {
-    int[] pageIndexes = new int[pageValues.length];
-    int[] entries = new int[pageValues.length];
-    for (int i = 0; i < entries.length; i++) {
+    if (entries.length < pageValues.length) {
+      pageIndexes = new int[pageValues.length];
+      entries = new int[pageValues.length];
+      loadedLinks = new long[pageValues.length];
+    }
+    for (int i = 0; i < pageValues.length; i++) {
       pageIndexes[i] = i;
       entries[i] = heads[pageValues[i] & (heads.length - 1)];
     }
     LongArrayList matches = new LongArrayList();
     // All chains advance together, so that their cache misses overlap. Entry 0 links to itself.
-    long[] loadedLinks = new long[entries.length];
-    for (int count = entries.length; count > 0; ) {
+    for (int count = pageValues.length; count > 0; ) {
       for (int i = 0; i < count; i++) {
         loadedLinks[i] = links[entries[i]];
       }

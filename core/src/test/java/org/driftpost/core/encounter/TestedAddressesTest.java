@@ -29,6 +29,9 @@ class TestedAddressesTest {
     tested.addresses.add(addresses);
     tested.addValues(salt, VALUE_BITS);
 
+    // A longer page leaves its entries in the buffers.
+    tested.forEachMatch(Arrays.copyOf(values, 300), position -> {});
+
     List<Integer> actual = new ArrayList<>();
     tested.forEachMatch(pageValues, actual::add);
 
