@@ -21,13 +21,18 @@
     <module>operator</module>
     <module>replay</module>
     <module>cli</module>
+    <module>tools</module>
   </modules>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- One test JVM for every 4 cores, and at least one: a test may start daemons or a browser. -->
-    <forkCount>0.25C</forkCount>
+    <!-- Test JVMs per core, and at least one: a test may start daemons or a browser. -->
+    <forkCount>0.4C</forkCount>
+    <!-- The optimizing JIT compiler would double the tests' CPU time (journal/test-time.md).
+         Pass -Dtest.compiler.level=4 to measure speed in a test. -->
+    <test.compiler.level>1</test.compiler.level>
+    <argLine>-XX:TieredStopAtLevel=${test.compiler.level} -XX:ReservedCodeCacheSize=240m -XX:+UseParallelGC -XX:ParallelGCThreads=4</argLine>
     <jmh.version>1.37</jmh.version>
   </properties>
 
@@ -132,10 +137,13 @@
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <properties>
-            <!-- Parallel JVMs would corrupt one jqwik database. A failure prints its seed. -->
+            <!-- Parallel JVMs would corrupt one jqwik database. A failure prints its seed.
+                 Only the tests of a class with @Execution(CONCURRENT) share a JVM's threads. -->
             <configurationParameters>
               jqwik.database =
               jqwik.reporting.onlyfailures = true
+              junit.jupiter.execution.parallel.enabled = true
+              junit.jupiter.execution.parallel.config.dynamic.factor = 0.5
             </configurationParameters>
           </properties>
         </configuration>

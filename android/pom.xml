@@ -9,6 +9,8 @@
   <artifactId>driftpost-android</artifactId>
 
   <properties>
+    <!-- Each JVM loads and instruments the Android framework. -->
+    <forkCount>0.25C</forkCount>
     <framework.version>15-robolectric-14663667-2</framework.version>
     <tools.directory>${project.build.directory}/tools</tools.directory>
   </properties>

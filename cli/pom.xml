@@ -169,61 +169,12 @@
           </execution>
         </executions>
       </plugin>
-      <!-- Real daemons under faults, from the packaged jar (docs/fault-tests.md). -->
+      <!-- The packages with the longest tests, replay and page, start first. -->
       <plugin>
-        <groupId>org.codehaus.mojo</groupId>
-        <artifactId>exec-maven-plugin</artifactId>
-        <version>3.6.4</version>
-        <executions>
-          <execution>
-            <id>fault-test</id>
-            <phase>integration-test</phase>
-            <goals>
-              <goal>exec</goal>
-            </goals>
-            <configuration>
-              <executable>${project.basedir}/../tools/fault-test/run-short-test</executable>
-              <skip>${skipTests}</skip>
-            </configuration>
-          </execution>
-          <execution>
-            <id>relay-jar-test</id>
-            <phase>integration-test</phase>
-            <goals>
-              <goal>exec</goal>
-            </goals>
-            <configuration>
-              <executable>${project.basedir}/../packaging/check-relay-jar</executable>
-              <arguments>
-                <argument>${project.build.directory}/driftpost-relay.jar</argument>
-              </arguments>
-              <skip>${skipTests}</skip>
-            </configuration>
-          </execution>
-          <!-- A second implementation of docs/protocol.md against real daemons. -->
-          <execution>
-            <id>conformance-test</id>
-            <phase>integration-test</phase>
-            <goals>
-              <goal>exec</goal>
-            </goals>
-            <configuration>
-              <executable>${project.basedir}/../tools/conformance/run-tests</executable>
-              <skip>${skipTests}</skip>
-            </configuration>
-          </execution>
-          <execution>
-            <id>bridge-test</id>
-            <phase>integration-test</phase>
-            <goals>
-              <goal>exec</goal>
-            </goals>
-            <configuration>
-              <executable>${project.basedir}/../tools/bridge-test/run-tests</executable>
-              <skip>${skipTests}</skip>
-            </configuration>
-          </execution>
-        </executions>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <runOrder>reversealphabetical</runOrder>
+        </configuration>
       </plugin>
     </plugins>
   </build>
@@ -253,6 +204,7 @@
           <plugin>
             <groupId>org.codehaus.mojo</groupId>
             <artifactId>exec-maven-plugin</artifactId>
+            <version>3.6.4</version>
             <executions>
               <execution>
                 <id>stage-package-files</id>

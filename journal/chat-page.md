@@ -18,7 +18,7 @@ draft twice after a hang. It also has to run in the WebView of a phone that has 
 ## Speed
 
 ```sh
-mvn -Dquick -pl cli -am test -Dtest=ChatPageBenchmark
+mvn -Dquick -pl cli -am test -Dtest.compiler.level=4 -Dtest=ChatPageBenchmark
 ```
 
 Headless Chromium at 360 x 640 with its CPU slowed 4 times, over HTTP, on an AMD EPYC with 32 cores at a load average of about 30. All messages are in one conversation.

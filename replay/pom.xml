@@ -8,6 +8,11 @@
   </parent>
   <artifactId>driftpost-replay</artifactId>
 
+  <properties>
+    <!-- These tests run long enough for the optimizing JIT compiler to save CPU time. -->
+    <test.compiler.level>4</test.compiler.level>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.driftpost</groupId>

@@ -13,6 +13,8 @@ import org.driftpost.core.channel.api.SentMessage;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @ParameterizedClass
 @ValueSource(strings = {"0.3.0", "0.4.0"})
+@Execution(ExecutionMode.CONCURRENT)
 class PendingDataTest {
   private static final Map<String, List<String>> ROUTES_BY_RECIPIENT =
       Map.of(

@@ -19,10 +19,13 @@ import org.driftpost.core.network.Setting;
 import org.driftpost.host.api.StatedPosition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Opens the data that each release stored. If this fails, fix the code, never the fixtures. */
+@Execution(ExecutionMode.CONCURRENT)
 class StoredDataTest {
   @TempDir Path root;
 

@@ -35,11 +35,14 @@ import org.driftpost.operator.directory.RelayEntry;
 import org.driftpost.operator.plan.RelayRow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An old or partial copy of the operator's directory catches up, or signs only when told to. */
+@Execution(ExecutionMode.CONCURRENT)
 class DirectoryRestoreTest {
   private static final String MILL_ROW = "Mill,-3.345,36.8,150\n";
 

@@ -15,7 +15,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Times the page on a usual and on a large phone, with the browser's CPU slowed. Only {@code
- * -Dtest=ChatPageBenchmark} runs it. All messages are in one conversation, which is the worst case.
+ * -Dtest.compiler.level=4 -Dtest=ChatPageBenchmark} runs it. All messages are in one conversation,
+ * which is the worst case.
  */
 class ChatPageBenchmark extends PageFixture {
   private static final int CPU_SLOWDOWN = 4;

@@ -19,7 +19,10 @@ import org.driftpost.cli.node.TestNode;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
+@Execution(ExecutionMode.CONCURRENT)
 class NetworkForecastCommandTest {
   /** Halves the CPU time of a forecast whose links do not matter to the test. */
   private static final String CHEAP_LINKS = "--links=lora-default";

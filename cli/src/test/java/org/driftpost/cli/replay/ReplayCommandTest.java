@@ -21,8 +21,11 @@ import org.driftpost.cli.Main;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Every way to run one scenario must give the deliveries.csv of a run on one thread. */
+@Execution(ExecutionMode.CONCURRENT)
 class ReplayCommandTest {
   private static final int PHONE_COUNT = 14;
   private static final int DURATION_SECONDS = 10 * 3600;
@@ -244,19 +247,23 @@ class ReplayCommandTest {
     return new ObjectMapper().readTree(directory.resolve("report.json").toFile());
   }
 
-  /** Kills one of the worker processes that the replay in this JVM has started. */
-  private static void killWorker() {
-    // The page tests' chromedriver is also a child of this JVM.
+  /** Kills one of the worker processes that this test's replay has started. */
+  private void killWorker() {
     List<ProcessHandle> workers =
-        ProcessHandle.current().children().filter(ReplayCommandTest::isWorker).toList();
+        ProcessHandle.current().children().filter(this::isWorker).toList();
     assertThat(workers).hasSize(3);
     workers.get(0).destroyForcibly();
     workers.get(0).onExit().join();
   }
 
-  /** Linux truncates the arguments of a long class path, so this checks only the executable. */
-  private static boolean isWorker(ProcessHandle process) {
-    return process.info().command().equals(ProcessHandle.current().info().command());
+  /** Reads /proc, because {@link ProcessHandle#info} truncates a long class path. */
+  private boolean isWorker(ProcessHandle process) {
+    try {
+      return Files.readString(Path.of("/proc/" + process.pid(), "cmdline"))
+          .contains("--work-dir=" + output.resolve("workers"));
+    } catch (IOException processExited) {
+      return false;
+    }
   }
 
   private static int runReplay(Path output, Consumer<String> noticeListener, String... options) {

@@ -23,6 +23,8 @@ import org.driftpost.core.testing.IncompressibleText;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -32,6 +34,7 @@ import picocli.CommandLine;
  * Runs each option that changes a replay's result. Four villages lie in a row, in two areas. Phone
  * 0 commutes through them once a day, phone 1 moves to the last, and nobody else travels.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class ReplayOptionsTest {
   private static final int VILLAGE_COUNT = 4;
   private static final int PHONE_COUNT = 4 * VILLAGE_COUNT;
@@ -75,8 +78,9 @@ class ReplayOptionsTest {
           "--resume");
 
   @TempDir static Path scenario;
-  @TempDir static Path output;
   private static JsonNode defaultReport;
+
+  @TempDir Path output;
 
   private record OptionCase(String options, Consumer<JsonNode> check) {
     @Override
@@ -86,12 +90,12 @@ class ReplayOptionsTest {
   }
 
   @BeforeAll
-  static void replayWithDefaults() throws IOException {
+  static void replayWithDefaults(@TempDir Path output) throws IOException {
     writeScenario(scenario, MOVER_VILLAGES);
     Files.writeString(scenario.resolve("english.txt"), "Please send water and food to the school.");
     String unknown = IncompressibleText.createString(230);
     Files.write(scenario.resolve("unknown.txt"), List.of(unknown, unknown + "."));
-    defaultReport = runReplay("--hardware=scenario");
+    defaultReport = runReplay(scenario, output, "--hardware=scenario");
   }
 
   static Stream<OptionCase> listCases() {
@@ -233,8 +237,8 @@ class ReplayOptionsTest {
   void courierCarriesOutOfAZoneThatDoesNotAdjoinItsHome(@TempDir Path directory)
       throws IOException {
     writeScenario(directory, DIRECT_MOVER_VILLAGES);
-    JsonNode workerReport = runReplay(directory, "--couriers=0");
-    JsonNode courierReport = runReplay(directory, "--couriers=0.13");
+    JsonNode workerReport = runReplay(directory, output, "--couriers=0");
+    JsonNode courierReport = runReplay(directory, output, "--couriers=0.13");
 
     assertThat(workerReport.at(DELIVERED).asDouble()).isGreaterThan(0.6);
     assertThat(courierReport.at(DELIVERED).asDouble()).isGreaterThan(1 - SHARE_TOLERANCE);
@@ -248,7 +252,7 @@ class ReplayOptionsTest {
   void appDeliversWithoutTheKeyOfOneZone(@TempDir Path directory) throws IOException {
     writeScenario(directory, DIRECT_MOVER_VILLAGES);
 
-    assertThat(runReplay(directory, "--hardware=android").at(DELIVERED).asDouble())
+    assertThat(runReplay(directory, output, "--hardware=android").at(DELIVERED).asDouble())
         .isGreaterThan(0.7);
   }
 
@@ -256,9 +260,10 @@ class ReplayOptionsTest {
   @ExpectedToFail(value = "the commuter lacks a zone's key", withExceptions = AssertionError.class)
   void handshakesFinishWithoutTheKeyOfOneZone(@TempDir Path directory) throws IOException {
     writeScenario(directory, DIRECT_MOVER_VILLAGES);
-    double expectedShare = runReplay(directory, "--hardware=scenario").at(DELIVERED).asDouble();
+    double expectedShare =
+        runReplay(directory, output, "--hardware=scenario").at(DELIVERED).asDouble();
 
-    assertThat(runReplay(directory, "--invited-channels=1").at(DELIVERED).asDouble())
+    assertThat(runReplay(directory, output, "--invited-channels=1").at(DELIVERED).asDouble())
         .isCloseTo(expectedShare, within(SHARE_TOLERANCE));
   }
 
@@ -320,12 +325,12 @@ class ReplayOptionsTest {
         .isGreaterThan(factor * defaultReport.requiredAt(pointer).asDouble());
   }
 
-  private static JsonNode runReplay(String options) {
-    return runReplay(scenario, options);
+  private JsonNode runReplay(String options) {
+    return runReplay(scenario, output, options);
   }
 
   /** Returns report.json of a run without a violation, in which each village is a zone. */
-  private static JsonNode runReplay(Path directory, String options) {
+  private static JsonNode runReplay(Path directory, Path output, String options) {
     List<String> arguments =
         new ArrayList<>(List.of("replay", directory.toString(), "--out=" + output));
     arguments.addAll(List.of("--threads=2", "--set=min_zone_population=1"));

@@ -16,6 +16,8 @@ import org.driftpost.core.channel.api.Office;
 import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -25,6 +27,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * the sheet says. The system properties {@code office.firstSeed} and {@code office.seedCount}
  * select other histories.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class OfficeConvergenceTest extends OfficeFixture {
   private static final int WORKER_COUNT = 5;
   private static final int STEP_COUNT = 40;

@@ -29,6 +29,8 @@ import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
@@ -39,6 +41,7 @@ import org.junitpioneer.jupiter.params.IntRangeSource;
  * Copies one state of a store directory over another with real tools, which delete no file. A
  * directory must open with the last copy, or be refused unchanged and offer that copy as whole.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class OverwrittenStoreTest {
   private static final int SEED_COUNT = 2;
   private static final String REPLACE_SCRIPT = "rm -r $2; cp -a $1 $2";

@@ -31,8 +31,11 @@ import org.driftpost.replay.scenario.ScenarioNetwork;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Checks that the attacks still understand the wire format: they must reach their controls. */
+@Execution(ExecutionMode.CONCURRENT)
 class AdversaryReplayTest {
   private static final int PHONE_COUNT = 200;
 

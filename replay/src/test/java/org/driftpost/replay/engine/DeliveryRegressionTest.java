@@ -2,11 +2,11 @@ package org.driftpost.replay.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -51,20 +51,17 @@ class DeliveryRegressionTest {
   @TempDir Path directory;
 
   @Test
-  void deliveryAndAirtimeStayNearTheirRecordedFigures() throws IOException, InterruptedException {
+  void deliveryAndAirtimeStayNearTheirRecordedFigures() throws IOException {
     Scenario scenario = createScenario();
     NetworkFile network =
         ScenarioNetwork.create(scenario, Design.ZONED, Map.of(Setting.MIN_ZONE_POPULATION, 1.0));
     assertThat(network.getZoneMap().getZoneCount()).isEqualTo(6);
 
-    List<JsonNode> reports = new ArrayList<>();
-    for (int seed = 1; seed <= SEED_COUNT; seed++) {
-      ReplayResult result =
-          new LocalReplay(2, 256 << 20, directory, ProgressListener.NONE)
-              .run(scenario, RunSettings.create(scenario, network, seed), EncounterHook.NONE);
-      assertThat(result.getViolationTexts()).isEmpty();
-      reports.add(ReportWriter.createReport(scenario, result));
-    }
+    List<JsonNode> reports =
+        IntStream.rangeClosed(1, SEED_COUNT)
+            .parallel()
+            .mapToObj(seed -> replayScenario(scenario, network, seed))
+            .toList();
 
     SoftAssertions.assertSoftly(
         softly -> {
@@ -79,6 +76,15 @@ class DeliveryRegressionTest {
               .as("radio airtime")
               .isCloseTo(EXPECTED_RADIO_SECONDS, within(RADIO_TOLERANCE_SECONDS));
         });
+  }
+
+  private JsonNode replayScenario(Scenario scenario, NetworkFile network, int seed) {
+    LocalReplay replay = new LocalReplay(2, 256 << 20, directory, ProgressListener.NONE);
+    RunSettings settings = RunSettings.create(scenario, network, seed);
+    ReplayResult result =
+        assertDoesNotThrow(() -> replay.run(scenario, settings, EncounterHook.NONE));
+    assertThat(result.getViolationTexts()).isEmpty();
+    return ReportWriter.createReport(scenario, result);
   }
 
   private static double computeMean(List<JsonNode> reports, String pointer) {

@@ -29,6 +29,8 @@ class SimulatorTest {
           Statistic.EXEMPT_DELAYED_A_DAY_AFTER_A_RESTORE,
           Statistic.EXEMPT_NOT_HANDED_OUT_UNDER_A_WRONG_CLOCK);
 
+  private static final int THREAD_COUNT =
+      Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
   private static final Set<Simulator.Kind> ALL_KINDS = EnumSet.allOf(Simulator.Kind.class);
   private static final Map<Simulator.Kind, Simulator.Result> RESULTS =
       new EnumMap<>(Simulator.Kind.class);
@@ -51,7 +53,12 @@ class SimulatorTest {
   private static Simulator.Result runSeeds(Simulator.Kind kind, long firstSeed, int seedCount)
       throws InterruptedException {
     return Simulator.runSeeds(
-        firstSeed, firstSeed + seedCount - 1, Set.of(kind), 2, null, (seed, failure) -> {});
+        firstSeed,
+        firstSeed + seedCount - 1,
+        Set.of(kind),
+        THREAD_COUNT,
+        null,
+        (seed, failure) -> {});
   }
 
   @ParameterizedTest

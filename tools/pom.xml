@@ -1,0 +1,89 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.driftpost</groupId>
+    <artifactId>driftpost-parent</artifactId>
+    <version>0.5.0</version>
+  </parent>
+  <artifactId>driftpost-tools</artifactId>
+  <packaging>pom</packaging>
+  <description>Tests of the packaged jars. A parallel build runs them beside the app's.</description>
+
+  <dependencies>
+    <!-- Only orders the build: the tests start its jars. -->
+    <dependency>
+      <groupId>org.driftpost</groupId>
+      <artifactId>driftpost-cli</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <version>3.6.4</version>
+        <configuration>
+          <skip>${skipTests}</skip>
+        </configuration>
+        <executions>
+          <!-- Real daemons under faults (docs/fault-tests.md). -->
+          <execution>
+            <id>fault-test</id>
+            <phase>integration-test</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>${project.basedir}/fault-test/run-short-test</executable>
+            </configuration>
+          </execution>
+          <execution>
+            <id>relay-jar-test</id>
+            <phase>integration-test</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>${project.basedir}/../packaging/check-relay-jar</executable>
+              <arguments>
+                <argument>${project.basedir}/../cli/target/driftpost-relay.jar</argument>
+              </arguments>
+            </configuration>
+          </execution>
+          <!-- A second implementation of docs/protocol.md against real daemons. -->
+          <execution>
+            <id>conformance-test</id>
+            <phase>integration-test</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>${project.basedir}/conformance/run-tests</executable>
+            </configuration>
+          </execution>
+          <execution>
+            <id>bridge-test</id>
+            <phase>integration-test</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>${project.basedir}/bridge-test/run-tests</executable>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+</project>
