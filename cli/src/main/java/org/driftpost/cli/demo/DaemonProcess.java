@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.driftpost.cli.Main;
 import org.driftpost.daemon.api.NodeClient;
@@ -25,6 +26,9 @@ public final class DaemonProcess implements AutoCloseable {
   private final DataDirectory directory;
   private final Path logFile;
   private final Process process;
+
+  /** After the exit, {@link Process#onExit} would wait for any process that reuses the ID. */
+  private final CompletableFuture<Process> exit;
 
   /** Starts {@code driftpost run}, without waiting for it. Its output goes to {@code logFile}. */
   public DaemonProcess(Path dataDirectory, Path logFile, String... runOptions) throws IOException {
@@ -44,6 +48,7 @@ public final class DaemonProcess implements AutoCloseable {
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
             .start();
+    exit = process.onExit();
   }
 
   public DataDirectory getDirectory() {
@@ -97,7 +102,8 @@ public final class DaemonProcess implements AutoCloseable {
 
   /** Sends SIGKILL, and waits for the process to end. */
   public void kill() {
-    process.destroyForcibly().onExit().join();
+    process.destroyForcibly();
+    exit.join();
   }
 
   /** Sends SIGTERM, without waiting. */
@@ -108,7 +114,7 @@ public final class DaemonProcess implements AutoCloseable {
   @Override
   public void close() {
     requestStop();
-    process.onExit().completeOnTimeout(process, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    exit.copy().completeOnTimeout(process, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
     kill();
   }
 

@@ -44,6 +44,7 @@ public final class LocalWorkers implements AutoCloseable {
   @Override
   public void close() {
     processes.forEach(Process::destroyForcibly);
-    processes.forEach(process -> process.onExit().join());
+    // For a worker that ended earlier, onExit would wait for any process that reuses its ID.
+    processes.stream().filter(Process::isAlive).forEach(process -> process.onExit().join());
   }
 }
