@@ -27,7 +27,7 @@ final class AdversaryOptions {
   private @Nullable AdversaryKeys keys;
 
   @Option(
-      names = {"--adversary-relays", "--adversary-boxes"},
+      names = "--adversary-relays",
       paramLabel = "passive|active",
       description =
           "Run only one of the two replays. With active, the delivery figures are those under attack.")
