@@ -32,7 +32,7 @@
     <!-- The optimizing JIT compiler would double the tests' CPU time (journal/test-time.md).
          Pass -Dtest.compiler.level=4 to measure speed in a test. -->
     <test.compiler.level>1</test.compiler.level>
-    <argLine>-XX:TieredStopAtLevel=${test.compiler.level} -XX:ReservedCodeCacheSize=240m -XX:+UseParallelGC -XX:ParallelGCThreads=4</argLine>
+    <argLine>-XX:TieredStopAtLevel=${test.compiler.level} -XX:ReservedCodeCacheSize=240m -XX:+UseParallelGC -XX:ParallelGCThreads=4 -XX:MaxNewSize=600m</argLine>
     <jmh.version>1.37</jmh.version>
   </properties>
 

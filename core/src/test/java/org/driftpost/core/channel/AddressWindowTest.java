@@ -13,12 +13,15 @@ import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.envelope.Envelope;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A recipient with 400 channels recognizes the envelopes that follow a long run of missing ones.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class AddressWindowTest extends GroupFixture {
   private static final int RUN_COUNT = 1000;
 

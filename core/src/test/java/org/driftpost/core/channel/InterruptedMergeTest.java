@@ -12,10 +12,13 @@ import org.driftpost.core.testing.IncompressibleText;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kills a node at each disk operation of a confirmation that merges two contacts. */
+@Execution(ExecutionMode.CONCURRENT)
 class InterruptedMergeTest extends GroupFixture {
   private static final String PADDING = IncompressibleText.createString(200);
 

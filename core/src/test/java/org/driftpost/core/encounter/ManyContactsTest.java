@@ -15,10 +15,13 @@ import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** An office fetches its messages from a carrier whose copies are too light to be offered. */
+@Execution(ExecutionMode.CONCURRENT)
 class ManyContactsTest {
   private static final LinkProperties BLE = new LinkProperties(LinkKind.BLE, 490, 22_000);
   private static final int FAR_SITE = 5;

@@ -15,11 +15,14 @@ import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A phone meets a peer with new, rare copies every half hour for two days. */
+@Execution(ExecutionMode.CONCURRENT)
 class UsageLimitsTest {
   private static final int DAY_COUNT = 2;
   private static final int ENCOUNTERS_PER_DAY = 48;
