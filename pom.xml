@@ -138,12 +138,14 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <properties>
             <!-- Parallel JVMs would corrupt one jqwik database. A failure prints its seed.
-                 Only the tests of a class with @Execution(CONCURRENT) share a JVM's threads. -->
+                 A class with @Execution(CONCURRENT) runs its tests on several threads. Their factor
+                 equals forkCount: a sole JVM gets all classes at once, and must not overlap them. -->
             <configurationParameters>
               jqwik.database =
               jqwik.reporting.onlyfailures = true
               junit.jupiter.execution.parallel.enabled = true
-              junit.jupiter.execution.parallel.config.dynamic.factor = 0.5
+              junit.jupiter.execution.parallel.config.dynamic.factor = 0.4
+              junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor = 1
             </configurationParameters>
           </properties>
         </configuration>

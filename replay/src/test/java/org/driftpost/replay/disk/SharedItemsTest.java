@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.envelope.Envelope;
@@ -53,12 +55,10 @@ class SharedItemsTest {
   @ValueSource(longs = {0, Long.MAX_VALUE})
   void concurrentDisksReadWhatTheyAppendedAfterAnyTruncation(long memoryBytes) throws IOException {
     try (ChunkPool pool = new ChunkPool(memoryBytes, directory)) {
-      IntStream.range(0, 9)
-          .parallel()
-          .forEach(
-              seed ->
-                  compareWithArray(
-                      pool, FILE_NAMES.get(seed % FILE_NAMES.size()), new Random(seed)));
+      runConcurrently(
+          9,
+          seed ->
+              compareWithArray(pool, FILE_NAMES.get(seed % FILE_NAMES.size()), new Random(seed)));
     }
   }
 
@@ -84,17 +84,16 @@ class SharedItemsTest {
     SharedItems items = new SharedItems();
     List<byte[]> envelopes =
         IntStream.range(0, 8).mapToObj(i -> createEnvelope(i * Envelope.SIZE_CLASS_COUNT)).toList();
-    IntStream.range(0, 400_000)
-        .parallel()
-        .forEach(
-            step -> {
-              byte[] envelope = envelopes.get(step % envelopes.size());
-              int reference = items.acquire(envelope, 0, envelope.length);
-              byte[] copy = new byte[envelope.length];
-              items.read(reference, 0, copy, 0, copy.length);
-              items.release(reference);
-              assertThat(Arrays.mismatch(copy, envelope)).isEqualTo(-1);
-            });
+    runConcurrently(
+        400_000,
+        step -> {
+          byte[] envelope = envelopes.get(step % envelopes.size());
+          int reference = items.acquire(envelope, 0, envelope.length);
+          byte[] copy = new byte[envelope.length];
+          items.read(reference, 0, copy, 0, copy.length);
+          items.release(reference);
+          assertThat(Arrays.mismatch(copy, envelope)).isEqualTo(-1);
+        });
   }
 
   @Test
@@ -124,6 +123,11 @@ class SharedItemsTest {
 
       assertThat(pool.spill.getUsedBytes()).isZero();
     }
+  }
+
+  /** Uses the common pool, because JUnit's has only one thread on a small machine. */
+  private static void runConcurrently(int count, IntConsumer action) {
+    CompletableFuture.runAsync(() -> IntStream.range(0, count).parallel().forEach(action)).join();
   }
 
   private static long getUsedBytes(ChunkPool pool) {
