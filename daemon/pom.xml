@@ -8,6 +8,11 @@
   </parent>
   <artifactId>driftpost-daemon</artifactId>
 
+  <properties>
+    <!-- The radio simulations run long enough for the optimizing JIT compiler to save CPU time. -->
+    <test.compiler.level>4</test.compiler.level>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.driftpost</groupId>

@@ -60,7 +60,7 @@ class DeliveryRegressionTest {
     List<JsonNode> reports =
         IntStream.rangeClosed(1, SEED_COUNT)
             .parallel()
-            .mapToObj(seed -> replayScenario(scenario, network, seed))
+            .mapToObj(seed -> assertDoesNotThrow(() -> replayScenario(scenario, network, seed)))
             .toList();
 
     SoftAssertions.assertSoftly(
@@ -78,11 +78,11 @@ class DeliveryRegressionTest {
         });
   }
 
-  private JsonNode replayScenario(Scenario scenario, NetworkFile network, int seed) {
-    LocalReplay replay = new LocalReplay(2, 256 << 20, directory, ProgressListener.NONE);
-    RunSettings settings = RunSettings.create(scenario, network, seed);
+  private JsonNode replayScenario(Scenario scenario, NetworkFile network, int seed)
+      throws IOException, InterruptedException {
     ReplayResult result =
-        assertDoesNotThrow(() -> replay.run(scenario, settings, EncounterHook.NONE));
+        new LocalReplay(2, 256 << 20, directory, ProgressListener.NONE)
+            .run(scenario, RunSettings.create(scenario, network, seed), EncounterHook.NONE);
     assertThat(result.getViolationTexts()).isEmpty();
     return ReportWriter.createReport(scenario, result);
   }
