@@ -91,9 +91,7 @@ final class Exchange implements Link.Handler {
     timer.handleRoundStarted(linkClock.getMonotonicMillis(), hasChanged());
     lapsed |= host.hasStayLapsed();
     getSession().deliveries().flush();
-    host.prepareRound();
-    seenChangeCount = node.receiver().getChangeCount();
-    seenOwnerChangeCount = node.receiver().getOwnerChangeCount();
+    host.runCarrierTasks();
     roundNumber++;
     pendingProof = getSession().createProof();
     byte[] codes =
@@ -167,8 +165,14 @@ final class Exchange implements Link.Handler {
   /** Returns whether the owner's daily limit is used up, and the owner has written nothing new. */
   private boolean isPaused() {
     return round instanceof PhoneRound phoneRound
-        && seenOwnerChangeCount == node.receiver().getOwnerChangeCount()
+        && !hasOwnerWrittenFor(phoneRound)
         && phoneRound.isAirtimeExhausted();
+  }
+
+  /** A round for a message that the peer cannot take would only show when the owner writes. */
+  private boolean hasOwnerWrittenFor(PhoneRound phoneRound) {
+    return seenOwnerChangeCount != node.receiver().getOwnerChangeCount()
+        && phoneRound.mayTakeOwnMessage();
   }
 
   /** Returns whether a record since the last call may make the peer end the encounter. */
@@ -287,6 +291,8 @@ final class Exchange implements Link.Handler {
       }
     }
     round = lapsed ? Round.EMPTY : createRound(proof, hello);
+    seenChangeCount = node.receiver().getChangeCount();
+    seenOwnerChangeCount = node.receiver().getOwnerChangeCount();
     // The peer's records follow its hello, so a round that this side has offered cannot wait.
     suspended &= !hasProvedPeer();
     pendingProof = null;
@@ -315,7 +321,7 @@ final class Exchange implements Link.Handler {
   /** The timer ignores what the peer may not see, since an early round shows a change. */
   private boolean hasChanged() {
     if (round instanceof PhoneRound phoneRound && !phoneRound.isPeerTrusted()) {
-      return seenOwnerChangeCount != node.receiver().getOwnerChangeCount();
+      return hasOwnerWrittenFor(phoneRound);
     }
     return (hasProvedPeer() || node.role() == Role.RELAY)
         && seenChangeCount != node.receiver().getChangeCount();
