@@ -21,6 +21,8 @@ import org.driftpost.core.model.StorageException;
 import org.driftpost.core.testing.MemoryStorage;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -29,6 +31,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * the sheet says. The system properties {@code office.firstSeed} and {@code office.seedCount}
  * select other histories.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class OfficeConvergenceTest extends OfficeFixture {
   private static final int WORKER_COUNT = 5;
   private static final int STEP_COUNT = 40;
