@@ -36,7 +36,11 @@ The cost is that a district's colleagues cannot write to each other, also in an 
 `OfficeConvergenceTest` plays 40 random steps with restores of the office and of phones, and then checks every delivery. Of its first 30 histories, 4 failed. Four later runs of 600 new histories, each after the fixes of the one before, had 3, 1, 1 and 0 failures, so rarer faults of a restored office are likely to remain.
 Those five were: a lost Bind without an end; a list member with a parent lost for good; an unknown member's former teammates; two lost Bind facts that disagreed; and a list that kept a replaced phone until a restart.
 In one history without a restore, a list's member missed the shared envelope: [GR190](bugs/GR190.md).
-Its carrier loses nothing and has one zone. The fault simulator has no offices, so crashes within a commit and full disks are untested for them.
+Its carrier loses nothing and has one zone. The fault simulator has no offices, so full disks are untested for them.
+The test also plays histories in which a write fails or is torn, and the office or a phone restarts with or without its unsynced data. Seeds 100 to 399 and 1,000 to 1,699 found nothing; the latter had 14,112 kills of the office and 1,336 of others.
+With five workers a command is mostly one commit, so these do not cover the batches of a large sync.
+
+An independent test, by a model, followed the manual after a restore: it replaced a worker's phone again, and discarded the card. That cut off the phone which the worker had got since the backup. The office cannot know that this phone was not stolen too, so the code stays, and the manual and the sync's warning now say to hand out the card.
 
 ## Speed
 
@@ -49,10 +53,36 @@ Its carrier loses nothing and has one zone. The fault simulator has no offices, 
 | Also reading the sheet while the node opens | 66 s | 11.2 to 13.7 s in 12 runs |
 | That with the quick compiler and a parallel collector; rejected | 120 s | 8.2 to 12.0 s in 5 runs, with half the CPU time |
 
-**The repeat misses its limit of 10 s there.** It was not timed on an idle machine.
+The repeat missed its limit of 10 s there. The load was most of the cause: idle, that version takes 6.3 s.
 
 By the profile of the first version, choosing each QR code's mask took 34% of the first sync, and signing the lists' facts 18%. A card is random, so a fixed mask is as good. Of the repeat, a reconciliation that nothing needed took 17%,
 compiling two patterns for each cell 10%, and a heap that grew from 32 MB 5 s of collections. Opening the node is now the largest part.
+
+A second profile of the repeat had 404 samples on the main thread, and 224 after these changes and the compiler's options below. Each row is that step's samples, not a separate timing:
+
+| Step | Before | After |
+|---|---|---|
+| Listing the workers described each contact in full | 59 | 26 |
+| The sheet's checks waited for the node; now only the spellings do | 40 | 17 |
+| Each row was converted to JSON and back twice | 59 | 21 |
+| The search for formulas tried every position of the card index | 58 | Under 5 |
+| Opening the node, unchanged | 125 | 103 |
+
+Most of the CPU time was the JIT compiler's. Single runs under a load of 120, in seconds of wall and user time: before, 10.1 and 21.8; with the changes, 8.4 and 23.0; **also with less inlining, 7.9 and 13.0**.
+Rejected instead of that: a parallel collector, 7.6 and 23.0; immediate tenuring, 8.5 and 23.2; higher compile thresholds, 7.8 and 13.7, which needs four options; only the quick compiler, 7.8 and 9.2, which doubles a first sync.
+The Debian launcher had no options for `staff` at all, and now has the same.
+
+On 32 idle AMD EPYC cores, 26906dd0 and 1787eadc alternately, three runs each. CPU time is the command's user and system time:
+
+| Repeat | Before: wall, s | CPU, s | After: wall, s | CPU, s |
+|---|---|---|---|---|
+| Without a daemon | 6.2 to 6.9 | 20.7 to 22.5 | 5.2 to 6.1 | 12.4 to 13.7 |
+| The same on two cores | 7.0 to 8.8 | 12.1 to 15.1 | 5.9 to 7.0 | 9.9 to 11.8 |
+| The same with the Debian launcher | 6.3 to 6.7 | 8.3 to 8.7 | 4.7 to 5.3 | 11.3 to 12.2 |
+| With a daemon, which adds about 2 s of CPU time | 4.1 to 4.9 | 11.9 to 13.8 | 3.2 to 3.3 | 7.2 to 8.9 |
+
+The first sync took 32 s with both, in one run each. No card was used in these runs; an office with 40,000 connected phones opens more records, and was not timed.
+
 `staff status` takes 1.5 s on the node's thread with 40,000 workers and 30 announcements.
 
 ## The sheet

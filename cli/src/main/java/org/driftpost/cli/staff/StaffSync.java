@@ -89,7 +89,7 @@ final class StaffSync implements Callable<Integer> {
     }
     if (office.path("state").asText().equals("awaiting_sync")) {
       node.printDiagnostic(
-          "warning: this office has restored a backup; run 'contact replace' again for each phone or card that was lost or stolen since");
+          "warning: this office has restored a backup; run 'contact replace' again for each phone or card that was lost or stolen since, and hand out its new card, also to a worker who already has a new phone");
     }
     confirmPlan(plan, counts);
     CardFiles cardFiles = cardDirectory == null ? null : new CardFiles(cardDirectory);

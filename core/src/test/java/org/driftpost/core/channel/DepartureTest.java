@@ -258,6 +258,30 @@ class DepartureTest extends OfficeFixture {
   }
 
   @Test
+  void repeatedReplacementAfterARestoreVoidsTheNewPhoneUntilItUsesTheNewCard() {
+    TestEndpoint teammate = hire("Ana", "Green", "");
+    hire("Eli", "Green", "");
+    settle();
+    MemoryStorage backup = north.storage.copy();
+    north.getMessenger().replaceContact("Eli");
+    TestEndpoint newPhone = scanCard(createPhone(), north, "eli");
+    settle();
+    restore(north, backup);
+
+    north.getMessenger().replaceContact("Eli");
+    north.getMessenger().getOffice().finishSync();
+    exchangeAll(4 * 24);
+    assertThat(describeContacts(teammate)).contains("Eli REPLACEMENT_REPORTED");
+
+    scanCard(newPhone, north, "eli");
+    settle();
+    teammate.send("Green", "team");
+    north.send("Eli", "office");
+    settle();
+    assertThat(newPhone.receiveAllTexts()).containsExactlyInAnyOrder("team", "office");
+  }
+
+  @Test
   void restoredOfficeIssuesNothingBeforeTheNextSync() {
     putRows(north, createRow("Dev", "Red", "sita"));
     MemoryStorage backup = north.storage.copy();
