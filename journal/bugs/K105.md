@@ -12,4 +12,4 @@ A conversation goes both ways, so the sender's contact is one of the few phones 
 
 **Cost:** None.
 
-**Test:** None fails on it. The [threat model's command](../../docs/threat-model.md#repeating-the-measurements) measures it.
+**Test:** `AuthorLeakTest.heaviestShareHidesTheZoneToWhichAPhoneWrites` is expected to fail. The [threat model's command](../../docs/threat-model.md#repeating-the-measurements) measures the effect.
