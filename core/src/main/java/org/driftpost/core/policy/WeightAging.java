@@ -16,12 +16,22 @@ final class WeightAging {
   /** A message that stays in its zone needs few copies, and more would delay those in transit. */
   private static final float LOCAL_MESSAGE_WEIGHT = 2;
 
+  /**
+   * Most local messages have been vaccinated by the time that this many hours remain. The others
+   * have not reached the recipient's part of the zone, so their author gives them the full weight.
+   */
+  private static final int OVERDUE_REMAINING_HOURS = 60;
+
   static final float CONTROL_WEIGHT = 0.22f;
 
   /** The weights toward which progress renews a message, in a zone of the reference population. */
   private static final float TRANSIT_WEIGHT = 1.85f;
 
   private static final float ARRIVAL_WEIGHT = 3.2f;
+
+  /** A resident that returns links parts of its zone that seldom meet. */
+  private static final float RETURN_WEIGHT = 0.2f;
+
   private static final double REFERENCE_POPULATION = 150;
 
   /** A larger zone needs more copies before one meets the recipient or the next traveller. */
@@ -52,10 +62,14 @@ final class WeightAging {
   static void sweep(CopyStore copies, Valuation here) {
     CopyIndex index = copies.getCopies(Label.PRIVATE);
     for (int slot = 0; slot < index.getSize(); slot++) {
-      if (index.hasFlag(slot, CopyIndex.AUTHORED)
-          && !index.hasFlag(slot, CopyIndex.AT_RELAY | CopyIndex.CONTROL)
-          && !here.isAhead(index, slot)) {
-        index.setWeight(slot, getMessageWeight(here.routes, here.zone, index.getZone(slot)));
+      if (!index.hasFlag(slot, CopyIndex.AUTHORED) || index.hasFlag(slot, CopyIndex.CONTROL)) {
+        continue;
+      }
+      int destination = index.getZone(slot);
+      if (destination == here.zone && here.getRemainingHours(index, slot) < OVERDUE_REMAINING_HOURS) {
+        index.setWeight(slot, MESSAGE_WEIGHT);
+      } else if (!index.hasFlag(slot, CopyIndex.AT_RELAY) && !here.isAhead(index, slot)) {
+        index.setWeight(slot, getMessageWeight(here.routes, here.zone, destination));
       }
     }
     for (Label label : Label.VALUES) {
@@ -70,14 +84,18 @@ final class WeightAging {
    * Renews the private copies for a move from where the route costs were {@code costsBefore}. A
    * detour keeps the weight, since most travellers come back.
    */
-  static void renewPrivate(CopyStore copies, float[] costsBefore, Valuation here) {
+  static void renewPrivate(CopyStore copies, float[] costsBefore, Valuation here, boolean atHome) {
     float zoneScale = getZoneScale(here.routes, here.zone);
     CopyIndex index = copies.getCopies(Label.PRIVATE);
     for (int slot = 0; slot < index.getSize(); slot++) {
       int destination = index.getZone(slot);
       float progress = costsBefore[destination] - here.getCost(destination);
+      boolean control = index.getLength(slot) <= Envelope.MAX_CONTROL_BYTES;
+      if (atHome && !control && here.isLocal(destination) && index.getWeight(slot) < RETURN_WEIGHT) {
+        index.setWeight(slot, RETURN_WEIGHT);
+      }
       float target =
-          index.getLength(slot) <= Envelope.MAX_CONTROL_BYTES
+          control
               ? CONTROL_WEIGHT
               : zoneScale * (here.isLocal(destination) ? ARRIVAL_WEIGHT : TRANSIT_WEIGHT);
       float weight = index.getWeight(slot);

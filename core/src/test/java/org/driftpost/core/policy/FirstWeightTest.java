@@ -22,6 +22,12 @@ class FirstWeightTest {
   }
 
   @Test
+  void overdueMessageForTheAuthorsZoneGetsTheFullWeight() {
+    assertThat(readShareAfter(0, 10)).isLessThan(4f);
+    assertThat(readShareAfter(0, 20)).isBetween(6f, 8f);
+  }
+
+  @Test
   void visitorWithoutTheZoneKeyGivesItsWholeWeightAndKeepsMostOfIt() {
     TestDevice visitor = network.addPhone(FAR_SITE);
     byte[] envelope = network.createEnvelope(6, network.getZone(0));
@@ -37,10 +43,34 @@ class FirstWeightTest {
     assertThat(readShare(visitor, envelope)).isBetween(2f, 3f);
   }
 
+  @Test
+  void returnToTheHomeZoneRaisesALightCopyForThatZone() {
+    assertThat(readShareAfterReturn(0)).isBetween(0.06f, 0.14f);
+    assertThat(readShareAfterReturn(1)).isLessThan(0.02f);
+  }
+
+  /** The phone gets a light copy for the zone of site 0 there, leaves, and returns. */
+  private float readShareAfterReturn(int homeSite) {
+    TestDevice phone = network.addPhone(homeSite);
+    phone.moveTo(0);
+    byte[] envelope = network.createEnvelope(6, network.getZone(0));
+    network.createPeer(0, 0).sendCopies(List.of(envelope), 0.02f).visit(phone);
+    phone.moveTo(1);
+    phone.moveTo(0);
+    return readShare(phone, envelope);
+  }
+
   private float readFirstShare(int recipientSite) {
+    return readShareAfter(recipientSite, 0);
+  }
+
+  private float readShareAfter(int recipientSite, int delayHours) {
     TestDevice author = network.addPhone(0);
     network.connect(author, "author", network.addPhone(recipientSite), "recipient");
     author.send("recipient", "hello");
+    network.clock.advanceSeconds(delayHours * 3600L);
+    author.setFix(0);
+    author.node.runDueTasks();
     ScriptedPeer peer = network.createPeer(0, 0).visit(author);
     return peer.getOfferedShare(Envelope.getAddress(peer.offeredEnvelopes.get(0), 0)).weight();
   }
