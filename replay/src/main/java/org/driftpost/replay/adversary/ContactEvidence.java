@@ -7,6 +7,7 @@ import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.driftpost.replay.adversary.Visit.Evidence;
 
@@ -19,7 +20,7 @@ final class ContactEvidence {
 
   private static final int[] NEAR_SECONDS = {120, 900, 7_200};
   private static final List<Evidence> SENDER_KINDS =
-      List.of(Evidence.AUTHORED, Evidence.HEAVY, Evidence.COUNTED, Evidence.FIRST_SHOWN);
+      List.of(Evidence.AUTHORED, Evidence.NEWLY_AUTHORED, Evidence.HEAVY, Evidence.COUNTED, Evidence.FIRST_SHOWN);
   private static final List<Evidence> RECIPIENT_KINDS =
       List.of(Evidence.REQUESTED, Evidence.QUERIED, Evidence.FIRST_VACCINE);
 
@@ -28,6 +29,7 @@ final class ContactEvidence {
   private final List<List<FrameTrace>> tracesByPhone;
   private final List<float[]> volumesByPhone;
   private final List<ShownLengths> lengthsByPhone;
+  private final List<ShownLengths> newlyAuthoredLengthsByPhone;
   private final Index[] indexes = new Index[Evidence.values().length];
 
   /** The evidence of one kind, by phone and by item. */
@@ -58,9 +60,15 @@ final class ContactEvidence {
     int nodeCount = geography.scenario.getNodeCount();
     visitsByPhone = Stream.<List<Visit>>generate(ArrayList::new).limit(nodeCount).toList();
     visits.forEach(visit -> visitsByPhone.get(visit.phone).add(visit));
-    lengthsByPhone =
-        visitsByPhone.stream().map(List::stream).map(ShownLengths::mergeAuthored).toList();
+    lengthsByPhone = mergeLengths(visit -> visit.lengths);
+    newlyAuthoredLengthsByPhone = mergeLengths(visit -> visit.newlyAuthoredLengths);
     Arrays.setAll(indexes, ordinal -> new Index(Evidence.values()[ordinal], visitsByPhone));
+  }
+
+  private List<ShownLengths> mergeLengths(Function<Visit, ShownLengths> selector) {
+    return visitsByPhone.stream()
+        .map(visits -> ShownLengths.mergeAuthored(visits.stream().map(selector)))
+        .toList();
   }
 
   List<FloatArrayList> computeRows(int sender, List<Integer> candidates) {
@@ -96,8 +104,10 @@ final class ContactEvidence {
     for (Evidence kind : Evidence.values()) {
       row.add(indexes[kind.ordinal()].itemsByPhone.get(candidate).length / visitCount);
     }
-    row.add(lengthsByPhone.get(sender).countAuthored(geography.getNetworkZone(candidate)));
-    row.add(lengthsByPhone.get(candidate).countAuthored(geography.getNetworkZone(sender)));
+    for (List<ShownLengths> lengths : List.of(lengthsByPhone, newlyAuthoredLengthsByPhone)) {
+      row.add(lengths.get(sender).countAuthored(geography.getNetworkZone(candidate)));
+      row.add(lengths.get(candidate).countAuthored(geography.getNetworkZone(sender)));
+    }
     return row;
   }
 

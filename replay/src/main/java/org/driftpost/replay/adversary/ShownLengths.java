@@ -22,11 +22,10 @@ final class ShownLengths {
   private final IntHashSet heavyKeys = new IntHashSet(0);
   private final LongIntHashMap authoredKeysByAddress = new LongIntHashMap(0);
 
-  /** Returns the authored envelopes of all {@code visits}, each counted once. */
-  static ShownLengths mergeAuthored(Stream<Visit> visits) {
+  /** Returns the authored envelopes of all {@code parts}, each counted once. */
+  static ShownLengths mergeAuthored(Stream<ShownLengths> parts) {
     ShownLengths merged = new ShownLengths();
-    visits.forEach(
-        visit -> merged.authoredKeysByAddress.putAll(visit.lengths.authoredKeysByAddress));
+    parts.forEach(part -> merged.authoredKeysByAddress.putAll(part.authoredKeysByAddress));
     return merged;
   }
 
