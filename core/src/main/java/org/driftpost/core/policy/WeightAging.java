@@ -66,7 +66,8 @@ final class WeightAging {
         continue;
       }
       int destination = index.getZone(slot);
-      if (destination == here.zone && here.getRemainingHours(index, slot) < OVERDUE_REMAINING_HOURS) {
+      if (destination == here.zone
+          && here.getRemainingHours(index, slot) < OVERDUE_REMAINING_HOURS) {
         index.setWeight(slot, MESSAGE_WEIGHT);
       } else if (!index.hasFlag(slot, CopyIndex.AT_RELAY) && !here.isAhead(index, slot)) {
         index.setWeight(slot, getMessageWeight(here.routes, here.zone, destination));
@@ -91,7 +92,10 @@ final class WeightAging {
       int destination = index.getZone(slot);
       float progress = costsBefore[destination] - here.getCost(destination);
       boolean control = index.getLength(slot) <= Envelope.MAX_CONTROL_BYTES;
-      if (atHome && !control && here.isLocal(destination) && index.getWeight(slot) < RETURN_WEIGHT) {
+      if (atHome
+          && !control
+          && here.isLocal(destination)
+          && index.getWeight(slot) < RETURN_WEIGHT) {
         index.setWeight(slot, RETURN_WEIGHT);
       }
       float target =

@@ -20,7 +20,12 @@ final class ContactEvidence {
 
   private static final int[] NEAR_SECONDS = {120, 900, 7_200};
   private static final List<Evidence> SENDER_KINDS =
-      List.of(Evidence.AUTHORED, Evidence.NEWLY_AUTHORED, Evidence.HEAVY, Evidence.COUNTED, Evidence.FIRST_SHOWN);
+      List.of(
+          Evidence.AUTHORED,
+          Evidence.NEWLY_AUTHORED,
+          Evidence.HEAVY,
+          Evidence.COUNTED,
+          Evidence.FIRST_SHOWN);
   private static final List<Evidence> RECIPIENT_KINDS =
       List.of(Evidence.REQUESTED, Evidence.QUERIED, Evidence.FIRST_VACCINE);
 

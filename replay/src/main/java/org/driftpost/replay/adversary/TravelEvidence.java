@@ -3,7 +3,6 @@ package org.driftpost.replay.adversary;
 import com.carrotsearch.hppc.FloatArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import com.carrotsearch.hppc.LongObjectHashMap;
-
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
