@@ -28,10 +28,6 @@ final class WeightAging {
   private static final float TRANSIT_WEIGHT = 1.85f;
 
   private static final float ARRIVAL_WEIGHT = 3.2f;
-
-  /** A resident that returns links parts of its zone that seldom meet. */
-  private static final float RETURN_WEIGHT = 0.2f;
-
   private static final double REFERENCE_POPULATION = 150;
 
   /** A larger zone needs more copies before one meets the recipient or the next traveller. */
@@ -85,21 +81,14 @@ final class WeightAging {
    * Renews the private copies for a move from where the route costs were {@code costsBefore}. A
    * detour keeps the weight, since most travellers come back.
    */
-  static void renewPrivate(CopyStore copies, float[] costsBefore, Valuation here, boolean atHome) {
+  static void renewPrivate(CopyStore copies, float[] costsBefore, Valuation here) {
     float zoneScale = getZoneScale(here.routes, here.zone);
     CopyIndex index = copies.getCopies(Label.PRIVATE);
     for (int slot = 0; slot < index.getSize(); slot++) {
       int destination = index.getZone(slot);
       float progress = costsBefore[destination] - here.getCost(destination);
-      boolean control = index.getLength(slot) <= Envelope.MAX_CONTROL_BYTES;
-      if (atHome
-          && !control
-          && here.isLocal(destination)
-          && index.getWeight(slot) < RETURN_WEIGHT) {
-        index.setWeight(slot, RETURN_WEIGHT);
-      }
       float target =
-          control
+          index.getLength(slot) <= Envelope.MAX_CONTROL_BYTES
               ? CONTROL_WEIGHT
               : zoneScale * (here.isLocal(destination) ? ARRIVAL_WEIGHT : TRANSIT_WEIGHT);
       float weight = index.getWeight(slot);

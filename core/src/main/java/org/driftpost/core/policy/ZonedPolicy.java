@@ -233,8 +233,7 @@ final class ZonedPolicy implements RoutingPolicy {
     int zone = movement.getCurrentZone();
     if (zone != stayZone && zone != NO_ZONE && stayZone != NO_ZONE) {
       float[] costsBefore = movement.getRoutes().getCosts(stayZone);
-      WeightAging.renewPrivate(
-          copies, costsBefore, createValuation(), zone == movement.getHomeZone());
+      WeightAging.renewPrivate(copies, costsBefore, createValuation());
       // No peer chooses the time of a move, and the visit to the new zone may be short.
       quarantine.releaseCopies();
     }

@@ -43,23 +43,6 @@ class FirstWeightTest {
     assertThat(readShare(visitor, envelope)).isBetween(2f, 3f);
   }
 
-  @Test
-  void returnToTheHomeZoneRaisesALightCopyForThatZone() {
-    assertThat(readShareAfterReturn(0)).isBetween(0.06f, 0.14f);
-    assertThat(readShareAfterReturn(1)).isLessThan(0.02f);
-  }
-
-  /** The phone gets a light copy for the zone of site 0 there, leaves, and returns. */
-  private float readShareAfterReturn(int homeSite) {
-    TestDevice phone = network.addPhone(homeSite);
-    phone.moveTo(0);
-    byte[] envelope = network.createEnvelope(6, network.getZone(0));
-    network.createPeer(0, 0).sendCopies(List.of(envelope), 0.02f).visit(phone);
-    phone.moveTo(1);
-    phone.moveTo(0);
-    return readShare(phone, envelope);
-  }
-
   private float readFirstShare(int recipientSite) {
     return readShareAfter(recipientSite, 0);
   }
