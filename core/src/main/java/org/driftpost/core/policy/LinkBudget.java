@@ -12,7 +12,7 @@ final class LinkBudget {
   private static final double RADIO_BYTES_PER_SECOND = 2700;
 
   /** The price on a fast link, and the least on any. */
-  private static final float MIN_PRICE = 0.009f;
+  private static final float MIN_PRICE = 0.01f;
 
   /** At the owner's limit, a round carries little more than the two phones' own envelopes. */
   private static final int EXHAUSTED_DIVISOR = 80;
