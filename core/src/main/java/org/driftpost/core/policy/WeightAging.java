@@ -16,6 +16,12 @@ final class WeightAging {
   /** A message that stays in its zone needs few copies, and more would delay those in transit. */
   private static final float LOCAL_MESSAGE_WEIGHT = 2;
 
+  /**
+   * Most local messages have been vaccinated by the time that this many hours remain. The others
+   * have not reached the recipient's part of the zone, so their author gives them the full weight.
+   */
+  private static final int OVERDUE_REMAINING_HOURS = 60;
+
   static final float CONTROL_WEIGHT = 0.22f;
 
   /** The weights toward which progress renews a message, in a zone of the reference population. */
@@ -52,10 +58,15 @@ final class WeightAging {
   static void sweep(CopyStore copies, Valuation here) {
     CopyIndex index = copies.getCopies(Label.PRIVATE);
     for (int slot = 0; slot < index.getSize(); slot++) {
-      if (index.hasFlag(slot, CopyIndex.AUTHORED)
-          && !index.hasFlag(slot, CopyIndex.AT_RELAY | CopyIndex.CONTROL)
-          && !here.isAhead(index, slot)) {
-        index.setWeight(slot, getMessageWeight(here.routes, here.zone, index.getZone(slot)));
+      if (!index.hasFlag(slot, CopyIndex.AUTHORED) || index.hasFlag(slot, CopyIndex.CONTROL)) {
+        continue;
+      }
+      int destination = index.getZone(slot);
+      if (destination == here.zone
+          && here.getRemainingHours(index, slot) < OVERDUE_REMAINING_HOURS) {
+        index.setWeight(slot, MESSAGE_WEIGHT);
+      } else if (!index.hasFlag(slot, CopyIndex.AT_RELAY) && !here.isAhead(index, slot)) {
+        index.setWeight(slot, getMessageWeight(here.routes, here.zone, destination));
       }
     }
     for (Label label : Label.VALUES) {

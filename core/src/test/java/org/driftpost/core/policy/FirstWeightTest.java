@@ -22,6 +22,12 @@ class FirstWeightTest {
   }
 
   @Test
+  void overdueMessageForTheAuthorsZoneGetsTheFullWeight() {
+    assertThat(readShareAfter(0, 10)).isLessThan(4f);
+    assertThat(readShareAfter(0, 20)).isBetween(6f, 8f);
+  }
+
+  @Test
   void visitorWithoutTheZoneKeyGivesItsWholeWeightAndKeepsMostOfIt() {
     TestDevice visitor = network.addPhone(FAR_SITE);
     byte[] envelope = network.createEnvelope(6, network.getZone(0));
@@ -38,9 +44,16 @@ class FirstWeightTest {
   }
 
   private float readFirstShare(int recipientSite) {
+    return readShareAfter(recipientSite, 0);
+  }
+
+  private float readShareAfter(int recipientSite, int delayHours) {
     TestDevice author = network.addPhone(0);
     network.connect(author, "author", network.addPhone(recipientSite), "recipient");
     author.send("recipient", "hello");
+    network.clock.advanceSeconds(delayHours * 3600L);
+    author.setFix(0);
+    author.node.runDueTasks();
     ScriptedPeer peer = network.createPeer(0, 0).visit(author);
     return peer.getOfferedShare(Envelope.getAddress(peer.offeredEnvelopes.get(0), 0)).weight();
   }
