@@ -7,4 +7,4 @@
 - **Cost:** Connect the former user's new phone before adding the old one again.
 - **Test:** `InactiveMemberDeviceTest`, where both `nextHolderOfA…` tests are expected to fail; `revoked_phone_joins_as_other_member.py`; `released_contact_never_gets_new_phone.py --other-team`.
 
-**Outcome.** Fixed by [facts](../facts.md). The former user's contact is held, and the next user gets its own. A team's or an introducer's log retires the earlier user also if it has never named that user. If no node's owner has replaced the former user, nothing can be known: [the proof](../facts.md#what-no-node-can-know). Tests: `InactiveMemberDeviceTest.nextHolder…`.
+**Outcome.** Fixed by [facts](../facts.md). The former user's contact is held, and the next user gets its own. A team's or an introducer's log retires the earlier user also if it has never named that user. If no node's owner has replaced the former user, nothing can be known: [the proof](../facts.md#what-no-node-can-know). Tests: `InactiveMemberDeviceTest.nextHolder…`. `OpenContactBugTest.phoneThatIsPassedOnWithoutAReplacementShowsItsNextUser` shows what remains, and is expected to fail.

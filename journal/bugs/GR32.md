@@ -17,4 +17,4 @@
 
 **Test.** `OpenContactBugTest.mergeKeepsTheOrderOfWriting` (expected to fail), `merge_reorders_messages.py`.
 
-**Outcome.** Fixed by [message identities](../message-identity.md). The order key is fixed at the writing. Only messages of one second to the two contacts stay unordered. Test: `OpenContactBugTest.mergeKeepsTheOrderOfWriting`.
+**Outcome.** Fixed by [message identities](../message-identity.md). The order key is fixed at the writing. Only messages of one second to the two contacts stay unordered. Test: `OpenContactBugTest.mergeKeepsTheOrderOfWriting`. `mergeKeepsTheOrderOfWritingWithinOneSecond` shows what remains, and is expected to fail.

@@ -12,4 +12,4 @@
 
 **Test.** `ResendMigrationTest.messageThatAnEarlierReleaseForgotIsNotReportedAsLost` is expected to fail; `restore_reports_old_messages_as_lost.py`.
 
-**Outcome.** Fixed by [the upgrade](../upgrade.md): the loss query skips the messages of 0.3.0 and earlier, which also hides their true losses. Test: `ResendMigrationTest.messageThatAnEarlierReleaseForgotIsNotReportedAsLost`.
+**Outcome.** Fixed by [the upgrade](../upgrade.md): the loss query skips the messages of 0.3.0 and earlier, which also hides their true losses. Test: `ResendMigrationTest.messageThatAnEarlierReleaseForgotIsNotReportedAsLost`. `messageOfAnEarlierReleaseThatABackupLacksIsReportedAsLost` shows what remains, and is expected to fail.

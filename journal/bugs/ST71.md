@@ -10,6 +10,8 @@
 | The same | Its later messages are from a new contact, `recovered` | 50 |
 | The device's, or an open invitation's | The contact shows `invited`, and a send is refused with the advice to replace its phone | 49 |
 
+No message is shown under another contact's name (`ContactDamageTest.messagesOfLostContactsAreNeverListedUnderAnotherContact`), and `status` reports the damage.
+
 Release 0.4.0 stored the name in each message, and lost a contact and its keys together, which its simulator accepted.
 
 **Options.** None is built. Only the first three together would pass every seed.
@@ -20,6 +22,7 @@ Release 0.4.0 stored the name in each message, and lost a contact and its keys t
 | The contact's ID and name in the device's record | A device would no longer be independent of its contact, and each rename rewrites both |
 | A new invitation for a contact that has neither a device nor one | Sends would wait in silence, where they are now refused with the cause |
 | The static key in the contact's record | 32 bytes. A pair handshake could then reconnect, but not after the loss of an invitation |
+| `recovered` takes over the nameless messages of its device | A received message does not record whether it is private, so a lost team's messages could appear as private ones. The name stays lost |
 | Checks that accept these outcomes | Two exemptions |
 
 **Why these seeds are not default ones.** With the parity destroyed in 60% of the damages, 1,000 `storage` seeds had 104 such damages, where 0.4.0 had 92. But two of the fixed seeds 1 to 800 then fail for this cause, and about 150 of 100,000 would.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.store.RecordType;
@@ -105,6 +106,29 @@ class ContactDamageTest extends GroupFixture {
     exchangeAll(2 * RECEIPT_HOURS);
 
     assertThat(ben.receiveTexts()).containsExactly("after the damage");
+  }
+
+  @Test
+  void messagesOfLostContactsAreNeverListedUnderAnotherContact() {
+    TestEndpoint ben = addContact("ben");
+    TestEndpoint cai = addContact("cai");
+    ben.send("alice", "from ben");
+    cai.send("alice", "from cai");
+    exchangeAll(RECEIPT_HOURS);
+    long pendingId = alice.send("ben", "pending");
+    alice.takeEnvelopes();
+
+    removeContactRecords();
+    TestEndpoint namesake = addContact("ben");
+    exchangeAll(TTL_SECONDS / HOUR_SECONDS);
+
+    assertThat(describeInbox(alice)).containsExactly(": from ben", ": from cai");
+    for (Contact contact : alice.getMessenger().listContacts()) {
+      assertThat(describeConversation(alice, contact.name())).isEmpty();
+    }
+    assertThat(describeInbox(cai)).isEmpty();
+    assertThat(describeInbox(namesake)).isEmpty();
+    assertThat(getState(alice, pendingId)).isEqualTo(SentMessage.State.UNCONFIRMED);
   }
 
   private void removeContactRecords() {

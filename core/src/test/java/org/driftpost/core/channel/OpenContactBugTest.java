@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -23,6 +24,39 @@ class OpenContactBugTest extends GroupFixture {
     exchangeAll(4);
 
     assertThat(describeConversation(ben, "alice")).containsExactly("first", "second");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "GR32: within one second, each contact's own numbers order its messages",
+      withExceptions = AssertionError.class)
+  void mergeKeepsTheOrderOfWritingWithinOneSecond() {
+    String invitation = alice.getMessenger().createInvitation("ben 2");
+    alice.send("ben", "first");
+    alice.send("ben", "second");
+    alice.send("ben 2", "third");
+    ben.getMessenger().acceptInvitation("alice", invitation);
+    exchangeAll(4);
+
+    assertThat(describeConversation(ben, "alice")).containsExactly("first", "second", "third");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "GR112: no node knows that the phone has passed to another person",
+      withExceptions = AssertionError.class)
+  void phoneThatIsPassedOnWithoutAReplacementShowsItsNextUser() {
+    TestEndpoint phone = createEndpoint();
+    connect(phone, "former user", cai, "cai");
+    connect(alice, "alice", phone, "next user");
+    createGroup(false, "cai", "next user");
+
+    phone.send("group", "hello");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(cai.getMessenger().listInbox(null, 1))
+        .extracting(ReceivedMessage::author)
+        .containsExactly("next user");
   }
 
   @Test

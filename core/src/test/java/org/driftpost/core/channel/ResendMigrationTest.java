@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Alice sends the message "once" again after an upgrade. Where the records cannot tell whether bob
@@ -121,6 +122,19 @@ class ResendMigrationTest extends StoredScenarioFixture {
 
     assertThat(alice.getContact("bob").restoredSeconds()).isPositive();
     assertThat(findLatestSend().refusedCount()).isZero();
+  }
+
+  /** A backup from before the message has the same records as a store that has forgotten it. */
+  @Test
+  @ExpectedToFail(
+      value = "ST50: the loss query skips the messages of release 0.3.0 and earlier",
+      withExceptions = AssertionError.class)
+  void messageOfAnEarlierReleaseThatABackupLacksIsReportedAsLost() {
+    loadScenario("forgotten-delivered");
+    restore(bob, bob.storage);
+    exchangeAll(2 * MAX_ROUND_TRIPS);
+
+    assertThat(findLatestSend().refusedCount()).isOne();
   }
 
   @Test
