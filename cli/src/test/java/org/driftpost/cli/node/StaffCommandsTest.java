@@ -241,6 +241,13 @@ class StaffCommandsTest {
 
     assertThat(office.listField("recipient_count", "outbox"))
         .containsExactly("4000", "1", "4000", "1");
+
+    for (int count = 0; count < 3; count++) {
+      office.run("send", "All", "urgent " + count, "--urgent");
+    }
+    office.checkFailure(1, "the limit is 3 urgent messages", "send", "All", "fourth", "--urgent");
+    List<String> urgentFlags = office.listField("urgent", "outbox");
+    assertThat(urgentFlags.subList(4, urgentFlags.size())).hasSize(6).containsOnly("true");
   }
 
   @Test

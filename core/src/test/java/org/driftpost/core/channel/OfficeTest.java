@@ -1,19 +1,50 @@
 package org.driftpost.core.channel;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.Card;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.Office;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.StaffEntry;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
 import org.junit.jupiter.api.Test;
 
 class OfficeTest extends OfficeFixture {
+  @Test
+  void refusalOfOnePartOfAMessageDeletesTheOthersAndKeepsAnEarlierSend() {
+    TestEndpoint phone = hire("Ram", "Red", "");
+    settle();
+    Messenger messenger = north.getMessenger();
+    Consumer<String> sender =
+        text -> messenger.send("All", text.getBytes(UTF_8), TestEndpoint.TTL_SECONDS, text);
+    sender.accept("earlier");
+
+    assertThatThrownBy(
+            () ->
+                messenger.runAsOneMessage(
+                    () -> {
+                      sender.accept("earlier");
+                      sender.accept("part");
+                      north.send("unknown", "part");
+                    }))
+        .isInstanceOf(RefusedException.class);
+    settle();
+    assertThat(phone.receiveAllTexts()).containsExactly("earlier");
+
+    sender.accept("part");
+    settle();
+    assertThat(phone.receiveAllTexts()).containsExactly("part");
+    assertThat(phone.getContact("All").missingCount()).isZero();
+  }
+
   @Test
   void secondUseOfACardShowsAtTheOfficeUntilThePhoneIsReplaced() {
     putRows(north, createRow("Ram", "Red", ""));

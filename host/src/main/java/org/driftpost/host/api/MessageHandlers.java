@@ -73,17 +73,12 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
           key);
     }
     ArrayNode parts = Json.createArray();
-    for (String name : partNames) {
-      try {
-        parts.add(sendTo(Parameters.findContactByName(messenger, name), text, ttlSeconds, key));
-      } catch (RefusedException refusal) {
-        throw new RefusedException(
-            refusal.getCode(),
-            String.format(
-                "the message is stored for %s of the list's %s parts, but not for '%s': %s",
-                parts.size(), partNames.size(), name, refusal.getMessage()));
-      }
-    }
+    messenger.runAsOneMessage(
+        () -> {
+          for (String name : partNames) {
+            parts.add(sendTo(Parameters.findContactByName(messenger, name), text, ttlSeconds, key));
+          }
+        });
     return parts.get(0).<ObjectNode>deepCopy().set("parts", parts);
   }
 

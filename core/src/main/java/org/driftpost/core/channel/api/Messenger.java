@@ -313,6 +313,12 @@ public interface Messenger {
    */
   void runBatch(Runnable action);
 
+  /**
+   * As {@link #runBatch}, for the sends of one text to the parts of a split list. They count as one
+   * urgent message or alarm, and a refusal deletes those that were stored before it.
+   */
+  void runAsOneMessage(Runnable sends);
+
   /** Returns the share of the outbox that pending messages fill. Near 1, sends are refused. */
   double getOutboxUsedShare();
 }

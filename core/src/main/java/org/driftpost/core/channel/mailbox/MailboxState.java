@@ -11,6 +11,7 @@ import org.driftpost.core.model.Durations;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.store.RecordType;
 import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The node-wide values of the inbox and the outbox, in one record. Its state word holds the two
@@ -43,6 +44,10 @@ public final class MailboxState {
       new DailyAllowance(new int[Messenger.MAX_URGENT_PER_DAY]);
   private DailyAllowance alarmAllowance =
       new DailyAllowance(new int[Messenger.MAX_FLOODED_ALARMS_PER_DAY]);
+
+  /** Null outside {@link MessageCommands#sendParts}. */
+  @Nullable MultipartSend multipartSend;
+
   private long[] alarmRecipientIds = Fields.NO_LONGS;
 
   /** The latest expiry and time of writing of a message whose ID has been forgotten. */
@@ -186,9 +191,15 @@ public final class MailboxState {
 
   /** Stages that an urgent message or an alarm is flooded, or returns false at its limit. */
   boolean tryTakeAllowance(boolean isAlarm, long nowSeconds) {
+    if (multipartSend != null && multipartSend.hasAllowance) {
+      return true;
+    }
     boolean isTaken = (isAlarm ? alarmAllowance : urgentAllowance).tryTake(nowSeconds);
     if (isTaken) {
       save();
+    }
+    if (multipartSend != null) {
+      multipartSend.hasAllowance = isTaken;
     }
     return isTaken;
   }

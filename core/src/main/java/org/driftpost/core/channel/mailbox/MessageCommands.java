@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.driftpost.core.channel.api.Alarm;
@@ -57,7 +58,25 @@ public record MessageCommands(
       @Nullable String idempotencyKey,
       boolean urgent,
       @Nullable Alarm alarm) {
-    return composer.send(id, text, ttlSeconds, idempotencyKey, urgent, alarm);
+    long messageId = composer.send(id, text, ttlSeconds, idempotencyKey, urgent, alarm);
+    if (state.multipartSend != null) {
+      state.multipartSend.addedIds.add(messageId);
+    }
+    return messageId;
+  }
+
+  /** Runs {@code sends} on one allowance. After a refusal, {@code remover} gets each added ID. */
+  public void sendParts(Runnable sends, LongConsumer remover) {
+    MultipartSend send = new MultipartSend();
+    state.multipartSend = send;
+    try {
+      sends.run();
+    } catch (RefusedException refusal) {
+      send.addedIds.forEach(remover::accept);
+      throw refusal;
+    } finally {
+      state.multipartSend = null;
+    }
   }
 
   public long resend(long messageId) {

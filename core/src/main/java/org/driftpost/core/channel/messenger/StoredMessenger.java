@@ -482,6 +482,11 @@ public record StoredMessenger(
   }
 
   @Override
+  public void runAsOneMessage(Runnable sends) {
+    store.runBatch(() -> getMessages().sendParts(sends, this::deleteMessage));
+  }
+
+  @Override
   public double getOutboxUsedShare() {
     return getMessages().getOutboxUsedShare();
   }
