@@ -25,6 +25,11 @@ A JUnit listener recorded each class's CPU time, and its compiler's. The machine
 
 Not done: a cheaper Argon2 or a RAM disk for tests, which would test other code and other file metadata than users have; and a Maven extension that starts a module before the tests of its dependencies end, which every first start of the launcher would download.
 
+## Result
+
+One run took 18.1 minutes at a mean load of 73, with 133 CPU minutes: `core` 5.6, of which 2.7 compiling; `host` 1.1; `operator` and `replay` 3.4; `cli` 5.4; `tools` 2.5.
+The listener's class path broke the app's tests in that run; alone they take 50 s, beside `tools`. An idle machine was not measured.
+
 ## A hang at exit
 
 A test JVM sometimes waited 30 s at its end. The demo's shutdown hook called `Process.onExit` for daemons that had ended minutes before, and that method then polls the process ID, which another process had got.
