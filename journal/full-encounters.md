@@ -72,9 +72,52 @@ The same rules before and after, on other inputs. Pairs are within 24 h / 72 h, 
 | `highlands` with texts and 130 couriers | 2 | | 53.8/94.3 | 53.6/94.3 | 82.2 to 82.1 | 9.5 to 8.8 |
 
 The lighter local messages and the heavier arrivals cost about 0.1 within 24 h. **Within a village, the six samples fall from 98.8 to 98.5,** which we noticed only when real nodes lost as much.
-The likely cause is the lighter local message in a zone of several villages. Renewal at each further site, with three other changes, gave 98.7.
+[The lighter local message](#winning-back-the-same-village) is a cause. Renewal at each further site, with three other changes, gave 98.7.
 *Real* nodes on the scenario's own packet radio, which the model lacks, give 67.8/99.6 before and after the shorter offers, at 16.9 and 16.7 minutes (five days of `highlands` 0.02, seed 5, one run each).
 The new weights ran on that radio only in `DeliveryRegressionTest`, whose shares stayed within their tolerance, and whose airtime fell from 448 to 424 s.
+
+## Winning back the same village
+
+At the design size, real nodes fell from 98.5 to 98.0 within a village, and from 68 to 65 in the worst one. These are *real* nodes on a week of `highlands` 0.05, seed 5 (nine zones, the app's hardware), one run each:
+
+| A message for its author's zone | All | Same village | Three worst villages | Airtime |
+|---|---|---|---|---|
+| Starts with 15 | 65.13/97.07 | 85.39/99.58 | 88.9, 90.8, 93.9 | 6.79 |
+| Starts with 2 | 65.00/97.00 | 84.94/99.45 | 87.9, 89.3, 93.3 | 6.50 |
+| Starts with 2, and gets 15 once under 60 h remain without a vaccine: **built** | 65.01/97.08 | 84.91/99.56 | 88.3, 90.1, 94.1 | 6.66 |
+
+**So the lighter weight does lose, and the model shows it:** 99.63 to 99.53 on this map, and 99.29 to 99.09 on one sample at full size. It needed no correction.
+Whether that explains all of the 0.5 at full size is not established. The new rule wins back most of the loss within 72 h, about half in the worst two villages, and none within 24 h.
+Of the lost messages in one sample, several had both ends in the zone, meeting hundreds of phones, while only a quarter of the zone got a copy.
+
+Each change by itself, from two folded designs of 16 model runs on `highlands` maps 1 to 3. Two figures are the two designs. An unused column gave 0.13 overall, 0.26 in the same village and 0.11 minutes, so **no row is established**.
+
+| Change | 72 h | Same village | Other | Airtime |
+|---|---|---|---|---|
+| The overdue rule: **built** | +0.11; -0.02 | +0.10; +0.22 | +0.5; -0.2 | +0.06; +0.07 |
+| A local message starts with 6 | -0.02; -0.13 | +0.18; +0.19 | -0.2; -0.7 | +0.09; +0.09 |
+| Any phone that enters a zone raises its copies for that zone to 0.5 | -0.14 | +0.26 | -1.4 | +0.32 |
+| Only a resident does, to 0.2 (`return_weight`) | +0.13 | +0.14 | +0.1 | +0.06 |
+| Every copy in its zone keeps a weight of 0.02 | +0.01 | -0.05 | 0 | +0.06 |
+| An author restores 4 even after a relay has had the message | -0.03 | 0 | -0.2 | +0.10 |
+| A relay streams 1,100 kB; 1,320 kB | +0.09; -0.13 | +0.02; -0.17 | +0.2; -0.4 | +0.05; +0.04 |
+| Its index has 30 kB | -0.01 | -0.09 | 0 | -0.03 |
+| No low-value copy is dropped (18% more copies); only below 0.0001 (4% more) | +0.14; +0.13 | -0.03; -0.03 | +0.3; +0.2 | -0.06; -0.06 |
+| An offer's entry costs 0.33 | +0.02 | -0.10 | -0.1 | +0.25 |
+| 0.8 of the price | +0.12 | +0.17 | +0.2 | +0.43 |
+
+The same-village and "other" columns count a delivery in its last 12 h in part. We then combined the best three, and compared directly, on one sample each. Cells are within 72 h; other; airtime.
+
+| Map | Before | Overdue rule, 0.9 of the price | And `return_weight=0.2` |
+|---|---|---|---|
+| `highlands` | 86.25; 53.0; 9.86 | 86.61; 53.0; 10.16 | 86.59; 52.4; 10.22 |
+| `harvest` with texts | 78.20; 57.2; 9.89 | 78.41; 56.3; 10.24 | 78.20; 55.4; 10.35 |
+| `monsoon` | 81.27; 26.1; 8.71 | 81.45; 25.5; 8.97 | 81.22; 25.7; 9.06 |
+| `survey` | 86.45; 51.1; 13.73 | 85.57; 48.3; 14.15 | 85.94; 49.9; 14.25 |
+
+Neither combination gains on average. On *real* nodes (4.5 days of `highlands` 0.02, seed 6) they took 5.8% and 7.8% more airtime, and delivered the same 99.3. So the price stays, and the renewal was dropped.
+The overdue rule alone gives 85.89, 49.1 and 13.86 on that `survey` sample: **a loss of 0.6**, which one pair cannot tell from noise. It was not run alone on `harvest` or `monsoon`.
+It costs real nodes 2.6% of their airtime on the small map. It was not run on real nodes at the design size, and is not expected to reach 90 and 65.
 
 ## Not built
 
