@@ -322,3 +322,28 @@ The evidence is the *candidate's* own envelopes, which relays read in a zone who
 The marked visits are in zones with a key, and most of these phones are visitors on their way home. The zones that a query named gave 0.959 alone, and the headings 0.733.
 We removed the zones from the query, and taught the attack to test a query against all known envelopes. **It then scored 0.873, which still misses the limit.** That run also had the lighter local messages and no restored weights.
 On so small a map, relays probably know an envelope for most phones. [K53](bugs/K53.md) stays open.
+
+## Why `marker_tracing` is weak
+
+One `every_zone` run of three days of `highlands` 0.05, seed 5 (nine zones), with texts, cross-validated over the 235 phones without private travel, in 1,944 trials. Without records it scores 0.487.
+We guessed that the attack lacked evidence, and added `TravelEvidence`: the ends of claimed trips before and after the visit, and the zones in which a phone's tracers and envelopes were first seen.
+
+| Tracks | Earlier features | With `TravelEvidence` |
+|---|---|---|
+| From cookies, as in the attack | 0.826 | 0.825 |
+| From the phones' true identity, as a bound | 0.892 | 0.880 |
+
+**The guess was wrong: the features gain nothing.** On this map both versions reach the control. The documented map of two districts was not repeated, so the control still counts as missed.
+
+**The cookies are the weakness.** Of those phones' visits, 28% are in a track that mixes phones, and only 17% in one that has all of the phone's visits. A phone holds 31 markers on average and up to 209, where at most 24 are planted on it.
+So markers spread between phones. The likely cause, not tested: a marker has a receipt's length and no progress hint, so a traveller renews its weight toward 0.22 and offers it. Planting it with the hint 0 would prevent that.
+The tracking attacks use the same cookies, so their figures with a zone's key may be too low as well.
+
+**What the attacks use,** from reading them. All sets of keys share one list of features.
+
+| Change | Use |
+|---|---|
+| Bundles and compression | Size classes, wherever the keys open an envelope. With `relay` keys, only the lengths of frames |
+| Renewed and unloaded weights | Carried copies now exceed the share 1 that had marked an author. The contact attacks got a second threshold of 3, whose effect was not measured |
+| Gateways and stationary couriers | The `stations` keys. No attack observes an uplink |
+| Travelling couriers | None: no set of keys has a courier's code, and no published run has couriers |
