@@ -48,6 +48,13 @@ final class OwnCopies implements Carrier {
     copies = node.copies;
     policy = node.policy;
     eviction = new CountedEviction(node.records, copies);
+    if (node.records.isEntryLost()) {
+      // The loss may have revived a withdrawn envelope, or an earlier version at the same address,
+      // whose vaccine would acknowledge items that it lacks. The channels seal their items again.
+      CopyIndex index = copies.getCopies(Label.PRIVATE);
+      copies.removeIf(
+          index, slot -> index.hasFlag(slot, CopyIndex.AUTHORED), RemovalReason.WITHDRAWN);
+    }
     CopyIndex vaccines = copies.getVaccines(Label.PRIVATE);
     for (int slot = 0; slot < vaccines.getSize(); slot++) {
       if (vaccines.hasFlag(slot, CopyIndex.DELAYED)) {

@@ -19,8 +19,11 @@ final class Compactor {
   private final LogWriter writer;
   private final ReserveFile reserve;
 
-  /** Keeps a possible rollback on record while compaction deletes the evidence of it. */
-  boolean rollbackPending;
+  /**
+   * Set from the loss of an entry until the next commit of changes. A compaction in that interval
+   * deletes the evidence, so it records a possible rollback, whichever entry was lost.
+   */
+  boolean entryLost;
 
   Compactor(SegmentTable segments, LogWriter writer, ReserveFile reserve) {
     this.segments = segments;
@@ -155,7 +158,7 @@ final class Compactor {
     byte[] bytes = segments.readSegment(segment, new byte[segment.sizeBytes]);
     copyEntries(segment, bytes, isOldest);
     writer.writeRetire(findGap(segment.sequence, segment));
-    writer.endCommit(1, rollbackPending);
+    writer.endCommit(1, entryLost);
     segments.parity.deleteSegment(segment, bytes);
   }
 

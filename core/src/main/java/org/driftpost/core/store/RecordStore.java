@@ -483,6 +483,14 @@ public final class RecordStore {
   }
 
   /**
+   * Returns whether the damage may have undone a change to any record, an envelope included. The
+   * first commit ends this report too.
+   */
+  public boolean isEntryLost() {
+    return log.isEntryLost();
+  }
+
+  /**
    * Discards the staged changes, which {@code cause} has interrupted. The store must be reopened.
    */
   public void abort(RuntimeException cause) {

@@ -24,6 +24,7 @@ final class Recovery {
   private boolean indexStale;
   private byte[] buffer = new byte[0];
   private int damagedRegionCount;
+  private boolean bytesSkipped;
   private boolean protectedEntryLost;
   private boolean rollbackPending;
   private int expectedSegmentCount;
@@ -131,6 +132,10 @@ final class Recovery {
     return protectedEntryLost || rollbackPending;
   }
 
+  boolean isEntryLost() {
+    return bytesSkipped || isRollbackPossible();
+  }
+
   /** Rewrites a last commit whose sync may have failed just before a kill. */
   private boolean tryMakeHeadDurable() throws IOException {
     Storage storage = segments.storage;
@@ -224,6 +229,7 @@ final class Recovery {
             + (segment.repair == null ? 0 : 1);
     segment.damaged = regionCount > 0;
     damagedRegionCount += regionCount;
+    bytesSkipped |= scanner.getDamagedRegionCount() > 0;
     protectedEntryLost |= !complete;
   }
 

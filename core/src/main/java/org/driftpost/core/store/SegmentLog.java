@@ -19,6 +19,7 @@ final class SegmentLog {
   private final LogWriter writer;
   private final ReserveFile reserve;
   private final Compactor compactor;
+  private boolean rollbackPossible;
   private boolean committedSincePreparation;
   private @Nullable StorageException failure;
 
@@ -59,7 +60,8 @@ final class SegmentLog {
     }
     if (recovery.isIndexStale()) {
       SegmentLog remaining = Objects.requireNonNull(recover(storage));
-      remaining.compactor.rollbackPending = true;
+      remaining.rollbackPossible = true;
+      remaining.compactor.entryLost = true;
       return remaining;
     }
     if (segments.getHead().capacityBytes != segments.budget.capacityBytes) {
@@ -68,7 +70,8 @@ final class SegmentLog {
     }
     segments.index.trimToSize();
     SegmentLog log = new SegmentLog(segments, recovery.getDamagedRegionCount());
-    log.compactor.rollbackPending = recovery.isRollbackPossible();
+    log.rollbackPossible = recovery.isRollbackPossible();
+    log.compactor.entryLost = recovery.isEntryLost();
     return log;
   }
 
@@ -92,7 +95,8 @@ final class SegmentLog {
     } catch (IOException e) {
       throw recordFailure(e);
     }
-    compactor.rollbackPending = false;
+    rollbackPossible = false;
+    compactor.entryLost = false;
     committedSincePreparation = true;
   }
 
@@ -102,7 +106,7 @@ final class SegmentLog {
       compactor.makeSpace(LogWriter.TRAILER_BYTES, 0);
       writer.beginCommit(0);
       writer.startSegment(capacityBytes);
-      writer.endCommit(0, compactor.rollbackPending);
+      writer.endCommit(0, rollbackPossible);
     } catch (IOException e) {
       throw recordFailure(e);
     }
@@ -184,7 +188,11 @@ final class SegmentLog {
   }
 
   boolean isRollbackPossible() {
-    return compactor.rollbackPending;
+    return rollbackPossible;
+  }
+
+  boolean isEntryLost() {
+    return compactor.entryLost;
   }
 
   /** Makes every later read or change fail, as after a disk error. */

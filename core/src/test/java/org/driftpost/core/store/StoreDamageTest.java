@@ -125,6 +125,28 @@ class StoreDamageTest {
   }
 
   @Test
+  void lostEnvelopeEntryIsReportedUntilTheNextCommitAlsoAfterCompaction() throws IOException {
+    RecordStore original = createStore(32_000);
+    String head = storage.listFiles().get(storage.listFiles().size() - 1);
+    int entryPosition = (int) storage.getSize(head);
+    insert(original, RecordType.ENVELOPE);
+    original.commit();
+    insert(original, RecordType.INBOX);
+    original.commit();
+    assertThat(RecordStore.open(storage.copy(), NodeListener.NONE).isEntryLost()).isFalse();
+    storage.corruptByte(head, entryPosition + EntryFormat.BODY_OFFSET);
+
+    RecordStore damaged = RecordStore.open(storage, NodeListener.NONE);
+    assertThat(damaged.isRollbackPossible()).isFalse();
+    assertThat(damaged.isEntryLost()).isTrue();
+    damaged.eraseDeadRecords();
+    RecordStore compacted = RecordStore.open(storage, NodeListener.NONE);
+    assertThat(compacted.isEntryLost()).isTrue();
+    compacted.commitEvenIfEmpty();
+    assertThat(RecordStore.open(storage, NodeListener.NONE).isEntryLost()).isFalse();
+  }
+
+  @Test
   void damageAfterOpenFailsTheReadAndTheMirrorServesTheNext() throws IOException {
     RecordStore store = createStore(32_000);
     byte[] expected = new byte[100];
