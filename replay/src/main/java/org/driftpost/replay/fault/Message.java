@@ -18,6 +18,12 @@ final class Message {
   /** By the sender's wall clock. */
   final long createdSeconds;
 
+  /** The true time of the send. */
+  private final long sentMillis;
+
+  /** Set if a later send, which frees the outbox's space, began after this message's expiry. */
+  boolean expiredBeforeLaterSend;
+
   /** 0 until the send returns or the message arrives. */
   long id;
 
@@ -61,6 +67,7 @@ final class Message {
     this.text = text;
     this.ttlSeconds = ttlSeconds;
     createdSeconds = sender.clock.getWallMillis() / 1000;
+    sentMillis = sender.context.nowMillis;
     if (recipient.damaged) {
       recordRecipientLoss();
     }
@@ -70,6 +77,16 @@ final class Message {
     recipientLostData = true;
     // A node finds damage, and finishes a restore under a clock that it does not trust, later.
     lostAfterDelivery |= delivered || recipient.damaged || recipient.clock.getWallMillis() <= 0;
+  }
+
+  /**
+   * A clock that is ahead dates the expiry later than the true end of the TTL. The message has
+   * expired only if both have passed, so a jump of the clock alone justifies no removal.
+   */
+  void recordLaterSend() {
+    expiredBeforeLaterSend |=
+        sender.clock.getWallMillis() / 1000 >= getExpirySeconds()
+            && sender.context.nowMillis / 1000 >= sentMillis / 1000 + ttlSeconds;
   }
 
   /** A node can find damage long after it has occurred. */

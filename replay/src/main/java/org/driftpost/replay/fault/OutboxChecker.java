@@ -56,6 +56,7 @@ record OutboxChecker(Device device, Map<String, Message> messagesByText)
     return message.acknowledged
         && !message.delivered
         && !message.senderLostData
+        && !message.expiredBeforeLaterSend
         && device.context.nowMillis / 1000 < message.getExpirySeconds();
   }
 }

@@ -101,6 +101,9 @@ final class Population {
             recipient,
             prefix + createPadding(paddingLength, messagesByText.size()),
             ttlSeconds);
+    messagesByText.values().stream()
+        .filter(earlier -> earlier.sender == sender)
+        .forEach(Message::recordLaterSend);
     messagesByText.put(message.text, message);
     byte[] text = message.text.getBytes(UTF_8);
     Runnable send =
