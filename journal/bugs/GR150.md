@@ -9,4 +9,4 @@
 **Two restores within one second** do the same to a list's or a private message (seed 3000000030105 at fc9bb96e). An order key has whole seconds, and each incarnation starts 15 minutes after its restore.
 Both copies then have the same disk and the same second, so nothing that either knows orders them. A real restore takes longer than that; the simulator's takes no time, and reports this in about 1 of 15,000 `dense` seeds.
 
-**Test.** `RestoreRepeatTest.teamMessageFollowsThoseOfTheLostDiskAfterARestoreWithinAnotherClocksLead` is expected to fail.
+**Test.** `RestoreRepeatTest.teamMessageFollowsThoseOfTheLostDiskAfterARestoreWithinAnotherClocksLead` is expected to fail. So is `OpenRestoreBugTest.messagesOfTwoRestoresWithinOneSecondKeepTheirOrder`.

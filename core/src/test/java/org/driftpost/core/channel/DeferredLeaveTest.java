@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restored node leaves a team while its messages wait for the catch-up. */
 class DeferredLeaveTest extends GroupFixture {
@@ -73,6 +74,56 @@ class DeferredLeaveTest extends GroupFixture {
 
     assertThat(listMemberNames(alice)).contains("bob");
     assertThat(bob.getContact("group").state()).isEqualTo(Contact.State.INTRODUCED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaveInABackupWithoutItsBindDoesNotEndALaterAddition(boolean isAddedAgain) {
+    TestEndpoint emil = addMemberWithoutItsBind();
+    emil.getMessenger().removeContact("group");
+    MemoryStorage backup = emil.storage.copy();
+    exchangeAll(2 * RECEIPT_HOURS);
+    assertThat(listMemberNames(alice)).containsExactly("bob");
+    if (isAddedAgain) {
+      setMembers("bob", "emil");
+      exchangeAll(2);
+      acceptGroup(emil);
+      exchangeAll(RECEIPT_HOURS);
+    }
+
+    restore(emil, backup);
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(listMemberNames(alice).contains("emil")).isEqualTo(isAddedAgain);
+    assertThat(emil.getMessenger().listContacts())
+        .filteredOn(contact -> contact.state() == Contact.State.INTRODUCED)
+        .hasSize(isAddedAgain ? 1 : 0);
+  }
+
+  @Test
+  void leaveWithoutItsBindThatNoDiskHasSentAsksTheOwnerAgain() {
+    TestEndpoint emil = addMemberWithoutItsBind();
+    acceptGroup(emil);
+    leaveGroup(emil);
+
+    restore(emil, emil.storage.copy());
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(emil.getContact("group").state()).isEqualTo(Contact.State.INTRODUCED);
+  }
+
+  /** Returns a new member that has the team's header, while its facts are in transit. */
+  private TestEndpoint addMemberWithoutItsBind() {
+    TestEndpoint emil = addContact("emil");
+    alice.disableBundles();
+    setMembers("bob", "emil");
+    for (byte[] envelope : listEnvelopesFor(emil, alice.takeEnvelopes())) {
+      if (emil.getMessenger().findContact("group") == null) {
+        emil.fetch(List.of(envelope));
+      }
+      inFlight.add(envelope);
+    }
+    return emil;
   }
 
   @Test

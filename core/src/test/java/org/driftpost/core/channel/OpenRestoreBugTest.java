@@ -94,4 +94,22 @@ class OpenRestoreBugTest extends GroupFixture {
 
     assertThat(ben.receiveAllTexts()).isEmpty();
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "GR150: both incarnations have the same disk and the same second",
+      withExceptions = AssertionError.class)
+  void messagesOfTwoRestoresWithinOneSecondKeepTheirOrder() {
+    MemoryStorage backup = alice.storage.copy();
+    alice.restore(backup);
+    alice.send("ben", "first");
+    alice.send("ben", "second");
+    inFlight.addAll(alice.takeEnvelopes());
+    alice.restore(backup);
+    alice.send("ben", "third");
+
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(describeConversation(ben, "alice")).containsExactly("first", "second", "third");
+  }
 }

@@ -62,12 +62,17 @@ record GroupReconciler(
 
   /**
    * Starts the catch-up. A leave that the backup has deferred covers only the backup's Bind facts:
-   * the lost disk may have sent it, and a later Bind is then a new addition.
+   * the lost disk may have sent it, and a later Bind is then a new addition. If the backup has no
+   * Bind, the owner is asked again.
    */
   void handleRestore(GroupRecord group) {
     group.catchUpSeconds = 0;
     if (!getRoster(group).isOwned()) {
       issueLeaves(getRoster(group));
+      if (group.isLeaving && getRoster(group).findLatestOwnBind() == null) {
+        group.isLeaving = false;
+        group.acceptedLeaveCount = GroupRecord.NOT_ACCEPTED;
+      }
     }
     group.catchUpSeconds = clock.getNowSeconds();
     groups.save(group);
