@@ -20,7 +20,6 @@ final class MarkerTrials {
 
   private final List<Visit> visits;
   private final Geography geography;
-  private final TravelEvidence travelEvidence;
 
   /** By zone that has a relay, its visits in time order. */
   private final Map<Integer, List<Visit>> visitsByZone = new TreeMap<>();
@@ -34,7 +33,6 @@ final class MarkerTrials {
   MarkerTrials(List<Visit> visits, Geography geography) {
     this.visits = visits;
     this.geography = geography;
-    travelEvidence = new TravelEvidence(visits, geography);
     for (Visit visit : visits) {
       visitsByZone.computeIfAbsent(visit.trialZone, zone -> new ArrayList<>()).add(visit);
       for (int i = 0; i < Tracers.WEIGHTS.size(); i++) {
@@ -152,7 +150,6 @@ final class MarkerTrials {
     row.add((float) headings.mapToDouble(Float::doubleValue).sum());
     row.add(
         (float) marked.track.stream().mapToDouble(visit -> visit.getQueryScore(networkZone)).sum());
-    travelEvidence.addFeatures(marked, relay, row);
     return row;
   }
 }

@@ -64,11 +64,12 @@ final class PhoneProbe {
     visit.markersAfter.or(visit.markersBefore);
     Cookies.completeCookie(visit.markersAfter, day, random);
     // With a count of 1 and the least weight, the phone neither evicts nor offers a marker.
+    // The hint 0 says that it has been at its destination, so that no move renews the weight.
     ByteArrayOutputStream batch = new ByteArrayOutputStream();
     for (int marker : live) {
       if (visit.markersAfter.get(marker) && !visit.markersBefore.get(marker)) {
         batch.write(1);
-        batch.writeBytes(encodeCopy(markers.createCookieMarker(marker), COOKIE_SHARE));
+        batch.writeBytes(encodeCopy(markers.createCookieMarker(marker), COOKIE_SHARE, 0));
       }
     }
     if (batch.size() > 0) {
@@ -146,7 +147,8 @@ final class PhoneProbe {
   }
 
   private void addCopy(ProbeLink link, byte[] envelope, Share share) {
-    link.outgoing.add(RecordKind.createRecord(RecordKind.COPIES, encodeCopy(envelope, share)));
+    link.outgoing.add(
+        RecordKind.createRecord(RecordKind.COPIES, encodeCopy(envelope, share, CopyIndex.NO_HINT)));
   }
 
   private static void addVaccines(ProbeLink link, List<byte[]> vaccines) {
@@ -206,10 +208,10 @@ final class PhoneProbe {
     return Offer.encodeAnswers(answers);
   }
 
-  private byte[] encodeCopy(byte[] envelope, Share share) {
+  private byte[] encodeCopy(byte[] envelope, Share share, int hint) {
     int offset = Batch.COPY_PREFIX_BYTES;
     byte[] item = ByteBuffer.allocate(offset + envelope.length).put(offset, envelope).array();
-    Batch.writeAttributes(item, offset, share.encode(random), CopyIndex.NO_HINT);
+    Batch.writeAttributes(item, offset, share.encode(random), hint);
     return item;
   }
 
