@@ -9,6 +9,6 @@
 - **Test:** `LongRelayLinkTest.idlePhoneAtARelayKeepsMostOfADutyCycleOfOnePercent`
 - **Open:** `RadioRelayAirtimeTest` repeats the script on the simulated channel, and is expected to fail beside a relay. Its control beside an idle phone failed too, until [CA37](CA37.md) was fixed.
   That control passed by its seed: of seeds 1 to 200, 73 lose one visit in 0.4.0 and 62 in 0.5.0, and none loses two. It now allows 77, the binomial 99% quantile.
-  The first 40 seeds (16 against 7) had suggested a gain that 200 do not show.
+  The first 40 seeds (16 against 7) had suggested a gain that 200 do not show. A [backoff of the probes](../radio-probe-backoff.md) has since lowered the rate to 6%.
   Likewise the least served station of `RadioChannelTest` gets under 10 kB in 11 and 12 of 200 seeds at range 10, and nothing in 1 and 2 of them; at range 7 it gets under 10 kB in 2 and 1.
   So no floor holds for every seed. Over 40 seeds, the test bounds that count, the median, and the mean (20.5 and 20.1 kB at range 10; 32.9 and 32.8 kB at range 7).

@@ -23,14 +23,19 @@ final class ChannelAccess {
 
   private static final int MAX_TRACKED_LINKS = 32;
 
+  /** Probes to a peer that has left slow down until they take this fraction of the duty cycle. */
+  private static final int LIMIT_PER_PROBE_AIRTIME = 4;
+
   private final Modulation modulation;
+  private final double dutyCycle;
   private final RandomSource random;
   private final Map<Integer, Long> busyUntilMillis = new HashMap<>();
   private final Map<Integer, Long> openUntilMillis = new HashMap<>();
   private long readyMillis = Long.MIN_VALUE;
 
-  ChannelAccess(Modulation modulation, RandomSource random) {
+  ChannelAccess(Modulation modulation, double dutyCycle, RandomSource random) {
     this.modulation = modulation;
+    this.dutyCycle = dutyCycle;
     this.random = random;
   }
 
@@ -80,6 +85,14 @@ final class ChannelAccess {
     long peerTurnMillis = turnCount * getOccupancyMillis(RadioSettings.MTU_BYTES);
     long ownTurnMillis = getOccupancyMillis(frameBytes);
     return scheduleAfterReceive(frameBytes, nowMillis) + ownTurnMillis + peerTurnMillis;
+  }
+
+  /** Returns the minimum pause after {@code unansweredCount} control frames without a reply. */
+  long getProbeBackoffMillis(int unansweredCount) {
+    double frameMillis = modulation.getAirtimeMillis(RadioSettings.MTU_BYTES);
+    double maxBackoffMillis =
+        LIMIT_PER_PROBE_AIRTIME * modulation.getAirtimeMillis(MAX_CONTROL_FRAME_BYTES) / dutyCycle;
+    return (long) Math.min(Math.scalb(frameMillis, unansweredCount), maxBackoffMillis);
   }
 
   /** Returns a random delay with the given mean. */

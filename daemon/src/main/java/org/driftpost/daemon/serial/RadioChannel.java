@@ -66,10 +66,10 @@ final class RadioChannel {
     this.modulation = modulation;
     this.ledger = ledger;
     this.random = random;
-    access = new ChannelAccess(modulation, random);
     frameMillis = modulation.getAirtimeMillis(RadioSettings.MTU_BYTES);
     int mtuBytes = RadioSettings.MTU_BYTES - RadioLink.ID_BYTES;
     double dutyCycle = Math.min(1, ledger.getLimitMillis() / 3_600_000.0);
+    access = new ChannelAccess(modulation, dutyCycle, random);
     properties =
         new LinkProperties(
             LinkKind.RADIO, mtuBytes, Math.max(1, 1000 * mtuBytes / frameMillis), dutyCycle);

@@ -25,6 +25,9 @@ final class RadioLink {
   private long lastTransmitMillis = Long.MIN_VALUE;
   private long readyMillis = Long.MIN_VALUE;
 
+  /** The probes and acknowledgments sent since the peer's last frame. */
+  private int unansweredCount;
+
   /** Whether the peer is expected to send next: its last frame was full, or a handshake's. */
   private boolean peerHasMore = true;
 
@@ -56,6 +59,7 @@ final class RadioLink {
       encounter.handleFrame(
           Arrays.copyOfRange(frame, ID_BYTES, frame.length), frame.length - ID_BYTES);
       recordActivity(frame, nowMillis);
+      unansweredCount = 0;
       peerHasMore = frame.length == RadioSettings.MTU_BYTES || getSessionKey() == null;
       // A frame that is too early to be a reply has held this side's frame back in the modem.
       readyMillis =
@@ -78,6 +82,11 @@ final class RadioLink {
     // A frame that is not full asks for an acknowledgment.
     boolean expectsReply = peerHasMore || frame.length < RadioSettings.MTU_BYTES;
     readyMillis = access.scheduleAfterTransmit(frame.length, expectsReply, nowMillis);
+    if (!ChannelAccess.isDataFrame(frame)) {
+      unansweredCount++;
+      readyMillis =
+          Math.max(readyMillis, nowMillis + access.getProbeBackoffMillis(unansweredCount));
+    }
     access.recordLinkFrame(frame, nowMillis);
     lastFrameBytes = frame.length;
     lastTransmitMillis = nowMillis;

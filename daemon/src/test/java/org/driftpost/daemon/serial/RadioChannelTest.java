@@ -125,6 +125,46 @@ class RadioChannelTest {
     assertThat(channel.getPeakHourMillis()).isBetween(1L, TEN_PERCENT_MILLIS * 11L / 100);
   }
 
+  /** At 1% a link times out after 180 s, in which the duty cycle allows 1,800 ms of airtime. */
+  @Test
+  void probesToADepartedPeerTakeLessThanHalfOfTheDutyCycle() throws IOException {
+    addStations(2, 100, HOUR_MILLIS / 100);
+    channel.runFor(20_000);
+    assertThat(sources.get(0).receivedBytes).isPositive();
+    channel.inRange = (first, second) -> false;
+    channel.transmissions.clear();
+
+    channel.runFor(200_000);
+
+    for (SimulatedChannel.Station station : channel.stations) {
+      long probeMillis =
+          channel.transmissions.stream()
+              .filter(sent -> sent.sender() == station.index)
+              .filter(sent -> sent.frame().length != RadioBeacon.FRAME_BYTES)
+              .filter(sent -> !ChannelAccess.isDataFrame(sent.frame()))
+              .mapToLong(sent -> sent.endMillis() - sent.startMillis())
+              .sum();
+      assertThat(probeMillis).isBetween(1L, 900L);
+      assertThat(station.radio.getLinkCount()).isZero();
+    }
+  }
+
+  @Test
+  void transferResumesOnTheSameLinkAfterAnOutageOfOneMinute() throws IOException {
+    addStations(2, 25, HOUR_MILLIS / 100);
+    channel.runFor(20_000);
+    long receivedBytes = sources.get(0).receivedBytes;
+    assertThat(receivedBytes).isBetween(1L, 24L * BulkSource.RECORD_BYTES);
+    channel.inRange = (first, second) -> false;
+    channel.runFor(60_000);
+    channel.inRange = (first, second) -> true;
+
+    channel.runFor(120_000);
+
+    assertThat(sources.get(0).establishedCount).isEqualTo(1);
+    assertThat(sources.get(0).receivedBytes).isEqualTo(25 * BulkSource.RECORD_BYTES);
+  }
+
   @Test
   void foreignFramesOpenNoLink() throws IOException {
     addStations(1, 5, TEN_PERCENT_MILLIS);

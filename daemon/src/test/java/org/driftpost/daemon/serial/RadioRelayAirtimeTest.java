@@ -26,7 +26,7 @@ class RadioRelayAirtimeTest {
   private TestNetwork network = createNetwork();
   private SimulatedChannel channel = new SimulatedChannel(1);
 
-  /** One visit fails in 31% of the seeds. The limit is the binomial 99% quantile at that rate. */
+  /** One visit fails in 6% of the seeds. The limit is the binomial 99% quantile at 31%. */
   @Test
   void everyVisitUsuallyDeliversBesideAnIdlePhone() throws IOException {
     int[] counts = new int[SEED_COUNT];
