@@ -2,18 +2,24 @@ package org.driftpost.cli.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.driftpost.cli.Main;
+import org.driftpost.daemon.Daemon;
+import org.driftpost.host.api.Json;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The bridge's configuration, and {@code inbox --csv}. tools/bridge-test runs the bridge. */
+/** The bridge's configuration, and {@code inbox --csv}. tools/bridge-test has the far ends. */
 class BridgeCommandTest {
   @TempDir Path root;
 
@@ -42,6 +48,56 @@ class BridgeCommandTest {
 
     assertThat(result.err()).contains(expectedError);
     assertThat(result.exitStatus()).isNotZero();
+  }
+
+  @Test
+  void messageOfARemovedContactIsForwardedOnceAndStopsNoLaterOne() throws Exception {
+    TestNode office = TestNode.create(root, "office");
+    for (String name : List.of("departed", "present")) {
+      TestNode worker = TestNode.create(root, name);
+      worker.establishWith(office);
+      worker.run("send", "office", "from " + name);
+      worker.meetUntil(office, () -> office.listField("text", "inbox").contains("from " + name));
+    }
+    office.run("contact", "remove", "departed");
+    List<String> texts = new CopyOnWriteArrayList<>();
+    HttpServer farEnd = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    farEnd.createContext(
+        "/",
+        exchange -> {
+          texts.add(Json.getMapper().readTree(exchange.getRequestBody()).path("text").asText());
+          exchange.sendResponseHeaders(200, -1);
+          exchange.close();
+        });
+    Path config =
+        Files.writeString(
+            root.resolve("bridge.toml"),
+            "forward_url = 'http://127.0.0.1:%s/'".formatted(farEnd.getAddress().getPort()));
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-XX:TieredStopAtLevel=1",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName(),
+            "bridge",
+            "--config=" + config,
+            "--data-dir=" + office.directory());
+
+    try (Daemon unused = office.startDaemon()) {
+      farEnd.start();
+      Process bridge = builder.redirectError(root.resolve("bridge.log").toFile()).start();
+      try {
+        TestNode.waitUntil(
+            "both read marks", () -> !office.listField("unread", "inbox").contains("true"));
+        TestNode.waitUntil("the later message", () -> texts.size() >= 2);
+      } finally {
+        bridge.destroyForcibly().waitFor();
+        farEnd.stop(0);
+      }
+    }
+
+    assertThat(texts).containsExactly("from departed", "from present");
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.driftpost.daemon.bridge.RequestTemplate.RejectedException;
 import org.driftpost.daemon.host.RetryTimer;
+import org.driftpost.host.api.ApiError;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.loop.DaemonLog;
 
@@ -160,6 +161,13 @@ final class InboxForwarder {
   private void markRead(JsonNode message) throws IOException {
     ObjectNode request = createObject().put("contact_id", message.path("contact_id").asText());
     request.putArray("ids").add(message.path("id"));
-    node.callDaemon(Route.MARK_READ, request);
+    try {
+      node.callDaemon(Route.MARK_READ, request);
+    } catch (ApiError e) {
+      // A deletion or damage has taken the contact's record. That must not stop later messages.
+      if (!e.getCode().equals("unknown_contact")) {
+        throw e;
+      }
+    }
   }
 }

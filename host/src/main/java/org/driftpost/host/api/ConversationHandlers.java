@@ -83,8 +83,11 @@ record ConversationHandlers(Messenger messenger, Parameters parameters) {
 
   JsonNode markRead() {
     parameters.checkExclusive("ids", "all");
-    messenger.markRead(
-        findContact().id(), parameters.getFlag("all") ? null : parameters.getIds("ids"));
+    parameters.checkExclusive("contact", "contact_id");
+    // A removed contact's messages stay in the inbox, so its ID is valid here.
+    long contactId =
+        parameters.has("contact_id") ? parameters.getId("contact_id") : findContact().id();
+    messenger.markRead(contactId, parameters.getFlag("all") ? null : parameters.getIds("ids"));
     return Json.createObject();
   }
 
