@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpServer;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,7 +62,8 @@ class BridgeCommandTest {
     }
     office.run("contact", "remove", "departed");
     List<String> texts = new CopyOnWriteArrayList<>();
-    HttpServer farEnd = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    HttpServer farEnd =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     farEnd.createContext(
         "/",
         exchange -> {
