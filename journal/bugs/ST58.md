@@ -1,4 +1,4 @@
-# ST58: the retention erases a first send without keeping its receipt (open)
+# ST58: the retention erases a first send without keeping its receipt
 
 **Found by.** An independent test of recent fixes, by a model.
 
