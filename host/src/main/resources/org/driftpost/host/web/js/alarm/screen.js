@@ -46,18 +46,21 @@ function reportRefusal(error, parameters) {
   openFailureDialog(translate('alarm.failed', { reason }), [error.code !== 'no_alarm_recipients' && item]);
 }
 
-/** Raises an alarm, and shows the result on the alarm screen. The app adds the position by itself. */
-async function raiseAlarm(parameters) {
+/**
+ * Raises an alarm, runs `showScreen`, and shows the result. The app adds the position by itself.
+ * The alarm screen passes no `showScreen`, which would undo a Back during the request.
+ */
+async function raiseAlarm(parameters, showScreen = () => {}) {
   let result;
   try {
     result = await callSlowApi('POST', IS_APP ? '/app/alarm' : '/v1/alarms', parameters);
   } catch (error) {
-    await openTopScreen('alarm');
+    await showScreen();
     reportRefusal(error, parameters);
     return;
   }
   await refreshStore();
-  await openTopScreen('alarm');
+  await showScreen();
   const formatNames = (results) => ({ names: joinNames(results.map(({ to }) => to)) });
   const failed = [...result.refused, ...result.sent.filter(({ reachable }) => reachable === false)];
   if (failed.length > 0) {
@@ -69,8 +72,9 @@ async function raiseAlarm(parameters) {
 
 /** Creates the button whose long press raises an alarm, and whose tap opens the alarm screen. */
 export function createAlarmButton() {
-  const button = createIconButton('alarm.title', 'alarm', () => openTopScreen('alarm'));
-  return addLongPress(button, () => raiseAlarm({ text: translate('alarm.default_text') }));
+  const showScreen = () => openTopScreen('alarm');
+  const button = createIconButton('alarm.title', 'alarm', showScreen);
+  return addLongPress(button, () => raiseAlarm({ text: translate('alarm.default_text') }, showScreen));
 }
 
 function describeProgress(alarm) {
