@@ -139,7 +139,7 @@ class Client:
         for message in self.node.call_api_or_raise("GET", "/v1/outbox"):
             if message["text"].startswith(EXPIRING) or message["text"] in self._cancelled_texts:
                 continue
-            if message["to"] == LOST_OFFICE:
+            if message["to"] in (LOST_OFFICE, DEPARTING_WORKER):
                 continue
             if message["can_resend"]:
                 self.node.call_api("POST", "/v1/messages/resend", {"id": message["id"]})

@@ -60,7 +60,8 @@ def list_leaks(history, excluded_node, shows_exclusion):
                 exclusion_calls[call["node"]].setdefault(call["run"], call)
     for message in history.messages.values():
         for node, (event, _) in message.observations.items():
-            if excluded_node not in (node, message.sender):
+            # docs/office.md: nobody tells two excluded phones about each other.
+            if {node, message.sender} & set(history.incident_times) != {excluded_node}:
                 continue
             other_node, run = node, event["run"]
             if node == excluded_node:
