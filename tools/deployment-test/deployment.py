@@ -123,6 +123,11 @@ class Deployment:
         rows = office.call_api_or_raise("GET", "/v1/staff")
         return next(row["card"] for row in rows if row["name"] == worker_name)
 
+    def replace_card(self, office, worker_name):
+        office.call_api_or_raise("POST", "/v1/replacements", {"name": worker_name})
+        self.sync_staff(office)
+        return self.get_card(office, worker_name)
+
     def start_bridge(self):
         office = self.nodes[BRIDGED_OFFICE]
         with office.lock:

@@ -4,7 +4,7 @@ import random
 import shutil
 import time
 
-from topology import BRIDGED_OFFICE, REPLACED_WORKER
+from topology import BRIDGED_OFFICE, REPLACED_WORKER, REPLACEMENT_PHONE
 
 # Each node draws from these without replacement, so that it meets every kind. A fault that does not
 # apply to the node, or not yet, becomes a kill.
@@ -126,11 +126,16 @@ class FaultInjector:
             self._deployment.bridge.start_process()
 
     def _recover_office(self):
-        """Follows docs/office.md, "The office restores a backup"."""
+        """Follows docs/office.md, "After a restore"."""
         has_lost_phone = self._deployment.has_replacement and self._snapshot_precedes_replacement
-        if self._node.name == BRIDGED_OFFICE and has_lost_phone:
-            self._node.call_api_or_raise("POST", "/v1/replacements", {"name": REPLACED_WORKER})
-        self._deployment.sync_staff(self._node)
+        if self._node.name != BRIDGED_OFFICE or not has_lost_phone:
+            self._deployment.sync_staff(self._node)
+            return
+        card = self._deployment.replace_card(self._node, REPLACED_WORKER)
+        phone = self._deployment.nodes[REPLACEMENT_PHONE]
+        with phone.lock:
+            phone.call_api_or_raise("POST", "/v1/contacts", {"uri": card})
+            phone.snapshot_run = None
 
     def _kill_during_start(self):
         self._record_fault("kill_in_start")

@@ -201,11 +201,11 @@ def check_not_recovered(history):
 
 
 def check_stranded(history):
-    """Gateways and hubs alone connect the villages, so no message needs the two to meet."""
+    """A message must not wait for the later traffic and faults of the probes and of custody."""
     for message in list_due_messages(history):
         for person in list_present_recipients(message) if message.get_kind() == "durable" else []:
-            if history.phase_times["calm_joined"] < message.get_delivery_time(person) < math.inf:
-                yield f"{message} reached {person} only once the villages met"
+            if history.phase_times["probes"] < message.get_delivery_time(person) < math.inf:
+                yield f"{message} reached {person} only after the calm phase"
 
 
 def check_custody(history):

@@ -70,7 +70,6 @@ class Scenario:
         self._nodes = self._deployment.nodes
         self._clients = {}
         self._injectors = {}
-        self._are_villages_separate = True
         self._only_peer = None
         self._send_loops, self._fault_loops, self._read_loops = Loops(), Loops(), Loops()
         self._link_loops = Loops()
@@ -253,9 +252,7 @@ class Scenario:
         with office.lock:
             self._nodes[name].append_event("incident", incident="theft")
             self._deployment.has_replacement = True
-            office.call_api_or_raise("POST", "/v1/replacements", {"name": name})
-            self._deployment.sync_staff(office)
-            card = self._deployment.get_card(office, name)
+            card = self._deployment.replace_card(office, name)
         phone = self._add_node(topology.REPLACEMENT_PHONE, "worker", self._nodes[name].village)
         phone.call_api_or_raise("POST", "/v1/contacts", {"uri": card})
         expected_names = [office.name, "worker-1", *topology.get_group_names(office.name)]
@@ -291,15 +288,10 @@ class Scenario:
         self._fault_loops.stop_loops()
         self._send_loops.stop_loops()
         self._deployment.bridge.has_faults = False
-        self._begin_phase("calm_separate")
+        self._begin_phase("calm")
         self._deployment.publish_network_file()
         self._wait_for_delivery()
-        self._begin_phase("calm_joined")
-        self._are_villages_separate = False
-        self._wait_for_delivery()
         self._begin_phase("probes")
-        self._are_villages_separate = True
-        time.sleep(2 * ENCOUNTER_SECONDS)
         for client in self._list_clients():
             client.send_to_all(PROBE)
         self._wait_for_delivery()
@@ -388,23 +380,17 @@ class Scenario:
                     office.call_api("POST", "/v1/contacts/accept", body)
 
     def _start_encounters(self, node):
-        def choose_peers():
+        def choose_peer():
             if not node.is_ready:
                 return
-            candidates = [
-                peer
-                for peer in self._deployment.list_nodes()
-                if peer is not node and peer.role != "hub"
-                and (peer.village == node.village or not self._are_villages_separate)
-            ]  # fmt: skip
-            peers = random.sample(candidates, 1 if self._are_villages_separate else 3)
-            if self._only_peer in candidates:
-                peers = [self._only_peer]
-            addresses = [self._deployment.links.get_dial_address(node, peer) for peer in peers]
-            node.call_api("PUT", "/v1/peers", {"peers": addresses})
+            others = [each for each in self._deployment.list_nodes() if each is not node]
+            candidates = [each for each in others if each.village == node.village]
+            peer = self._only_peer if self._only_peer in candidates else random.choice(candidates)
+            address = self._deployment.links.get_dial_address(node, peer)
+            node.call_api("PUT", "/v1/peers", {"peers": [address]})
 
         self._link_loops.start_loop(
-            choose_peers, lambda: random.uniform(0.5, 1.5) * ENCOUNTER_SECONDS
+            choose_peer, lambda: random.uniform(0.5, 1.5) * ENCOUNTER_SECONDS
         )
 
     def _start_clients_and_faults(self, node):
