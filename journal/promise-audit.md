@@ -1,6 +1,73 @@
 # Audit of the promises
 
-## Problem
+## The check of 0.5.0
+
+Hubs, offices, alarms and the bridge were new, and each had only its author's tests. No test combined them, or upgraded a running network. A model that had written none of the code
+listed the promises from the brief and the user documents, and wrote [`tools/deployment-test`](../tools/deployment-test/README.md) from those documents and the API's description alone.
+
+### Method
+
+21 daemons and a bridge run on one machine: two hubs, three gateways, two relays, three offices and eleven phones, in two villages that only the gateways connect. The network starts under 0.4.0,
+and is upgraded node by node under load. Clients record every request and response while the nodes fail. The checker reads only that record.
+Each start of a daemon names the start whose disk it has, so "is not lost" is exact across restores: a listing must hold all that its disk's earlier states confirmed.
+
+`deployment_test.py plant` alters a real record in one detail for each of the 33 checks. Its first run showed that `late` ignored the time of delivery in a response of `receive`; with that fixed, each check reports its alteration.
+`tools/fault-test` covers handoffs, full disks and clock offsets.
+
+### Promises
+
+The names are those of the deployment test's checks; "fault test" is `tools/fault-test`.
+
+| Promise | Source | Checked by |
+|---|---|---|
+| An acknowledged send survives kills, also during a start. A refused one is not stored | Brief, P1 | `outbox_loss`, `refused_but_stored`; fault test, with full disks |
+| A handoff is atomic | Brief, P2 | Fault test |
+| At most once, intact, from its true author, only to its recipients, never after its expiry | Brief, P3 | `duplicate`, `altered`, `misdirected`, `late`; fault test |
+| After a restore, a repeat is marked and has the same `first_id`; nothing is marked otherwise | P3, API | `duplicate`, `false_mark` |
+| A cursor sees every message once, across restarts, upgrades and restores | API | `cursor_gap`, `duplicate`, `inbox_loss` |
+| An idempotency key stores one message. A cancelled message never arrives | API | `idempotency`, `cancellation` |
+| Messages arrive, and `delivered` is true. What a restored recipient has lost returns by a resend | Brief, API | `undelivered`, `stranded`, `false_receipt`, `missing_receipt`, `not_recovered` |
+| An upgrade keeps contacts, groups, messages, pending messages, codes and backups, also if it is interrupted | Changelog | `contact_loss`, `outbox_loss`, `inbox_loss`, `undelivered` |
+| A gateway keeps a copy until its exit has it. A hub may fail or lose its disk. An exit that loses data gets it again | Gateways | `custody`, `stranded`, `gateway` |
+| Network files spread through hubs, which refuse a revoked gateway | Gateways | `network_file`, `gateway` |
+| One card brings the team, the list and the supervisor, without a question | Office | `roster` |
+| A departed worker and a stolen phone reach no colleague that knows of it. Waiting messages follow the new phone | Office | `departure_leak`, `stolen_phone_leak`, `undelivered` |
+| A restored office recovers by the documented steps. A revoked one can be replaced | Office | `roster`, `undelivered` |
+| An alarm keeps its position, is open until a person acknowledges it, and its sender learns of that | API | `altered`, `alarm_state`, `false_acknowledgment`, `missing_acknowledgment` |
+| The bridge forwards each message at least once, in order, under one ID. `accepted` is on disk, and gets a true report | Bridge | The four `bridge_` checks, `outbox_loss`, `idempotency` |
+| A kill is no damage. Logs hold no text or name | Data directory, commands | `daemon`, `log_leak` |
+
+The record cannot check these:
+
+| Promise | Why not |
+|---|---|
+| Durability across a power loss | A kill keeps the page cache |
+| P4, and what relays, hubs and offices learn | Clients see no frames |
+| Delivery rates and delays, eviction, and the design size | The load is small, and no store or queue fills |
+| Rules that take hours or days: automatic re-sends, retention, a gateway that is off for 6 h, the end of a key overlap, an office's three days of catching up, the daily cap's hours | A run takes 15 minutes, on the real clock |
+| A full disk at a hub, an office or a bridge; a full inbox; damage and parity | Not injected in the deployment test |
+| Stores of 0.1.0 to 0.3.0 | Only 0.4.0 is upgraded |
+| Merges and restores of the operator's directory, key grants, passphrases, encrypted stores, the app's release, split lists | Not in the scenario |
+| Real RapidPro or Kannel, the page, the app, Bluetooth and radio | Other tests, or none |
+
+### Runs
+
+RUNS
+
+### Violations
+
+VIOLATIONS
+
+### Mistakes in the test
+
+- One run ended in its roll-out, because the test removed the gateways' old options before one village had the file that names the hubs. The documents say to wait.
+- The first run never drew an office's restore, and found nothing. Faults are now drawn without replacement, and that restore is scheduled. The first two violations appeared only after it.
+- Two checks were stricter than the documents, and now follow them: an alarm closes when its contact is removed, and two excluded phones still reach each other.
+- A phase in which the villages met had no effect, since phones in different zones exchange nothing. It is removed, and every message must cross the gateways.
+
+## The first audit
+
+### Problem
 
 A feature's own tests share its author's reading of the promise. This audit lists the promises from the design, the README and `docs/`, and checks
 each from the outside, by following the guides in a fresh clone. It was done by a model that had written none of the code.
@@ -8,7 +75,7 @@ each from the outside, by following the guides in a fresh clone. It was done by 
 "Daemons" is `tools/fault-test`, and "simulator" is `driftpost simulate`. "Run" means that the documented commands were run and their results read.
 "Suite" means that only the project's own tests cover it: they passed, but nothing independent was added.
 
-## Promises
+### Promises
 
 | Promise | Checked by | Result |
 |---|---|---|
@@ -44,7 +111,7 @@ each from the outside, by following the guides in a fresh clone. It was done by 
 | Radio, gpsd, discovery, fuzz targets, key erasure, quotas, wire formats | Suite | |
 | Files as people save them: relays, names, invitations, configuration, passphrase, six scenario files, a trace | 560 variants of separators, encodings, titles and number formats | No misread. Each refusal names the cause, except a passphrase with added spaces, which is just wrong |
 
-## Faults
+### Faults
 
 | | Fault | Fix |
 |---|---|---|
@@ -55,7 +122,7 @@ each from the outside, by following the guides in a fresh clone. It was done by 
 | 5 | After a small backward clock correction, a short-lived message was expired when sent | Own messages expire by the wall clock |
 | 6 | A power loss after an empty `receive` moved the restore's time later | The end of a restore is committed |
 
-## The simulator's checkers
+### The simulator's checkers
 
 Reading the exemptions suggested gaps, and a mutation of the product tested each.
 
