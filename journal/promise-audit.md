@@ -52,11 +52,31 @@ The record cannot check these:
 
 ### Runs
 
-RUNS
+The machine was overloaded up to sevenfold by other work. Each run upgrades 17 nodes. Kills include those during a start.
+
+| Commit | Acknowledged sends | Deliveries | Pending at the upgrade | Alarms | Kills | Pauses | Cuts | Restores | Empty disks | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 26906dd0 | 2,781 | 3,259 | 28 | 114 | 181 | 24 | 33 | 23 | 6 | 0 |
+| 26906dd0 | 3,796 | 4,286 | 184 | 133 | 175 | 32 | 36 | 26 | 13 | 178, all T1 |
+| bd9a5807 | 4,005 | 4,528 | 132 | 174 | 181 | 36 | 40 | 41 | 13 | 66 of T2, and 2 that are probably T3 |
+| 0b704e42 | 3,120 | 3,443 | 155 | 106 | 186 | 33 | 36 | 39 | 13 | 0 |
+
+From the third run, the test hands out the second card of T1. The last run still had the bug T2, and did not meet its condition. Of its sends, 1,808 had to arrive; a restore of the sender had erased 678, and the rest had a short TTL, were cancelled, or involved an excluded node.
+
+| Fault test, long form | Acknowledged sends | Handoffs | Kills | Pauses | Full disks | Restores | Violations |
+|---|---|---|---|---|---|---|---|
+| 26906dd0 | 1,508 | 9,894 | 161 | 24 | 17 | 6 | 0 |
+| 0b704e42 | 1,523 | 10,427 | 180 | 29 | 16 | 3 | 0 |
 
 ### Violations
 
-VIOLATIONS
+Each was then reproduced without random faults.
+
+| | Violation | Result |
+|---|---|---|
+| T1 | An office restores a backup from before a phone's replacement, replaces that phone again, and discards the printed card, as its page said. The worker's new phone is then cut off from the office and all colleagues | The office cannot know that the newer phone was not stolen too. The page and the sync's warning now say to hand out that card (7df38452), which reconnects the phone |
+| T2 | A message that is not yet forwarded, from a contact that has been removed or has departed, stops the bridge for good: it repeats that message every 30 s, and forwards no later one | The read mark failed for a removed contact. Fixed in 6a314411; the reproduction passes at 835a453d |
+| T3 | Gateways repeat their copies at once for three losses of an exit's disk, and not for the documented four. After that, later messages pass the lost ones | Only a delay. The documents now state it (5b3b10c8) |
 
 ### Mistakes in the test
 

@@ -14,7 +14,7 @@ from faults import FaultInjector
 
 ENCOUNTER_SECONDS = 5
 CONNECT_TIMEOUT_SECONDS = 240
-# The calm phases end once the number of pending messages has not fallen for this long. It exceeds
+# A calm phase ends once the number of pending messages has not fallen for this long. It exceeds
 # a gateway's longest delay before it redials a hub.
 STALL_SECONDS = 70
 MIN_CALM_SECONDS = 20
@@ -303,7 +303,7 @@ class Scenario:
         hubs = self._deployment.list_nodes("hub")
         carriers = self._deployment.list_nodes("phone", "worker", "office", "relay")
         northern = [node for node in carriers if node.village == first_gateway.village]
-        # A gateway acts at once on only four losses of an exit, and has seen the earlier phases'.
+        # A gateway acts at once on only the first few losses of an exit.
         self._injectors[first_gateway.name].replace_disk()
         self._wait_until(
             f"{first_gateway.name} has reached the hubs",
