@@ -68,6 +68,9 @@ From the third run, the test hands out the second card of T1. The last run still
 | 26906dd0 | 1,508 | 9,894 | 161 | 24 | 17 | 6 | 0 |
 | 0b704e42 | 1,523 | 10,427 | 180 | 29 | 16 | 3 | 0 |
 
+Of the 138 scripts that reproduce earlier bugs, 122 pass at 0b704e42. Fourteen stop in their set-up, seven of them because they speak the earlier link protocol, so they guard nothing any more.
+Two expect what the changelog has changed: that a restored operator's directory signs without `network confirm`, and that a relay keeps carried envelopes across an upgrade.
+
 ### Violations
 
 Each was then reproduced without random faults.
