@@ -75,7 +75,8 @@ final class ConvergenceChecker {
 
   /** Returns whether all that was pending is held back as {@link #awaitsRosterTimeout} says. */
   boolean awaitsOnlyRosterTimeout() {
-    return heldPostCount == pending.size();
+    // With nothing pending here, another checker's violation is pending, and has no such delay.
+    return !pending.isEmpty() && heldPostCount == pending.size();
   }
 
   /** Returns the creator, and the members with a channel to it. Empty if it has lost the group. */

@@ -140,12 +140,17 @@ final class DeliveryChecker implements Device.Observer {
     Message message = findMessage(received);
     // A damaged disk loses its records when the node finds the damage, which may be later.
     long incarnation = device.readIncarnation();
-    boolean mayRepeat = received.possibleDuplicate() && incarnation != message.handoutIncarnation;
+    // The node chooses its incarnation, so a new one alone does not prove a loss.
+    boolean mayRepeat =
+        received.possibleDuplicate()
+            && (device.damaged || !message.handedOutByPresentDisk)
+            && incarnation != message.handoutIncarnation;
     failIf(message.handedOut && !mayRepeat, "P3", "%s is handed out twice", message);
     if (device.clock.getWallMillis() / 1000 >= message.getDeadlineSeconds()) {
       throw new Violation("P3", "%s is handed out after its expiry", message);
     }
     message.handedOut = true;
+    message.handedOutByPresentDisk = true;
     message.handoutIncarnation = incarnation;
   }
 

@@ -52,6 +52,9 @@ final class Message {
   /** Set if the recipient's latest record of it is a possible duplicate. */
   boolean possibleDuplicate;
 
+  /** Set if the recipient has handed it out since it last lost data. */
+  boolean handedOutByPresentDisk;
+
   /** The recipient's incarnation when it last handed the message out. */
   long handoutIncarnation;
 
@@ -68,6 +71,7 @@ final class Message {
 
   void recordRecipientLoss() {
     recipientLostData = true;
+    handedOutByPresentDisk = false;
     // A node finds damage, and finishes a restore under a clock that it does not trust, later.
     lostAfterDelivery |= delivered || recipient.damaged || recipient.clock.getWallMillis() <= 0;
   }
