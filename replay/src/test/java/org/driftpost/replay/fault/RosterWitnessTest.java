@@ -67,6 +67,27 @@ class RosterWitnessTest {
     assertThat(office.getRoster(team)).containsExactly("ben");
   }
 
+  @Test
+  void removalBeforeALostAdditionIsExpectedOnceItsHolderReachesTheCreator() {
+    Phone ben = owners.phones.get(1);
+    GroupModel team = createTeam("ben", "cai");
+    owners.backUp(office);
+    owners.toggleMember(team, cai);
+    run.converge(Integer.MAX_VALUE);
+    owners.toggleMember(team, cai);
+    run.restorePhone(office, office.backup);
+    office.removePeer(ben);
+
+    run.convergence.recordConvergence();
+    office.addPeer(ben);
+
+    assertThat(team.isKnownAs(cai.owner, false)).isTrue();
+    assertThat(run.convergence.listPending(Integer.MAX_VALUE))
+        .anyMatch(violation -> violation.getMessage().endsWith("without the change of cai"));
+    run.checkFinalState();
+    assertThat(office.getRoster(team)).containsExactly("ben");
+  }
+
   private GroupModel createTeam(String... members) {
     owners.createGroup(office, List.of(members), false);
     run.converge(Integer.MAX_VALUE);
