@@ -98,3 +98,30 @@ None keeps an expected failure. The README lists what remains of K25, GR112 and 
 **A failed attempt.** I looked for a test of GR95 through `Messenger`. Its seed 31013, a directed history and 2,500 random ones within one second all pass on 4d300bdd too, so none was added.
 
 GR95, GR110 and GR123 have since got directed tests, and GR112, GR139, ST41 and PG46 their fixes. Their files in [bugs/](bugs/) name the tests.
+
+## The checks that changed after f09c5adb
+
+This is a review by a model that wrote none of these changes. "Read" means that it only read the difference.
+
+| File | As strict as before? | How checked |
+|---|---|---|
+| `AlarmChecker`, `Post` | New. It skips a recipient without a name, and an author that no longer lists the recipient | Planted: no position, no acknowledgment, one for the first incarnation only, one for the wrong member, a single open alarm. All are reported |
+| `ConversationRun` | **Weaker for alarms; repaired.** A missing acknowledgment got the day's delay of a restore, also without a restore. The rest is stricter: a restored creator must get all facts back | Planted: with no acknowledgments, 26 of 40 seeds took the delay, and now none does. 400 seeds of `alarms` and 1,000 of `dense` pass |
+| `ConvergenceChecker.expectSurvivingEnd`, `StoredRoster` | **Weaker in one case.** After an addition that every disk has lost, it expects the earlier removal, by the product's own merge. Until its holder connects, either roster passes | Read. No test reached it, nor do its seed 51085095 and 1,000 of `dense`. `RosterWitnessTest.removalBeforeALostAddition…` now does |
+| `DeliveryChecker`, `Message` | Stricter after damage. **Otherwise weaker; repaired:** a second handout needed only a new incarnation, which the node chooses. It now needs a loss of data too | Read. 1,500 seeds of `storage` pass |
+| `OutboxChecker`, `Population` | **Weaker in one case** ([ST74](bugs/ST74.md)): a later send may remove a message that has expired by both its TTL and its sender's clock, also if the outbox is not full | Read. `OutboxCheckerTest` removes each condition in turn |
+| `Owners` | **A narrower workload.** An owner who blocks a phone also removes its request on a second invitation ([GR180](bugs/GR180.md)) | Read. 500 seeds of `extended` pass without that step too |
+| `LivenessPhase` | Stricter: it confirms fewer requests | Read |
+| `FaultPhase`, `FaultyStorage`, `Simulator`, `Statistic`, `LinkEnd` | Yes. They add three kinds, and the old kinds keep their probabilities. The test of `damage` is expected to fail, so it would hide a new violation | Read. Its 4 failures in 200 seeds all have the symptoms of [ST71](bugs/ST71.md) |
+| `duplicate_checks.py`, `message_checks.py` | Stricter: a mark before the first restore, and an ID that is listed twice, are violations | Read |
+| `node_runner.py` | Yes; only the setup changed | Read |
+| `DeliveryRegressionTest` | Yes. The expected airtime fell from 448 to 424 s; shares, tolerances and seeds are the same | Read |
+| `WorkerLinkInvariantTest` | Stricter: two more secrets, and a request for the app's release | Planted: it fails for each of its 4 rules in `check-removed-rules` |
+| `TimingLeakTest`, `RestoreSequenceTest`, `OfficeConvergenceTest`, `ContactCapacityTest`, `GatewayPlannerTest`, `SimulatorTest`, `RestoredCreatorRosterTest` | Stricter: expected failures now pass. The last lost one test, of a wait that no longer exists | Read |
+| `SharedItemsTest`, `SimulatedDiskTest`, `EncounterSlicerTest`, `AlarmPageTest`, `UplinkTest`, `FirstWeightTest`, `StaffCommandsTest`, `PackagedLauncherTest`, `ContactDamageTest`, `ReplayOptionsTest`, `ReplayCommandTest`; the concurrent execution | Yes | Read |
+| `PhoneRoundTest`, `DisclosureTest`, `OpenLeakTest`, `SaltedOfferTest`, `SaltedLookupTest` | Yes, for queries without zones and shorter offer values. The last two now allow those values to collide | Read. The first fails without private travel, as it must |
+| `NetworkForecastCommandTest` | **A lighter workload:** five forecasts use only LoRa links. The assertions are the same | Read |
+| `ArchitectureTest`, `WarningTest` | Their exception lists gain two classes of the app's update, and the warning that the alarm banner shows | Read |
+
+**The planted bugs.** At 67a6c4ab, `check-planted-leaks` found all 16 leaks, and `check-planted-bugs` 40 of its 42 bugs. Two substitutions still changed their files, but no longer planted the bug:
+`count-evicted-for-cache` matched a new method first, and half of `state-saved-only-by-close` matched nothing. After their repair, seeds 1 and 48 report them.
