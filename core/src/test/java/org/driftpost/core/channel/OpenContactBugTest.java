@@ -74,6 +74,47 @@ class OpenContactBugTest extends GroupFixture {
     assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
   }
 
+  /** Introduces ben to cai, restores alice from before that, and introduces ben's replacement. */
+  private TestEndpoint introduceReplacementAfterRestore() {
+    MemoryStorage backup = alice.storage.copy();
+    alice.getMessenger().introduceContacts("ben", "cai");
+    exchangeAll(RECEIPT_HOURS);
+    ben.confirmContact("cai");
+    cai.confirmContact("ben");
+    exchangeAll(RECEIPT_HOURS);
+    restore(alice, backup);
+    exchangeAll(RECEIPT_HOURS);
+    TestEndpoint replacement = replaceDevice("ben");
+    alice.getMessenger().introduceContacts("ben", "cai");
+    exchangeAll(RECEIPT_HOURS);
+    return replacement;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "GR183: the Bind that the introducer's restore has lost remains a head",
+      withExceptions = AssertionError.class)
+  void replacementIsOfferedAfterARestoreHasLostTheFirstIntroduction() {
+    introduceReplacementAfterRestore();
+
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
+  }
+
+  @Test
+  void invitationConnectsAReplacementAfterARestoreHasLostTheFirstIntroduction() {
+    TestEndpoint replacement = introduceReplacementAfterRestore();
+    replacement.confirmContact("cai");
+    exchangeAll(RECEIPT_HOURS);
+
+    replacement.getMessenger().acceptInvitation("cai", cai.getMessenger().replaceContact("ben"));
+    exchangeAll(RECEIPT_HOURS);
+    cai.send("ben", "hello");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(replacement.receiveTexts()).containsExactly("hello");
+    assertThat(ben.receiveTexts()).isEmpty();
+  }
+
   @Test
   void memberRestoredWithoutTheTeamGetsWhatAnEarlierMemberWroteBeforeLeaving() {
     MemoryStorage backup = cai.storage.copy();

@@ -101,6 +101,15 @@ class SimulatorTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "GR183: the erasure check matches parity bytes that another message has produced",
+      withExceptions = AssertionError.class)
+  void seedsWithAParityMatchBreakNoPromise() throws InterruptedException {
+    seedsOfFixedBugsBreakNoPromise(55025685);
+    seedsOfFixedBugsBreakNoPromise(55052017);
+  }
+
+  @Test
   void seedDeterminesEveryEvent() throws InterruptedException {
     List<String> firstLog = new ArrayList<>();
     List<String> secondLog = new ArrayList<>();
