@@ -347,3 +347,27 @@ The tracking attacks use the same cookies, so their figures with a zone's key ma
 | Renewed and unloaded weights | Carried copies now exceed the share 1 that had marked an author. The contact attacks got a second threshold of 3, whose effect was not measured |
 | Gateways and stationary couriers | The `stations` keys. No attack observes an uplink |
 | Travelling couriers | None: no set of keys has a courier's code, and no published run has couriers |
+
+## The release's runs
+
+The nodes are those of 06868672. Two changes to the attacks followed from the last section: `TravelEvidence` went, and cookies are planted with the hint 0 (13f43663).
+The published runs with a zone's key have both. The [threat model](../docs/threat-model.md#measurements) has the map of two districts. Only the map of one district, with `one_phone` and fitted on seed 1, ran both ways:
+
+| Metric | Before | With both changes | Without records | Trials |
+|---|---|---|---|---|
+| `active_tracking` | 0.885 | 0.866 | 0.205 | 741 |
+| `marker_tracing`; outside the code's zones | 0.800; 0.595 | 0.839; 0.603 | 0.405; 0.552 | 2,290; 393 |
+| `targeted_tracking` outside them | 0.011 | **0.368** (0.000-0.731) | 0.159 | 38 |
+| `sender_recipient` outside them | **0.154** (0.112-0.202) | 0.108 (0.069-0.148) | 0.040 | 241 |
+
+All these intervals overlap, so **the hint's gain is not shown**, and whether the markers still spread was not checked. One run is within the limit of 3 times for `sender_recipient` and one is not, so K105 stays open.
+
+| Control | Required | Measured |
+|---|---|---|
+| `active_tracking` on `baseline` (scale 0.05, cross-validated) | 0.9 | 1.00 |
+| `targeted_tracking` with `every_zone` | 0.5 | 0.86 |
+| `sender_recipient` with `every_zone` | 10 times chance | over 40 times |
+| `marker_tracing` with `every_zone` | half the map's errors | **missed**: 0.668 against 0.427, so 58% remain. The phones without private travel were not scored alone |
+
+With shuffled labels each attack is within 0.01 of chance. Against the earlier runs, `sender_recipient` rose with `one_phone` (0.030 to 0.043 outside its zones) and with `stations` (0.075 to 0.116),
+and the tracking of private travel from 0.387 and 0.562 to 0.462 and 0.708. The attacks have more features, authors raise overdue local messages, and the `stations` run now has couriers; these causes were not separated.

@@ -135,3 +135,16 @@ One long run showed two nodes that were never restored as `connecting` for 78 s.
 The plan keeps contacts apart in the fault phase, and a node is up for about 6 s at a time, so a handshake waits for carriers. Every pair was connected within 3 s of the start of the calm phase.
 That explains a span of 78 s in the fault phase. One in the calm phase would be a stall like the two of [GR155](bugs/GR155.md), of which one needs no restore but a block, which this test does not make.
 The figure `max_connecting_seconds_in_calm_phase` now tells the two apart.
+
+## Release 0.5.0 with real power losses
+
+`fault_test.py plan --node-count 12 --fault-seconds 300 --calm-seconds 90`, on 12 one-core virtual machines, with teams, lists, two gateways and three key rotations.
+All machines lost power at once five times, which drops the unsynced writes, and two halves were partitioned for 70 s, across one of those losses.
+
+| Commit, seed | Power losses; while serving | Kills | Pauses | Full disks | Restores | Acknowledged sends | Violations |
+|---|---|---|---|---|---|---|---|
+| 26906dd0, 51 | 60; 43 | 333 | 48 | 29 | 4 | 2,850 | 0 |
+| 06868672, 52 | 60; 48 | 356 | 39 | 42 | 5 | 3,239 | 0 |
+
+The first attempt failed in its set-up: the plan's operator's directory is a copy on each machine, and a copy now enrolls nobody until `network confirm`. The runner now confirms its own copy.
+These runs have no hub daemon and no office, and precede the fix of [ST73](bugs/ST73.md).

@@ -29,7 +29,7 @@ The placement now also prices a gateway's visits as a relay's, and sends their t
 ## Real nodes
 
 One day of `highlands` 0.05 with 14 gateways gives the same `deliveries.csv` on 3 threads and on 3 workers. Delivery within 10 h went from 64.4% to 64.2%, and a gateway's bytes rose by 3%.
-That size cannot show the gain: its chain is 7 s of 590 s of CPU, before and after. Its workers were 86% busy before and 81% after, in single runs on an overloaded machine, and 89% without uplinks. **The 85% above is the model's, and has not been measured.**
+That size cannot show the gain: its chain is 7 s of 590 s of CPU, before and after. Its workers were 86% busy before and 81% after, in single runs on an overloaded machine, and 89% without uplinks. **The 85% above is the model's, and was too high:** at full size the workers were [77% busy](where-the-time-goes.md#the-release), and the longest chain was 1,480 s.
 
 ## What remains
 

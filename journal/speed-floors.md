@@ -86,7 +86,7 @@ The phone's repeated encounter took 93 to 100 ms before these steps, so the earl
 | Miss | Cause | Measurement |
 |---|---|---|
 | `survey`'s CPU | The profile is flat, and its largest parts follow the copies held and offered, which routing decides | `survey` 0.02 at 06868672, of the nodes' time: selection 13%, ciphers 9%, creating offers 8%, the salted pass 6%, matching offers 5%, X25519 5%, reading the simulated disk 4%. The floor needs 12% less |
-| 2.7 MB a phone at the design size | The indexes take 1.44 MB, at 21 bytes a copy, and half of the references are to garbage | The disks of both maps are a quarter smaller than at 6b295595. That would turn 1.7 + 1.3 into 1.7 + 1.0, **which is an extrapolation** |
+| 2.7 MB a phone at the design size | The indexes take 1.44 MB, at 21 bytes a copy, and half of the references are to garbage | The disks of both maps are a quarter smaller than at 6b295595. That would turn 1.7 + 1.3 into 1.7 + 1.0, which was an extrapolation: the [full-size run](where-the-time-goes.md#the-release) had 1.73 + 1.06, and **misses the floor** |
 | The design-size week on one machine | Its CPU time did not fall | Not run. At c144b63e, 41 core-hours were 78 minutes on 32 cores, against a floor of 75 |
 | The phone's longest call | The first maintenance prepares all channels in one call, in code that has not run before. The copies hardly matter | 62 samples of that call: ranking addresses 47%, the deferred reconciliation 27%, the channels' due tasks 15% |
 | The phone's goal of 40 ms | One salted pass over 532,000 copies, in the JDK's AES without its instructions | AES is 49% of the benchmark's encounters, and the pass's table 8%. With a native AES, as on Android, a repeated one took [36 to 39 ms](offer-matching.md) |

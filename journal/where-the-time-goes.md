@@ -133,3 +133,50 @@ One machine holds none of these, or would need a day for them:
 1. Beyond the design: do 100,000 phones, with one worker lost, or three times the messages on four districts, cost more than their share, or deliver much less?
 2. What do the final code and 0.4.0 deliver on a map that tuned nothing (generator seed 77), with and without texts, couriers and gateways, and on `harvest` and `monsoon`?
 3. Do 100,000 new simulator seeds, or real power losses and a partition on separate machines, break a promise? What do the attacks learn on the final code?
+
+## The release
+
+One run each. The first three have generator seed 77, and ran at the same time on machines of which some lacked AVX-512 or had steal time; their times do not compare with the tables above.
+The limit is 1.3 ms for each encounter, as counted under [Method](#method), on that run's cores. It was not recounted for texts and gateways.
+
+| | The same inputs | Texts, 130 couriers and 20 gateways | `harvest` with texts | 100,000 phones, one worker lost |
+|---|---|---|---|---|
+| Commit; workers of 8 cores | 06868672; 12 | 06868672; 12 | 06868672; 16 | 26906dd0; 26, then 25 |
+| Wall time; the limit, s | 2,309; 259 (8.9 times) | 3,482; 261 (13 times) | 2,449; 193 (13 times) | 2,767; 299 (9.3 times) |
+| CPU for an encounter: mean, median, 99th percentile, ms | 9.2, 3.8, 62 | 12.6, 4.4, 92 | 12.4, 5.0, 85 | 8.0, 3.9, 57 |
+| **Half, 90% and all workers had finished, s** | | | | |
+| Set-up | 71, 182, 384 | 81, 94, 265 | 64, 195, 427 | 1,020, 1,077, 1,093 (the resume) |
+| Day 1 | 154, 200, 384 | 187, 250, 286 | 173, 201, 427 | |
+| Day 2 | 330, 394, 432 | 571, 572, 572 | 405, 1,146, 1,371 | |
+| Day 3 | 779, 1,239, 1,307 | 1,038, 1,561, 1,595 | 662, 1,393, 1,515 | |
+| Day 4 | 1,268, 1,597, 1,663 | 1,565, 1,619, 1,648 | 1,151, 1,516, 1,782 | 1,525, 1,622, 1,879 |
+| Day 5 | 1,601, 1,688, 2,048 | 2,401, 2,422, 2,524 | 1,472, 1,941, 1,945 | 1,949, 2,049, 2,300 |
+| Day 6 | 1,961, 2,013, 2,050 | 3,003, 3,169, 3,182 | 1,748, 1,955, 1,960 | 2,342, 2,507, 2,559 |
+| Day 7 | 2,213, 2,260, 2,301 | 3,473, 3,473, 3,474 | 2,424, 2,432, 2,438 | 2,596, 2,637, 2,739 |
+| The long tail, from 90% to the last, s | 41 | 1 | 6 | 102 |
+| **Share of the threads' time**, of the whole run | | | | of the second attempt |
+| Busy | 86% | 77% | 81% | 80% |
+| Computing encounters; the rest | 70%; 5.6% | 65%; 4.8% | 67%; 5.6% | 64%; 6.5% |
+| Garbage collection; sending; disk | 3.1%; 0.8%; 0 | 2.4%; 0.6%; 0 | 2.7%; 0.8%; 0 | 2.9%; 0.8%; 0.7% |
+| Waiting for other workers; for events; for the end | 11%; 0.1%; 3.4% | 23%; 0; 0.3% | 18%; 0; 1.3% | 3.9%; 5.5%; 9.3% |
+| The longest chain of dependent tasks, s | 218 | 1,480 | 306 | 138 |
+| Heap and simulated disk, MB a phone | 1.73 + 1.06 | 1.26 + 1.24 | 1.78 + 1.39 | 1.76 + 1.37 |
+
+With texts, and with texts and couriers, the workers were 94% and 96% busy, and with `monsoon` 84%. Release 0.4.0 took 14.2 ms for an encounter of the first column's week, and 2,682 s on 16 other workers.
+The heap is read after the latest collection, and so varies between runs.
+
+**Why the last were last.** In the first column, every worker waited 139 to 343 s for others. Machines of unequal speed are the likely cause, since the placement corrects for them only once a day; that was not isolated.
+With gateways, all workers waited about equally, 678 to 966 s, and ended together. The hub's batch did not shorten the longest chain as [its model](replay-hub.md) had predicted; a gateway's visitors still run one after the other.
+With 100,000 phones one worker ended 81 s after the one before it. It had not run more encounters than the others, so its machine or its encounters were slower.
+
+**Losing a worker cost about 350 s.** It was destroyed just after a checkpoint. Noticing took 30 s, and the coordinator then read and sliced the three earlier days twice, on one thread, for 196 s; restoring took 106 s.
+That skip is now [three times faster](speed-floors.md) on a small map, and was not repeated at this size. One worker's disk of 32 GB could not hold the sixth checkpoint, which was skipped as designed.
+
+**Nothing fell off a cliff.** At 2.5 times the size, an encounter's CPU time and a phone's memory are as at the design size. Three times the messages cost 2.6 times the CPU, 2.1 times the memory and 1.9 times the airtime,
+and [9 points of delivery](../docs/measurements.md#beyond-the-design-size), which is as many as the model had expected 0.4.0 to lose. Nothing was evicted; 8.5% were in transit, and 7.6% not fetched.
+Generating the scenario took 211 s at scale 2.5 and 46 s at scale 1, on different machines; its profile shows no superlinear loop.
+
+**Three runs were abandoned** for lack of machine time: the week with `--gateway-uptime 0.25`, the one with a gateway in each district's largest village, and the one with a release and alarms.
+The machines were slower than planned, and a run with gateways took half as long again. Starting nine full-size runs at once, without a margin, was the mistake.
+
+**What stands in the way of twice the limit:** an encounter's own CPU time, which is 7 times the limit with a [flat profile](speed-floors.md#what-stands-in-the-way); and with gateways the chain of 1,480 s, which alone is 5.7 times the limit.
