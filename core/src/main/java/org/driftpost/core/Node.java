@@ -41,6 +41,7 @@ import org.driftpost.core.release.ReleaseStore;
 import org.driftpost.core.store.LogStates;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
+import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +81,7 @@ public final class Node implements AutoCloseable {
     this.platform = platform;
     releases = new ReleaseStore(platform.listener());
     resumedMillis = platform.clock().getMonotonicMillis();
-    load(storage, records, create);
+    load(storage, records, null, create);
   }
 
   /** Creates a node with a new identity in empty storage. */
@@ -125,8 +126,13 @@ public final class Node implements AutoCloseable {
         storage::eraseCacheFiles);
   }
 
-  private void load(SharedStorage storage, RecordStore records, boolean create) {
-    LoadedNode node = new LoadedNode(platform, storage, records, counters, releases, create);
+  private void load(
+      SharedStorage storage,
+      RecordStore records,
+      @Nullable NodeClock previousClock,
+      boolean create) {
+    LoadedNode node =
+        new LoadedNode(platform, storage, records, counters, releases, previousClock, create);
     loaded = node;
     enroller =
         new Enroller(
@@ -185,10 +191,10 @@ public final class Node implements AutoCloseable {
       previous.close();
       if (previous.isFailed()) {
         SharedStorage storage = new SharedStorage(platform.storage());
-        load(storage, openRecordStore(platform, storage), false);
+        load(storage, openRecordStore(platform, storage), previous.clock, false);
         earlierCommitCount += previous.records.getCommitCount();
       } else {
-        load(previous.storage, previous.records, false);
+        load(previous.storage, previous.records, previous.clock, false);
       }
       loaded.copyTransientState(previous);
       reloadNeeded = false;

@@ -40,6 +40,7 @@ import org.driftpost.core.routing.MovementTracker;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
 import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Wires the parts of an open node, and runs its timers and its stays. Only {@code Node} uses it,
@@ -83,13 +84,17 @@ public final class LoadedNode implements EncounterHost {
   private long stateSavedMillis;
   private long lastEncounterSeconds;
 
-  /** Loads the parts; stages a new identity if {@code create} is set. */
+  /**
+   * Loads the parts; stages a new identity if {@code create} is set. Only a reload has a {@code
+   * previousClock}.
+   */
   public LoadedNode(
       Platform platform,
       SharedStorage storage,
       RecordStore records,
       Counters counters,
       ReleaseStore releases,
+      @Nullable NodeClock previousClock,
       boolean create) {
     this.platform = platform;
     this.storage = storage;
@@ -100,7 +105,7 @@ public final class LoadedNode implements EncounterHost {
     releases.setRelease(network.getAppRelease());
     preferences = Preferences.load(records);
     committer = new Committer(records);
-    clock = new NodeClock(platform.clock(), records);
+    clock = new NodeClock(platform.clock(), records, previousClock);
     clock.update();
     if (role == Role.RELAY) {
       DamageRecord.stageIfDamaged(records, clock);

@@ -5,6 +5,7 @@ import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The node's view of time, which tolerates a wrong wall clock. Not thread-safe.
@@ -56,15 +57,32 @@ public final class NodeClock {
   /** The part of {@link #revocableMillis} that came from downtime. */
   private long revocableDowntimeMillis;
 
+  /** Set only during a reload: the latest time to which a lead can be downtime. */
+  private long downtimeLimitMillis = Long.MAX_VALUE;
+
   public NodeClock(Clock clock, RecordStore store) {
+    this(clock, store, null);
+  }
+
+  /**
+   * At a reload, {@code previous} is the instance that this one replaces. It has observed the
+   * host's clocks, so a jump that a failed commit did not store is not classified as downtime.
+   */
+  public NodeClock(Clock clock, RecordStore store, @Nullable NodeClock previous) {
     this.clock = clock;
     this.store = store;
     wallMillis = clock.getWallMillis();
     monotonicMillis = clock.getMonotonicMillis();
+    if (previous != null && previous.trusted) {
+      long elapsedMillis = Math.max(0, monotonicMillis - previous.monotonicMillis);
+      downtimeLimitMillis =
+          previous.confirmedMillis + previous.leads.getDowntimeMillis() + elapsedMillis;
+    }
     store.forEach(RecordType.CLOCK, this::loadRecord);
     // What a commit erases by the confirmed time must stay expired after a crash.
     store.setProtectedCommitHook(() -> stageRecordIfOlderThan(1000));
     update();
+    downtimeLimitMillis = Long.MAX_VALUE;
   }
 
   /** Reads the host's clocks and stages the clock record if it is due. Starts each node call. */
@@ -237,6 +255,13 @@ public final class NodeClock {
       revocableDowntimeMillis = downtimeMillis;
     }
     long addedMillis = wallMillis - confirmedMillis - leads.getTotalMillis();
+    long excessMillis =
+        confirmedMillis + leads.getDowntimeMillis() + addedMillis - downtimeLimitMillis;
+    long jumpMillis = Math.min(addedMillis, excessMillis);
+    if (jumpMillis > JITTER_MILLIS) {
+      leads.addLead(jumpMillis, false);
+      addedMillis -= jumpMillis;
+    }
     if (addedMillis > JITTER_MILLIS) {
       leads.addLead(addedMillis, afterGap);
     }

@@ -234,6 +234,33 @@ class NodeClockTest {
     assertThat(clock.isTrusted()).isFalse();
   }
 
+  @Test
+  void uncommittedJumpIsNotDowntimeAfterAReload() {
+    store.commit();
+    runForHours(2);
+    setWallSeconds(START_SECONDS + 2 * DAY_SECONDS);
+    reloadWithoutCommit();
+    reloadWithoutCommit();
+    assertThat(clock.getEvictionSeconds()).isEqualTo(START_SECONDS + 2 * HOUR_SECONDS);
+    runForHours(72);
+    assertThat(clock.getEvictionSeconds()).isEqualTo(clock.getWallSeconds());
+  }
+
+  @Test
+  void uncommittedDowntimeRemainsDowntimeAfterAReload() {
+    reboot(START_SECONDS + DAY_SECONDS);
+    reloadWithoutCommit();
+    assertThat(clock.getEvictionSeconds()).isEqualTo(START_SECONDS + DAY_SECONDS);
+    host.setWallMillis((START_SECONDS + 3 * DAY_SECONDS) * 1000);
+    reloadWithoutCommit();
+    assertThat(clock.getEvictionSeconds()).isEqualTo(START_SECONDS + DAY_SECONDS);
+  }
+
+  private void reloadWithoutCommit() {
+    store = RecordStore.open(storage, NodeListener.NONE);
+    clock = new NodeClock(host, store, clock);
+  }
+
   private void setWallSeconds(long wallSeconds) {
     host.setWallMillis(wallSeconds * 1000);
     clock.update();

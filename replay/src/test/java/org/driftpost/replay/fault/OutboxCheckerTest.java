@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.driftpost.replay.fault.SimulationContext.HOUR_MILLIS;
 
 import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.model.StorageException;
 import org.junit.jupiter.api.Test;
 
-/** When a message counts as expired while its sender's clock is ahead (ST74). */
+/** When a message counts as expired while its sender's clock is ahead (ST74, ST75). */
 class OutboxCheckerTest {
   private static final int TTL_SECONDS = 600;
 
@@ -21,10 +22,7 @@ class OutboxCheckerTest {
     sender.cyclePower();
     Message message = sendMessage();
     context.nowMillis += TTL_SECONDS * 1000;
-    Message latest;
-    do {
-      latest = sendMessage();
-    } while (latest.refusal == null);
+    fillOutbox();
 
     assertThat(context.nowMillis / 1000).isLessThan(message.getExpirySeconds());
     assertThat(sender.getMessenger().listOutbox(null, Integer.MAX_VALUE))
@@ -32,6 +30,20 @@ class OutboxCheckerTest {
         .isNotEmpty()
         .doesNotContain(message.id);
     sender.cyclePower();
+  }
+
+  @Test
+  void fullOutboxKeepsAMessageAfterAClockJumpAndAFailedCommit() {
+    Message message = sendMessage();
+    fillOutbox();
+    sender.clock.setError(4 * HOUR_MILLIS, 0);
+    sender.storage.scheduleFault(FaultyStorage.Fault.IO_ERROR, 0);
+    assertThatThrownBy(sender.getNode()::confirmWallClock).isInstanceOf(StorageException.class);
+    fillOutbox();
+
+    assertThat(sender.getMessenger().listOutbox(null, Integer.MAX_VALUE))
+        .extracting(SentMessage::id)
+        .contains(message.id);
   }
 
   @Test
@@ -61,6 +73,13 @@ class OutboxCheckerTest {
     context.nowMillis += TTL_SECONDS * 1000;
 
     assertLossIsViolation(message);
+  }
+
+  private void fillOutbox() {
+    Message latest;
+    do {
+      latest = sendMessage();
+    } while (latest.refusal == null);
   }
 
   private Message sendMessage() {

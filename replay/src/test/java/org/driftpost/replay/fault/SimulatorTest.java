@@ -83,7 +83,7 @@ class SimulatorTest {
   @ValueSource(
       longs = {
         33000657, 33001026, 33023042, 33035068, 33035738, 33038176, 33042305, 33056937, 52011971,
-        52065283, 52067522
+        52065283, 52067522, 55033342
       })
   void seedsOfFixedBugsBreakNoPromise(long seed) throws InterruptedException {
     assertThat(Simulator.runSeeds(seed, seed, ALL_KINDS, 1, null, (failed, cause) -> {}).failures())
@@ -98,6 +98,14 @@ class SimulatorTest {
       unreached.removeIf(statistic -> statistics.get(statistic) > 0);
     }
     assertThat(unreached).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ST75: a clock jump just before a power loss is classified as downtime",
+      withExceptions = AssertionError.class)
+  void clockJumpBeforeAPowerLossEvictsNoMessage() throws InterruptedException {
+    seedsOfFixedBugsBreakNoPromise(55043824);
   }
 
   @Test
