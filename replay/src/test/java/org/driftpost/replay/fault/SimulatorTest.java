@@ -102,6 +102,15 @@ class SimulatorTest {
 
   @Test
   @ExpectedToFail(
+      value = "GR183: the erasure check matches parity bytes that another message has produced",
+      withExceptions = AssertionError.class)
+  void seedsWithAParityMatchBreakNoPromise() throws InterruptedException {
+    seedsOfFixedBugsBreakNoPromise(55025685);
+    seedsOfFixedBugsBreakNoPromise(55052017);
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "ST75: a clock jump just before a power loss is classified as downtime",
       withExceptions = AssertionError.class)
   void clockJumpBeforeAPowerLossEvictsNoMessage() throws InterruptedException {
