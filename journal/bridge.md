@@ -22,6 +22,7 @@ Reports reached no other system. RapidPro, the Community Health Toolkit and DHIS
 - Wrong guess: `generic-status-error = 503`. Kannel then answers a report that nobody asked for with 503, which stopped all later reports. The recipe keeps 202 and checks the text.
 - Kannel's default success text is `Sent`, not the guide's `Sent.`. The first tests passed although every message counted as rejected, so they now check the read marks.
 - That check then stalled after a kill. The cursor moved before the read mark, so a kill between them left a message unread, and pinned, until its retention ended. The mark now comes first.
+- Kannel's `bearerbox` can panic (`conn_unregister: Assertion 'conn != NULL' failed`) when the bridge is killed during a request. That failed one test run. The test now restarts a crashed Kannel, as Debian's service does, and keeps its assertions; six runs with a forced crash after each kill passed.
 - Kannel's HTTP centre has no setting for its interface, so the tests run in a network namespace.
 
 ## Speed

@@ -63,6 +63,12 @@ class KannelTest(BridgeTestCase):
             box.start()
         return result
 
+    def restart_bridge(self):
+        """Kannel 1.4.5 can panic when its peer dies during a request. Its service would restart it."""
+        self.bridge.start()
+        if self.boxes[0].child.poll() is not None:
+            self.restart_kannel(lambda: None)
+
     def test_texts_reach_the_application_unchanged(self):
         texts = [*SPECIAL_TEXTS, "x" * 230]
         self.wait_for_application(self.send_reports(texts), texts)
@@ -109,10 +115,10 @@ class KannelTest(BridgeTestCase):
             self.send_sms(text)
         for count_progress in (lambda: len(self.incoming), lambda: len(self.office.call_api("outbox"))):
             start_count = count_progress()
-            self.bridge.start()
+            self.restart_bridge()
             deadline = time.monotonic() + 5
             wait_until("progress", lambda: count_progress() > start_count + 5 or time.monotonic() > deadline)
             self.bridge.kill()
-        self.bridge.start()
+        self.restart_bridge()
         self.wait_for_application(ids, reports)
         self.wait_for_worker(orders)
