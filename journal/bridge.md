@@ -23,6 +23,7 @@ Reports reached no other system. RapidPro, the Community Health Toolkit and DHIS
 - Kannel's default success text is `Sent`, not the guide's `Sent.`. The first tests passed although every message counted as rejected, so they now check the read marks.
 - That check then stalled after a kill. The cursor moved before the read mark, so a kill between them left a message unread, and pinned, until its retention ended. The mark now comes first.
 - Kannel's `bearerbox` can panic (`conn_unregister: Assertion 'conn != NULL' failed`) when the bridge is killed during a request. That failed one test run. The test now restarts a crashed Kannel, as Debian's service does, and keeps its assertions; six runs with a forced crash after each kill passed.
+- The committed outages last seconds. In one separate run against the RapidPro mock, both nodes' time was advanced by 25 h with `clock set` during an outage, and the bridge and the office were killed: all 60 messages arrived once and in order, as did a pending delivery report. The bridge's own clock was not advanced.
 - Kannel's HTTP centre has no setting for its interface, so the tests run in a network namespace.
 
 ## Speed

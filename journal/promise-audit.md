@@ -61,6 +61,7 @@ The machine was overloaded up to sevenfold by other work. Each run upgrades 17 n
 | bd9a5807 | 4,005 | 4,528 | 132 | 174 | 181 | 36 | 40 | 41 | 13 | 66 of T2, and 2 that are probably T3 |
 | 0b704e42 | 3,120 | 3,443 | 155 | 106 | 186 | 33 | 36 | 39 | 13 | 0 |
 | f0c6d6f3 | 3,935 | 4,276 | 177 | 149 | 194 | 35 | 38 | 37 | 13 | 0 |
+| 0fa250c7, after the last fix | 3,828 | 4,356 | 113 | 131 | 179 | 35 | 40 | 39 | 16 | 0 |
 
 From the third run, the test hands out the second card of T1. The fourth run still had the bug T2, and did not meet its condition. Of its sends, 1,808 had to arrive; a restore of the sender had erased 678, and the rest had a short TTL, were cancelled, or involved an excluded node.
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepeatedRowTest {
   @TempDir Path root;
@@ -83,6 +84,18 @@ class RepeatedRowTest {
     node.run("send", "--to-file=" + writeRows("Sita,Ridge"), "by name");
     assertThat(node.listField("text", "outbox"))
         .containsExactly("for Ford", "for Ridge", "by name");
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/namesakes.md", withExceptions = AssertionError.class)
+  void rowOfRelease040DoesNotAddressTheSuccessorOfARenamedContact() throws Exception {
+    TestNode node = TestNode.create(root, "a");
+    TestNode.create(root, "Sita").establishWith(node);
+    Path ford = Files.writeString(root.resolve("ford.csv"), "name,uri\nSita,driftpost:used");
+    node.run("contact", "rename", "Sita", "Sita Ford");
+    exportRows(node, "Sita,Ridge");
+
+    node.checkFailure(1, "Sita", "send", "--to-file=" + ford, "for Ford");
   }
 
   @Test
