@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.driftpost</groupId>
   <artifactId>driftpost-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <name>Driftpost</name>
   <description>A delay-tolerant, end-to-end encrypted messenger.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.driftpost</groupId>
     <artifactId>driftpost-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>driftpost-operator</artifactId>
 
