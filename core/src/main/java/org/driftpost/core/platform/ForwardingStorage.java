@@ -58,6 +58,11 @@ public abstract class ForwardingStorage implements Storage {
   }
 
   @Override
+  public <T> T runRecovery(RecoveryTask<T> task) throws IOException {
+    return delegate.runRecovery(task);
+  }
+
+  @Override
   public Watermark readWatermark() {
     return delegate.readWatermark();
   }

@@ -8,6 +8,12 @@ import java.util.List;
  * {@link #sync}; a created or deleted file only after {@link #syncDirectory}.
  */
 public interface Storage {
+  /** Reads the whole log, and may be repeated after a failure. */
+  interface RecoveryTask<T> {
+    /** With {@code requiresRepair}, it must fail unchanged unless it can repair all damage. */
+    T run(boolean requiresRepair) throws IOException;
+  }
+
   List<String> listFiles() throws IOException;
 
   long getSize(String name) throws IOException;
@@ -32,6 +38,14 @@ public interface Storage {
    */
   default boolean canRunOutOfSpace() {
     return false;
+  }
+
+  /**
+   * Runs {@code task}. Only this call may declare an unreadable sector lost, which reads as zeros
+   * from then on. Any other read of such a sector fails, so no caller takes zeros for content.
+   */
+  default <T> T runRecovery(RecoveryTask<T> task) throws IOException {
+    return task.run(false);
   }
 
   /** Returns the last watermark written, an earlier one, or {@link Watermark#NONE}. */

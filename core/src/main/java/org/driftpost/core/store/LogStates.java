@@ -64,7 +64,7 @@ public final class LogStates {
 
   /** Reads every segment, and changes no file. */
   public static LogStates read(Storage storage) throws IOException {
-    return new LogStates(SegmentTable.read(storage));
+    return Recovery.run(storage, () -> new LogStates(SegmentTable.read(storage)));
   }
 
   /** Returns the states, oldest first. */

@@ -37,6 +37,9 @@ public final class RecordStore {
   /** The file that holds disk space and no data, so a backup can omit it. */
   public static final String RESERVE_FILE_NAME = "reserve";
 
+  /** Ends the name of a segment's copy, which may be its only whole version. */
+  public static final String COPY_FILE_SUFFIX = ".copy";
+
   /** The largest read buffer that an idle store keeps, in bytes. */
   private static final int RETAINED_BUFFER_BYTES = 512;
 

@@ -16,6 +16,11 @@ import org.driftpost.core.platform.Watermark;
  * and repeated.
  */
 final class Recovery {
+  /** Reads the log. */
+  interface Task<T> {
+    T run() throws IOException;
+  }
+
   private final SegmentTable segments;
   private final RecordIndex index;
   private final Watermark watermark;
@@ -36,6 +41,29 @@ final class Recovery {
     this.segments = segments;
     index = segments.index;
     watermark = segments.storage.readWatermark();
+  }
+
+  /** Runs {@code task} as a {@link Storage#runRecovery}. */
+  static <T> T run(Storage storage, Task<T> task) throws IOException {
+    return storage.runRecovery(
+        requiresRepair -> {
+          if (requiresRepair) {
+            requireRepairableLog(SegmentTable.read(storage));
+          }
+          return task.run();
+        });
+  }
+
+  private static void requireRepairableLog(SegmentTable segments) throws IOException {
+    segments.parity.loadCheckpoints();
+    byte[] buffer = new byte[0];
+    for (Segment segment : segments.getAll()) {
+      buffer = segments.readSegment(segment, buffer);
+      segments.parity.repairSegment(segment, buffer);
+      if (EntryScanner.findDamage(segment, buffer, 0, segment.sizeBytes) < segment.sizeBytes) {
+        throw new IOException("The parity cannot restore store file " + segment.name);
+      }
+    }
   }
 
   /** Returns the segments in {@code storage}, oldest first. Other files are ignored. */
@@ -144,7 +172,6 @@ final class Recovery {
     if (sealed || watermark.equals(Watermark.NONE) || logEnd <= watermark.commitEnd()) {
       return true;
     }
-    requireReadableSegments();
     if (!SegmentRewriter.tryRewrite(storage, head)) {
       new ReserveFile(storage).delete();
       if (!SegmentRewriter.tryRewrite(storage, head)) {
@@ -160,9 +187,6 @@ final class Recovery {
       Segment segment = segments.getAll().get(i);
       int committedBytes = findCommittedBytes(segment);
       if (committedBytes > 0) {
-        if (segment != segments.getHead() || committedBytes < segment.sizeBytes) {
-          requireReadableSegments();
-        }
         // Also syncs a commit that a killed process wrote but did not sync.
         segments.discardTail(segment, committedBytes);
         return true;
@@ -174,16 +198,6 @@ final class Recovery {
 
   private boolean hasValidEntry(Segment segment) throws IOException {
     return scanSegment(segment, segment.sizeBytes).moveToNext();
-  }
-
-  /**
-   * Storage returns zeros for unreadable sectors until their count exceeds its limit. That error
-   * must precede any change that makes the zeros permanent.
-   */
-  private void requireReadableSegments() throws IOException {
-    for (Segment segment : segments.getAll()) {
-      buffer = segments.readSegment(segment, buffer);
-    }
   }
 
   private int findCommittedBytes(Segment segment) throws IOException {

@@ -1,5 +1,6 @@
 package org.driftpost.core.store;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.util.Objects;
 import org.driftpost.core.model.RefusedException;
@@ -49,6 +50,10 @@ final class SegmentLog {
 
   /** Returns the log in {@code storage}, or null if it holds no commit. */
   static @Nullable SegmentLog recover(Storage storage) throws IOException {
+    return Recovery.run(storage, () -> Optional.ofNullable(replayLog(storage))).orElse(null);
+  }
+
+  private static @Nullable SegmentLog replayLog(Storage storage) throws IOException {
     SegmentRewriter.finishRewrites(storage);
     SegmentTable segments = SegmentTable.read(storage);
     if (segments.getAll().isEmpty()) {
@@ -59,14 +64,14 @@ final class SegmentLog {
       return null;
     }
     if (recovery.isIndexStale()) {
-      SegmentLog remaining = Objects.requireNonNull(recover(storage));
+      SegmentLog remaining = Objects.requireNonNull(replayLog(storage));
       remaining.rollbackPossible = true;
       remaining.compactor.entryLost = true;
       return remaining;
     }
     if (segments.getHead().capacityBytes != segments.budget.capacityBytes) {
       // The discarded tail held the start of a higher capacity.
-      return recover(storage);
+      return replayLog(storage);
     }
     segments.index.trimToSize();
     SegmentLog log = new SegmentLog(segments, recovery.getDamagedRegionCount());

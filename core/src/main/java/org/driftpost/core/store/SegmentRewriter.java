@@ -11,7 +11,7 @@ import org.driftpost.core.platform.Storage;
  * either, since it may have been acknowledged. A checksummed copy makes the rewrite atomic.
  */
 final class SegmentRewriter {
-  private static final String COPY_SUFFIX = ".copy";
+  private static final String COPY_SUFFIX = RecordStore.COPY_FILE_SUFFIX;
 
   /**
    * Follows a copy that is on disk. Without it, a rewritten but unsynced segment would look intact,

@@ -104,6 +104,16 @@ final class EncryptedStorage extends ForwardingStorage {
   }
 
   @Override
+  public <T> T runRecovery(RecoveryTask<T> task) throws IOException {
+    return files.runRecovery(
+        requiresRepair -> {
+          // An earlier attempt may have guessed the nonce of a file whose header it could not read.
+          keystreams.keySet().retainAll(appendableNames);
+          return task.run(requiresRepair);
+        });
+  }
+
+  @Override
   public void rotateKey() throws IOException {
     finishRotation();
     StoreKeys rotating = keys.beginRotation();

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's files in one directory. Names that start with a dot belong to the host, and are not
- * listed. A bad sector of a log file reads as zeros, which the log takes for damage. Not
+ * listed. Only the {@link BadSectors} read as zeros, which the log takes for damage. Not
  * thread-safe; interrupting the calling thread closes the file in use.
  */
 public class FileStorage implements Storage, Closeable {
@@ -37,18 +37,8 @@ public class FileStorage implements Storage, Closeable {
   /** A quarter of the usual limit on a process's descriptors. */
   private static final int MAX_OPEN_CACHE_FILES = 256;
 
-  private static final int SECTOR_BYTES = 512;
-  private static final int BLOCK_BYTES = 4096;
-  private static final int SECTOR_READ_ATTEMPTS = 3;
-
-  /** More read errors suggest a failing cable or controller, which leaves the data intact. */
-  private static final int MAX_BAD_SECTOR_COUNT = 8 * BLOCK_BYTES / SECTOR_BYTES;
-
   private final Path directory;
   private final boolean writable;
-
-  /** The most sectors that may read as zeros. */
-  private final int maxBadSectorCount;
 
   private final @Nullable WatermarkFile watermarkFile;
 
@@ -61,8 +51,8 @@ public class FileStorage implements Storage, Closeable {
   /** The cache files that had no other hard link at their first change. */
   private final Set<String> unsharedNames = new HashSet<>();
 
-  /** The sector indexes by file. In such a file, a write to part of a block would fail. */
-  private final Map<String, Set<Long>> badSectors = new HashMap<>();
+  /** In a file with one, a write to part of a block would fail. */
+  private final BadSectors badSectors;
 
   /** While set, every append fails. */
   boolean readOnly;
@@ -77,8 +67,7 @@ public class FileStorage implements Storage, Closeable {
     this.directory = directory;
     this.watermarkFile = watermarkFile;
     this.writable = writable;
-    // From a read-only disk, a backup salvages whatever can be read.
-    maxBadSectorCount = writable ? MAX_BAD_SECTOR_COUNT : Integer.MAX_VALUE;
+    badSectors = new BadSectors(this, writable);
     if (writable) {
       Files.deleteIfExists(directory.resolve(REPLACEMENT_NAME));
     }
@@ -91,8 +80,7 @@ public class FileStorage implements Storage, Closeable {
     directory = source.directory;
     watermarkFile = null;
     writable = false;
-    maxBadSectorCount = 0;
-    source.badSectors.forEach((name, indexes) -> badSectors.put(name, new HashSet<>(indexes)));
+    badSectors = source.badSectors.copyFor(this);
   }
 
   /** Returns whether the file holds only disposable cache copies. */
@@ -134,18 +122,16 @@ public class FileStorage implements Storage, Closeable {
   @Override
   public void read(String name, long position, byte[] target, int offset, int length)
       throws IOException {
-    try {
-      readFully(name, position, target, offset, length);
-    } catch (IOException e) {
-      if (isCacheFile(name) || position + length > getSize(name)) {
-        throw e;
-      }
-      for (int done = 0; done < length; ) {
-        int count = (int) Math.min(length - done, SECTOR_BYTES - (position + done) % SECTOR_BYTES);
-        readSector(name, position + done, target, offset + done, count);
-        done += count;
-      }
-    }
+    badSectors.read(name, position, target, offset, length);
+  }
+
+  @Override
+  public <T> T runRecovery(RecoveryTask<T> task) throws IOException {
+    return badSectors.runRecovery(task);
+  }
+
+  long getMonotonicNanos() {
+    return System.nanoTime();
   }
 
   void readFully(String name, long position, byte[] target, int offset, int length)
@@ -156,49 +142,6 @@ public class FileStorage implements Storage, Closeable {
       if (channel.read(buffer, position + buffer.position() - offset) < 0) {
         throw new EOFException(name + " ends before byte " + (position + length));
       }
-    }
-  }
-
-  /** The log discards what reads as zeros, so an outage of the whole disk must stay an error. */
-  private void readSector(String name, long position, byte[] target, int offset, int length)
-      throws IOException {
-    for (int attempt = 1; attempt <= SECTOR_READ_ATTEMPTS; attempt++) {
-      try {
-        readFully(name, position, target, offset, length);
-        return;
-      } catch (IOException e) {
-        if (!canReadOtherBlock(name)
-            || (attempt == SECTOR_READ_ATTEMPTS && !canDiscardSector(name, position))) {
-          throw e;
-        }
-      }
-    }
-    Arrays.fill(target, offset, offset + length, (byte) 0);
-    badSectors.computeIfAbsent(name, unused -> new HashSet<>()).add(position / SECTOR_BYTES);
-  }
-
-  private boolean canDiscardSector(String name, long position) {
-    return badSectors.getOrDefault(name, Set.of()).contains(position / SECTOR_BYTES)
-        || badSectors.values().stream().mapToInt(Set::size).sum() < maxBadSectorCount;
-  }
-
-  /** Probes both ends of the file, or of each log file if it has only one block. */
-  private boolean canReadOtherBlock(String name) throws IOException {
-    for (String probed : getSize(name) > BLOCK_BYTES ? List.of(name) : listFiles()) {
-      if (StoreSnapshot.isLogFile(probed)
-          && (canReadByte(probed, 0) || canReadByte(probed, getSize(probed) - 1))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private boolean canReadByte(String name, long position) {
-    try {
-      readFully(name, Math.max(0, position), new byte[1], 0, 1);
-      return true;
-    } catch (IOException unreadable) {
-      return false;
     }
   }
 
@@ -221,7 +164,7 @@ public class FileStorage implements Storage, Closeable {
     // Not earlier: if the disk has become read-only, the channel cannot be opened again.
     closeChannel(name);
     unsharedNames.remove(name);
-    badSectors.remove(name);
+    badSectors.forgetFile(name);
     if (!existed) {
       throw new NoSuchFileException(file.toString());
     }
@@ -274,7 +217,7 @@ public class FileStorage implements Storage, Closeable {
       closeChannel(name);
       PrivateFiles.commitReplacement(replacement, file);
     }
-    badSectors.remove(name);
+    badSectors.forgetFile(name);
   }
 
   /** Copies a file that has a bad sector, or whose inode a snapshot by {@code cp -al} shares. */
@@ -282,7 +225,7 @@ public class FileStorage implements Storage, Closeable {
     if (unsharedNames.contains(name)) {
       return;
     }
-    if (badSectors.containsKey(name) || PrivateFiles.hasOtherLink(directory.resolve(name))) {
+    if (badSectors.hasFile(name) || PrivateFiles.hasOtherLink(directory.resolve(name))) {
       byte[] content = new byte[Math.toIntExact(getSize(name))];
       read(name, 0, content, 0, content.length);
       replaceFile(name, content);

@@ -73,6 +73,11 @@ final class MemoryCopy implements Storage {
   public void syncDirectory() {}
 
   @Override
+  public <T> T runRecovery(RecoveryTask<T> task) throws IOException {
+    return original.runRecovery(task);
+  }
+
+  @Override
   public Watermark readWatermark() {
     return original.readWatermark();
   }

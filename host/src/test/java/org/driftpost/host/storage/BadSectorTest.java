@@ -185,7 +185,7 @@ class BadSectorTest {
     int end = content.length - SECTOR_BYTES;
 
     try (FileStorage files = new FailingFileStorage(directory, name, SECTOR_BYTES, end)) {
-      assertThatThrownBy(() -> files.read(name, 0, content, 0, content.length))
+      assertThatThrownBy(() -> readInRecovery(files, name, content))
           .hasMessageContaining("Input/output error");
     }
   }
@@ -230,9 +230,18 @@ class BadSectorTest {
     try (FileStorage files = new FailingFileStorage(directory, writable, name, SECTOR_BYTES, end)) {
       assertThatThrownBy(() -> writeArchiveWithReadErrors(files, end))
           .hasMessageContaining("Input/output error");
-      files.read(name, 0, content, 0, content.length);
+      readInRecovery(files, name, content);
       writeArchiveWithReadErrors(files, end);
     }
+  }
+
+  private static void readInRecovery(Storage storage, String name, byte[] content)
+      throws IOException {
+    storage.runRecovery(
+        requiresRepair -> {
+          storage.read(name, 0, content, 0, content.length);
+          return content;
+        });
   }
 
   private static void writeArchiveWithReadErrors(FileStorage files, long end) throws IOException {
