@@ -13,6 +13,12 @@ final class Compactor {
   /** The free space that an idle store prepares: enough for a send with its channel record. */
   private static final int PREPARED_COMMIT_BYTES = 4000;
 
+  /** Without its reserve, a log probes the disk this often for each segment that it writes. */
+  static final int PROBES_PER_SEGMENT = 8;
+
+  /** More than the markers and retire entries that a compacted segment still has, in bytes. */
+  private static final int SEGMENT_OVERHEAD_BYTES = 128;
+
   private final SpaceBudget budget;
   private final SegmentTable segments;
   private final RecordIndex index;
@@ -24,6 +30,11 @@ final class Compactor {
    * deletes the evidence, so it records a possible rollback, whichever entry was lost.
    */
   boolean entryLost;
+
+  /** The bytes that may be committed before the next probe of the disk. */
+  private long unprobedLimitBytes;
+
+  private boolean isDiskFull;
 
   Compactor(SegmentTable segments, LogWriter writer, ReserveFile reserve) {
     this.segments = segments;
@@ -60,17 +71,30 @@ final class Compactor {
    * Returns false if the disk is too full for it, after a compaction if {@code mayCompact} is set.
    */
   boolean restoreReserve(boolean mayCompact) throws IOException {
-    int targetBytes = 2 * budget.getSegmentBytes(index.getChargedBytes());
-    if (reserve.getSizeBytes() >= targetBytes
-        || !hasSpace(targetBytes + budget.commitReserveBytes, 0)
-        || reserve.growTo(targetBytes)) {
+    int targetBytes = getReserveBytes();
+    if (!isReserveMissing() || reserve.growTo(targetBytes)) {
       return true;
     }
     if (!mayCompact) {
       return false;
     }
-    long compactedBytes = index.getChargedBytes() * 11 / 10 + budget.minSegmentBytes / 2;
-    for (int i = segments.getAll().size(); i > 0 && segments.getDiskBytes() > compactedBytes; i--) {
+    // New data must not cost a pass over the log for each few records that it frees.
+    compactOnFullDisk(index.getChargedBytes() * 11 / 10 + budget.minSegmentBytes / 2);
+    return reserve.growTo(targetBytes);
+  }
+
+  private int getReserveBytes() {
+    return 2 * budget.getSegmentBytes(index.getChargedBytes());
+  }
+
+  private boolean isReserveMissing() {
+    int targetBytes = getReserveBytes();
+    return reserve.getSizeBytes() < targetBytes
+        && hasSpace(targetBytes + budget.commitReserveBytes, 0);
+  }
+
+  private void compactOnFullDisk(long targetBytes) throws IOException {
+    for (int i = segments.getAll().size(); i > 0 && segments.getDiskBytes() > targetBytes; i--) {
       Segment segment = selectSegment();
       // Others may have taken the reserve's space, and a failed write would fail the store.
       if (!reserve.hasFreeBytes(getCompactionBytes(segment))) {
@@ -78,19 +102,48 @@ final class Compactor {
       }
       compactSegment(segment);
     }
-    return reserve.growTo(targetBytes);
   }
 
-  /** Compacts damaged segments, and keeps the log near 1.5 times its live size. */
-  void collectGarbage() throws IOException {
+  /**
+   * Follows a commit of {@code commitBytes}. Compacts damaged segments, and keeps the log near 1.5
+   * times its live size, or on a full disk near that size itself.
+   */
+  void collectGarbage(long commitBytes) throws IOException {
     for (int i = 0; i < segments.getAll().size(); i++) {
       if (segments.getAll().get(i).damaged) {
         compactSegment(segments.getAll().get(i--));
       }
     }
+    if (segments.storage.canRunOutOfSpace() && reserve.getSizeBytes() == 0 && isReserveMissing()) {
+      keepCompactionPossible(commitBytes);
+      if (isDiskFull) {
+        return;
+      }
+    }
     long targetBytes = budget.getCompactedDiskBytes(index.getChargedBytes());
     for (int i = 0; i < MAX_SEGMENTS_PER_COMMIT && segments.getDiskBytes() > targetBytes; i++) {
       compactSegment(selectSegment());
+    }
+  }
+
+  /**
+   * Changes of state and removals are never refused, and each appends an entry. They use the space
+   * of the deleted reserve, so it is regained while a segment's copy still fits.
+   */
+  private void keepCompactionPossible(long commitBytes) throws IOException {
+    unprobedLimitBytes -= commitBytes;
+    if (unprobedLimitBytes > 0) {
+      return;
+    }
+    int partBytes = budget.getSegmentBytes(index.getChargedBytes()) / PROBES_PER_SEGMENT;
+    unprobedLimitBytes = partBytes;
+    isDiskFull = !reserve.hasFreeBytes(getReserveBytes());
+    long compactedBytes = 0;
+    for (Segment segment : segments.getAll()) {
+      compactedBytes += segment.liveBytes + SEGMENT_OVERHEAD_BYTES;
+    }
+    if (isDiskFull && segments.getDiskBytes() > compactedBytes + partBytes) {
+      compactOnFullDisk(compactedBytes);
     }
   }
 
@@ -151,7 +204,7 @@ final class Compactor {
 
   private void compactSegment(Segment segment) throws IOException {
     boolean isOldest = segment == segments.getAll().get(0);
-    writer.beginCommit(getCompactionBytes(segment));
+    writer.beginCommit(getCompactionBytes(segment), true);
     if (segment == segments.getHead()) {
       writer.startSegment();
     }

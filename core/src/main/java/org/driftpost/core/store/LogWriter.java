@@ -22,11 +22,15 @@ final class LogWriter {
   /** Space for a digest, a commit marker, its seal and an end marker, in bytes. */
   static final int TRAILER_BYTES = EntryFormat.DIGEST_BYTES + 3 * MARKER_BYTES;
 
+  /** A commit of changes takes at most this fraction of the reserve. */
+  private static final int MAX_RESERVE_DIVISOR = 8;
+
   private final CRC32 crc = new CRC32();
   private final Storage storage;
   private final SpaceBudget budget;
   private final SegmentTable segments;
   private final RecordIndex index;
+  private final ReserveFile reserve;
 
   private final long diskLimitBytes;
 
@@ -41,6 +45,9 @@ final class LogWriter {
   private int rollbackBytes;
   private boolean needsSeal;
 
+  /** Whether the commit leaves enough of the reserve for a compaction, or is one. */
+  private boolean mayUseReserve;
+
   /** Whether the buffer, which starts after a marker, has a protected entry. */
   private boolean needsDigest;
 
@@ -49,8 +56,9 @@ final class LogWriter {
   private int entryStart;
 
   /** The head of {@code segments} must be durable, or empty and not yet created. */
-  LogWriter(SegmentTable segments) {
+  LogWriter(SegmentTable segments, ReserveFile reserve) {
     this.segments = segments;
+    this.reserve = reserve;
     storage = segments.storage;
     budget = segments.budget;
     index = segments.index;
@@ -64,7 +72,8 @@ final class LogWriter {
     protectedEnd = Math.min(storage.readWatermark().protectedEnd(), head.toPosition(syncedBytes));
   }
 
-  void beginCommit(long expectedBytes) {
+  void beginCommit(long expectedBytes, boolean isCompaction) {
+    mayUseReserve = isCompaction || expectedBytes <= reserve.getSizeBytes() / MAX_RESERVE_DIVISOR;
     rollbackSegment = head;
     rollbackBytes = syncedBytes;
     needsSeal = false;
@@ -254,10 +263,26 @@ final class LogWriter {
     if (segments.getDiskBytes() + bufferedBytes > diskLimitBytes) {
       throw new IOException("The write would exceed the capacity of " + budget.capacityBytes);
     }
-    storage.append(head.name, buffer, 0, bufferedBytes);
+    try {
+      storage.append(head.name, buffer, 0, bufferedBytes);
+    } catch (IOException e) {
+      if (!mayUseReserve || reserve.getSizeBytes() == 0) {
+        throw e;
+      }
+      retryAppend();
+    }
     segments.parity.addBytes(head.sizeBytes, buffer, bufferedBytes);
     head.sizeBytes += bufferedBytes;
     head.unsyncedBytes += bufferedBytes;
     bufferedBytes = 0;
+  }
+
+  /** The disk may be full. Unlike a second sync, a second append cannot hide lost pages. */
+  private void retryAppend() throws IOException {
+    reserve.delete();
+    if (storage.listFiles().contains(head.name) && storage.getSize(head.name) > head.sizeBytes) {
+      storage.truncate(head.name, head.sizeBytes);
+    }
+    storage.append(head.name, buffer, 0, bufferedBytes);
   }
 }

@@ -24,6 +24,9 @@ final class RecordIndex {
   private final BitSet protectedIds = new BitSet();
 
   private long chargedBytes;
+  private long envelopeBytes;
+  private long messageBytes;
+  private int invitationCount;
 
   RecordIndex(SpaceBudget budget, SegmentTable segments) {
     this.budget = budget;
@@ -79,6 +82,27 @@ final class RecordIndex {
     return chargedBytes;
   }
 
+  long getEnvelopeBytes() {
+    return envelopeBytes;
+  }
+
+  long getMessageBytes() {
+    return messageBytes;
+  }
+
+  int getInvitationCount() {
+    return invitationCount;
+  }
+
+  private void countRecord(int id, int sign) {
+    int typeCode = getTypeCode(id);
+    long bytes = (long) sign * budget.getChargedBytes(typeCode, getLength(id));
+    chargedBytes += bytes;
+    envelopeBytes += typeCode == RecordType.ENVELOPE.code ? bytes : 0;
+    messageBytes += RecordType.isMessage(typeCode) ? bytes : 0;
+    invitationCount += typeCode == RecordType.INVITATION.code ? sign : 0;
+  }
+
   void put(int id, int typeCode, int length, long state, Segment segment, int offset) {
     remove(id);
     if (id >= locations.length) {
@@ -91,7 +115,7 @@ final class RecordIndex {
             | typeCode;
     states[id] = state;
     segment.liveBytes += budget.getStoredBytes(typeCode, length);
-    chargedBytes += budget.getChargedBytes(typeCode, length);
+    countRecord(id, 1);
     if (RecordType.isProtected(typeCode)) {
       protectedIds.set(id);
     }
@@ -103,7 +127,7 @@ final class RecordIndex {
       Segment segment = getSegment(id);
       segment.liveBytes -= budget.getStoredBytes(typeCode, getLength(id));
       segment.hasDeadSecrets |= RecordType.isSecret(typeCode);
-      chargedBytes -= budget.getChargedBytes(typeCode, getLength(id));
+      countRecord(id, -1);
       locations[id] = 0;
     }
   }

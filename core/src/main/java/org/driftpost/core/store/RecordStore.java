@@ -203,6 +203,11 @@ public final class RecordStore {
     return staged.getChangeCount();
   }
 
+  /** Returns how many changes to records other than envelopes were staged since the last commit. */
+  public long getProtectedChangeCount() {
+    return staged.protectedChangeCount;
+  }
+
   public int getUndecodableCount() {
     return listIds(RecordType.UNDECODABLE).length;
   }
@@ -371,16 +376,17 @@ public final class RecordStore {
   }
 
   private void writeCommit() {
-    if (staged.hasProtectedChange) {
+    if (staged.protectedChangeCount > 0) {
       protectedCommitHook.run();
     }
     log.commit(staged);
     quarantinePending = false;
     commitCount++;
-    committedBytes += staged.getMaxEntryBytes() + LogWriter.TRAILER_BYTES;
+    long commitBytes = staged.getMaxEntryBytes() + LogWriter.TRAILER_BYTES;
+    committedBytes += commitBytes;
     staged = new StagedChanges(log.segments);
     listener.onCommitted();
-    log.collectGarbage();
+    log.collectGarbage(commitBytes);
   }
 
   /**
@@ -421,6 +427,18 @@ public final class RecordStore {
     }
   }
 
+  /**
+   * Returns how many of {@code count} states the next commit can change, so that the disk keeps the
+   * space for a compaction. On a nearly full disk that is at least 512 with the usual segments.
+   */
+  public int limitUpdateCount(int count) {
+    int segmentBytes = budget.getSegmentBytes(index.getChargedBytes());
+    int partCount = segmentBytes / Compactor.PROBES_PER_SEGMENT / EntryFormat.STATE_BYTES;
+    return count <= partCount || hasDiskSpaceFor((long) count * EntryFormat.STATE_BYTES)
+        ? count
+        : partCount;
+  }
+
   /** Refuses a {@code capacityBytes} that {@link #raiseCapacity} cannot set. */
   public void checkRaisedCapacity(long capacityBytes) {
     if (capacityBytes < budget.capacityBytes || capacityBytes > SpaceBudget.MAX_CAPACITY_BYTES) {
@@ -451,6 +469,21 @@ public final class RecordStore {
 
   public long getLiveBytes() {
     return staged.getLiveBytes();
+  }
+
+  /** Returns what the committed envelopes count. */
+  public long getEnvelopeBytes() {
+    return index.getEnvelopeBytes();
+  }
+
+  /** Returns what the committed records count that are neither envelopes nor messages. */
+  public long getMetadataBytes() {
+    return index.getChargedBytes() - index.getEnvelopeBytes() - index.getMessageBytes();
+  }
+
+  /** Returns the number of committed invitations. */
+  public int getInvitationCount() {
+    return index.getInvitationCount();
   }
 
   /** Returns the most that live records may occupy: the cap less the space for compaction. */
@@ -496,7 +529,7 @@ public final class RecordStore {
   /**
    * Discards the staged changes, which {@code cause} has interrupted. The store must be reopened.
    */
-  public void abort(RuntimeException cause) {
+  public void abort(Throwable cause) {
     log.abort(cause);
   }
 

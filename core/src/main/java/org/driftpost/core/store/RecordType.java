@@ -90,6 +90,14 @@ public enum RecordType {
         || (isNew && (code == DEVICE.code || code == INVITATION.code));
   }
 
+  /** Returns whether the record is a message, or exists only for one. */
+  static boolean isMessage(int code) {
+    return code == SENT_MESSAGE.code
+        || code == RECEIVED_MESSAGE.code
+        || code == HELD_MESSAGE.code
+        || code == TRANSMISSION.code;
+  }
+
   /** Returns whether the loss of a change to the record must be reported as a rollback. */
   static boolean isProtected(int code) {
     return code != ENVELOPE.code;

@@ -1,8 +1,8 @@
 package org.driftpost.core.store;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.Optional;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.Storage;
@@ -27,8 +27,8 @@ final class SegmentLog {
   private SegmentLog(SegmentTable segments, int damagedRegionCount) throws IOException {
     this.segments = segments;
     this.damagedRegionCount = damagedRegionCount;
-    writer = new LogWriter(segments);
     reserve = new ReserveFile(segments.storage);
+    writer = new LogWriter(segments, reserve);
     compactor = new Compactor(segments, writer, reserve);
   }
 
@@ -94,7 +94,7 @@ final class SegmentLog {
     try {
       long entryBytes = changes.getEntryBytes();
       compactor.makeSpace(entryBytes, changes.getLargestRecordBytes());
-      writer.beginCommit(entryBytes);
+      writer.beginCommit(entryBytes, false);
       changes.writeTo(writer);
       writer.endCommit(0, false);
     } catch (IOException e) {
@@ -109,7 +109,7 @@ final class SegmentLog {
   void raiseCapacity(long capacityBytes) {
     try {
       compactor.makeSpace(LogWriter.TRAILER_BYTES, 0);
-      writer.beginCommit(0);
+      writer.beginCommit(0, false);
       writer.startSegment(capacityBytes);
       writer.endCommit(0, rollbackPossible);
     } catch (IOException e) {
@@ -131,9 +131,9 @@ final class SegmentLog {
   }
 
   /** Follows a commit. That commit is durable, so the next call reports a failure of this one. */
-  void collectGarbage() {
+  void collectGarbage(long commitBytes) {
     try {
-      compactor.collectGarbage();
+      compactor.collectGarbage(commitBytes);
       segments.parity.writeCheckpointIfDue();
     } catch (IOException e) {
       failure = recordFailure(e);
@@ -201,7 +201,7 @@ final class SegmentLog {
   }
 
   /** Makes every later read or change fail, as after a disk error. */
-  void abort(RuntimeException cause) {
+  void abort(Throwable cause) {
     if (failure == null) {
       failure = new StorageException("An internal error has discarded the latest changes", cause);
     }

@@ -34,7 +34,7 @@ final class StagedChanges {
   private long bodyBytes;
 
   private long liveBytesDelta;
-  boolean hasProtectedChange;
+  long protectedChangeCount;
   private long changeCount;
 
   StagedChanges(SegmentTable segments) {
@@ -57,7 +57,7 @@ final class StagedChanges {
   /** Returns the change of record {@code id}, which starts with its committed value. */
   Change stageChange(int id, int typeCode) {
     changeCount++;
-    hasProtectedChange |= RecordType.isProtected(typeCode);
+    protectedChangeCount += RecordType.isProtected(typeCode) ? 1 : 0;
     Change change = find(id);
     if (change == null) {
       change = new Change(id);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.testing.IncompressibleText;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -82,6 +83,26 @@ class MigrationTest extends EndpointPairFixture {
     assertChannelWorks();
     alice.restore(alice.storage);
     assertRecoversWithin(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullInboxKeepsAMessageOfRelease010UntilItIsMarkedRead(boolean isMarkedRead) {
+    loadPair("established");
+    bob.storage = StoredRelease.read("channels-0.1.0/established-bob").createStorage(100_000);
+    bob.restart();
+    if (isMarkedRead) {
+      bob.getMessenger().markRead(bob.getContact("alice").id(), null);
+    }
+    bob.restart();
+
+    for (int index = 0; index < 200; index++) {
+      long id = alice.send("bob", IncompressibleText.createString(230));
+      TestEndpoint.exchangeDirectly(alice, bob);
+      bob.getMessenger().markRead(bob.getContact("alice").id(), new long[] {id});
+    }
+
+    assertThat(bob.receiveTexts().contains("delivered without a receipt")).isEqualTo(!isMarkedRead);
   }
 
   private void loadPair(String stage) {

@@ -110,7 +110,7 @@ public final class EventLoop implements Closeable {
 
   /** Runs {@code action} on the loop's thread, waits for it, and rethrows what it throws. */
   public <T> T call(Callable<T> action) throws IOException {
-    FutureTask<T> task = new FutureTask<>(action);
+    FutureTask<T> task = new FutureTask<>(() -> callOrAbort(action));
     calls.add(task);
     wakeUp();
     if (closed && calls.remove(task)) {
@@ -128,6 +128,16 @@ public final class EventLoop implements Closeable {
         throw cause;
       }
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    }
+  }
+
+  /** The loop outlives an {@link Error}, so a later commit must not store half of the call. */
+  private <T> T callOrAbort(Callable<T> action) throws Exception {
+    try {
+      return action.call();
+    } catch (Error e) {
+      node.abortChanges(new IllegalStateException(e));
+      throw e;
     }
   }
 

@@ -45,7 +45,8 @@ final class BadSectors {
 
   BadSectors copyFor(FileStorage view) {
     BadSectors copy = new BadSectors(view, false);
-    indexesByName.forEach((name, indexes) -> copy.indexesByName.put(name, (BitSet) indexes.clone()));
+    indexesByName.forEach(
+        (name, indexes) -> copy.indexesByName.put(name, (BitSet) indexes.clone()));
     return copy;
   }
 

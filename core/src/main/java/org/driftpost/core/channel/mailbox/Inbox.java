@@ -19,6 +19,7 @@ import org.driftpost.core.channel.protocol.Dispatcher;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.state.MessageHistory;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.TeamOrder;
 import org.driftpost.core.crypto.Kdf;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * always committed together. A deleted message loses only its text while its author can still send
  * it again. Every method only stages.
  */
-final class Inbox {
+final class Inbox implements MessageHistory {
   private static final byte[] NO_TEXT = new byte[0];
 
   /** The messages that arrived under one conversation ID. */
@@ -103,6 +104,7 @@ final class Inbox {
         (input, recordId) -> loaded.add(InboxEntry.decode(input, recordId, store)));
     loaded.sort(Comparator.comparingLong(InboxEntry::getListNumber));
     loaded.forEach(this::index);
+    store.messageSpace.addHistory(this);
   }
 
   /** Returns whether the device's message has arrived, also if it was deleted since. */
@@ -114,7 +116,8 @@ final class Inbox {
   boolean tryAdd(InboxEntry.Header header, int flags, byte[] text, @Nullable Alarm alarm) {
     ReceivedAlarm received = alarm == null ? null : new ReceivedAlarm(alarm, ReceivedAlarm.NONE);
     int bodyLength = new InboxEntry(header, 0, 0).encode(text, received).length;
-    boolean isInQuota = freeSpace(header, RecordStore.getRecordBytes(bodyLength));
+    store.messageSpace.restoreHeadroom(RecordStore.getRecordBytes(bodyLength));
+    boolean isInQuota = freeQuota(header, RecordStore.getRecordBytes(bodyLength));
     boolean isInReserve = !isInQuota && quota.hasReserve(header.deviceId(), flags);
     int freeBytes = alarm == null ? Dispatcher.ALARM_RESERVE_BYTES : 0;
     if (!(isInQuota || isInReserve) || !store.reserveSpace(bodyLength, freeBytes)) {
@@ -212,7 +215,8 @@ final class Inbox {
       receiveQueue = queue;
     }
     List<InboxEntry> taken = new ArrayList<>();
-    while (taken.size() < maxCount) {
+    int maxTakenCount = store.records.limitUpdateCount(Math.min(maxCount, queue.getSize()));
+    while (taken.size() < maxTakenCount) {
       InboxEntry entry = queue.poll(nowSeconds);
       if (entry == null) {
         break;
@@ -309,27 +313,47 @@ final class Inbox {
     receiveQueue = null;
   }
 
-  /** Only the quota drops history: a full disk or a full commit is no reason to lose it. */
-  private boolean freeSpace(InboxEntry.Header added, int recordBytes) {
+  @Override
+  public double getUsedShare() {
+    return quota.getUsedShare();
+  }
+
+  @Override
+  public long countFreeableBytes() {
+    return quota.countFreeableBytes();
+  }
+
+  @Override
+  public void freeSpace(long liveBytes) {
+    while (store.records.getLiveBytes() > liveBytes && store.canStageEviction() && tryEvict()) {
+      // Each step frees one entry.
+    }
+  }
+
+  /** A full disk or a full commit is no reason to lose history. */
+  private boolean freeQuota(InboxEntry.Header added, int recordBytes) {
     while (!quota.isWithinShare(added.deviceId(), recordBytes)) {
       History history = histories.get(added.conversationId());
       if (history == null || !tryEvictOutdated(history.messages)) {
         return false;
       }
     }
-    while (!quota.hasSpace(recordBytes) && store.records.canStage(recordBytes)) {
-      InboxEntry victim = quota.pollVictim();
-      if (victim == null) {
-        if (!tryEvictOutdated(messages)) {
-          break;
-        }
-      } else if (victim.isListed()) {
-        evict(victim);
-      } else {
-        removeTombstone(victim);
-      }
+    while (!quota.hasSpace(recordBytes) && store.records.canStage(recordBytes) && tryEvict()) {
+      // Each step frees one entry.
     }
     return quota.hasSpace(recordBytes);
+  }
+
+  private boolean tryEvict() {
+    InboxEntry victim = quota.pollVictim();
+    if (victim == null) {
+      return tryEvictOutdated(messages);
+    } else if (victim.isListed()) {
+      evict(victim);
+    } else {
+      removeTombstone(victim);
+    }
+    return true;
   }
 
   /**

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.MessageHeader;
+import org.driftpost.core.channel.wire.OrderKeys;
 import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ public final class InboxEntry implements NumberedList.Element {
   static final int OPEN_ALARM = 256;
 
   static final int ACKNOWLEDGED_ALARM = 512;
+
+  /** The sign bit: it has no sequence number, and was marked read. */
+  private static final long READ_WITHOUT_SEQUENCE = Long.MIN_VALUE;
 
   private static final int FLAG_BITS = 10;
   private static final int VERSION = 1;
@@ -177,7 +181,7 @@ public final class InboxEntry implements NumberedList.Element {
 
   @Override
   public long getListNumber() {
-    return state >>> FLAG_BITS;
+    return (state & ~READ_WITHOUT_SEQUENCE) >>> FLAG_BITS;
   }
 
   @Override
@@ -202,7 +206,16 @@ public final class InboxEntry implements NumberedList.Element {
 
   /** Returns whether the owner or a program has had it. */
   boolean isConsumed() {
-    return hasAnyFlag(RETURNED) || !hasAnyFlag(UNREAD);
+    return hasAnyFlag(RETURNED) || !lacksReadMark();
+  }
+
+  /** Release 0.1.0 had neither read marks nor sequence numbers, so its messages lack UNREAD. */
+  boolean lacksReadMark() {
+    return hasAnyFlag(UNREAD) || (!hasSequence() && (state & READ_WITHOUT_SEQUENCE) == 0);
+  }
+
+  private boolean hasSequence() {
+    return orderKey != OrderKeys.pack(OrderKeys.getSeconds(orderKey), 0);
   }
 
   /** Returns the time from which no attempt of the message can arrive. */
@@ -217,6 +230,9 @@ public final class InboxEntry implements NumberedList.Element {
 
   void changeFlags(ChannelStore store, int setFlags, int clearedFlags) {
     state = (state | setFlags) & ~clearedFlags;
+    if ((clearedFlags & UNREAD) != 0 && !hasSequence()) {
+      state |= READ_WITHOUT_SEQUENCE;
+    }
     store.records.setState(recordId, state);
   }
 

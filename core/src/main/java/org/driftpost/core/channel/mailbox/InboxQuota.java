@@ -146,13 +146,30 @@ final class InboxQuota {
             .sum();
   }
 
-  /** Returns the share that no new message can free: of the inbox, or of one device's part. */
+  double getUsedShare() {
+    return (double) usedBytes / getQuotaBytes();
+  }
+
+  long countFreeableBytes() {
+    unpinExpired();
+    long keptTombstoneBytes = getQuotaBytes() / TOMBSTONE_QUOTA_DIVISOR;
+    return releasedBytes
+        - countBytesBehindCursors()
+        + Math.max(0, expiredTombstoneBytes - keptTombstoneBytes);
+  }
+
+  /**
+   * Returns the share that no new message can free: of the inbox, or of one device's part. What
+   * other records leave the inbox short of its quota counts too.
+   */
   double getPinnedShare(long bytesBehindCursors) {
     unpinExpired();
     long quotaBytes = getQuotaBytes();
     long keptTombstoneBytes = Math.min(expiredTombstoneBytes, quotaBytes / TOMBSTONE_QUOTA_DIVISOR);
     long totalBytes = usedBytes - releasedBytes - expiredTombstoneBytes + bytesBehindCursors;
     double share = (double) totalBytes / (quotaBytes - keptTombstoneBytes);
+    long availableBytes = store.messageSpace.countAvailableBytes(quotaBytes - totalBytes);
+    share = Math.max(share, 1 - (double) availableBytes / quotaBytes);
     for (long bytes : pinnedBytes.values().toArray()) {
       share = Math.max(share, bytes / (quotaBytes * DEVICE_SHARE));
     }

@@ -163,8 +163,8 @@ public record MessageCommands(
             ? inbox.listMessages(id)
             : inbox.selectNewest(
                 id, selectedIds.size(), entry -> selectedIds.contains(entry.getHeader().id()));
-    selected.removeIf(entry -> !entry.hasAnyFlag(InboxEntry.UNREAD));
-    selected.forEach(inbox::markRead);
+    selected.removeIf(entry -> !entry.lacksReadMark());
+    store.removeInParts(selected, inbox::markRead);
     if (!selected.isEmpty()) {
       changes.markConversation(id);
     }

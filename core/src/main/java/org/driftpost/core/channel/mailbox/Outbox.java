@@ -15,6 +15,7 @@ import org.driftpost.core.channel.contact.Directory;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.state.MessageHistory;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.store.RecordStore;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The sent messages, their indexes and their quota. One stays while it is pending, and then as
  * history. Every method only stages.
  */
-final class Outbox {
+final class Outbox implements MessageHistory {
   /** The outbox's share of the store. The node's own envelopes take about as much again. */
   private static final double STORE_SHARE = 0.25;
 
@@ -35,6 +36,9 @@ final class Outbox {
 
   /** Alarms may exceed the quota by one part in this many. */
   private static final int ALARM_RESERVE_DIVISOR = 4;
+
+  /** How long a nearly full store waits after a scan that has not freed enough. */
+  private static final int SCAN_PAUSE_SECONDS = 10;
 
   /** What the quota charges for the dispatcher's record of one pending copy. */
   private static final int TRANSMISSION_BYTES = RecordStore.getRecordBytes(48);
@@ -111,6 +115,8 @@ final class Outbox {
   /** At least the charge for all pending copies. Only a scan lowers it. */
   private long copyBytes;
 
+  private long failedScanSeconds;
+
   Outbox(
       ChannelStore store,
       NodeClock clock,
@@ -140,6 +146,7 @@ final class Outbox {
     }
     rows.sort();
     copyBytes = loaded.isEmpty() ? 0 : getQuotaBytes();
+    store.messageSpace.addHistory(this);
   }
 
   Progress computeProgress(OutboxEntry entry, long seconds) {
@@ -278,7 +285,43 @@ final class Outbox {
         remove(history.get(index));
       }
     }
+    // A resend must not erase its own message.
+    if (resent == null) {
+      store.restoreHeadroom(2 * neededBytes);
+    }
+    store.keepStagedChanges();
     copyBytes += addedCopyBytes;
+  }
+
+  @Override
+  public double getUsedShare() {
+    return (double) recordBytes / getQuotaBytes();
+  }
+
+  @Override
+  public long countFreeableBytes() {
+    List<OutboxEntry> history = new ArrayList<>();
+    countRetainedBytes(history);
+    return history.stream().mapToLong(entry -> entry.getRecordBytes(store)).sum();
+  }
+
+  @Override
+  public void freeSpace(long liveBytes) {
+    if (store.records.getLiveBytes() <= liveBytes
+        || Math.abs(clock.getNowSeconds() - failedScanSeconds) < SCAN_PAUSE_SECONDS) {
+      return;
+    }
+    List<OutboxEntry> history = new ArrayList<>();
+    countRetainedBytes(history);
+    history.sort(ORDER);
+    for (int index = 0;
+        index < history.size() && store.records.getLiveBytes() > liveBytes;
+        index++) {
+      remove(history.get(index));
+    }
+    if (store.records.getLiveBytes() > liveBytes) {
+      failedScanSeconds = clock.getNowSeconds();
+    }
   }
 
   /** A team's copies each have an envelope, where a private message has one in all. */
@@ -288,9 +331,12 @@ final class Outbox {
         : TRANSMISSION_BYTES;
   }
 
-  /** Returns the share of the quota that cannot be freed for a new message. */
+  /** Returns the share of the quota that a new message cannot free, here or in the store. */
   double getRetainedShare() {
-    return (double) countRetainedBytes(new ArrayList<>()) / getQuotaBytes();
+    long quotaBytes = getQuotaBytes();
+    long freeBytes = quotaBytes - countRetainedBytes(new ArrayList<>());
+    long availableBytes = Math.min(freeBytes, store.messageSpace.countAvailableBytes(freeBytes));
+    return 1 - (double) availableBytes / quotaBytes;
   }
 
   /** Adds the other messages to {@code history}. */
@@ -370,7 +416,9 @@ final class Outbox {
     markChanged(entry);
   }
 
+  /** Precedes each command and round, so the space that it frees serves those too. */
   void saveUnsaved() {
+    store.restoreHeadroom(0);
     while (!unsaved.isEmpty() && store.reserveSpace(0)) {
       OutboxEntry entry = unsaved.iterator().next();
       saveProgress(entry);

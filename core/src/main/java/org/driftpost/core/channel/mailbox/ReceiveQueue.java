@@ -35,6 +35,11 @@ final class ReceiveQueue {
         && correctionCount == clockCorrectionCount;
   }
 
+  /** Returns an upper bound on the number of receivable messages. */
+  int getSize() {
+    return turns.size();
+  }
+
   boolean hasConversation(long conversationId) {
     return byConversation.containsKey(conversationId);
   }

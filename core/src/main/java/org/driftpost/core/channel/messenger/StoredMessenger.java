@@ -102,8 +102,7 @@ public record StoredMessenger(
   @Override
   public void leaveGroup(long groupId) {
     requireReady();
-    groups.leaveGroup(groupId);
-    eraseDeleted();
+    runDeletion(() -> groups.leaveGroup(groupId));
   }
 
   @Override
@@ -145,16 +144,13 @@ public record StoredMessenger(
 
   @Override
   public void renameContact(long contactId, String newName) {
-    refresh();
-    contacts.renameContact(contactId, newName);
-    commit();
+    runWithoutClock(() -> contacts.renameContact(contactId, newName));
   }
 
   @Override
   public void removeContact(String name) {
     refresh();
-    contacts.removeContact(name);
-    eraseDeleted();
+    runDeletion(() -> contacts.removeContact(name));
   }
 
   @Override
@@ -180,7 +176,7 @@ public record StoredMessenger(
   @Override
   public String replaceContact(String name) {
     requireReady();
-    String uri = contacts.replaceContact(name);
+    String uri = store.callAtomically(() -> contacts.replaceContact(name));
     eraseDeleted();
     return uri;
   }
@@ -199,21 +195,21 @@ public record StoredMessenger(
   public void confirmContact(long contactId) {
     long id = views.getId(contactId);
     boolean replacesKeys = Objects.requireNonNull(views.findContact(id)).problem() != null;
-    requireReady();
-    contacts.confirmContact(id);
     if (replacesKeys) {
-      eraseDeleted();
+      requireReady();
+      runDeletion(() -> contacts.confirmContact(id));
     } else {
-      commit();
+      run(() -> contacts.confirmContact(id));
     }
   }
 
   @Override
   public void declineContact(long contactId) {
-    refresh();
-    contacts.declineContact(contactId);
-    forgetUnused();
-    commit();
+    runWithoutClock(
+        () -> {
+          contacts.declineContact(contactId);
+          forgetUnused();
+        });
   }
 
   @Override
@@ -262,9 +258,7 @@ public record StoredMessenger(
 
   @Override
   public void acknowledgeAlarm(long messageId) {
-    refresh();
-    mailbox.getAlarms().acknowledge(messageId);
-    commit();
+    runWithoutClock(() -> mailbox.getAlarms().acknowledge(messageId));
   }
 
   @Override
@@ -302,15 +296,13 @@ public record StoredMessenger(
 
   @Override
   public void cancelMessage(long messageId) {
-    refresh();
-    getMessages().cancel(messageId);
-    commit();
+    runWithoutClock(() -> getMessages().cancel(messageId));
   }
 
   @Override
   public void deleteMessage(long messageId) {
     refresh();
-    boolean isDeleted = getMessages().tryDelete(messageId);
+    boolean isDeleted = store.callAtomically(() -> getMessages().tryDelete(messageId));
     // This may repeat a deletion that failed, whose text must be gone before it is denied.
     if (isDeleted || identity.isDeletionPending()) {
       eraseDeleted();
@@ -324,10 +316,12 @@ public record StoredMessenger(
   public void deleteConversation(long contactId) {
     refresh();
     long id = views.getIdIncludingRemoved(contactId);
-    identity.setDeletionPending(true);
-    getMessages().deleteConversation(id, reconciler::applyChanges);
-    contacts.eraseName(id);
-    eraseDeleted();
+    runDeletion(
+        () -> {
+          identity.setDeletionPending(true);
+          getMessages().deleteConversation(id, reconciler::applyChanges);
+          contacts.eraseName(id);
+        });
   }
 
   @Override
@@ -335,7 +329,7 @@ public record StoredMessenger(
     refresh();
     List<ReceivedMessage> messages =
         reconciler.isReady()
-            ? getMessages().receive(maxCount, includePossibleDuplicates)
+            ? store.callAtomically(() -> getMessages().receive(maxCount, includePossibleDuplicates))
             : new ArrayList<>();
     if (!messages.isEmpty()) {
       store.commitNow();
@@ -351,14 +345,12 @@ public record StoredMessenger(
 
   @Override
   public void setCursor(String name, long sequenceNumber) {
-    mailbox.getCursors().setCursor(name, sequenceNumber);
-    store.commit();
+    save(() -> mailbox.getCursors().setCursor(name, sequenceNumber));
   }
 
   @Override
   public void deleteCursor(String name) {
-    mailbox.getCursors().deleteCursor(name);
-    store.commit();
+    save(() -> mailbox.getCursors().deleteCursor(name));
   }
 
   @Override
@@ -431,7 +423,8 @@ public record StoredMessenger(
 
   @Override
   public void markRead(long contactId, long @Nullable [] messageIds) {
-    if (getMessages().markRead(views.getIdIncludingRemoved(contactId), messageIds)) {
+    long id = views.getIdIncludingRemoved(contactId);
+    if (store.callAtomically(() -> getMessages().markRead(id, messageIds))) {
       store.commit();
     }
   }
@@ -453,8 +446,7 @@ public record StoredMessenger(
 
   @Override
   public void setDraft(long contactId, byte[] draft) {
-    mailbox.getDrafts().saveDraft(views.getId(contactId), draft);
-    store.commit();
+    save(() -> mailbox.getDrafts().saveDraft(views.getId(contactId), draft));
   }
 
   @Override
@@ -470,10 +462,12 @@ public record StoredMessenger(
   @Override
   public void setRetentionDays(int days) {
     refresh();
-    getMessages().setRetentionDays(days);
-    identity.setDeletionPending(true);
-    mailbox.removeOldMessages();
-    eraseDeleted();
+    runDeletion(
+        () -> {
+          getMessages().setRetentionDays(days);
+          identity.setDeletionPending(true);
+          mailbox.removeOldMessages();
+        });
   }
 
   @Override
@@ -498,26 +492,54 @@ public record StoredMessenger(
   /** Runs a command that needs a trusted clock, and commits it. */
   private <T> T call(Supplier<T> command) {
     requireReady();
-    T result = command.get();
-    commit();
-    return result;
+    return callAndReconcile(command);
   }
 
   void run(Runnable command) {
-    requireReady();
-    command.run();
-    commit();
+    call(toSupplier(command));
   }
 
-  private void commit() {
-    reconciler.reconcile();
+  private void runWithoutClock(Runnable command) {
+    refresh();
+    callAndReconcile(toSupplier(command));
+  }
+
+  private <T> T callAndReconcile(Supplier<T> command) {
+    return store.callAtomically(
+        () -> {
+          T result = command.get();
+          reconciler.reconcile();
+          store.commit();
+          return result;
+        });
+  }
+
+  /** Runs and commits a command from which nothing follows. */
+  private void save(Runnable command) {
+    store.callAtomically(toSupplier(command));
     store.commit();
+  }
+
+  void runDeletion(Runnable command) {
+    store.callAtomically(toSupplier(command));
+    eraseDeleted();
+  }
+
+  private static Supplier<Boolean> toSupplier(Runnable command) {
+    return () -> {
+      command.run();
+      return true;
+    };
   }
 
   /** Until an old body is erased it is readable, and damage to the new one would bring it back. */
   void eraseDeleted() {
-    forgetUnused();
-    reconciler.eraseDeleted();
+    store.callAtomically(
+        toSupplier(
+            () -> {
+              forgetUnused();
+              reconciler.eraseDeleted();
+            }));
   }
 
   private void forgetUnused() {

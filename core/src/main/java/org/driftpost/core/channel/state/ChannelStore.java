@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
@@ -29,19 +30,35 @@ public final class ChannelStore {
   /** For reading and staging. */
   public final RecordStore records;
 
+  public final MessageSpace messageSpace;
+
   private final IntPredicate spaceReserver;
-  private LongSupplier heapLimit = () -> Long.MAX_VALUE;
+  private final LongSupplier heapLimit;
   private int batchDepth;
 
+  /** The store's counts when the running command last had no change of its own. */
+  private long keptCommitCount;
+
+  private long keptChangeCount;
+
   public ChannelStore(RecordStore records, Carrier carrier) {
-    this(records, (IntPredicate) carrier::reserveSpace);
-    heapLimit = carrier::getHeapBytes;
+    this(records, carrier::reserveSpace, carrier::getHeapBytes, carrier::computeOwnEnvelopeBytes);
   }
 
   /** {@code spaceReserver} does what {@link Carrier#reserveSpace} does. */
   public ChannelStore(RecordStore records, IntPredicate spaceReserver) {
+    this(records, spaceReserver, () -> Long.MAX_VALUE, () -> 0);
+  }
+
+  private ChannelStore(
+      RecordStore records,
+      IntPredicate spaceReserver,
+      LongSupplier heapLimit,
+      LongSupplier ownEnvelopeBytes) {
     this.records = records;
     this.spaceReserver = spaceReserver;
+    this.heapLimit = heapLimit;
+    messageSpace = new MessageSpace(records, spaceReserver, ownEnvelopeBytes);
   }
 
   /** Frees space for a record of {@code bodyLength} and for a change of one channel. */
@@ -99,7 +116,7 @@ public final class ChannelStore {
     }
   }
 
-  /** Refuses unless the heap has space for {@code contactCount} contacts and groups. */
+  /** Refuses unless the heap has space for {@code contactCount} contacts, and the store for one. */
   public void requireHeap(int contactCount) {
     long heapBytes = heapLimit.getAsLong();
     if (contactCount > heapBytes / HEAP_BYTES_PER_CONTACT) {
@@ -111,6 +128,7 @@ public final class ChannelStore {
               + heapBytes / HEAP_BYTES_PER_CONTACT
               + " contacts and groups; raise -Xmx in JAVA_OPTS by 10 MB for each 1,000 more");
     }
+    messageSpace.requireContactSpace();
   }
 
   /** In a batch, commits only if the next change might otherwise be refused for lack of space. */
@@ -123,6 +141,11 @@ public final class ChannelStore {
   /** Commits, also in a batch. */
   public void commitNow() {
     records.commit();
+  }
+
+  /** Returns whether this commit can take an erased message's entry, and still a delivery. */
+  public boolean canStageEviction() {
+    return records.canStage(3 * CHANNEL_GROWTH_BYTES);
   }
 
   /** Splits a change of many records into commits that fit beside a full store. */
@@ -153,6 +176,40 @@ public final class ChannelStore {
     records.eraseDeadRecords();
   }
 
+  /** As {@link MessageSpace#restoreHeadroom}, and commits if the next change needs that space. */
+  public void restoreHeadroom(long neededBytes) {
+    if (messageSpace.restoreHeadroom(neededBytes) && !records.canStage(MAX_CHANGE_BYTES)) {
+      records.commit();
+    }
+  }
+
+  /**
+   * Returns the result of {@code command}. If that throws, none of its staged changes may reach a
+   * later commit, so they are discarded as by a crash, and the node reloads. A refusal that
+   * precedes all changes, as most do, costs no reload.
+   */
+  public <T> T callAtomically(Supplier<T> command) {
+    keepStagedChanges();
+    try {
+      return command.get();
+    } catch (RefusedException | MalformedDataException refusal) {
+      long keptCount = records.getCommitCount() == keptCommitCount ? keptChangeCount : 0;
+      if (records.getProtectedChangeCount() > keptCount) {
+        records.abort(refusal);
+      }
+      throw refusal;
+    } catch (RuntimeException | Error e) {
+      records.abort(e);
+      throw e;
+    }
+  }
+
+  /** Declares the staged changes complete: the running command's refusal need not discard them. */
+  public void keepStagedChanges() {
+    keptCommitCount = records.getCommitCount();
+    keptChangeCount = records.getProtectedChangeCount();
+  }
+
   public void runBatch(Runnable action) {
     RuntimeException failure = null;
     batchDepth++;
@@ -160,14 +217,13 @@ public final class ChannelStore {
       action.run();
     } catch (RefusedException | MalformedDataException | StorageException e) {
       failure = e;
-    } catch (RuntimeException bug) {
+    } catch (RuntimeException | Error bug) {
       records.abort(bug);
       throw bug;
     } finally {
       batchDepth--;
     }
-    // Not after an Error, which may have interrupted a commit. On a failed store this throws, also
-    // if the action has caught the first exception.
+    // On a failed store this throws, also if the action has caught the first exception.
     commit();
     if (failure != null) {
       throw failure;

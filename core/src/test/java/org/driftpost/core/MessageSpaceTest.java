@@ -1,0 +1,78 @@
+package org.driftpost.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.testing.IncompressibleText;
+import org.driftpost.core.testing.TestDevice;
+import org.driftpost.core.testing.TestNetwork;
+import org.junit.jupiter.api.Test;
+
+/** Contacts take more of the store than the quotas of the inbox and the outbox leave them. */
+class MessageSpaceTest {
+  private static final int CAPACITY_BYTES = 1_000_000;
+  private static final int BURST_COUNT = 50;
+  private static final String TEXT = IncompressibleText.createString(230);
+
+  private final TestNetwork network = new TestNetwork(NetworkFile.getAdHoc(), 1);
+  private final TestDevice office =
+      network.addDevice(Role.PHONE, 0, CAPACITY_BYTES, NodeListener.NONE);
+  private final TestDevice worker = network.addPhone(0);
+
+  MessageSpaceTest() {
+    network.connect(office, "office", worker, "worker");
+  }
+
+  @Test
+  void officeWithAReaderKeepsSendingAndReceiving() {
+    addContacts(0.55);
+
+    for (int round = 0; round < 20; round++) {
+      for (int i = 0; i < BURST_COUNT; i++) {
+        worker.send("office", TEXT);
+        office.send("worker", TEXT);
+      }
+      network.meet(office, worker);
+
+      assertThat(office.receiveTexts()).hasSize(BURST_COUNT);
+      assertThat(worker.receiveTexts()).hasSize(BURST_COUNT);
+    }
+  }
+
+  @Test
+  void unreadMessagesStayAndTheStatusShowsTheFullStore() {
+    addContacts(0.7);
+    for (int i = 0; i < 1000; i++) {
+      worker.send("office", TEXT);
+    }
+    network.meet(office, worker);
+    Messenger messenger = office.node.getMessenger();
+    int listedCount = messenger.listInbox(null, 1000).size();
+
+    assertThat(listedCount).isBetween(500, 999);
+    assertThat(messenger.getInboxStatus().usedShare()).isGreaterThan(0.95);
+    assertThat(messenger.getOutboxUsedShare()).isGreaterThan(0.9);
+    assertThat(office.receiveTexts()).hasSize(listedCount);
+  }
+
+  @Test
+  void contactsLeaveSpaceForMessages() {
+    assertThatThrownBy(() -> addContacts(1)).hasMessageContaining("--storage-bytes");
+    for (int i = 0; i < 4 * BURST_COUNT; i++) {
+      worker.send("office", TEXT);
+    }
+    network.meet(office, worker);
+
+    assertThat(office.receiveTexts()).hasSize(4 * BURST_COUNT);
+  }
+
+  private void addContacts(double storeShare) {
+    for (int i = 0; office.node.getStatus().usedBytes() < storeShare * CAPACITY_BYTES; i++) {
+      office.node.getMessenger().createInvitation("contact " + i);
+    }
+  }
+}
