@@ -216,6 +216,24 @@ class OfficeTest extends OfficeFixture {
   }
 
   @Test
+  void restoredOfficeSendsNoBindOfItsBackupBeforeItsSync() {
+    TestEndpoint asha = hire("Asha", "Red", "");
+    settle();
+    hire("Bina", "Red", "");
+    hire("Chet", "", "asha");
+    endpoints.subList(3, 5).forEach(phone -> TestEndpoint.exchangeDirectly(north, phone));
+    north.eraseEnvelopes();
+    restore(north, north.storage.copy());
+
+    settle();
+    assertThat(describeContacts(asha)).containsExactly("All", "North", "Red");
+
+    north.getMessenger().getOffice().finishSync();
+    settle();
+    assertThat(describeContacts(asha)).containsExactly("All", "Bina", "Chet", "North", "Red");
+  }
+
+  @Test
   void colleagueCannotHoldTheOffice() {
     TestEndpoint asha = hire("Asha", "Red", "");
     TestEndpoint bina = hire("Bina", "Red", "");

@@ -239,6 +239,24 @@ class KeyGrantTest {
   }
 
   @Test
+  void restoredOfficeSendsAStoredGrantOnlyAfterItsSync() {
+    revokeVillage(firstHolder, 100);
+    office.node.updateNetwork(file);
+    grantAll(100);
+    office.node.handleRestore();
+
+    exchangeAll(office, ram);
+    assertThat(getState(ram)).isEqualTo(State.REVOKED);
+
+    getOffice().removeStaff(List.of("ram"));
+    getOffice().finishSync();
+    exchangeAll(office, ram);
+    exchangeAll(office, sita);
+    assertThat(getState(ram)).isEqualTo(State.REVOKED);
+    assertThat(getState(sita)).isEqualTo(State.ENROLLED);
+  }
+
+  @Test
   void openingNeedsTheDeviceKeyTheOldVillageKeyAndTheSignature() {
     SeededRandom random = new SeededRandom(7);
     byte[] privateKey = random.nextBytes(32);

@@ -98,6 +98,7 @@ record ContactReconciler(
       changes.markContact(contact.id);
       changes.markConversation(contact.id);
     }
+    follower.listColleagues(device.getId()).forEach(contact -> changes.markContact(contact.id));
     for (LogId id : sender.listLogs(device.getId())) {
       GroupRecord group = groups.find(id);
       if (group != null && group.isCatchingUp()) {

@@ -34,7 +34,10 @@ record DeviceRules(FactIndex facts, ContactStore contacts, Offices offices, long
         : List.of();
   }
 
-  /** Rule 10: an office speaks only of those it has introduced, and nobody speaks of the office. */
+  /**
+   * Rule 10: the owner's offices speak of every introduced contact, whichever Bind has arrived
+   * first, and nobody speaks of an office.
+   */
   private boolean appliesTo(ContactRecord contact, Fact fact) {
     if (contact.hasAcceptedCard() && offices.isAuthorized(contact.deviceId)) {
       return false;
@@ -42,7 +45,8 @@ record DeviceRules(FactIndex facts, ContactStore contacts, Offices offices, long
     long issuerId = fact.getLog().issuerId();
     return issuerId == ownId
         || !claimsOfficeRole(issuerId)
-        || (contact.origin != null && contact.origin.getLog().issuerId() == issuerId);
+        || (contact.origin != null
+            && (contact.origin.getLog().issuerId() == issuerId || isOffice(issuerId)));
   }
 
   private boolean claimsOfficeRole(long deviceId) {
@@ -58,16 +62,17 @@ record DeviceRules(FactIndex facts, ContactStore contacts, Offices offices, long
     return offices.isAuthorized(deviceId) && hasAcceptedCard(deviceId);
   }
 
-  /** Returns whether the office that introduced the contact has removed it from the staff. */
+  /** Returns whether an office has removed the contact from its staff, and no other has it. */
   boolean hasDeparted(ContactRecord contact) {
-    return contact.origin != null
-        && listHolds(contact).stream()
-            .anyMatch(
-                hold ->
-                    hold.isRetire()
-                        && !hold.isSigned()
-                        && claimsOfficeRole(hold.getLog().issuerId())
-                        && facts.getMember(hold).getStatus() == Member.Status.OUT);
+    return contact.origin != null && listHolds(contact).stream().anyMatch(this::isDeparture);
+  }
+
+  /** Returns whether {@code fact} retires the device of a worker whose row is removed. */
+  boolean isDeparture(Fact fact) {
+    return fact.isRetire()
+        && !fact.isSigned()
+        && claimsOfficeRole(fact.getLog().issuerId())
+        && facts.getMember(fact).getStatus() == Member.Status.OUT;
   }
 
   /** A phone has one row for life: what one worker has written must not arrive as another's. */

@@ -53,6 +53,10 @@ record InventoryReceiver(
     peer.isServed =
         peer.isServed && group != null && sender.lacksFacts(Roster.of(group, rules), peer);
     save(peer);
+    if (peer.logId.issuerId() == FactSender.UNKNOWN_ISSUER_ID && rules.isOffice(peer.deviceId)) {
+      // It may be a probe of DepartureWaivers.
+      changes.markDeviceStatus(peer.deviceId);
+    }
   }
 
   /** Asks the author of a message for the group's header or facts, if the two nodes differ. */

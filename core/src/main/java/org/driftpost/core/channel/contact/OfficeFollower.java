@@ -1,8 +1,11 @@
 package org.driftpost.core.channel.contact;
 
+import java.util.List;
+import java.util.stream.Collectors;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.state.ChannelStore;
+import org.jspecify.annotations.Nullable;
 
 /** Gives the answers that the owner has delegated to an office by accepting its card. */
 record OfficeFollower(
@@ -10,31 +13,53 @@ record OfficeFollower(
     ContactStore contacts,
     DeviceRules rules,
     GroupStore groups,
-    ContactCommands commands) {
+    ContactCommands commands,
+    DepartureWaivers waivers) {
 
   void reconcileContact(ContactRecord contact) {
     Fact origin = contact.origin;
     if (origin == null || !contact.isAccepted()) {
       return;
     }
-    long issuerId = origin.getLog().issuerId();
-    Fact offer = rules.isOffice(issuerId) ? rules.findOffer(contact) : null;
-    if (offer != null && offer.getLog().issuerId() == issuerId) {
+    waivers.reconcileContact(contact);
+    Fact offer = findOfficeOffer(contact);
+    if (offer != null) {
       commands.acceptIfConnectable(contact, offer);
-    } else if (rules.offices().isRevoked(issuerId) || rules.hasDeparted(contact)) {
-      transferToOtherOffice(contact, issuerId);
+    } else if (rules.offices().isRevoked(origin.getLog().issuerId())) {
+      transferToOtherOffice(contact);
     }
   }
 
-  /** Another office that binds the same device takes the contact over, with its history. */
-  private void transferToOtherOffice(ContactRecord contact, long formerOfficeId) {
+  /** Returns the contacts whose waivers can depend on the answers of {@code officeId}. */
+  List<ContactRecord> listColleagues(long officeId) {
+    return rules.isOffice(officeId)
+        ? rules.facts().listIssuedLogs(officeId).stream()
+            .flatMap(id -> rules.facts().getLog(id).getFacts().stream())
+            .flatMap(fact -> contacts.listByDevice(fact.getDeviceId()).stream())
+            .collect(Collectors.toList())
+        : List.of();
+  }
+
+  /** A colleague may offer the same device. */
+  private @Nullable Fact findOfficeOffer(ContactRecord contact) {
+    Fact offer = rules.findOffer(contact);
+    if (offer == null) {
+      return null;
+    }
+    for (Fact bind : rules.listSuccessors(contact)) {
+      if (bind.getDeviceId() == offer.getDeviceId() && rules.isOffice(bind.getLog().issuerId())) {
+        return bind;
+      }
+    }
+    return null;
+  }
+
+  /** An office that binds the same device takes over a revoked one's contact, with its history. */
+  private void transferToOtherOffice(ContactRecord contact) {
     for (Member member : rules.facts().listMembers(contact.deviceId)) {
       long officeId = member.getLog().issuerId();
       ContactRecord office = rules.findContact(officeId);
-      if (office != null
-          && officeId != formerOfficeId
-          && rules.isOffice(officeId)
-          && member.isActiveOn(contact.deviceId)) {
+      if (office != null && rules.isOffice(officeId) && member.isActiveOn(contact.deviceId)) {
         store.requireSpace(0);
 
         contact.origin = member.findBind();

@@ -6,8 +6,8 @@ import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.store.RecordType;
 
-/** Whether this node may issue an office's facts. */
-final class OfficeState {
+/** Whether this node may issue an office's facts and key grants. */
+public final class OfficeState {
   private static final int VERSION = 1;
 
   private final ChannelStore store;
@@ -42,7 +42,7 @@ final class OfficeState {
         : Office.State.AWAITING_SYNC;
   }
 
-  boolean isActive() {
+  public boolean isActive() {
     return getState() == Office.State.ACTIVE;
   }
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * What the owner has decided about one contact's devices.
  *
  * @param deviceId 0 while it has none
- * @param dismissedIds the facts that the owner has answered
+ * @param dismissedIds the facts that the owner has answered, and each {@link #getWaiverId}
  * @param origin the Bind from which the contact has its device, or null
  */
 public record Binding(
@@ -21,7 +21,12 @@ public record Binding(
     return new Binding(bind.getDeviceId(), List.of(), List.of(), bind);
   }
 
+  /** Returns the ID that dismisses {@code retire} for as long as the reconciler keeps it. */
+  public static long getWaiverId(Fact retire) {
+    return ~retire.getId();
+  }
+
   public boolean isDismissed(Fact fact) {
-    return dismissedIds.contains(fact.getId());
+    return dismissedIds.contains(fact.getId()) || dismissedIds.contains(getWaiverId(fact));
   }
 }

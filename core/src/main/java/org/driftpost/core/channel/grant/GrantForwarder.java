@@ -152,6 +152,7 @@ public final class GrantForwarder extends NoticeTraffic implements Reconcilable 
     int recordId = recordIdsByDeviceId.getOrDefault(device.getId(), -1);
     if (recordId < 0
         || store.records.getState(recordId) != GRANT_DUE
+        || !directory.office().isActive()
         || directory.findStaff(device.getId()) == null) {
       return null;
     }

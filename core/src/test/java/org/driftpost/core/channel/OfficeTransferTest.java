@@ -1,0 +1,124 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.driftpost.core.channel.api.Contact;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Asha and Bina start as teammates at North, and get rows at South. */
+class OfficeTransferTest extends OfficeFixture {
+  private static final int WEEK_HOURS = 7 * 24;
+
+  private TestEndpoint asha;
+  private TestEndpoint bina;
+
+  @BeforeEach
+  void createTeamAtNorth() {
+    asha = hire("Asha", "Red", "");
+    bina = hire("Bina", "Red", "");
+    settle();
+  }
+
+  @Test
+  void secondOfficeReplacesAPhoneThatTheFirstHasIntroduced() {
+    removeBoth(north);
+    addBothAtSouth();
+
+    south.getMessenger().replaceContact("Bina");
+    TestEndpoint next = scanCard(createPhone(), south, "bina");
+    settle();
+    sendToAll(asha, "text");
+    settle();
+
+    assertThat(describeInbox(bina)).isEmpty();
+    assertThat(describeInbox(next)).containsExactlyInAnyOrder("Asha: text", "Blue: text");
+  }
+
+  @Test
+  void bindOfAFormerOfficeDoesNotOverrideADeparture() {
+    removeBoth(north);
+    addBothAtSouth();
+
+    removeRow(south, "bina");
+    settle();
+    sendToAll(asha, "text");
+    settle();
+
+    assertThat(asha.getContact("Bina").problem()).isEqualTo(Contact.Problem.DEPARTED);
+    assertThat(describeInbox(bina)).isEmpty();
+  }
+
+  @Test
+  void departureFromTheFirstOfficeHoldsNothingWhileTheSecondIsOutOfRange() {
+    addBothAtSouth();
+
+    removeRow(north, "bina");
+    settle(south);
+    asha.send("Bina", "text");
+    settle(south);
+
+    assertThat(describeInbox(bina)).containsExactly("Asha: text");
+  }
+
+  @Test
+  void departureFromTheSecondOfficeEndsOnceTheFirstAnswers() {
+    addBothAtSouth();
+
+    removeRow(south, "bina");
+    settle();
+    asha.restart();
+    asha.send("Bina", "private");
+    asha.send("Red", "team");
+    settle();
+
+    assertThat(describeInbox(bina)).containsExactlyInAnyOrder("Asha: private", "Red: team");
+  }
+
+  @Test
+  void laterBindOfAnOfficeThatNoLongerAnswersOverridesADepartureForAWeek() {
+    addBothAtSouth();
+    removeBoth(south);
+
+    removeRow(north, "bina");
+    exchangeAll(WEEK_HOURS + 24);
+    settle();
+
+    assertThat(asha.getContact("Bina").problem()).isEqualTo(Contact.Problem.DEPARTED);
+  }
+
+  @Test
+  void officeReplacesAPhoneThatAColleagueHasIntroducedFirst() {
+    TestEndpoint chet = hire("Chet", "Blue", "");
+    connect(asha, "Asha", chet, "Chet");
+    settle();
+    asha.getMessenger().introduceContacts("Bina", "Chet");
+    settle();
+    bina.confirmContact("Chet");
+    chet.confirmContact("Bina");
+    putRows(north, createRow("Chet", "Red", ""));
+    settle();
+
+    north.getMessenger().replaceContact("Chet");
+    TestEndpoint next = scanCard(createPhone(), north, "chet");
+    settle();
+    bina.send("Chet", "text");
+    settle();
+
+    assertThat(describeInbox(chet)).isEmpty();
+    assertThat(describeInbox(next)).containsExactly("Bina: text");
+  }
+
+  private void addBothAtSouth() {
+    putRows(south, createRow("Asha", "Blue", ""), createRow("Bina", "Blue", ""));
+    scanCard(asha, south, "asha");
+    scanCard(bina, south, "bina");
+    settle();
+  }
+
+  /** Neither phone is told of the other's departure. */
+  private static void removeBoth(TestEndpoint office) {
+    office.getMessenger().getOffice().removeStaff(List.of("asha", "bina"));
+  }
+}
