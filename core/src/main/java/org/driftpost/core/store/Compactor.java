@@ -71,16 +71,32 @@ final class Compactor {
    * Returns false if the disk is too full for it, after a compaction if {@code mayCompact} is set.
    */
   boolean restoreReserve(boolean mayCompact) throws IOException {
-    int targetBytes = getReserveBytes();
-    if (!isReserveMissing() || reserve.growTo(targetBytes)) {
+    if (!isReserveMissing() || growReserve()) {
       return true;
     }
     if (!mayCompact) {
       return false;
     }
-    // New data must not cost a pass over the log for each few records that it frees.
-    compactOnFullDisk(index.getChargedBytes() * 11 / 10 + budget.minSegmentBytes / 2);
-    return reserve.growTo(targetBytes);
+    compactOnFullDisk(getAdmittedBytes());
+    return growReserve();
+  }
+
+  /**
+   * Returns the size of the log that a full disk must hold before it takes new records. The slack
+   * is for their changes of state, each of which would otherwise soon cost a pass over the log.
+   */
+  private long getAdmittedBytes() {
+    return index.getChargedBytes() * 11 / 10 + budget.minSegmentBytes / 2;
+  }
+
+  private boolean growReserve() throws IOException {
+    long slackBytes = isDiskFull ? getAdmittedBytes() - segments.getDiskBytes() : 0;
+    long probedBytes = getReserveBytes() * 3L / 2 + slackBytes;
+    if (slackBytes > 0 && hasSpace(probedBytes, 0) && !reserve.hasFreeBytes(probedBytes)) {
+      return false;
+    }
+    isDiskFull = !reserve.growTo(getReserveBytes());
+    return !isDiskFull;
   }
 
   private int getReserveBytes() {
@@ -137,7 +153,7 @@ final class Compactor {
     }
     int partBytes = budget.getSegmentBytes(index.getChargedBytes()) / PROBES_PER_SEGMENT;
     unprobedLimitBytes = partBytes;
-    isDiskFull = !reserve.hasFreeBytes(getReserveBytes());
+    isDiskFull = !reserve.hasFreeBytes(getReserveBytes() * 3L / 2);
     long compactedBytes = 0;
     for (Segment segment : segments.getAll()) {
       compactedBytes += segment.liveBytes + SEGMENT_OVERHEAD_BYTES;

@@ -75,7 +75,7 @@ class TransientReadErrorTest {
     store.remove(draftId);
     assertThatThrownBy(store::eraseDeadRecords).hasMessageContaining("Input/output error");
     // The node reloads at its next call.
-    catchThrowable(() -> openStore().eraseDeadRecords());
+    Throwable unused = catchThrowable(() -> openStore().eraseDeadRecords());
     files.failingNames = Set.of();
 
     RecordStore reopened = openStore();
