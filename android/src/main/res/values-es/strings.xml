@@ -52,6 +52,8 @@
   <string name="notifications_reason">Para avisarle de que llegó un mensaje. No muestran nombre ni texto, salvo que usted lo elija.</string>
   <string name="battery_title">Funcionar con la pantalla apagada</string>
   <string name="battery_reason">Si no, Android pausa Driftpost en su bolsillo: no encuentra a quienes pasan, y algunos teléfonos son más fáciles de seguir.</string>
+  <string name="alarm_sound_title">Volumen de alarma</string>
+  <string name="alarm_sound_reason">Para que oiga la alarma de un colega. Suba el volumen de alarma y permita las alarmas en No molestar.</string>
   <string name="saver_title">Ahorro de batería desactivado</string>
   <string name="saver_reason">El ahorro de batería apaga la ubicación en su bolsillo, y el teléfono deja de llevar mensajes cuando usted viaja.</string>
   <string name="vendor_title">Si Driftpost aún se detiene</string>

@@ -52,6 +52,8 @@
   <string name="notifications_reason">सन्देश आएको जानकारी दिन। तपाईंले नरोजेसम्म नाम वा पाठ देखिँदैन।</string>
   <string name="battery_title">स्क्रिन बन्द हुँदा पनि चल्ने</string>
   <string name="battery_reason">नत्र खल्तीमा हुँदा Android ले Driftpost रोक्छ: बाटोमा भेटिने मानिस छुट्छन्, र केही फोनलाई पछ्याउन सजिलो हुन्छ।</string>
+  <string name="alarm_sound_title">अलार्मको आवाज</string>
+  <string name="alarm_sound_reason">सहकर्मीको अलार्म सुन्नका लागि। अलार्मको आवाज बढाउनुहोस्, र “बाधा नपुर्‍याउनुहोस्” मा अलार्मलाई अनुमति दिनुहोस्।</string>
   <string name="saver_title">ब्याट्री सेभर बन्द</string>
   <string name="saver_reason">ब्याट्री सेभरले खल्तीमा हुँदा स्थान बन्द गर्छ, त्यसैले यात्रामा फोनले सन्देश बोक्न छोड्छ।</string>
   <string name="vendor_title">Driftpost अझै रोकिएमा</string>

@@ -52,6 +52,8 @@
   <string name="notifications_reason">To tell you that a message has come. They show no name or text unless you choose so.</string>
   <string name="battery_title">Run with the screen off</string>
   <string name="battery_reason">Otherwise Android pauses Driftpost in your pocket: you miss the people you pass, and some phones are easier to follow.</string>
+  <string name="alarm_sound_title">Alarm volume</string>
+  <string name="alarm_sound_reason">So that you hear a colleague’s alarm. Turn the alarm volume up, and let alarms through Do Not Disturb.</string>
   <string name="saver_title">Battery Saver off</string>
   <string name="saver_reason">Battery Saver turns location off in your pocket, so the phone stops carrying messages when you travel.</string>
   <string name="vendor_title">If Driftpost still stops</string>

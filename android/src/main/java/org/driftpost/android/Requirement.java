@@ -1,6 +1,7 @@
 package org.driftpost.android;
 
 import android.Manifest.permission;
+import android.app.NotificationChannel;
 import android.app.NotificationManager;
 import android.bluetooth.BluetoothAdapter;
 import android.bluetooth.BluetoothManager;
@@ -8,6 +9,7 @@ import android.content.Context;
 import android.content.Intent;
 import android.content.pm.PackageManager;
 import android.location.LocationManager;
+import android.media.AudioManager;
 import android.net.Uri;
 import android.os.Build;
 import android.os.PowerManager;
@@ -16,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.driftpost.android.background.AndroidBleRadio;
+import org.driftpost.android.background.Notifier;
 import org.driftpost.android.compat.Api28;
 
 /** What the owner has to allow or switch on, in the order in which the app asks. */
@@ -27,6 +30,7 @@ public enum Requirement {
   BACKGROUND_LOCATION(R.string.background_title, R.string.background_reason, "permission_missing"),
   GPS(R.string.gps_title, R.string.gps_reason, "location_off"),
   NOTIFICATIONS(R.string.notifications_title, R.string.notifications_reason, "permission_missing"),
+  ALARM_SOUND(R.string.alarm_sound_title, R.string.alarm_sound_reason, "alarm_silent"),
   BATTERY(R.string.battery_title, R.string.battery_reason, "battery_restricted"),
   BATTERY_SAVER(R.string.saver_title, R.string.saver_reason, "battery_saver");
 
@@ -65,7 +69,7 @@ public enum Requirement {
       case BACKGROUND_LOCATION -> Build.VERSION.SDK_INT >= Build.VERSION_CODES.Q;
       case GPS -> context.getPackageManager().hasSystemFeature(PackageManager.FEATURE_LOCATION_GPS);
       case BATTERY_SAVER -> Build.VERSION.SDK_INT >= Build.VERSION_CODES.P;
-      case LOCATION, NOTIFICATIONS, BATTERY -> true;
+      case LOCATION, NOTIFICATIONS, ALARM_SOUND, BATTERY -> true;
     };
   }
 
@@ -85,14 +89,28 @@ public enum Requirement {
           context
               .getSystemService(LocationManager.class)
               .isProviderEnabled(LocationManager.GPS_PROVIDER);
-      case NOTIFICATIONS ->
-          hasPermissions(context)
-              && context.getSystemService(NotificationManager.class).areNotificationsEnabled();
+      case NOTIFICATIONS -> hasPermissions(context) && canShowAlarms(context);
+      case ALARM_SOUND -> canSoundAlarms(context);
       case BATTERY ->
           context
               .getSystemService(PowerManager.class)
               .isIgnoringBatteryOptimizations(context.getPackageName());
     };
+  }
+
+  private static boolean canShowAlarms(Context context) {
+    NotificationManager notifications = context.getSystemService(NotificationManager.class);
+    NotificationChannel channel = notifications.getNotificationChannel(Notifier.ALARMS_CHANNEL);
+    return notifications.areNotificationsEnabled()
+        && (channel == null || channel.getImportance() != NotificationManager.IMPORTANCE_NONE);
+  }
+
+  /** The volume also reads 0 while Do Not Disturb excludes alarms. */
+  private static boolean canSoundAlarms(Context context) {
+    return context.getSystemService(AudioManager.class).getStreamVolume(AudioManager.STREAM_ALARM)
+            > 0
+        && context.getSystemService(NotificationManager.class).getCurrentInterruptionFilter()
+            != NotificationManager.INTERRUPTION_FILTER_NONE;
   }
 
   /** Returns the run-time permissions that meet the requirement. A system setting has none. */
@@ -109,7 +127,7 @@ public enum Requirement {
           Build.VERSION.SDK_INT >= Build.VERSION_CODES.TIRAMISU
               ? List.of(permission.POST_NOTIFICATIONS)
               : List.of();
-      case BLUETOOTH, DEVICE_NAME, GPS, BATTERY, BATTERY_SAVER -> List.of();
+      case BLUETOOTH, DEVICE_NAME, GPS, ALARM_SOUND, BATTERY, BATTERY_SAVER -> List.of();
     };
   }
 
@@ -123,6 +141,7 @@ public enum Requirement {
     return switch (this) {
       case BLUETOOTH, DEVICE_NAME -> new Intent(Settings.ACTION_BLUETOOTH_SETTINGS);
       case BATTERY_SAVER -> new Intent(Settings.ACTION_BATTERY_SAVER_SETTINGS);
+      case ALARM_SOUND -> new Intent(Settings.ACTION_SOUND_SETTINGS);
       case GPS -> new Intent(Settings.ACTION_LOCATION_SOURCE_SETTINGS);
       case BATTERY ->
           new Intent(Settings.ACTION_REQUEST_IGNORE_BATTERY_OPTIMIZATIONS, getPackageUri(context));

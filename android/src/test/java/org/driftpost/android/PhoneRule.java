@@ -7,6 +7,7 @@ import android.app.Application;
 import android.content.pm.PackageManager;
 import android.location.Location;
 import android.location.LocationManager;
+import android.media.AudioManager;
 import android.os.Looper;
 import android.os.SystemClock;
 import java.io.IOException;
@@ -28,6 +29,9 @@ public final class PhoneRule extends TemporaryFolder {
   protected void before() throws Throwable {
     super.before();
     FakeKeystore.install();
+    getApplication()
+        .getSystemService(AudioManager.class)
+        .setStreamVolume(AudioManager.STREAM_ALARM, 1, 0);
     for (String feature :
         List.of(PackageManager.FEATURE_BLUETOOTH_LE, PackageManager.FEATURE_LOCATION_GPS)) {
       shadowOf(getApplication().getPackageManager()).setSystemFeature(feature, true);

@@ -88,6 +88,7 @@ public final class NodeService extends Service {
   public void onDestroy() {
     unregisterReceiver(wakeUpReceiver);
     app.controller.removeChangeListener(notifier);
+    notifier.close();
     destroyed = true;
     app.controller.submitAndLogFailure(this::updateTransport);
     super.onDestroy();

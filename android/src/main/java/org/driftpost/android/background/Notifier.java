@@ -6,8 +6,6 @@ import android.app.NotificationManager;
 import android.app.PendingIntent;
 import android.content.Context;
 import android.content.Intent;
-import android.media.AudioAttributes;
-import android.provider.Settings;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Arrays;
@@ -34,11 +32,15 @@ public final class Notifier implements Runnable {
 
   private static final String SERVICE_CHANNEL = "service";
   private static final String MESSAGES_CHANNEL = "messages";
-  private static final String ALARMS_CHANNEL = "alarms";
+  public static final String ALARMS_CHANNEL = "open_alarms";
+
+  /** An upgraded phone has it. Its sound cannot be removed, and would play beside the ringer. */
+  private static final String OBSOLETE_ALARMS_CHANNEL = "alarms";
 
   private final Context context;
   private final AppContext app;
   private final NotificationManager notifications;
+  private final AlarmRinger ringer;
 
   // These are used only on the controller's thread.
   private int lastUnreadCount;
@@ -49,6 +51,7 @@ public final class Notifier implements Runnable {
     this.context = context;
     this.app = app;
     notifications = context.getSystemService(NotificationManager.class);
+    ringer = new AlarmRinger(context);
   }
 
   Notification createServiceNotification() {
@@ -63,6 +66,7 @@ public final class Notifier implements Runnable {
             getText(R.string.messages_channel),
             NotificationManager.IMPORTANCE_HIGH));
     notifications.createNotificationChannel(createAlarmChannel());
+    notifications.deleteNotificationChannel(OBSOLETE_ALARMS_CHANNEL);
     return createBuilder(SERVICE_CHANNEL)
         .setContentTitle(getText(R.string.service_running))
         .setVisibility(Notification.VISIBILITY_SECRET)
@@ -70,15 +74,12 @@ public final class Notifier implements Runnable {
         .build();
   }
 
-  /** It has the alarm clock's sound and volume, which a muted ringer does not silence. */
+  /** It is silent, since {@link AlarmRinger} sounds. */
   private NotificationChannel createAlarmChannel() {
     NotificationChannel channel =
         new NotificationChannel(
             ALARMS_CHANNEL, getText(R.string.alarms_channel), NotificationManager.IMPORTANCE_HIGH);
-    channel.setSound(
-        Settings.System.DEFAULT_ALARM_ALERT_URI,
-        new AudioAttributes.Builder().setUsage(AudioAttributes.USAGE_ALARM).build());
-    channel.enableVibration(true);
+    channel.setSound(null, null);
     return channel;
   }
 
@@ -103,6 +104,11 @@ public final class Notifier implements Runnable {
     app.controller.submitAndLogFailure(this::updateNotification);
     app.controller.submitAndLogFailure(this::updateAlarms);
     app.controller.submitAndLogFailure(this::offerUpdate);
+  }
+
+  /** Without the service, no acknowledgment would end the sound. */
+  void close() {
+    ringer.close();
   }
 
   /** Returns whether an update is ready. */
@@ -148,11 +154,15 @@ public final class Notifier implements Runnable {
 
   private void updateOpenAlarms(List<String> ids) {
     if (ids.isEmpty()) {
+      ringer.stop();
       notifications.cancel(ALARM_ID);
-    } else if (!openAlarmIds.containsAll(ids)
-        || Arrays.stream(notifications.getActiveNotifications())
-            .noneMatch(shown -> shown.getId() == ALARM_ID)) {
-      notifications.notify(ALARM_ID, createAlarmNotification());
+    } else {
+      if (!openAlarmIds.containsAll(ids)
+          || Arrays.stream(notifications.getActiveNotifications())
+              .noneMatch(shown -> shown.getId() == ALARM_ID)) {
+        notifications.notify(ALARM_ID, createAlarmNotification());
+      }
+      ringer.start();
     }
     openAlarmIds = ids;
   }
@@ -160,18 +170,14 @@ public final class Notifier implements Runnable {
   /** From Android 14 an ongoing notification can be dismissed, so that runs this again. */
   private Notification createAlarmNotification() {
     Intent service = new Intent(context, NodeService.class);
-    Notification notification =
-        createBuilder(ALARMS_CHANNEL)
-            .setContentTitle(getText(R.string.alarm_received))
-            .setCategory(Notification.CATEGORY_ALARM)
-            .setVisibility(Notification.VISIBILITY_PUBLIC)
-            .setOngoing(true)
-            .setDeleteIntent(
-                PendingIntent.getForegroundService(
-                    context, 0, service, PendingIntent.FLAG_IMMUTABLE))
-            .build();
-    notification.flags |= Notification.FLAG_INSISTENT;
-    return notification;
+    return createBuilder(ALARMS_CHANNEL)
+        .setContentTitle(getText(R.string.alarm_received))
+        .setCategory(Notification.CATEGORY_ALARM)
+        .setVisibility(Notification.VISIBILITY_PUBLIC)
+        .setOngoing(true)
+        .setDeleteIntent(
+            PendingIntent.getForegroundService(context, 0, service, PendingIntent.FLAG_IMMUTABLE))
+        .build();
   }
 
   private int updateNotification(PhoneNode node) throws IOException {

@@ -4,13 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.android.PhoneRule.getApplication;
 import static org.robolectric.Shadows.shadowOf;
 
+import android.Manifest;
 import android.app.Notification;
 import android.app.NotificationManager;
 import android.media.AudioAttributes;
+import android.media.AudioManager;
+import android.media.AudioTrack;
+import android.os.Vibrator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.driftpost.android.InstalledApp;
 import org.driftpost.android.PhoneRule;
+import org.driftpost.android.Requirement;
 import org.driftpost.android.TestValley;
 import org.junit.Before;
 import org.junit.Rule;
@@ -18,10 +25,42 @@ import org.junit.Test;
 import org.junit.runner.RunWith;
 import org.robolectric.RobolectricTestRunner;
 import org.robolectric.annotation.Config;
+import org.robolectric.annotation.Implementation;
+import org.robolectric.annotation.Implements;
+import org.robolectric.annotation.RealObject;
+import org.robolectric.shadows.ShadowAudioTrack;
 
 @RunWith(RobolectricTestRunner.class)
-@Config(sdk = 35)
+@Config(sdk = 35, shadows = AppAlarmTest.LoopRecordingAudioTrack.class)
 public class AppAlarmTest {
+  /** Records each track that Android has accepted as an endless loop. */
+  @Implements(AudioTrack.class)
+  public static class LoopRecordingAudioTrack extends ShadowAudioTrack {
+    static final List<AudioTrack> TRACKS = new CopyOnWriteArrayList<>();
+
+    @RealObject private AudioTrack track;
+
+    @Implementation
+    protected int native_set_loop(int startFrame, int endFrame, int loopCount) {
+      if (loopCount == -1) {
+        TRACKS.add(track);
+      }
+      return AudioTrack.SUCCESS;
+    }
+
+    @Implementation
+    protected int native_write_short(
+        short[] samples, int offset, int count, int format, boolean isBlocking) {
+      return count;
+    }
+
+    static List<AudioTrack> listPlayingTracks() {
+      return TRACKS.stream()
+          .filter(track -> track.getPlayState() == AudioTrack.PLAYSTATE_PLAYING)
+          .toList();
+    }
+  }
+
   @Rule public final PhoneRule phones = new PhoneRule();
 
   private final NotificationManager notifications =
@@ -31,6 +70,7 @@ public class AppAlarmTest {
 
   @Before
   public void connectPhones() throws IOException {
+    LoopRecordingAudioTrack.TRACKS.clear();
     phones.grantLocation();
     alice = phones.addEnrolledPhone("alice");
     bob = phones.addEnrolledPhone("bob");
@@ -57,14 +97,10 @@ public class AppAlarmTest {
     bob.getService().startCommand(0, 1);
     bob.awaitIdle();
     Notification notification = shadowOf(notifications).getNotification(Notifier.ALARM_ID);
-    int flags = Notification.FLAG_INSISTENT | Notification.FLAG_ONGOING_EVENT;
-    assertThat(notification.flags & flags).isEqualTo(flags);
-    assertThat(
-            notifications
-                .getNotificationChannel(notification.getChannelId())
-                .getAudioAttributes()
-                .getUsage())
-        .isEqualTo(AudioAttributes.USAGE_ALARM);
+    assertThat(notification.flags & Notification.FLAG_ONGOING_EVENT).isNotZero();
+    assertThat(notifications.getNotificationChannel(notification.getChannelId()).getSound())
+        .isNull();
+    assertIsRinging();
 
     notifications.cancel(Notifier.ALARM_ID);
     notification.deleteIntent.send();
@@ -73,6 +109,8 @@ public class AppAlarmTest {
 
     bob.getPage().call("POST", "/v1/messages/acknowledge", "id", alarm.path("id").asText());
     assertThat(shadowOf(notifications).getNotification(Notifier.ALARM_ID)).isNull();
+    assertThat(LoopRecordingAudioTrack.listPlayingTracks()).isEmpty();
+    assertThat(shadowOf(getApplication().getSystemService(Vibrator.class)).isCancelled()).isTrue();
     phones.runUntil(
         "the acknowledgment",
         600,
@@ -88,6 +126,54 @@ public class AppAlarmTest {
 
     assertThat(listAlarms(alice, "sent").at("/1/latitude").asDouble())
         .isEqualTo(TestValley.LATITUDE);
+  }
+
+  @Test
+  public void alarmRingsThroughOtherMessagesWhileTheChatIsHidden() {
+    bob.getApp().chatVisible = false;
+    phones.runFor(5);
+    alice.getPage().call("POST", "/v1/messages", "to", "Bob", "text", "before");
+    alice.getPage().call("POST", "/app/alarm", "text", "help");
+    phones.runUntil("the alarm", 600, () -> !listAlarms(bob, "received").isEmpty());
+    bob.awaitIdle();
+    assertIsRinging();
+
+    alice.getPage().call("POST", "/v1/messages", "to", "Bob", "text", "after");
+    phones.runUntil(
+        "the message",
+        600,
+        () -> bob.getPage().call("GET", "/v1/unread").toString().contains("after"));
+    bob.awaitIdle();
+    assertIsRinging();
+
+    bob.getService().destroy();
+    assertThat(LoopRecordingAudioTrack.listPlayingTracks()).isEmpty();
+  }
+
+  @Test
+  public void settingsThatHideOrSilenceAnAlarmAreReported() {
+    AudioManager audio = getApplication().getSystemService(AudioManager.class);
+    assertThat(Requirement.ALARM_SOUND.isMet(getApplication())).isTrue();
+    audio.setStreamVolume(AudioManager.STREAM_ALARM, 0, 0);
+    assertThat(bob.getPage().call("GET", "/app/status").toString()).contains("alarm_silent");
+
+    audio.setStreamVolume(AudioManager.STREAM_ALARM, 1, 0);
+    notifications.setInterruptionFilter(NotificationManager.INTERRUPTION_FILTER_NONE);
+    assertThat(Requirement.ALARM_SOUND.isMet(getApplication())).isFalse();
+
+    shadowOf(getApplication()).grantPermissions(Manifest.permission.POST_NOTIFICATIONS);
+    assertThat(Requirement.NOTIFICATIONS.isMet(getApplication())).isTrue();
+    notifications
+        .getNotificationChannel(Notifier.ALARMS_CHANNEL)
+        .setImportance(NotificationManager.IMPORTANCE_NONE);
+    assertThat(Requirement.NOTIFICATIONS.isMet(getApplication())).isFalse();
+  }
+
+  private static void assertIsRinging() {
+    assertThat(LoopRecordingAudioTrack.listPlayingTracks())
+        .singleElement()
+        .extracting(track -> track.getAudioAttributes().getUsage())
+        .isEqualTo(AudioAttributes.USAGE_ALARM);
   }
 
   private static JsonNode listAlarms(InstalledApp phone, String direction) {
