@@ -23,5 +23,5 @@ that exempts a row. Storing a hash of each invitation would also cover imported 
 Test: `RepeatedRowTest`.
 
 **Rows that 0.4.0 exported** have an invitation and no ID. One is refused if a removed contact of its name is still blocked, as every connected one is by default.
-It still reaches a successor of the same name if the first contact never connected, was renamed or unblocked, or its conversation was deleted, which erases the name. The node then has nothing that shows two people. `RepeatedRowTest` has the renamed case as an expected failure.
-Comparing the row's URI with an open invitation would cover the days until the successor connects, for one request a row; it was not built.
+It still reaches a successor of the same name if the first contact never connected, was renamed or unblocked, or its conversation was deleted, which erases the name. The node then has nothing that shows two people.
+Comparing the row's URI with an open invitation would cover the days until the successor connects, for one request a row. [KB5](bugs/KB5.md) has since built that.

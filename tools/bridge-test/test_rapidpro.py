@@ -96,6 +96,13 @@ class ForwardingTest(RapidProTestCase):
         self.assertIn("'007'", response["error"])
         self.assertEqual(self.send_message(52, "for nobody", to="70")[1]["code"], "unknown_contact")
 
+    def test_reply_to_a_departed_worker_reaches_no_list_of_that_name(self):
+        rows = [{"id": "12", "name": "Sita", "village": "Ford"}, {"id": "13", "name": "Ram", "village": "Ford", "lists": ["12"]}]
+        self.office.call_api("staff", {"rows": rows}, "PUT")
+        self.assertEqual(self.send_message(53, "for Sita", to="012")[0], 200)
+        self.office.call_api("staff/remove", {"ids": ["12"]}, "POST")
+        self.assertEqual(self.send_message(54, "for Sita", to="12")[1]["code"], "unknown_contact")
+
     def test_backlog_arrives_in_order_after_an_outage(self):
         self.server.kill()
         texts = [*SPECIAL_TEXTS, "yes", "yes"]

@@ -1,9 +1,13 @@
 package org.driftpost.cli.node;
 
+import static org.driftpost.host.api.Json.createObject;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,6 +15,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.driftpost.core.channel.api.ContactNames;
+import org.driftpost.core.channel.wire.Invitation;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.host.api.Route;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +32,12 @@ final class ContactIndex {
   private final Map<String, List<String>> numberedNamesByKey = new HashMap<>();
   private final Set<String> blockedKeys = new HashSet<>();
 
+  private final NodeSession node;
+  private final byte[] ownKey;
+
   ContactIndex(NodeSession node) {
+    this.node = node;
+    ownKey = HexFormat.of().parseHex(node.execute(Route.GET_OFFICE).path("key").asText());
     for (JsonNode contact : node.execute(Route.LIST_BLOCKED_CONTACTS)) {
       blockedKeys.add(ContactNames.getKey(contact.path("name").asText()));
     }
@@ -45,9 +56,31 @@ final class ContactIndex {
     return contactsByKey.get(ContactNames.getKey(name));
   }
 
-  /** Returns whether a contact has {@code name}, and a removed, blocked one also had it. */
-  boolean isNameReused(String name) {
-    return findContact(name) != null && blockedKeys.contains(ContactNames.getKey(name));
+  /**
+   * Returns false if {@code uri} may be the invitation of an earlier holder of {@code name}. The
+   * node forgets an invitation of its own once it is used.
+   */
+  boolean isInvitationOf(String uri, String name) {
+    JsonNode contact = findContact(name);
+    if (contact == null) {
+      return true;
+    }
+    if (isOtherNodesInvitation(uri)) {
+      return !blockedKeys.contains(ContactNames.getKey(name));
+    }
+    return contact.path("state").asText().equals("invited")
+        && node.execute(Route.GET_INVITATION, createObject().put("name", name))
+            .path("uri")
+            .asText()
+            .equals(uri);
+  }
+
+  private boolean isOtherNodesInvitation(String uri) {
+    try {
+      return !Arrays.equals(Invitation.parse(uri).staticKey(), ownKey);
+    } catch (RefusedException invalid) {
+      return false;
+    }
   }
 
   String getContactId(String name) {

@@ -57,9 +57,9 @@ final class Recipients {
       return;
     }
     // Release 0.4.0 exported an invitation without the contact's ID.
-    if (!row.uri().isEmpty() && contacts.isNameReused(row.name())) {
+    if (!row.uri().isEmpty() && !contacts.isInvitationOf(row.uri(), row.name())) {
       throw new MalformedDataException(
-          "%s: '%s' is also the name of a removed contact, whose invitation this may be; delete the row, or empty its uri if it means the present contact"
+          "%s: '%s' may now be another contact than the one that this used invitation was for; empty the row's uri if it means the present contact, or delete the row"
               .formatted(row.location(), row.name()));
     }
     List<String> namesakes = contacts.listNamesakes(row.name());

@@ -27,7 +27,7 @@ import org.driftpost.operator.table.TableReader;
 
 /**
  * A directory of cards. Its index lists every unused card with the page that has it, and is written
- * last. So each card is on one page, and a repeat adds only the pages of new cards.
+ * last. So each card is on one page, and a repeat adds only the pages of new and corrected cards.
  */
 final class CardFiles {
   /** An unused card. */
@@ -53,18 +53,37 @@ final class CardFiles {
     pageNamesByUri = readPageNames(directory);
   }
 
-  /** Writes the cards that no page has yet, and returns how many each new page has. */
-  Map<Path, Integer> writeNewCards(String officeName, List<Card> cards) throws IOException {
+  /**
+   * What a sync has written.
+   *
+   * @param countsByPage how many cards each new page has
+   * @param corrected the cards that an earlier page showed with another name, ID or village
+   */
+  record Result(Map<Path, Integer> countsByPage, List<Card> corrected) {}
 
-    Set<String> stalePageNames = new HashSet<>(pageNamesByUri.values());
+  /** Writes the cards that no page shows as they now are, and blanks all others on older pages. */
+  Result writeNewCards(String officeName, List<Card> cards) throws IOException {
+    Map<String, List<Card>> cardsByPage = new HashMap<>();
+    pageNamesByUri.values().forEach(pageName -> cardsByPage.put(pageName, new ArrayList<>()));
+    cards.stream()
+        .filter(card -> pageNamesByUri.containsKey(card.uri()))
+        .forEach(
+            card ->
+                Objects.requireNonNull(cardsByPage.get(pageNamesByUri.get(card.uri()))).add(card));
+    Set<Card> shown = new HashSet<>();
+    for (Map.Entry<String, List<Card>> page : cardsByPage.entrySet()) {
+      shown.addAll(prunePage(directory.resolve(page.getKey()), officeName, page.getValue()));
+    }
     Map<String, List<Card>> newCardsByVillage = new TreeMap<>();
+    List<Card> corrected = new ArrayList<>();
     for (Card card : cards) {
-      if (pageNamesByUri.containsKey(card.uri())) {
-        stalePageNames.remove(pageNamesByUri.get(card.uri()));
-      } else {
+      if (!shown.contains(card)) {
         newCardsByVillage
             .computeIfAbsent(card.entry().village(), key -> new ArrayList<>())
             .add(card);
+        if (pageNamesByUri.containsKey(card.uri())) {
+          corrected.add(card);
+        }
       }
     }
     Set<String> usedKeys = new HashSet<>();
@@ -77,11 +96,32 @@ final class CardFiles {
       village.getValue().forEach(card -> pageNamesByUri.put(card.uri(), pageName));
       countsByPage.put(directory.resolve(pageName), village.getValue().size());
     }
-    for (String pageName : stalePageNames) {
-      Files.deleteIfExists(directory.resolve(pageName));
-    }
     writeIndex(cards);
-    return countsByPage;
+    return new Result(countsByPage, corrected);
+  }
+
+  /** Leaves on the page only those of {@code cards} that it shows correctly, and returns them. */
+  private static List<Card> prunePage(Path page, String officeName, List<Card> cards)
+      throws IOException {
+    Map<String, Card> cardsByLabel = new HashMap<>();
+    cards.forEach(card -> cardsByLabel.put(CardPage.renderLabel(officeName, card), card));
+    String html = new String(Files.readAllBytes(page), UTF_8);
+    List<Card> shown = new ArrayList<>();
+    StringBuilder pruned = new StringBuilder(html.length());
+    for (String line : html.lines().toList()) {
+      String label = CardPage.findLabel(line);
+      Card card = label == null ? null : cardsByLabel.get(label);
+      if (card != null) {
+        shown.add(card);
+      }
+      pruned.append(label != null && card == null ? CardPage.BLANK_CARD : line).append('\n');
+    }
+    if (shown.isEmpty()) {
+      Files.delete(page);
+    } else if (!html.contentEquals(pruned)) {
+      PrivateFiles.replaceFile(page, pruned.toString().getBytes(UTF_8));
+    }
+    return shown;
   }
 
   /** Omits the cards of a page that is missing, which are then written again. */

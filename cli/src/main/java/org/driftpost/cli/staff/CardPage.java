@@ -5,6 +5,7 @@ import static org.driftpost.operator.map.HtmlPage.escape;
 import java.util.List;
 import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.host.api.QrCodes;
+import org.jspecify.annotations.Nullable;
 
 /** Renders one village's cards for printing, eight on a sheet of A4 or Letter paper. */
 final class CardPage {
@@ -25,6 +26,10 @@ final class CardPage {
       small { display: block; font-size: 8pt }
       """;
 
+  /** Replaces the line of a card, so that the others keep their sheets. */
+  static final String BLANK_CARD = "<article></article>";
+
+  private static final String CARD_START = "<article>";
   private static final int CARDS_PER_SHEET = 8;
   private static final int LONG_TEXT_CHARACTERS = 70;
 
@@ -48,15 +53,23 @@ final class CardPage {
     return html + "</html>\n";
   }
 
-  /** A card names no team and no supervisor, since it can be lost. */
   private static String renderCard(String officeName, CardFiles.Card card) {
+    return CARD_START + renderCode(card.uri()) + renderLabel(officeName, card) + "\n";
+  }
+
+  /** Returns the {@link #renderLabel} of the card on that line of a page, or null. */
+  static @Nullable String findLabel(String line) {
+    int start = line.startsWith(CARD_START) ? line.lastIndexOf("<div") : -1;
+    return start < 0 ? null : line.substring(start);
+  }
+
+  /** A card names no team and no supervisor, since it can be lost. */
+  static String renderLabel(String officeName, CardFiles.Card card) {
     StaffEntry entry = card.entry();
     boolean isLong =
         String.join("", entry.name(), entry.id(), entry.village(), officeName).length()
             > LONG_TEXT_CHARACTERS;
-    return "<article>"
-        + renderCode(card.uri())
-        + (isLong ? "<div class='long'>" : "<div>")
+    return (isLong ? "<div class='long'>" : "<div>")
         + "<h2 dir='auto'>"
         + escape(entry.name())
         + "</h2><p dir='auto'>ID "
@@ -66,7 +79,7 @@ final class CardPage {
         + "</p><small dir='auto'><b>"
         + escape(officeName)
         + "</b></small><small>In Driftpost: Add contact, Use an invitation, Scan the code. It works once."
-        + " Show it to nobody.</small></div></article>\n";
+        + " Show it to nobody.</small></div></article>";
   }
 
   /** Draws each row's runs of dark modules as lines. */

@@ -9,19 +9,17 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.api.Office;
 import org.driftpost.core.channel.api.StaffEntry;
+import org.driftpost.core.channel.api.StaffKeys;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.operator.table.RowErrors;
@@ -49,18 +47,22 @@ final class StaffSheet {
   };
 
   private static final int MAX_ROW_COUNT = 100_000;
-  private static final Pattern LIST_SEPARATOR = Pattern.compile("[;,|]");
 
-  /** A spreadsheet drops the leading zeros of a number, and may add a fraction. */
-  private static final Pattern INTEGER = Pattern.compile("0*(\\d+?)([.,]0{1,2})?");
+  /** An export of a numeric column may add it. */
+  private static final Pattern ZERO_FRACTION = Pattern.compile("(?<=^\\d{1,40})[.,]0{1,2}$");
 
   private static final Pattern EXPONENT_FORM =
       Pattern.compile("\\d([.,]\\d{1,20})?[eE]\\+\\d{1,2}");
 
-  /** As a team's name, it would connect everyone who has no team. */
-  private static final Pattern NO_VALUE = Pattern.compile("(?i)[-–—]+|n/?a|none|null");
+  /** As a team's name, it would connect everyone who has no team. "Na" and "Nan" are names. */
+  private static final Pattern NO_VALUE =
+      Pattern.compile(
+          "\\p{Pd}+|NA|na|NAN|NaN|nan|<NA>|(?iu:n[/.][ad]\\.?|k\\. ?a\\.|none|null|nil|ningun[oa]"
+              + "|nenhuma?|aucune?|keine?|nessun[oa]|нет|छैन)");
 
-  private static final Pattern FORMULA_ERROR = Pattern.compile("#(N/A|[A-Z/0]+!)");
+  /** Excel's errors are upper case in every language. LibreOffice's have a word and a number. */
+  private static final Pattern FORMULA_ERROR =
+      Pattern.compile("#[¡¿]?[\\p{Lu}/._ ]{2,}0?[!?]?|#[^#]+[!?]|#{2,}|\\p{L}{3,7} ?:[57]\\d\\d");
 
   private final List<String> ignoredLabels;
   private final List<Row> rows;
@@ -68,6 +70,7 @@ final class StaffSheet {
   /** Reads the whole file, and makes every check that does not need the office. */
   StaffSheet(Path file) {
     List<Row> typedRows = new ArrayList<>();
+    List<String> listCells = new ArrayList<>();
     try (TableReader reader = new TableReader(file, REQUIRED_COLUMN_COUNT, COLUMNS)) {
       ignoredLabels =
           reader.getOtherFields().values().stream().filter(label -> !label.isEmpty()).toList();
@@ -78,38 +81,42 @@ final class StaffSheet {
               throw new RefusedException(file + " exceeds " + MAX_ROW_COUNT + " rows");
             }
             typedRows.add(readRow(reader));
+            listCells.add(reader.getText(LISTS));
           });
     }
     if (typedRows.isEmpty()) {
       throw new MalformedDataException(file + " has no rows below its header");
     }
-    rows = resolveRows(file, typedRows);
+    rows = resolveRows(file, typedRows, listCells);
   }
 
   List<String> getIgnoredLabels() {
     return ignoredLabels;
   }
 
+  /** Returns the row without its lists, which depend on the whole column. */
   private static Row readRow(TableReader reader) {
     if (reader.hasFieldsBeyondHeader()) {
       throw reader.createError(
           "the row has more values than the header; put a name or several lists in quotes");
     }
 
-    List<String> lists =
-        LIST_SEPARATOR
-            .splitAsStream(readOptional(reader, LISTS))
-            .map(String::strip)
-            .filter(name -> !name.isEmpty())
-            .toList();
+    readOptional(reader, LISTS);
+    if (NO_VALUE.matcher(readCell(reader, ID)).matches()) {
+      throw reader.createError(ID, "a value, and not a mark for an empty cell");
+    }
+    String team = readOptional(reader, TEAM);
+    if (team.contains(";") || team.contains("\u061b") || team.contains("\uff1b")) {
+      throw reader.createError(TEAM, "one name without a semicolon, since a worker has one team");
+    }
     StaffEntry entry =
         new StaffEntry(
-            expandExponent(reader, ID, readCell(reader, ID)),
+            restoreNumber(reader, ID, readCell(reader, ID)),
             readCell(reader, NAME),
             readCell(reader, VILLAGE),
-            readOptional(reader, TEAM),
-            expandExponent(reader, SUPERVISOR, readOptional(reader, SUPERVISOR)),
-            lists);
+            team,
+            restoreNumber(reader, SUPERVISOR, readCell(reader, SUPERVISOR)),
+            List.of());
     String error = entry.findError();
     if (error != null) {
       throw reader.createError(error);
@@ -127,16 +134,16 @@ final class StaffSheet {
 
   private static String readOptional(TableReader reader, int column) {
     String value = readCell(reader, column);
-    if (value.equals("0") && column != SUPERVISOR) {
+    if (value.equals("0")) {
       throw reader.createError(column, "empty or another name, since a lookup of nothing gives 0");
     }
     return NO_VALUE.matcher(value).matches() ? "" : value;
   }
 
-  /** Refuses a long number that a spreadsheet has rounded. */
-  private static String expandExponent(TableReader reader, int column, String id) {
+  /** Undoes a spreadsheet's format of a number, and refuses a long one that it has rounded. */
+  private static String restoreNumber(TableReader reader, int column, String id) {
     if (!EXPONENT_FORM.matcher(id).matches()) {
-      return id;
+      return ZERO_FRACTION.matcher(id).replaceFirst("");
     }
     BigDecimal number = new BigDecimal(id.replace(',', '.'));
     if (number.scale() < 0) {
@@ -147,11 +154,13 @@ final class StaffSheet {
 
   /** Returns the rows, with the spelling of {@code stored} for each ID, village, team and list. */
   List<Row> listRows(Collection<StaffEntry> stored) {
-    Map<String, String> ids = findSpellings(stored, e -> List.of(e.id()), StaffSheet::toIdKey);
+    Map<String, String> ids = findSpellings(stored, e -> List.of(e.id()), StaffKeys::getIdKey);
+    ids.replaceAll((typed, storedId) -> ZERO_FRACTION.matcher(storedId).replaceFirst(""));
     Map<String, String> villages =
-        findSpellings(stored, e -> List.of(e.village()), StaffSheet::toKey);
-    Map<String, String> teams = findSpellings(stored, e -> List.of(e.team()), StaffSheet::toKey);
-    Map<String, String> lists = findSpellings(stored, StaffEntry::lists, StaffSheet::toKey);
+        findSpellings(stored, e -> List.of(e.village()), StaffKeys::getNameKey);
+    Map<String, String> teams =
+        findSpellings(stored, e -> List.of(e.team()), StaffKeys::getNameKey);
+    Map<String, String> lists = findSpellings(stored, StaffEntry::lists, StaffKeys::getNameKey);
     if (Stream.of(ids, villages, teams, lists).allMatch(Map::isEmpty)) {
       return rows;
     }
@@ -198,29 +207,39 @@ final class StaffSheet {
    * Returns the rows with each supervisor's ID, and the first spelling of each village, team and
    * list. Throws the errors of all rows.
    */
-  private static List<Row> resolveRows(Path file, List<Row> typedRows) {
+  private static List<Row> resolveRows(Path file, List<Row> typedRows, List<String> cells) {
+    ListCells listCells = new ListCells();
+    cells.forEach(listCells::addCell);
     Map<String, String> villages = new HashMap<>();
     Map<String, String> teams = new HashMap<>();
     Map<String, String> lists = new HashMap<>();
-    Map<String, List<Row>> rowsById = groupRows(typedRows, entry -> toIdKey(entry.id()));
-    Map<String, List<Row>> rowsByName = groupRows(typedRows, entry -> toKey(entry.name()));
+    Map<String, List<Row>> rowsById = groupRows(typedRows, entry -> StaffKeys.getIdKey(entry.id()));
+    Map<String, List<Row>> rowsByName =
+        groupRows(typedRows, entry -> StaffKeys.getNameKey(entry.name()));
     RowErrors errors = new RowErrors(file);
     List<Row> rows = new ArrayList<>();
-    for (Row row : typedRows) {
+    for (int index = 0; index < typedRows.size(); index++) {
+      Row row = typedRows.get(index);
+      String listCell = cells.get(index);
       errors.tryRow(
           () -> {
             StaffEntry typed = row.entry();
-            checkUniqueId(row, Objects.requireNonNull(rowsById.get(toIdKey(typed.id()))).get(0));
+            checkUniqueId(
+                row, Objects.requireNonNull(rowsById.get(StaffKeys.getIdKey(typed.id()))).get(0));
             StaffEntry entry =
                 new StaffEntry(
                     typed.id(),
                     typed.name(),
                     unifySpelling(villages, typed.village()),
                     unifySpelling(teams, typed.team()),
-                    typed.supervisorId().isEmpty()
-                        ? ""
-                        : findSupervisor(row, rowsById, rowsByName).entry().id(),
-                    typed.lists().stream().map(name -> unifySpelling(lists, name)).toList());
+                    findSupervisorId(row, rowsById, rowsByName),
+                    splitLists(row, listCell, listCells).stream()
+                        .map(name -> unifySpelling(lists, name))
+                        .toList());
+            String error = entry.findError();
+            if (error != null) {
+              throw new MalformedDataException(row.location() + ": " + error);
+            }
             rows.add(new Row(row.location(), entry));
           });
     }
@@ -231,6 +250,20 @@ final class StaffSheet {
     return rows;
   }
 
+  private static List<String> splitLists(Row row, String cell, ListCells listCells) {
+    List<String> names = listCells.split(cell);
+    if (names == null) {
+      throw createError(
+          row, "the lists %s may be one or several; put %s after each name", cell, "a semicolon");
+    }
+    for (String name : names) {
+      if (FORMULA_ERROR.matcher(name).matches()) {
+        throw createError(row, "the list %s is %s", name, "a formula's error");
+      }
+    }
+    return names.stream().filter(name -> !NO_VALUE.matcher(name).matches()).toList();
+  }
+
   private static void checkUniqueId(Row row, Row first) {
     if (!first.equals(row)) {
       throw createError(row, "the id %s is also that of %s", row.entry().id(), first.location());
@@ -238,14 +271,19 @@ final class StaffSheet {
   }
 
   /** The column has the supervisor's ID, or a name that only one row has. */
-  private static Row findSupervisor(
+  private static String findSupervisorId(
       Row row, Map<String, List<Row>> rowsById, Map<String, List<Row>> rowsByName) {
     String typed = row.entry().supervisorId();
-    List<Row> idMatches = rowsById.get(toIdKey(typed));
+    List<Row> idMatches = rowsById.get(StaffKeys.getIdKey(typed));
     List<Row> matches =
         idMatches != null
             ? idMatches.subList(0, 1)
-            : rowsByName.getOrDefault(toKey(typed), List.of());
+            : rowsByName.getOrDefault(StaffKeys.getNameKey(typed), List.of());
+    if (typed.isEmpty()
+        || (NO_VALUE.matcher(typed).matches()
+            && matches.stream().noneMatch(match -> match.entry().name().equals(typed)))) {
+      return "";
+    }
     if (matches.isEmpty()) {
       throw createError(row, "the supervisor %s is unknown: no row has that %s", typed, "id");
     }
@@ -255,7 +293,7 @@ final class StaffSheet {
     if (matches.get(0).equals(row)) {
       throw createError(row, "the supervisor %s is this row itself; leave it %s", typed, "empty");
     }
-    return matches.get(0);
+    return matches.get(0).entry().id();
   }
 
   private static void checkCounts(
@@ -295,16 +333,6 @@ final class StaffSheet {
   }
 
   private static String unifySpelling(Map<String, String> spellingsByKey, String name) {
-    return spellingsByKey.computeIfAbsent(toKey(name), key -> name);
-  }
-
-  private static String toKey(String name) {
-    String key = ContactNames.getKey(name).toLowerCase(Locale.ROOT);
-    return key.length() > 1 && key.endsWith(".") ? key.substring(0, key.length() - 1) : key;
-  }
-
-  private static String toIdKey(String id) {
-    Matcher integer = INTEGER.matcher(id);
-    return integer.matches() ? integer.group(1) : toKey(id);
+    return spellingsByKey.computeIfAbsent(StaffKeys.getNameKey(name), key -> name);
   }
 }

@@ -16,6 +16,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.driftpost.cli.CommandSupport;
 import org.driftpost.cli.node.NodeSession;
 import org.driftpost.core.channel.api.StaffEntry;
@@ -100,9 +101,7 @@ final class StaffSync implements Callable<Integer> {
     List<CardFiles.Card> cards = listCards(workers);
     node.releaseNode();
     if (cardFiles != null) {
-      cardFiles
-          .writeNewCards(office.path("name").asText(), cards)
-          .forEach((page, count) -> node.printText("New cards to print: " + count + " in " + page));
+      printCards(cardFiles.writeNewCards(office.path("name").asText(), cards));
     }
     node.printRecord(
         summary.put("unused_card_count", cards.size()),
@@ -112,6 +111,19 @@ final class StaffSync implements Callable<Integer> {
             + cards.size()
             + (cardFiles == null && !cards.isEmpty() ? "; --cards DIR writes them." : "."));
     return ExitCode.OK;
+  }
+
+  private void printCards(CardFiles.Result result) {
+    result
+        .countsByPage()
+        .forEach((page, count) -> node.printText("New cards to print: " + count + " in " + page));
+    if (!result.corrected().isEmpty()) {
+      node.printDiagnostic(
+          "warning: destroy the printed cards of these IDs, which still work and show outdated text; if another person has one, run 'contact replace': "
+              + result.corrected().stream()
+                  .map(card -> card.entry().id())
+                  .collect(Collectors.joining(", ")));
+    }
   }
 
   private List<Worker> listWorkers() {

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepeatedRowTest {
   @TempDir Path root;
@@ -71,14 +70,14 @@ class RepeatedRowTest {
   @Test
   void rowOfRelease040DoesNotAddressTheSuccessorOfARemovedContact() throws Exception {
     TestNode node = TestNode.create(root, "a");
-    TestNode.create(root, "Sita").establishWith(node);
-    // The node has forgotten the used URI, and that release wrote no contact ID.
-    Path ford = Files.writeString(root.resolve("ford.csv"), "name,uri\nSita,driftpost:used");
+    String uri = node.listField("uri", "invite", "create", "Sita").get(0);
+    // That release wrote no contact ID.
+    Path ford = Files.writeString(root.resolve("ford.csv"), "name,uri\nSita," + uri);
     node.run("send", "--to-file=" + ford, "for Ford");
     node.run("contact", "remove", "Sita");
     Path ridge = exportRows(node, "Sita,Ridge");
 
-    node.checkFailure(1, "also the name of a removed contact", "send", "--to-file=" + ford, "x");
+    node.checkFailure(1, "may now be another contact", "send", "--to-file=" + ford, "x");
 
     node.run("send", "--to-file=" + ridge, "for Ridge");
     node.run("send", "--to-file=" + writeRows("Sita,Ridge"), "by name");
@@ -87,7 +86,6 @@ class RepeatedRowTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/namesakes.md", withExceptions = AssertionError.class)
   void rowOfRelease040DoesNotAddressTheSuccessorOfARenamedContact() throws Exception {
     TestNode node = TestNode.create(root, "a");
     TestNode.create(root, "Sita").establishWith(node);

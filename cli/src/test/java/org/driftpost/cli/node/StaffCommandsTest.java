@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StaffCommandsTest {
   private static final String HEADER = "id,name,village,team,supervisor,lists\n";
@@ -230,6 +232,69 @@ class StaffCommandsTest {
     office.run("contact", "replace", "Ram (3)");
     sync(HEADER + ROWS + "4,<b>=Gita</b>,Ridge\n=5,Hari,../Ford\n");
     assertThat(listCardFiles()).contains("cards-Ford.2.html").doesNotContain("cards-Ford.html");
+  }
+
+  @Test
+  void pagesShowNoCardThatIsVoidOrHasAnOutdatedName() throws IOException {
+    sync(HEADER + "1,Bina,Ridge\n2,Asha,Ridge\n3,Chet,Ridge\n4,Dev,Ridge\n");
+    office.run("contact", "replace", "Chet");
+    String corrected = HEADER + "1,Asha,Ridge\n2,Bina,Ford\n3,Chet,Ridge\n4,Dev,Ridge\n";
+    // The index then has the new names, as after a sync of release 0.5.0.
+    Path index = cards.resolve("cards.csv");
+    Files.writeString(index, Files.readString(index).replace("1,Bina", "1,Asha"));
+
+    sync(corrected);
+
+    assertThat(cards.resolve("cards-Ridge.html"))
+        .content()
+        .contains("Dev")
+        .doesNotContain("Asha", "Bina", "Chet");
+    assertThat(cards.resolve("cards-Ridge.2.html"))
+        .content()
+        .contains("Asha</h2><p dir='auto'>ID 1<", "Chet");
+    assertThat(cards.resolve("cards-Ford.html")).content().contains("Bina");
+    assertThat(sync(corrected)).doesNotContain("New cards");
+  }
+
+  @Test
+  void listsAreSplitAtEverySeparatorAndANameKeepsItsComma() throws IOException {
+    String sheet =
+        HEADER
+            + "1,A,Ridge,,,\"All;Water, sanitation\"\n2,B,Ridge,,,\"All\nNurses\"\n"
+            + "3,C,Ridge,,,All；Nurses؛n/a\n4,D,Ridge,,,\"Water, irrigation\"\n"
+            + "5,E,Ridge,,,\"All, Nurses\"\n";
+
+    assertThat(sync(sheet)).contains("Lists: 4.");
+    assertThat(office.listField("name", "contact", "list"))
+        .contains("All", "Nurses", "Water, sanitation", "Water, irrigation");
+    office.checkFailure(
+        1,
+        "one or several",
+        "staff",
+        "sync",
+        writeSheet(HEADER + "6,F,Ridge,,,\"Salt, pepper\"\n"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"#N/D", "#NV", "#Н/Д", "#¡REF!", "#¿NOMBRE?", "#SAKNAS", "Err:502", "####", "A;B"})
+  void teamThatIsAnErrorOrSeveralNamesIsRefused(String team) throws IOException {
+    office.checkFailure(1, "team", "staff", "sync", writeSheet(HEADER + "1,A,Ridge," + team));
+  }
+
+  @Test
+  void namesThatResembleAnEmptyCellAreKept() throws IOException {
+    assertThat(sync(HEADER + "1,Na,Ridge,nan,NA,null\n2,B,Ridge,Na,Na,Nan\n3,C,Ridge,#1,-,\n"))
+        .contains("Teams: 2. Lists: 1. Workers with a supervisor: 1.");
+  }
+
+  @Test
+  void keyboardVariantsAndFractionsChangeNothing() throws IOException {
+    assertThat(sync(HEADER + "17.0,A,Ridge,L'Eau 1\n18,B,Ridge,L’Eau १\n")).contains("Teams: 1.");
+
+    assertThat(readCard("17")).startsWith("driftpost:");
+    assertThat(sync(HEADER + "१७,A,Ridge,l’eau 1\n018,B,Ridge,L'Eau 1\n"))
+        .contains("0 added, 0 changed, 0 removed");
   }
 
   @Test

@@ -114,12 +114,10 @@ class DepartureTest extends OfficeFixture {
     sendToAll(asha, "from the departed");
     assertThatThrownBy(() -> scanCard(asha, north, "dev")).hasMessageContaining("wipe it");
 
-    // Without its office's contact, the phone no longer knows whose it is.
     asha.getMessenger().removeContact("North");
-    scanCard(asha, north, "dev");
+    assertThatThrownBy(() -> scanCard(asha, north, "dev")).hasMessageContaining("wipe it");
     settle();
 
-    assertThatThrownBy(() -> north.confirmContact("Dev")).hasMessageContaining("another worker");
     assertIsolated(asha, north, sita, bina);
   }
 

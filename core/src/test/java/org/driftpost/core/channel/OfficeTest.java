@@ -15,6 +15,7 @@ import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 
 class OfficeTest extends OfficeFixture {
@@ -262,13 +263,18 @@ class OfficeTest extends OfficeFixture {
 
   @Test
   void onePhoneCannotTakeTwoRows() {
-    TestEndpoint asha = hire("Asha", "Red", "");
+    TestEndpoint asha = createPhone();
+    MemoryStorage beforeCard = asha.storage.copy();
+    putRows(north, createRow("Asha", "Red", ""));
+    scanCard(asha, north, "asha");
     TestEndpoint chet = hire("Chet", "Blue", "");
     putRows(north, createRow("Bina", "Blue", ""));
     settle();
 
     assertThatThrownBy(() -> scanCard(asha, north, "bina")).hasMessageContaining("another worker");
     asha.getMessenger().removeContact("North");
+    assertRefused("card_other_worker", () -> scanCard(asha, north, "bina"));
+    restore(asha, beforeCard);
     scanCard(asha, north, "bina");
     settle();
     chet.getMessenger()

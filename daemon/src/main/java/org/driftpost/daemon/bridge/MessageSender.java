@@ -8,11 +8,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.regex.Pattern;
 import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.core.model.RefusedException;
 import org.driftpost.daemon.api.NodeClient;
-import org.driftpost.host.api.ApiError;
 import org.driftpost.host.api.Route;
 
 /** Puts a far end's message into the outbox. A repeat with the same {@code id} adds nothing. */
@@ -55,32 +52,7 @@ record MessageSender(SharedNode node, String bridgeName, DeliveryReporter report
       String contactId = recipient.substring(MessageFields.ID_PREFIX.length());
       return sendParts(client, request.put("contact_id", contactId), key, parts);
     }
-    try {
-      return sendParts(client, request.deepCopy().put("staff_id", recipient), key, parts);
-    } catch (ApiError | RefusedException e) {
-      if (!ApiError.convertException(e).getCode().equals("unknown_contact")) {
-        throw e;
-      }
-      checkNotStaffIdVariant(client, recipient);
-      return sendParts(client, request.put("to", recipient), key, parts);
-    }
-  }
-
-  /** A far end may drop or add leading zeros, so such a number could mean a worker or a name. */
-  private static void checkNotStaffIdVariant(NodeClient client, String recipient)
-      throws IOException {
-    if (!recipient.matches("\\d+")) {
-      return;
-    }
-    Pattern variants = Pattern.compile("0*" + recipient.replaceFirst("^0+(?=.)", ""));
-    for (JsonNode worker : client.execute(Route.LIST_STAFF, createObject())) {
-      String staffId = worker.path("id").asText();
-      if (variants.matcher(staffId).matches()) {
-        throw new MalformedDataException(
-            "parameter 'to' is ambiguous: '%s' differs from the staff ID '%s' only in leading zeros; use that ID, or id:CONTACT_ID"
-                .formatted(recipient, staffId));
-      }
-    }
+    return sendParts(client, request.put("address", recipient), key, parts);
   }
 
   private static List<String> sendParts(

@@ -57,6 +57,10 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
   }
 
   JsonNode sendMessage() {
+    if (parameters.has("address")) {
+      return new MessageHandlers(messenger, StaffHandlers.resolveAddress(messenger, parameters))
+          .sendMessage();
+    }
     String text = parameters.getText("text");
     int ttlSeconds =
         parameters.getCount(

@@ -174,6 +174,12 @@ public final class Parameters {
     return contact;
   }
 
+  /** Returns a copy in which {@code newName} has the value of {@code name}. */
+  Parameters withRenamed(String name, String newName) {
+    ObjectNode copy = values.deepCopy();
+    return new Parameters(copy.set(newName, copy.remove(name)));
+  }
+
   long getId(String name) {
     return parseId(name, getText(name));
   }

@@ -8,10 +8,12 @@ import java.util.List;
 import org.bouncycastle.util.encoders.Hex;
 import org.driftpost.core.channel.api.Card;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.api.KeyGrants.SealedGrant;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.Office;
 import org.driftpost.core.channel.api.StaffEntry;
+import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 
 /** An office's operations, for one request. */
@@ -56,6 +58,40 @@ public record StaffHandlers(Messenger messenger, Parameters parameters) {
       throw new RefusedException("unknown_contact", "no worker has the id '" + staffId + "'");
     }
     return worker;
+  }
+
+  /**
+   * Replaces the parameter {@code address} by {@code staff_id} or {@code to}. A departed worker's
+   * ID stays an ID, so that a late reply reaches no list or contact of that name.
+   */
+  static Parameters resolveAddress(Messenger messenger, Parameters parameters) {
+    List.of("to", "contact_id", "staff_id")
+        .forEach(other -> parameters.checkExclusive("address", other));
+    String address = parameters.getText("address");
+    Office office = messenger.getOffice();
+    String staffId = office.findStaffId(address);
+    if (staffId == null) {
+      if (office.getState() == Office.State.AWAITING_SYNC && !office.listStaff().isEmpty()) {
+        throw new RefusedException(
+            "office_inactive",
+            "'"
+                + address
+                + "' may be the ID of a worker whom the restored backup lacks; run 'staff sync' first");
+      }
+    } else if (!staffId.equals(ContactNames.getKey(address))) {
+      Contact named = messenger.findContact(address);
+      if (named != null
+          ? !staffId.equals(named.staffId())
+          : office.listSplitLists().containsKey(address)) {
+        throw new MalformedDataException(
+            "the address '"
+                + address
+                + "' is ambiguous: it is a name, and a spelling of the staff ID '"
+                + staffId
+                + "'; use that ID, or the contact's ID");
+      }
+    }
+    return parameters.withRenamed("address", staffId == null ? "to" : "staff_id");
   }
 
   JsonNode describeOffice() {

@@ -40,8 +40,11 @@ public interface Office extends KeyGrants {
   /** Returns the contact names of the parts of each list that has several, by the sheet's name. */
   Map<String, List<String>> listSplitLists();
 
-  /** Returns the contact of the present worker with that {@link StaffEntry#id}, or null. */
+  /** Returns the contact of the present worker with that ID, in any spelling; or null. */
   @Nullable Contact findWorker(String staffId);
+
+  /** Returns the stored spelling of a present or a departed worker's ID, or null. */
+  @Nullable String findStaffId(String staffId);
 
   /**
    * Adds or changes rows. A new or returning worker gets a card, and one who has left a group is

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What makes an invitation a card.
  *
- * @param workerTag equal in all of one worker's cards, and never 0
+ * @param workerTag equal in all of one worker's cards, and odd
  */
 record CardSuffix(int workerTag, String officeName) {
   byte[] encode() {
@@ -22,6 +22,6 @@ record CardSuffix(int workerTag, String officeName) {
     ByteBuffer input = ByteBuffer.wrap(Invitation.parseSuffix(uri));
     return input.remaining() <= Integer.BYTES
         ? null
-        : new CardSuffix(input.getInt(), UTF_8.decode(input).toString());
+        : new CardSuffix(input.getInt() | 1, UTF_8.decode(input).toString());
   }
 }

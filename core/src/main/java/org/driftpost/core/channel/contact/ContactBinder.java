@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.driftpost.core.channel.api.ContactNames;
+import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.device.Invitations;
@@ -82,12 +83,15 @@ record ContactBinder(
       Device device = invitation.findDevice();
       if (device != null
           && (invitation.getState() == State.SUCCEEDED || isUseStated(invitation, device))) {
+        stateCrossedAcceptance(contact, invitation, device);
         if (contact.deviceId == 0
             && (invitation.isFromBackup()
                 || rules.isExcludedSince(contact, device.getId())
-                || rules.isOtherWorkersDevice(contact, device.getId()))) {
+                || (!invitation.replacesUnconfirmedUse()
+                    && rules.isOtherWorkersDevice(contact, device.getId())))) {
           askAboutClaimant(contact, invitation, device.getId());
         } else {
+          releaseFromOtherRows(contact, device.getId());
           finishInvitation(contact, invitation.getId(), device.getId());
         }
         return;
@@ -97,6 +101,47 @@ record ContactBinder(
         contact.namesByInvitationId.remove(invitation.getId());
         invitations.remove(invitation);
         contacts.save(contact);
+      }
+    }
+  }
+
+  /**
+   * A phone that has given up one card for another has read nothing of the first card's worker, who
+   * gets a new card.
+   */
+  private void releaseFromOtherRows(ContactRecord worker, long deviceId) {
+    if (worker.staffEntry == null || worker.deviceId != 0) {
+      return;
+    }
+    for (ContactRecord other : contacts.listByDevice(deviceId)) {
+      if (other.findPresentEntry() != null) {
+        invitations.requireHandshake();
+        voidDevice(other);
+        invite(other);
+      }
+    }
+  }
+
+  /**
+   * Tells an inviter that this node holds its invitation, if the channel has come from another
+   * handshake. The inviter may never get this one's message 1.
+   */
+  private void stateCrossedAcceptance(
+      ContactRecord contact, PendingInvitation invitation, Device inviter) {
+    if (invitation.getState() == State.SUCCEEDED && invitation.getAbandonedSecretHash() != 0) {
+      stateUse(contact, inviter, invitation.getAbandonedSecretHash());
+    }
+  }
+
+  /** Ends each open invitation that the contact's device has stated that it holds. */
+  void applyStatedAcceptances(ContactRecord contact) {
+    Device device = devices.find(contact.deviceId);
+    if (device == null || !contact.isAccepted()) {
+      return;
+    }
+    for (Fact fact : rules.facts().getLog(new LogId(device.getId(), rules.ownId())).getFacts()) {
+      if (fact.getDeviceId() == rules.ownId() && fact.getProfile().tokenHash() != 0) {
+        invitations.finishIfOpen(fact.getProfile().tokenHash(), device);
       }
     }
   }
@@ -119,13 +164,41 @@ record ContactBinder(
     if (device != null
         && contact.isAccepted()
         && device.hasAbandonedSession(contact.usedHandshakeId)) {
-      store.requireSpace(FactStore.RECORD_BYTES);
-      FactIssuer issuer = signer.createIssuer(device.getId());
-      Profile profile = new Profile(device.getKey(), Zones.NONE, 0, contact.usedHandshakeId, "");
-      issuer.bind(contact.getSubject(), device.getId(), position -> profile);
-      facts.add(issuer.getIssued());
+      stateUse(contact, device, contact.usedHandshakeId);
       contact.usedHandshakeId = 0;
       contacts.save(contact);
+    }
+  }
+
+  private void stateUse(ContactRecord contact, Device device, long tokenHash) {
+    store.requireSpace(FactStore.RECORD_BYTES);
+    FactIssuer issuer = signer.createIssuer(device.getId());
+    Profile profile = new Profile(device.getKey(), Zones.NONE, 0, tokenHash, "");
+    issuer.bind(contact.getSubject(), device.getId(), position -> profile);
+    facts.add(issuer.getIssued());
+  }
+
+  /**
+   * Release 0.5.0 gave a worker who returned under another spelling of the ID a second row, whose
+   * card the phone refuses. That row continues the first one, and so gets another card. Saves.
+   */
+  void mergeDepartedRow(ContactRecord worker) {
+    StaffEntry entry = worker.findPresentEntry();
+    if (entry == null || worker.hasDevices()) {
+      return;
+    }
+    for (ContactRecord departed : contacts.listRows(entry.id())) {
+      if (departed.isBlocked()) {
+        invitations.requireHandshake();
+        long subject = departed.getSubject();
+        merge(departed, worker);
+        worker.preferSubject(subject);
+        worker.blockSerial = departed.blockSerial;
+        unblock(worker);
+        contacts.save(worker);
+        inviteAgain(worker);
+        return;
+      }
     }
   }
 
@@ -177,6 +250,7 @@ record ContactBinder(
       merge(contact, primary);
     }
     bind(primary, deviceId, null);
+    primary.isCardPending = false;
     ContactRecord namesake = contacts.findByName(nextName);
     if (namesake == null || namesake.equals(primary) || primary.aliasIds.contains(namesake.id)) {
       renameKeepingName(primary, nextName);
@@ -216,6 +290,10 @@ record ContactBinder(
       }
     }
     contact.status = ContactRecord.Status.ACCEPTED;
+    if (origin != null && contact.staffEntry != null) {
+      // The phone knows its worker by the subject of the lost disk's card.
+      contact.preferSubject(origin.getSubject());
+    }
     if (origin != null || contact.origin == null || !contact.origin.hasEarlierUser()) {
       contact.origin = origin;
     }
@@ -343,6 +421,7 @@ record ContactBinder(
     if (primary.officeDeviceId == 0) {
       primary.officeDeviceId = duplicate.officeDeviceId;
       primary.workerTag = duplicate.workerTag;
+      primary.isCardPending = duplicate.isCardPending;
     }
     primary.dismissedFactIds.addAll(duplicate.dismissedFactIds);
     primary.formerNames.addAll(duplicate.formerNames);

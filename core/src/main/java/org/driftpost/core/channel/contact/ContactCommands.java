@@ -71,11 +71,9 @@ public record ContactCommands(
               + offices.getName(deviceId)
               + "'; ask for a new card");
     }
-    ContactRecord known = rules.findContact(deviceId);
     if (suffix != null
-        && known != null
-        && known.hasAcceptedCard()
-        && known.workerTag != suffix.workerTag()) {
+        && listConnectedCards(deviceId).stream()
+            .anyMatch(office -> office.workerTag != suffix.workerTag())) {
       throw new RefusedException(
           "card_other_worker",
           "this phone has used another worker's card, and has that person's messages and colleagues; wipe it before it passes to someone else");
@@ -87,6 +85,20 @@ public record ContactCommands(
                 ? offices.getName(deviceId)
                 : HeaderReceiver.toValidName(suffix.officeName(), "office"),
             offices.isAuthorized(deviceId));
+  }
+
+  /** Returns the contacts, removed ones too, whose card that office has answered. */
+  private List<ContactRecord> listConnectedCards(long officeDeviceId) {
+    Device device = devices.find(officeDeviceId);
+    List<ContactRecord> users = contacts.listUsers(officeDeviceId);
+    // Release 0.5.0 stored no card as pending.
+    users.removeIf(
+        user ->
+            user.officeDeviceId != officeDeviceId
+                || user.isCardPending
+                || device == null
+                || !device.mayHaveOtherSession());
+    return users;
   }
 
   /** A card names its contact, unless the owner has. */
@@ -137,16 +149,34 @@ public record ContactCommands(
       contact.deviceId = deviceId;
       contact.introducerId = 0;
     }
-    contact.namesByInvitationId.put(
-        invitations.accept(contact.id, invitation).getId(), name.equals(contact.name) ? "" : name);
     CardSuffix suffix = CardSuffix.parse(uri);
     if (suffix != null) {
+      forgetPendingCards(deviceId, contact);
+    }
+    contact.namesByInvitationId.put(
+        invitations.accept(contact.id, invitation).getId(), name.equals(contact.name) ? "" : name);
+    if (suffix != null) {
+      contact.isCardPending = listConnectedCards(deviceId).isEmpty();
       contact.officeDeviceId = deviceId;
       contact.workerTag = suffix.workerTag();
     }
     contacts.releaseFormerName(name, contact);
     contacts.save(contact);
     return contact.id;
+  }
+
+  /** A card that the office has not answered must neither connect nor count after the next one. */
+  private void forgetPendingCards(long officeDeviceId, ContactRecord successor) {
+    List<ContactRecord> connected = listConnectedCards(officeDeviceId);
+    for (ContactRecord user : contacts.listUsers(officeDeviceId)) {
+      if (user.officeDeviceId == officeDeviceId && !connected.contains(user)) {
+        binder.removeInvitations(user);
+        user.officeDeviceId = 0;
+        if (!user.equals(successor)) {
+          contacts.save(user);
+        }
+      }
+    }
   }
 
   /**

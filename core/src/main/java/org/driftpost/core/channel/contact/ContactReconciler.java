@@ -47,6 +47,7 @@ record ContactReconciler(
   public void reconcileContact(long contactId) {
     ContactRecord marked = contacts.find(contactId);
     if (marked != null) {
+      binder.mergeDepartedRow(marked);
       binder.reconcileInvitations(marked);
     }
     ContactRecord contact = contacts.find(contactId);
@@ -73,6 +74,7 @@ record ContactReconciler(
     }
 
     binder.stateAbandonedUse(contact);
+    binder.applyStatedAcceptances(contact);
     memberContacts.reconcileDevice(contact.deviceId);
     memberContacts.reconcileIntroductions(contact.deviceId);
     if (rules.isBlockedItself(contact.deviceId)) {

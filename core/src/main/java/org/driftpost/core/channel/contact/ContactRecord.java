@@ -94,6 +94,9 @@ final class ContactRecord {
   /** The {@link CardSuffix#workerTag} of that card. */
   int workerTag;
 
+  /** The office has not answered that card. It is stored as an even tag, since all tags are odd. */
+  boolean isCardPending;
+
   /** At an office, the worker's row. It stays after a departure. */
   @Nullable StaffEntry staffEntry;
 
@@ -132,6 +135,10 @@ final class ContactRecord {
     return isAccepted() && deviceId != 0 && officeDeviceId == deviceId;
   }
 
+  boolean hasDevices() {
+    return deviceId != 0 || !formerDeviceIds.isEmpty();
+  }
+
   /** Returns the row of a worker who has not departed, or null. */
   @Nullable StaffEntry findPresentEntry() {
     return isAccepted() ? staffEntry : null;
@@ -139,6 +146,13 @@ final class ContactRecord {
 
   long getSubject() {
     return subjects.get(0);
+  }
+
+  /** Lets new facts and cards use {@code subject}, if it is one of {@link #subjects}. */
+  void preferSubject(long subject) {
+    if (subjects.remove((Long) subject)) {
+      subjects.add(0, subject);
+    }
   }
 
   Binding getBinding() {
@@ -175,7 +189,8 @@ final class ContactRecord {
     Fields.putVarints(output, idempotencyKeyHash, officeDeviceId, row.size());
     row.forEach(field -> Fields.putString(output, field));
     if (officeDeviceId != 0 || staffEntry != null) {
-      Fields.putVarints(output.putInt(workerTag), replacementIncarnation);
+      Fields.putVarints(
+          output.putInt(isCardPending ? workerTag & ~1 : workerTag | 1), replacementIncarnation);
     }
     if (origin != null) {
       origin.encodeStored(output);
@@ -211,7 +226,9 @@ final class ContactRecord {
     }
     contact.staffEntry = row.isEmpty() ? null : StaffEntry.fromFields(row);
     if (contact.officeDeviceId != 0 || contact.staffEntry != null) {
-      contact.workerTag = input.getInt();
+      int storedTag = input.getInt();
+      contact.workerTag = storedTag | 1;
+      contact.isCardPending = contact.officeDeviceId != 0 && (storedTag & 1) == 0;
       contact.replacementIncarnation = Fields.getLongVarint(input);
     }
     contact.origin = input.hasRemaining() ? Fact.decodeStored(input) : null;

@@ -19,6 +19,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.api.StaffEntry;
+import org.driftpost.core.channel.api.StaffKeys;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Fields;
@@ -94,13 +95,37 @@ final class ContactStore {
     return findFirst(Field.SUBJECT, subject);
   }
 
-  /** Finds a worker who has not departed. */
+  /** Finds a worker who has not departed, by any spelling of the ID. */
   @Nullable ContactRecord findByStaffId(String staffId) {
-    return findFirst(Field.STAFF_ID, hashName(staffId));
+    ContactRecord worker = findRow(staffId);
+    return worker != null && worker.isAccepted() ? worker : null;
+  }
+
+  /**
+   * Also finds a departed worker. Of several {@link #listRows}, it prefers a present one and then
+   * the exact spelling, so that two workers whom an earlier release told apart stay apart.
+   */
+  @Nullable ContactRecord findRow(String staffId) {
+    List<ContactRecord> rows = listRows(staffId);
+    return rows.stream()
+        .max(
+            Comparator.comparing(ContactRecord::isAccepted)
+                .thenComparing(row -> hasId(row, staffId))
+                .thenComparing(ContactRecord::hasDevices))
+        .orElse(null);
+  }
+
+  private static boolean hasId(ContactRecord row, String staffId) {
+    return Objects.requireNonNull(row.staffEntry).id().equals(ContactNames.getKey(staffId));
+  }
+
+  /** Returns the present and departed workers whose ID has the same key. */
+  List<ContactRecord> listRows(String staffId) {
+    return list(Field.STAFF_ID, hashStaffId(staffId));
   }
 
   List<ContactRecord> listBySupervisor(String staffId) {
-    return list(Field.SUPERVISOR_ID, hashName(staffId));
+    return list(Field.SUPERVISOR_ID, hashStaffId(staffId));
   }
 
   /** Returns the state word of a saved contact's record, which holds {@link ReceiptDelays}. */
@@ -324,11 +349,11 @@ final class ContactStore {
         }
       }
     }
-    StaffEntry entry = contact.findPresentEntry();
+    StaffEntry entry = contact.staffEntry;
     if (entry != null) {
-      keys.add(Field.STAFF_ID.ordinal(), hashName(entry.id()));
-      if (!entry.supervisorId().isEmpty()) {
-        keys.add(Field.SUPERVISOR_ID.ordinal(), hashName(entry.supervisorId()));
+      keys.add(Field.STAFF_ID.ordinal(), hashStaffId(entry.id()));
+      if (contact.isAccepted() && !entry.supervisorId().isEmpty()) {
+        keys.add(Field.SUPERVISOR_ID.ordinal(), hashStaffId(entry.supervisorId()));
       }
     }
     return keys.toArray();
@@ -336,6 +361,10 @@ final class ContactStore {
 
   private static long hashName(String name) {
     return Fields.hash64(ContactNames.getKey(name).getBytes(UTF_8));
+  }
+
+  private static long hashStaffId(String staffId) {
+    return Fields.hash64(StaffKeys.getIdKey(staffId).getBytes(UTF_8));
   }
 
   private List<ContactRecord> list(Field field, long value) {

@@ -73,6 +73,7 @@ record DeviceRules(FactIndex facts, ContactStore contacts, Offices offices, long
   /** A phone has one row for life: what one worker has written must not arrive as another's. */
   boolean isOtherWorkersDevice(ContactRecord contact, long deviceId) {
     return contact.staffEntry != null
+        && !contact.listDeviceIds().contains(deviceId)
         && contacts.listUsers(deviceId).stream()
             .anyMatch(other -> !other.equals(contact) && other.staffEntry != null);
   }

@@ -12,6 +12,7 @@ import java.util.Set;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.api.Office;
 import org.driftpost.core.channel.api.StaffEntry;
+import org.driftpost.core.channel.api.StaffKeys;
 import org.driftpost.core.channel.api.StaffMember;
 import org.driftpost.core.channel.contact.ContactRecord.Status;
 import org.driftpost.core.channel.device.Device;
@@ -24,6 +25,7 @@ import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.model.RefusedException;
+import org.jspecify.annotations.Nullable;
 
 /** An office's rows, as {@link Office} describes them. Every change only stages. */
 public record StaffCommands(
@@ -76,34 +78,44 @@ public record StaffCommands(
 
   /** Returns the ID of the present worker's contact, or 0. */
   public long findContactId(String staffId) {
-    ContactRecord contact = contacts.findByStaffId(ContactNames.getKey(staffId));
+    ContactRecord contact = contacts.findByStaffId(staffId);
     return contact == null ? 0 : contact.id;
+  }
+
+  public @Nullable String findStaffId(String staffId) {
+    ContactRecord worker = contacts.findRow(staffId);
+    return worker == null ? null : Objects.requireNonNull(worker.staffEntry).id();
   }
 
   public void putStaff(List<StaffEntry> entries) {
     requireAuthorization();
     Map<String, Set<String>> idsByName = new HashMap<>();
+    Map<String, String> idsByKey = new HashMap<>();
     for (StaffEntry entry : entries) {
-      String error = entry.findError();
+      String idKey = StaffKeys.getIdKey(entry.id());
+      String firstId = idsByKey.computeIfAbsent(idKey, key -> entry.id());
+      String error =
+          firstId.equals(entry.id())
+                  || !Objects.equals(contacts.findRow(firstId), contacts.findRow(entry.id()))
+              ? entry.findError()
+              : "id differs from '" + firstId + "' only in its spelling";
       if (error != null) {
         throw new RefusedException(
             "staff_invalid", "the row with the id '" + entry.id() + "': " + error);
       }
       idsByName
           .computeIfAbsent(ContactNames.getKey(entry.name()), key -> new HashSet<>())
-          .add(entry.id());
+          .add(idKey);
     }
     for (ContactRecord contact : contacts.getAll()) {
       StaffEntry entry = contact.findPresentEntry();
       Set<String> ids = entry == null ? null : idsByName.get(ContactNames.getKey(entry.name()));
       if (entry != null && ids != null) {
-        ids.add(entry.id());
+        ids.add(StaffKeys.getIdKey(entry.id()));
       }
     }
     long addedCount =
-        entries.stream()
-            .filter(entry -> contacts.findBySubject(deriveSubject(entry)) == null)
-            .count();
+        entries.stream().filter(entry -> contacts.findRow(entry.id()) == null).count();
     if (addedCount > 0) {
       store.requireHeap(contacts.getAll().size() + (int) addedCount);
     }
@@ -118,17 +130,28 @@ public record StaffCommands(
   /**
    * The subject derives from the ID, so that a restored office recognizes its lost disk's facts.
    */
-  private long deriveSubject(StaffEntry entry) {
-    byte[] staffId = entry.id().getBytes(UTF_8);
-    return Fields.hash64(Kdf.derive(identity.getPrivateKey(), "driftpost staff subject", staffId))
+  private ContactRecord createWorker(StaffEntry entry) {
+    ContactRecord worker =
+        new ContactRecord(deriveSubject(StaffKeys.getIdKey(entry.id())), Status.REMOVED, "");
+    long spelledSubject = deriveSubject(entry.id());
+    if (!state.isActive() && spelledSubject != worker.id) {
+      // The lost disk may have run release 0.5.0, which derived it from the ID as spelled.
+      worker.subjects.add(spelledSubject);
+    }
+    return worker;
+  }
+
+  private long deriveSubject(String staffId) {
+    return Fields.hash64(
+            Kdf.derive(
+                identity.getPrivateKey(), "driftpost staff subject", staffId.getBytes(UTF_8)))
         | 1;
   }
 
   private void putEntry(StaffEntry entry, boolean hasNamesake) {
     invitations.requireHandshake();
-    long subject = deriveSubject(entry);
-    ContactRecord known = contacts.findBySubject(subject);
-    ContactRecord contact = known != null ? known : new ContactRecord(subject, Status.REMOVED, "");
+    ContactRecord known = contacts.findRow(entry.id());
+    ContactRecord contact = known != null ? known : createWorker(entry);
     StaffEntry previous = contact.findPresentEntry();
     if (previous == null || !previous.name().equals(entry.name())) {
       contact.name = selectName(contact, entry, hasNamesake);
@@ -141,8 +164,6 @@ public record StaffCommands(
     }
     contact.status = Status.ACCEPTED;
     contact.staffEntry = entry;
-    contact.subjects.remove((Long) subject);
-    contact.subjects.add(0, subject);
     if (contact.deviceId == 0 && contact.namesByInvitationId.isEmpty()) {
       binder.invite(contact);
     } else if (!entry.equals(previous)) {
@@ -178,7 +199,7 @@ public record StaffCommands(
   public void removeStaff(List<String> staffIds) {
     requireAuthorization();
     for (String staffId : staffIds) {
-      ContactRecord contact = contacts.findByStaffId(ContactNames.getKey(staffId));
+      ContactRecord contact = contacts.findByStaffId(staffId);
       if (contact != null) {
         store.commitIfStagingIsFull();
         commands.remove(contact);

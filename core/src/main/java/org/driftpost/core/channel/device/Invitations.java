@@ -147,10 +147,27 @@ public record Invitations(
    * Records that the device with {@code key} has used an open invitation, and returns it. A new
    * device continues the invitation's stream.
    */
-  public Device recordUse(PendingInvitation invitation, byte[] key, int zone) {
+  public Device recordUse(PendingInvitation invitation, byte[] key, int zone, long sealedSeconds) {
     Device device = devices.getOrCreate(key, zone, invitation::getSendStream);
     invitation.setDevice(device);
+    invitation.replacesUnconfirmedUse =
+        device.getSession().state == Session.State.ANSWERED
+            && device.getSession().getUsedInvitation() != null
+            && sealedSeconds >= device.getZones().getPeerSeconds();
     return device;
+  }
+
+  /** Ends the open invitation whose secret has {@code secretHash}, as used by {@code device}. */
+  public void finishIfOpen(long secretHash, Device device) {
+    for (PendingInvitation invitation : list()) {
+      byte[] secret = invitation.getSession().invitationSecret;
+      if (invitation.state == PendingInvitation.State.OPEN
+          && secret != null
+          && Fields.hash64(secret) == secretHash) {
+        invitation.setDevice(device);
+        finish(invitation, PendingInvitation.State.SUCCEEDED);
+      }
+    }
   }
 
   /** Replaces the session of the invitation's device by the invitation's. */

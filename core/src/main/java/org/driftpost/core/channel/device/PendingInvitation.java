@@ -25,11 +25,14 @@ public final class PendingInvitation extends Channel {
   }
 
   private static final int VERSION = 1;
+  private static final int FROM_BACKUP = 1;
+  private static final int REPLACES_UNCONFIRMED_USE = 2;
 
   private final long contactId;
   State state;
   long deviceId;
   boolean isFromBackup;
+  boolean replacesUnconfirmedUse;
   private final SendStream sendStream;
 
   /** The device with {@link #deviceId}. Not stored. */
@@ -71,6 +74,16 @@ public final class PendingInvitation extends Channel {
     return isFromBackup;
   }
 
+  /** Returns whether its user had used an earlier invitation, and has not confirmed the reply. */
+  public boolean replacesUnconfirmedUse() {
+    return replacesUnconfirmedUse;
+  }
+
+  /** Returns the hash of an accepted one's secret, or 0 once its keys have passed to its device. */
+  public long getAbandonedSecretHash() {
+    return getSession().acceptedInvitationHash;
+  }
+
   /** Returns whether another handshake with its device may have run beside its own. */
   public boolean hasOverlappedHandshake() {
     return hasOverlappedHandshake;
@@ -90,7 +103,9 @@ public final class PendingInvitation extends Channel {
   protected void encode(ByteBuffer output) {
     output.put((byte) VERSION).putLong(getId()).putLong(contactId).put((byte) state.ordinal());
     sendStream.encode(output);
-    encodeChannel(output.putLong(deviceId).put((byte) (isFromBackup ? 1 : 0)));
+    int flags =
+        (isFromBackup ? FROM_BACKUP : 0) | (replacesUnconfirmedUse ? REPLACES_UNCONFIRMED_USE : 0);
+    encodeChannel(output.putLong(deviceId).put((byte) flags));
   }
 
   static PendingInvitation decode(ByteBuffer input) {
@@ -102,7 +117,9 @@ public final class PendingInvitation extends Channel {
             State.values()[input.get()],
             SendStream.decode(input));
     invitation.deviceId = input.getLong();
-    invitation.isFromBackup = input.get() != 0;
+    int flags = input.get();
+    invitation.isFromBackup = (flags & FROM_BACKUP) != 0;
+    invitation.replacesUnconfirmedUse = (flags & REPLACES_UNCONFIRMED_USE) != 0;
     invitation.decodeChannel(input);
     return invitation;
   }

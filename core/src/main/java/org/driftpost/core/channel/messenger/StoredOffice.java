@@ -44,6 +44,11 @@ record StoredOffice(StoredMessenger messenger, StaffCommands staff) implements O
   }
 
   @Override
+  public @Nullable String findStaffId(String staffId) {
+    return staff.findStaffId(staffId);
+  }
+
+  @Override
   public void putStaff(List<StaffEntry> entries) {
     messenger.run(() -> staff.putStaff(entries));
   }

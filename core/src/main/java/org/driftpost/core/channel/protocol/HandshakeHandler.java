@@ -137,7 +137,8 @@ public record HandshakeHandler(
       if (Arrays.equals(key, identity.getPublicKey())) {
         return false;
       }
-      invitations.recordUse(invitation, key, Zones.getHome(getSenderZones(packet)));
+      invitations.recordUse(
+          invitation, key, Zones.getHome(getSenderZones(packet)), packet.sealedSeconds());
     } else if (!Arrays.equals(key, session.getPeerStaticKey())) {
       return false;
     }

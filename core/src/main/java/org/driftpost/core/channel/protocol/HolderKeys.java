@@ -84,7 +84,7 @@ public record HolderKeys(
                 packet.body(),
                 org.bouncycastle.util.Arrays.concatenate(key, computeProof(key, chain.keys)));
     if (isValid) {
-      invitations.recordUse(invitation, key, zone);
+      invitations.recordUse(invitation, key, zone, packet.sealedSeconds());
       invitations.finish(invitation, PendingInvitation.State.SUCCEEDED);
     }
     return isValid;
