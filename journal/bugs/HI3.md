@@ -10,7 +10,7 @@
 
 - The key is in upper case, so that `17` and `CHW-18` derive what they did in 0.5.0. A first draft kept the command's lower case, which would have broken the restore of a backup from before any such hire.
 - For other spellings a restored office gives a new row both subjects, and prefers the one that its lost disk's facts have.
-- Of two rows that 0.5.0 stored under one key, the exact spelling wins. If one has departed and the other has never had a phone, `ContactBinder.mergeDepartedRow` joins them, and the next sync prints a card that the phone accepts.
+- Of two rows that 0.5.0 stored under one key, the exact spelling wins. If one has departed and the other has never had a phone, `ContactBinder.mergeDepartedRow` joins them when the daemon starts, and the next sync prints a card that the phone accepts.
 
 **What remains.** A worker whom 0.5.0 hired as `017` after the restored backup, and who has no colleague, must still wipe the phone: no fact names the subject.
 
