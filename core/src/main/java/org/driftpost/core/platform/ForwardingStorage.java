@@ -58,6 +58,11 @@ public abstract class ForwardingStorage implements Storage {
   }
 
   @Override
+  public AlarmSpace getAlarmSpace() {
+    return delegate.getAlarmSpace();
+  }
+
+  @Override
   public <T> T runRecovery(RecoveryTask<T> task) throws IOException {
     return delegate.runRecovery(task);
   }

@@ -40,6 +40,10 @@ public interface Storage {
     return false;
   }
 
+  default AlarmSpace getAlarmSpace() {
+    return AlarmSpace.NONE;
+  }
+
   /**
    * Runs {@code task}. Only this call may declare an unreadable sector lost, which reads as zeros
    * from then on. Any other read of such a sector fails, so no caller takes zeros for content.

@@ -99,6 +99,11 @@ final class Compactor {
     return !isDiskFull;
   }
 
+  /** Returns the result of the latest probe. */
+  boolean isDiskFull() {
+    return isDiskFull && reserve.getSizeBytes() == 0;
+  }
+
   private int getReserveBytes() {
     return 2 * budget.getSegmentBytes(index.getChargedBytes());
   }
@@ -110,6 +115,10 @@ final class Compactor {
   }
 
   private void compactOnFullDisk(long targetBytes) throws IOException {
+    if (segments.storage.getAlarmSpace().getPreallocatedBytes(segments.getHead().name) > 0) {
+      // It would use up those blocks, or give them to whatever has filled the disk.
+      return;
+    }
     for (int i = segments.getAll().size(); i > 0 && segments.getDiskBytes() > targetBytes; i--) {
       Segment segment = selectSegment();
       // Others may have taken the reserve's space, and a failed write would fail the store.
@@ -220,7 +229,7 @@ final class Compactor {
 
   private void compactSegment(Segment segment) throws IOException {
     boolean isOldest = segment == segments.getAll().get(0);
-    writer.beginCommit(getCompactionBytes(segment), true);
+    writer.beginCommit(getCompactionBytes(segment), LogWriter.Purpose.COMPACTION);
     if (segment == segments.getHead()) {
       writer.startSegment();
     }

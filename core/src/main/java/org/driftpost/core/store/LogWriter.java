@@ -8,6 +8,8 @@ import static org.driftpost.core.store.EntryFormat.MARKER_BYTES;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.zip.CRC32;
+import org.driftpost.core.platform.AlarmSpace;
+import org.driftpost.core.platform.AlarmSpace.Access;
 import org.driftpost.core.platform.Storage;
 import org.driftpost.core.platform.Watermark;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +19,23 @@ import org.jspecify.annotations.Nullable;
  * is ahead of the disk: call {@link #rollBack} and discard both.
  */
 final class LogWriter {
+  /** Decides which reserves a commit may use on a full disk. */
+  enum Purpose {
+    CHANGES,
+    COMPACTION,
+    ALARM,
+
+    /** It uses the alarm's space at once, which the commits that pass the alarm on also need. */
+    ALARM_ON_FULL_DISK
+  }
+
   private static final byte[] NO_BYTES = new byte[0];
 
   /** Space for a digest, a commit marker, its seal and an end marker, in bytes. */
   static final int TRAILER_BYTES = EntryFormat.DIGEST_BYTES + 3 * MARKER_BYTES;
 
-  /** A commit of changes takes at most this fraction of the reserve. */
-  private static final int MAX_RESERVE_DIVISOR = 8;
+  /** Ordinary changes may use a reserve if they take at most this fraction of a segment. */
+  private static final int SMALL_COMMIT_DIVISOR = 4;
 
   private final CRC32 crc = new CRC32();
   private final Storage storage;
@@ -45,7 +57,9 @@ final class LogWriter {
   private int rollbackBytes;
   private boolean needsSeal;
 
-  /** Whether the commit leaves enough of the reserve for a compaction, or is one. */
+  private Purpose purpose = Purpose.CHANGES;
+
+  /** False for ordinary changes that would leave too little of the reserve for a compaction. */
   private boolean mayUseReserve;
 
   /** Whether the buffer, which starts after a marker, has a protected entry. */
@@ -72,8 +86,12 @@ final class LogWriter {
     protectedEnd = Math.min(storage.readWatermark().protectedEnd(), head.toPosition(syncedBytes));
   }
 
-  void beginCommit(long expectedBytes, boolean isCompaction) {
-    mayUseReserve = isCompaction || expectedBytes <= reserve.getSizeBytes() / MAX_RESERVE_DIVISOR;
+  void beginCommit(long expectedBytes, Purpose purpose) {
+    this.purpose = purpose;
+    mayUseReserve =
+        purpose != Purpose.CHANGES
+            || expectedBytes
+                <= budget.getSegmentBytes(index.getChargedBytes()) / SMALL_COMMIT_DIVISOR;
     rollbackSegment = head;
     rollbackBytes = syncedBytes;
     needsSeal = false;
@@ -130,6 +148,8 @@ final class LogWriter {
 
   void startSegment(long capacityBytes) throws IOException {
     writeMarker(EntryFormat.END, 0);
+    flushBuffer();
+    storage.getAlarmSpace().releasePreallocation(head.name);
     syncHead();
     head = Segment.create(capacityBytes, head.salt, head.sequence + 1);
     segments.add(head);
@@ -142,6 +162,7 @@ final class LogWriter {
     int tag = EntryFormat.COMMIT | (rollbackPending ? EntryFormat.FLAG : 0);
     int segmentCount = segments.getAll().size() - retiredCount;
     writeMarker(tag, segmentCount);
+    flushBuffer();
     syncHead();
     rollbackSegment = null;
     long commitEnd = head.toPosition(syncedBytes);
@@ -207,10 +228,20 @@ final class LogWriter {
 
   private void reserveInHead(int length) throws IOException {
     int usedBytes = head.sizeBytes + bufferedBytes;
+    int neededBytes = usedBytes + length + TRAILER_BYTES;
     if (usedBytes > 0
-        && usedBytes + length + TRAILER_BYTES > budget.getSegmentBytes(index.getChargedBytes())) {
+        && neededBytes > budget.getSegmentBytes(index.getChargedBytes())
+        && !isPreallocated(neededBytes)) {
       startSegment();
     }
+  }
+
+  /** Such a head stays open for longer, because the disk may have no block for the next. */
+  private boolean isPreallocated(int sizeBytes) throws IOException {
+    AlarmSpace space = storage.getAlarmSpace();
+    return sizeBytes <= budget.maxSegmentBytes
+        && (sizeBytes <= head.sizeBytes + space.getPreallocatedBytes(head.name)
+            || (purpose == Purpose.ALARM_ON_FULL_DISK && space.isAvailable(Access.ALL)));
   }
 
   private void beginUpdateEntry(int kind, int id, int length) throws IOException {
@@ -249,7 +280,6 @@ final class LogWriter {
   }
 
   private void syncHead() throws IOException {
-    flushBuffer();
     storage.sync(head.name);
     if (!headNameSynced) {
       storage.syncDirectory();
@@ -264,12 +294,9 @@ final class LogWriter {
       throw new IOException("The write would exceed the capacity of " + budget.capacityBytes);
     }
     try {
-      storage.append(head.name, buffer, 0, bufferedBytes);
+      appendBuffer(purpose == Purpose.ALARM_ON_FULL_DISK ? Access.ALL : Access.NONE);
     } catch (IOException e) {
-      if (!mayUseReserve || reserve.getSizeBytes() == 0) {
-        throw e;
-      }
-      retryAppend();
+      retryAppend(e);
     }
     segments.parity.addBytes(head.sizeBytes, buffer, bufferedBytes);
     head.sizeBytes += bufferedBytes;
@@ -278,11 +305,38 @@ final class LogWriter {
   }
 
   /** The disk may be full. Unlike a second sync, a second append cannot hide lost pages. */
-  private void retryAppend() throws IOException {
-    reserve.delete();
+  private void retryAppend(IOException failure) throws IOException {
+    boolean hasAlarm = purpose == Purpose.ALARM || purpose == Purpose.ALARM_ON_FULL_DISK;
+    Access access = hasAlarm ? Access.ALL : Access.INCOMING;
+    if (mayUseReserve && reserve.getSizeBytes() > 0) {
+      reserve.delete();
+      discardPartialAppend();
+      try {
+        appendBuffer(hasAlarm ? access : Access.NONE);
+        return;
+      } catch (IOException e) {
+        failure.addSuppressed(e);
+      }
+    }
+    if (!mayUseReserve || !storage.getAlarmSpace().isAvailable(access)) {
+      throw failure;
+    }
+    discardPartialAppend();
+    appendBuffer(access);
+  }
+
+  private void discardPartialAppend() throws IOException {
     if (storage.listFiles().contains(head.name) && storage.getSize(head.name) > head.sizeBytes) {
       storage.truncate(head.name, head.sizeBytes);
     }
-    storage.append(head.name, buffer, 0, bufferedBytes);
+  }
+
+  private void appendBuffer(Access access) throws IOException {
+    storage.getAlarmSpace().setAccess(access);
+    try {
+      storage.append(head.name, buffer, 0, bufferedBytes);
+    } finally {
+      storage.getAlarmSpace().setAccess(Access.NONE);
+    }
   }
 }

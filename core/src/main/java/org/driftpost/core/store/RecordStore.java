@@ -11,10 +11,12 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
+import org.driftpost.core.platform.AlarmSpace;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Storage;
 import org.driftpost.core.store.StagedChanges.Change;
@@ -60,6 +62,7 @@ public final class RecordStore {
   /** Whether the staged changes quarantine a record whose loss is a rollback. */
   private boolean quarantinePending;
 
+  private boolean isAlarmRunning;
   private long commitCount;
 
   /** An upper bound on what the commits since the opening have appended, in bytes. */
@@ -269,7 +272,22 @@ public final class RecordStore {
 
   /** Returns false if the disk is so full that what is left must be kept for removals. */
   public boolean hasDiskSpace() {
-    return log.hasDiskSpace(true);
+    return log.hasDiskSpace(true) || (isAlarmRunning && log.hasAlarmSpace());
+  }
+
+  /**
+   * Returns the result of {@code task}, which stores an alarm, its envelope or its acknowledgment.
+   * A full disk does not refuse its changes, and their commit may use the {@link AlarmSpace}.
+   */
+  public <T> T callForAlarm(Supplier<T> task) {
+    boolean wasRunning = isAlarmRunning;
+    isAlarmRunning = true;
+    try {
+      return task.get();
+    } finally {
+      isAlarmRunning = wasRunning;
+      staged.hasAlarm |= !staged.isEmpty();
+    }
   }
 
   /** Returns whether the log can grow by {@code addedBytes} on the disk, and still be compacted. */
@@ -379,6 +397,7 @@ public final class RecordStore {
     if (staged.protectedChangeCount > 0) {
       protectedCommitHook.run();
     }
+    staged.hasAlarm |= isAlarmRunning;
     log.commit(staged);
     quarantinePending = false;
     commitCount++;

@@ -5,7 +5,9 @@ import java.util.Objects;
 import java.util.Optional;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
+import org.driftpost.core.platform.AlarmSpace;
 import org.driftpost.core.platform.Storage;
+import org.driftpost.core.store.LogWriter.Purpose;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * commit in progress, and fails the log permanently.
  */
 final class SegmentLog {
+  /** More than the commit of an alarm to a team takes. */
+  private static final int MIN_ALARM_BYTES = 64_000;
 
   final SegmentTable segments;
   final int damagedRegionCount;
@@ -94,7 +98,8 @@ final class SegmentLog {
     try {
       long entryBytes = changes.getEntryBytes();
       compactor.makeSpace(entryBytes, changes.getLargestRecordBytes());
-      writer.beginCommit(entryBytes, false);
+      Purpose alarmPurpose = compactor.isDiskFull() ? Purpose.ALARM_ON_FULL_DISK : Purpose.ALARM;
+      writer.beginCommit(entryBytes, changes.hasAlarm ? alarmPurpose : Purpose.CHANGES);
       changes.writeTo(writer);
       writer.endCommit(0, false);
     } catch (IOException e) {
@@ -109,7 +114,7 @@ final class SegmentLog {
   void raiseCapacity(long capacityBytes) {
     try {
       compactor.makeSpace(LogWriter.TRAILER_BYTES, 0);
-      writer.beginCommit(0, false);
+      writer.beginCommit(0, Purpose.CHANGES);
       writer.startSegment(capacityBytes);
       writer.endCommit(0, rollbackPossible);
     } catch (IOException e) {
@@ -183,6 +188,19 @@ final class SegmentLog {
     checkNotFailed();
     try {
       return !segments.storage.canRunOutOfSpace() || compactor.restoreReserve(mayCompact);
+    } catch (IOException e) {
+      throw recordFailure(e);
+    }
+  }
+
+  /** Returns whether a full disk takes an alarm, and a compaction after it. */
+  boolean hasAlarmSpace() {
+    AlarmSpace space = segments.storage.getAlarmSpace();
+    int segmentBytes = segments.budget.getSegmentBytes(segments.index.getChargedBytes());
+    try {
+      return space.isAvailable(AlarmSpace.Access.ALL)
+          || space.getPreallocatedBytes(segments.getHead().name) > MIN_ALARM_BYTES
+          || hasFreeBytes(segmentBytes * 3L / 2);
     } catch (IOException e) {
       throw recordFailure(e);
     }

@@ -35,6 +35,7 @@ final class StagedChanges {
 
   private long liveBytesDelta;
   long protectedChangeCount;
+  boolean hasAlarm;
   private long changeCount;
 
   StagedChanges(SegmentTable segments) {

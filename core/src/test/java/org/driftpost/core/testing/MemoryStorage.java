@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.driftpost.core.platform.AlarmSpace;
 import org.driftpost.core.platform.Storage;
 
 /** Storage in memory, with power loss, a size limit and injected failures. */
@@ -23,6 +24,7 @@ public final class MemoryStorage implements Storage {
   private long limitBytes = Long.MAX_VALUE;
   private long remainingOperationCount = Long.MAX_VALUE;
   private long tearBytes = Long.MAX_VALUE;
+  private AlarmSpace alarmSpace = AlarmSpace.NONE;
   private boolean nextSyncFails;
   private long peakBytes;
   private long writtenBytes;
@@ -82,6 +84,36 @@ public final class MemoryStorage implements Storage {
   /** Makes an append beyond {@code limitBytes} in total write a prefix and fail. */
   public void setLimitBytes(long limitBytes) {
     this.limitBytes = limitBytes;
+  }
+
+  /** Raises the limit by {@code reserveBytes} once the log claims them. */
+  public void setAlarmReserveBytes(long reserveBytes) {
+    alarmSpace =
+        new AlarmSpace() {
+          private boolean isClaimed;
+
+          @Override
+          public boolean isAvailable(Access access) {
+            return !isClaimed;
+          }
+
+          @Override
+          public void setAccess(Access access) {
+            boolean enabled = access != Access.NONE;
+            limitBytes += enabled && !isClaimed ? reserveBytes : 0;
+            isClaimed |= enabled;
+          }
+
+          @Override
+          public long getPreallocatedBytes(String name) {
+            return isClaimed ? limitBytes - getTotalBytes() : 0;
+          }
+        };
+  }
+
+  @Override
+  public AlarmSpace getAlarmSpace() {
+    return alarmSpace;
   }
 
   /** Inverts one stored byte. */

@@ -18,7 +18,7 @@ public final class DirectoryWiper {
 
   /** The files that a node creates beside its store. Any other file belongs to the user. */
   private static final String OWN_FILES =
-      "{alarm-reserve,api-token,api-address,api-port-index,metrics-token,"
+      "{alarm-reserve,incoming-alarm-reserve,api-token,api-address,api-port-index,metrics-token,"
           + "clock-override,radio-airtime,gateway-usage,gateway-identity,invite-export-"
           + String.join("", Collections.nCopies(16, "[0-9a-f]"))
           + "}{,.new}";

@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.driftpost.core.platform.AlarmSpace;
 import org.driftpost.core.platform.Storage;
 import org.driftpost.core.platform.Watermark;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,8 @@ public class FileStorage implements Storage, Closeable {
   /** In a file with one, a write to part of a block would fail. */
   private final BadSectors badSectors;
 
+  private final Preallocations preallocations;
+
   /** While set, every append fails. */
   boolean readOnly;
 
@@ -67,6 +71,7 @@ public class FileStorage implements Storage, Closeable {
     this.watermarkFile = watermarkFile;
     this.writable = writable;
     badSectors = new BadSectors(this, writable);
+    preallocations = new Preallocations(this);
     if (writable) {
       Files.deleteIfExists(directory.resolve(REPLACEMENT_NAME));
     }
@@ -80,6 +85,7 @@ public class FileStorage implements Storage, Closeable {
     watermarkFile = null;
     writable = false;
     badSectors = source.badSectors.copyFor(this);
+    preallocations = source.preallocations.copyFor(this);
   }
 
   /** Returns whether the file holds only disposable cache copies. */
@@ -105,7 +111,21 @@ public class FileStorage implements Storage, Closeable {
 
   @Override
   public long getSize(String name) throws IOException {
+    Long contentBytes = preallocations.findContentBytes(name);
+    return contentBytes == null ? getSizeOnDisk(name) : contentBytes;
+  }
+
+  long getSizeOnDisk(String name) throws IOException {
     return getChannel(name, false).size();
+  }
+
+  @Override
+  public AlarmSpace getAlarmSpace() {
+    return preallocations;
+  }
+
+  void setAlarmReserve(AlarmReserve reserve) {
+    preallocations.reserve = reserve;
   }
 
   @Override
@@ -115,7 +135,21 @@ public class FileStorage implements Storage, Closeable {
     }
     prepareChange(name);
     FileChannel channel = getChannel(name, true);
-    PrivateFiles.writeFully(channel, ByteBuffer.wrap(source, offset, length), channel.size());
+    long size = getSize(name);
+    boolean isPreallocated = preallocations.findContentBytes(name) != null;
+    if (!isPreallocated && preallocations.isMoveDue()) {
+      byte[] content = new byte[Math.toIntExact(size + length)];
+      read(name, 0, content, 0, (int) size);
+      System.arraycopy(source, offset, content, (int) size, length);
+      replaceFile(name, content);
+      return;
+    }
+    // After a failure the size must include any prefix that was written, so the caller truncates.
+    preallocations.forgetFile(name);
+    PrivateFiles.writeFully(channel, ByteBuffer.wrap(source, offset, length), size);
+    if (isPreallocated) {
+      preallocations.setContentBytes(name, size + length);
+    }
   }
 
   @Override
@@ -147,7 +181,8 @@ public class FileStorage implements Storage, Closeable {
   @Override
   public void truncate(String name, long size) throws IOException {
     prepareChange(name);
-    getChannel(name, false).truncate(size);
+    getChannel(name, false).truncate(Math.min(size, getSize(name)));
+    preallocations.forgetFile(name);
   }
 
   @Override
@@ -164,6 +199,7 @@ public class FileStorage implements Storage, Closeable {
     closeChannel(name);
     unsharedNames.remove(name);
     badSectors.forgetFile(name);
+    preallocations.forgetFile(name);
     if (!existed) {
       throw new NoSuchFileException(file.toString());
     }
@@ -211,12 +247,27 @@ public class FileStorage implements Storage, Closeable {
       Files.deleteIfExists(file);
       PrivateFiles.writeFully(getChannel(name, true), ByteBuffer.wrap(content), 0);
     } else {
-      Path replacement = PrivateFiles.writeReplacement(file, REPLACEMENT_NAME, content);
+      Path replacement = directory.resolve(REPLACEMENT_NAME);
+      boolean isPreallocated = writeReplacement(replacement, content);
       // Not earlier: if the disk has become read-only, the channel cannot be opened again.
       closeChannel(name);
-      PrivateFiles.commitReplacement(replacement, file);
+      Files.move(replacement, file, StandardCopyOption.ATOMIC_MOVE);
+      preallocations.forgetFile(name);
+      if (isPreallocated) {
+        preallocations.setContentBytes(name, content.length);
+      }
+      syncDirectory();
     }
     badSectors.forgetFile(name);
+  }
+
+  /** Returns whether it has used the reserve. */
+  private boolean writeReplacement(Path replacement, byte[] content) throws IOException {
+    if (preallocations.tryWriteIntoReserve(replacement, content)) {
+      return true;
+    }
+    PrivateFiles.writeReplacement(replacement, REPLACEMENT_NAME, content);
+    return false;
   }
 
   /** Copies a file that has a bad sector, or whose inode a snapshot by {@code cp -al} shares. */

@@ -81,6 +81,20 @@ public final class StoreFiles implements Closeable {
         view, encrypted == null ? view : encrypted.createView(view), isEncrypted());
   }
 
+  void setAlarmReserve(AlarmReserve reserve) {
+    files.setAlarmReserve(reserve);
+  }
+
+  long getLargestLogFileBytes() throws IOException {
+    long largestBytes = 0;
+    for (String name : files.listFiles()) {
+      if (StoreSnapshot.isLogFile(name)) {
+        largestBytes = Math.max(largestBytes, files.getSize(name));
+      }
+    }
+    return largestBytes;
+  }
+
   public long getUsableDiskBytes() {
     return directory.toFile().getUsableSpace();
   }

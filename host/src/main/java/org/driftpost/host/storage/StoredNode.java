@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.driftpost.core.Node;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.model.MixedStoreException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.model.StorageException;
@@ -25,6 +26,7 @@ public final class StoredNode implements Closeable {
   private final AlarmReserve alarmReserve;
   private final Node node;
   private final boolean restored;
+  private final boolean isRelay;
   private boolean restorePending;
   private @Nullable Node readOnlyCopy;
   private long copiedCommitCount;
@@ -47,6 +49,8 @@ public final class StoredNode implements Closeable {
         new ReleaseDirectory(
             directory.getPath().resolve(DataDirectory.RELEASE_NAME), !store.isInMemory());
     alarmReserve = new AlarmReserve(directory.getPath());
+    store.setAlarmReserve(alarmReserve);
+    isRelay = node.getStatus().role() == Role.RELAY;
     node.getReleases().attachStorage(releases, releases::hasSpace);
     // A failed first attempt deletes the reserve file, which frees space for the second.
     if (!tryFinishRestore()) {
@@ -172,26 +176,26 @@ public final class StoredNode implements Closeable {
     updateAlarmReserve();
   }
 
-  /** Frees the disk space that is held for an alarm, until the next periodic call or close. */
+  /** Precedes an alarm. A copy on a full disk is read-only, so it needs the space to recover. */
   public void releaseAlarmReserve() {
-    if (!store.isInMemory()) {
-      alarmReserve.release();
+    if (restorePending) {
+      alarmReserve.deleteFiles();
+      tryFinishRestore();
     }
   }
 
-  /** Only a node whose owner has chosen alarm recipients holds the space. */
   private void updateAlarmReserve() {
     // A wiped directory is not writable.
     if (store.isInMemory() || restorePending || !directory.isWritable()) {
       return;
     }
     try {
-      if (node.getMessenger().listAlarmRecipients().isEmpty()) {
-        alarmReserve.release();
-      } else {
-        alarmReserve.tryCreate();
-      }
-    } catch (StorageException ignored) {
+      Messenger messenger = node.getMessenger();
+      alarmReserve.update(
+          store.getLargestLogFileBytes(),
+          !messenger.listAlarmRecipients().isEmpty(),
+          () -> !isRelay && !messenger.listContacts().isEmpty());
+    } catch (IOException | StorageException ignored) {
       // The next request reports it, and the reserve stays as it is.
     }
   }

@@ -33,7 +33,7 @@ record AlarmAcknowledgments(
     Inbox inbox,
     MessageTraffic messages)
     implements Traffic {
-  private static final byte CODE = 2;
+  private static final byte CODE = Packet.ALARM_ACKNOWLEDGMENT_CODE;
   private static final int NOTICE_BYTES = 1 + Long.BYTES;
 
   @Override

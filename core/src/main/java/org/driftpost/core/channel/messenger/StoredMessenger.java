@@ -221,7 +221,8 @@ public record StoredMessenger(
   @Override
   public long sendAlarm(
       String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, Alarm alarm) {
-    return send(name, text, ttlSeconds, idempotencyKey, true, alarm);
+    return store.records.callForAlarm(
+        () -> send(name, text, ttlSeconds, idempotencyKey, true, alarm));
   }
 
   private long send(
@@ -258,7 +259,8 @@ public record StoredMessenger(
 
   @Override
   public void acknowledgeAlarm(long messageId) {
-    runWithoutClock(() -> mailbox.getAlarms().acknowledge(messageId));
+    store.records.callForAlarm(
+        toSupplier(() -> runWithoutClock(() -> mailbox.getAlarms().acknowledge(messageId))));
   }
 
   @Override

@@ -98,16 +98,18 @@ public final class BundleSealer {
 
   /** Returns false, with nothing changed, if the channel cannot send now. */
   boolean seal(Channel channel, Bundle bundle) {
+    return bundle.getLast().transmission().item.kind().mayUseAlarmReserve()
+        ? store.records.callForAlarm(() -> trySeal(channel, bundle, 0))
+        : trySeal(channel, bundle, Dispatcher.ALARM_RESERVE_BYTES);
+  }
+
+  private boolean trySeal(Channel channel, Bundle bundle, int reserveBytes) {
     SendChain chain = channel.getSession().getSendChain();
     if (chain == null) {
       return false;
     }
     store.commitIfStagingIsFull();
     int recordBytes = RecordStore.getRecordBytes(Transmission.TYPICAL_BYTES);
-    int reserveBytes =
-        bundle.getLast().transmission().item.kind().mayUseAlarmReserve()
-            ? 0
-            : Dispatcher.ALARM_RESERVE_BYTES;
     if (!sealer.canSend(
         chain, bundle.destinations, (bundle.entries.size() - 1) * recordBytes, reserveBytes)) {
       return false;

@@ -139,6 +139,12 @@ public record Receiver(
    * may move the window's chain to another channel, which the caller then saves.
    */
   public Outcome applyPacket(ReceiveWindow window, int index, Packet packet) {
+    return packet.isAlarmOrAcknowledgment()
+        ? store.records.callForAlarm(() -> applyIfSpace(window, index, packet))
+        : applyIfSpace(window, index, packet);
+  }
+
+  private Outcome applyIfSpace(ReceiveWindow window, int index, Packet packet) {
     Channel channel = window.chain.getChannel();
     if (!channels.isOpen(channel) || !store.reserveSpace(0)) {
       return Outcome.DEFERRED;

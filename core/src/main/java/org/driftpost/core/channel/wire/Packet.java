@@ -78,6 +78,9 @@ public record Packet(
   public static final int TEXT_TABLE_OPTION_BYTES =
       PacketOption.getEncodedBytes(NetworkTable.ID_BYTES);
 
+  /** The code of the notice that a person has acknowledged an alarm. */
+  public static final byte ALARM_ACKNOWLEDGMENT_CODE = 2;
+
   public static final int[] NO_IDS = new int[0];
 
   private static final int MAX_ID_COUNT = 255 / Integer.BYTES;
@@ -201,6 +204,12 @@ public record Packet(
   /** Returns the ID of a message or a notice. An answer carries its low 32 bits. */
   public long getId() {
     return message != null ? message.id() : computeNoticeId(body);
+  }
+
+  public boolean isAlarmOrAcknowledgment() {
+    return kind == Kind.MESSAGE
+        ? getMessage().alarm() != null
+        : getNoticeCode() == ALARM_ACKNOWLEDGMENT_CODE;
   }
 
   public static long computeNoticeId(byte[] body) {

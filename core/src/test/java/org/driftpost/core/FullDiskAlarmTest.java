@@ -1,0 +1,67 @@
+package org.driftpost.core;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import org.driftpost.core.channel.api.Alarm;
+import org.driftpost.core.channel.api.ReceivedMessage;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.testing.TestDevice;
+import org.driftpost.core.testing.TestNetwork;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Both ends have a disk without a free byte, and less reserve than the log needs for a message. */
+class FullDiskAlarmTest {
+  private static final int RESERVE_BYTES = 100_000;
+
+  private final TestNetwork network = new TestNetwork(NetworkFile.getAdHoc(), 1);
+  private final TestDevice nurse = network.addPhone(0);
+  private final TestDevice clinic = network.addPhone(0);
+  private final TestDevice carrier = network.addPhone(0);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alarmAndItsAcknowledgmentArrive(boolean usesCarrier) throws IOException {
+    network.connect(nurse, "nurse", clinic, "clinic");
+    fillDisk(nurse);
+    fillDisk(clinic);
+    assertThatThrownBy(() -> nurse.send("clinic", "ordinary")).hasMessageContaining("disk is full");
+
+    long id =
+        nurse
+            .node
+            .getMessenger()
+            .sendAlarm("clinic", "help".getBytes(UTF_8), 36_000, null, Alarm.WITHOUT_POSITION);
+    passEnvelopes(nurse, clinic, usesCarrier);
+    clinic.restartAfterPowerLoss();
+
+    List<ReceivedMessage> inbox = clinic.node.getMessenger().listInbox(null, 9);
+    assertThat(inbox).extracting(ReceivedMessage::id).containsExactly(id);
+
+    clinic.node.getMessenger().acknowledgeAlarm(id);
+    passEnvelopes(clinic, nurse, usesCarrier);
+
+    assertThat(nurse.node.getMessenger().findSentMessage(id).acknowledgedCount()).isOne();
+  }
+
+  private void passEnvelopes(TestDevice sender, TestDevice recipient, boolean usesCarrier) {
+    if (usesCarrier) {
+      network.meet(sender, carrier);
+    }
+    network.meet(usesCarrier ? carrier : sender, recipient);
+  }
+
+  private static void fillDisk(TestDevice device) throws IOException {
+    if (device.storage.listFiles().contains(RecordStore.RESERVE_FILE_NAME)) {
+      device.storage.delete(RecordStore.RESERVE_FILE_NAME);
+    }
+    device.restart();
+    device.storage.setLimitBytes(device.storage.getTotalBytes());
+    device.storage.setAlarmReserveBytes(RESERVE_BYTES);
+  }
+}
