@@ -172,6 +172,23 @@ class HttpApiTest {
   }
 
   @Test
+  void idempotencyHeaderCoversAlarmsAndInvitations() throws IOException {
+    String key = "Idempotency-Key: 7";
+    Response invitation = send("POST /v1/invitations", "{\"name\":\"a\"}", key);
+    String batch = "{\"path\":\"/v1/invitations\",\"requests\":[{\"name\":\"a\"}]}";
+    send("PUT /v1/alarms/recipients", "{\"names\":[\"a\"]}");
+
+    Response alarm = send("POST /v1/alarms", "{\"text\":\"help\"}", key);
+
+    assertThat(send("POST /v1/alarms", "{\"text\":\"help\"}", key).body()).isEqualTo(alarm.body());
+    assertThat(send("GET /v1/outbox", "").parseBody()).hasSize(1);
+    assertThat(send("POST /v1/invitations", "{\"name\":\"a\"}", key).body())
+        .isEqualTo(invitation.body());
+    assertThat(send("POST /v1/batch", batch, key).parseBody())
+        .containsExactly(invitation.parseBody());
+  }
+
+  @Test
   void idempotencyKeyRepeatsOnlyTheSameMessage() throws IOException {
     send("POST /v1/invitations", "{\"name\":\"a\"}");
     String key = "Idempotency-Key: 7";

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Raises an alarm with the phone's position. It never waits for satellites: without a recent fix,
  * the alarm leaves at once, and a second one follows if a fix comes.
  */
-public record AlarmSender(AppContext app, String text) {
+public record AlarmSender(AppContext app, String text, @Nullable String idempotencyKey) {
   public CompletableFuture<Response> raiseAlarm() {
     return app.controller.submit(
         node -> {
@@ -43,6 +43,10 @@ public record AlarmSender(AppContext app, String text) {
 
   private Response sendAlarm(PhoneNode node, @Nullable Fix fix) throws IOException {
     ObjectNode parameters = Json.createObject().put("text", text);
+    if (idempotencyKey != null) {
+      // The alarm that adds the position is no repeat of the one without it.
+      parameters.put("idempotency_key", idempotencyKey + (fix == null ? "" : " position"));
+    }
     if (fix != null) {
       parameters.put("latitude", fix.latitude()).put("longitude", fix.longitude());
     }

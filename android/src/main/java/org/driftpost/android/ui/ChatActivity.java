@@ -1,5 +1,6 @@
 package org.driftpost.android.ui;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import android.content.Intent;
 import android.os.Bundle;
 import android.view.ViewGroup;
@@ -156,8 +157,9 @@ public final class ChatActivity extends LockableActivity {
 
   private CompletableFuture<Response> executeRequest(PageRequest request) throws IOException {
     if (request.method().equals("POST") && request.path().equals(AppRoutes.PREFIX + "alarm")) {
-      String text = Json.getMapper().readTree(request.parametersJson()).path("text").asText();
-      return new AlarmSender(app, text).raiseAlarm();
+      JsonNode body = Json.getMapper().readTree(request.parametersJson());
+      String key = body.path("idempotency_key").textValue();
+      return new AlarmSender(app, body.path("text").asText(), key).raiseAlarm();
     }
     if (request.path().startsWith(AppRoutes.PREFIX)) {
       return appRoutes.execute(request).thenApply(body -> new Response(200, body.toString()));

@@ -4,6 +4,8 @@ import static org.driftpost.host.api.Json.createObject;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.UUID;
 import org.driftpost.host.api.Route;
@@ -52,9 +54,17 @@ public final class AlarmCommand {
     for (JsonNode contact : recipients) {
       node.printFields(contact, "%s", "name");
       if (!contact.path("reachable").asBoolean()) {
-        node.printDiagnostic("No alarm can leave now for: " + OutputLines.formatContact(contact));
+        node.printDiagnostic(describeProblem(contact) + ": " + OutputLines.formatContact(contact));
       }
     }
+  }
+
+  private static String describeProblem(JsonNode recipient) {
+    return switch (recipient.path("unreachable_reason").asText()) {
+      case "former_office" -> "An alarm may not arrive, since this belongs to your former office";
+      case "unanswered" -> "An alarm may not arrive, since this or its office has not answered";
+      default -> "No alarm can leave now for";
+    };
   }
 
   @Command(
@@ -76,8 +86,21 @@ public final class AlarmCommand {
         isComplete = false;
         node.printDiagnostic(
             OutputLines.formatFields(
-                message, "%s: the alarm waits; 'contact list' says why", "to"));
+                message,
+                message.path("unreachable_reason").asText().equals("waiting")
+                    ? "%s: the alarm waits; 'contact list' says why"
+                    : "%s: the alarm is stored, but may not arrive; 'alarm recipients' says why",
+                "to"));
       }
+      if (!message.path("urgent").asBoolean(true)) {
+        node.printDiagnostic(
+            OutputLines.formatFields(
+                message, "%s: the daily limit is used up, so the alarm is not urgent", "to"));
+      }
+    }
+    if (result.hasNonNull("position_error")) {
+      node.printDiagnostic(
+          "The alarm has a doubtful position: " + result.at("/position_error/error").asText());
     }
     for (JsonNode refusal : result.path("refused")) {
       node.printDiagnostic(OutputLines.formatFields(refusal, "%s: %s", "to", "error"));
@@ -87,13 +110,24 @@ public final class AlarmCommand {
 
   @Command(
       name = "list",
-      description = "Print the alarms that await your acknowledgment, and your own unexpired ones.")
+      description = "Print the alarms that await your acknowledgment, and your own.")
   void listAlarms(@Mixin NodeSession node) {
     JsonNode alarms = node.execute(Route.LIST_ALARMS);
-    for (String direction : List.of("received", "sent")) {
-      alarms
-          .path(direction)
-          .forEach(alarm -> node.printRecord(alarm, OutputLines.formatMessage(alarm)));
+    Deque<JsonNode> pages = new ArrayDeque<>();
+    for (JsonNode page = alarms.path("received"); !page.isEmpty(); ) {
+      pages.addFirst(page);
+      ObjectNode request = createObject().set("before", page.get(0).path("sequence_number"));
+      page = node.execute(Route.LIST_ALARMS, request).path("received");
+    }
+    for (String name : List.of("expired", "sent")) {
+      pages.add(alarms.path(name));
+      int omittedCount = alarms.path(name + "_count").asInt() - alarms.path(name).size();
+      if (omittedCount > 0) {
+        node.printDiagnostic(omittedCount + " earlier " + name + " alarms are only in 'outbox'.");
+      }
+    }
+    for (JsonNode page : pages) {
+      page.forEach(alarm -> node.printRecord(alarm, OutputLines.formatMessage(alarm)));
     }
   }
 }

@@ -144,7 +144,8 @@ class AlarmPageTest extends PageFixture {
 
       page.holdUntil(BELL, () -> !page.listTexts("#toast").isEmpty());
 
-      assertThat(app.waitForRequest("/app/alarm")).isEqualTo("{\"text\":\"I need help.\"}");
+      assertThat(app.waitForRequest("/app/alarm"))
+          .matches("\\{\"text\":\"I need help.\",\"idempotency_key\":\"\\w+\"}");
     }
   }
 }

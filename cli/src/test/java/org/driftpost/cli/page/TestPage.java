@@ -166,6 +166,15 @@ final class TestPage {
     tapAt(point, Map.of("timestamp", (tapMillis + 150) / 1000));
   }
 
+  /** Taps once where {@code selector} shows behind an open dialog. */
+  void tapThroughBackdrop(String selector) {
+    String script =
+        """
+        const { left, top, width, height } = document.querySelector(arguments[0]).getBoundingClientRect();
+        return [left + width / 2, top + height / 2];""";
+    tapAt((List<?>) runScript(script, selector), Map.of());
+  }
+
   /** Holds a finger on {@code selector} until {@code condition} holds. */
   void holdUntil(String selector, Callable<Boolean> condition) throws Exception {
     waitForText(selector, "");

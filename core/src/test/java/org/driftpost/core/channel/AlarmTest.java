@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.channel.api.Alarm;
-import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
@@ -262,7 +261,7 @@ class AlarmTest extends GroupFixture {
   }
 
   @Test
-  void chosenRecipientsSurviveARestartAndEndWithTheirContacts() {
+  void chosenRecipientsSurviveARestartAndTheirRemoval() {
     List<Long> ids = new ArrayList<>();
     for (String name : List.of("a", "b", "c", "d", "e")) {
       addContact(name);
@@ -275,8 +274,8 @@ class AlarmTest extends GroupFixture {
     alice.restart();
 
     assertThat(alice.getMessenger().listAlarmRecipients())
-        .extracting(Contact::name)
-        .containsExactly("b", "d");
+        .extracting(recipient -> recipient.contact().name() + " " + recipient.problem())
+        .containsExactly("b null", "c REFUSED", "d null");
   }
 
   private long sendAlarm(String name) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.List;
+import org.driftpost.core.channel.api.AlarmRecipient;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.Office;
@@ -57,14 +58,14 @@ class DepartureTest extends OfficeFixture {
     messenger.setAlarmRecipients(
         List.of(messenger.findContact("Sita").id(), messenger.findContact("Red").id()));
     assertThat(messenger.listAlarmRecipients())
-        .map(Contact::isReachable)
+        .map(AlarmRecipient::isReachable)
         .containsExactly(true, true);
 
     removeRow(north, "sita");
     settle();
 
     assertThat(messenger.listAlarmRecipients())
-        .map(Contact::isReachable)
+        .map(AlarmRecipient::isReachable)
         .containsExactly(false, true);
   }
 

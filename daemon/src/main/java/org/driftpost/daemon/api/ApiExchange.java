@@ -15,6 +15,7 @@ import java.io.OutputStream;
 import java.io.Reader;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -192,10 +193,13 @@ record ApiExchange(Request http, Response response, Callback callback, ExchangeE
   }
 
   private static void applyIdempotencyKey(ApiRequest request, String key) {
-    if (request.route() == Route.SEND_MESSAGE) {
+    if (request.route().isIdempotentWithKey()) {
       request.addParameter("idempotency_key", key);
     } else if (request.route() == Route.EXECUTE_BATCH
-        && request.parameters().path("path").asText().equals(Route.SEND_MESSAGE.getPath())) {
+        && Arrays.stream(Route.values())
+            .filter(Route::isIdempotentWithKey)
+            .anyMatch(
+                route -> route.getPath().equals(request.parameters().path("path").asText()))) {
       for (JsonNode item : request.parameters().path("requests")) {
         if (item instanceof ObjectNode send && !send.hasNonNull("idempotency_key")) {
           send.put("idempotency_key", key);

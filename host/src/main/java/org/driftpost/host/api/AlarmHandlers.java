@@ -6,25 +6,48 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.driftpost.core.channel.api.Alarm;
+import org.driftpost.core.channel.api.AlarmRecipient;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.network.NetworkFile;
 import org.jspecify.annotations.Nullable;
 
 /** The operations on alarms, for one request. */
 record AlarmHandlers(Messenger messenger, Parameters parameters) {
-  private static final int MAX_LISTED_COUNT = 100;
+  private static final int MAX_LISTED_COUNT = 1000;
+
+  static void addWarnings(Messenger messenger, ArrayNode warnings) {
+    String names =
+        messenger.listAlarmRecipients().stream()
+            .filter(recipient -> !recipient.isReachable())
+            .map(recipient -> "'" + recipient.contact().name() + "'")
+            .collect(Collectors.joining(", "));
+    Warning.ALARM_RECIPIENT_UNREACHABLE.addIf(!names.isEmpty(), warnings, names);
+  }
 
   JsonNode listAlarms() {
-    List<SentMessage> sent = messenger.listSentAlarms();
-    sent = sent.subList(Math.max(0, sent.size() - MAX_LISTED_COUNT), sent.size());
+    int limit = parameters.getCount("limit", MAX_LISTED_COUNT, MAX_LISTED_COUNT);
+    long before =
+        parameters.has("before") ? parameters.getSequenceNumber("before") : Long.MAX_VALUE;
     ObjectNode result = Json.createObject();
-    result.set("received", toArray(messenger.listOpenAlarms(MAX_LISTED_COUNT), JsonViews::toJson));
-    result.set("sent", toArray(sent, JsonViews::toJson));
+    result.set("received", toArray(messenger.listOpenAlarms(before, limit), JsonViews::toJson));
+    result.put("received_count", messenger.getInboxStatus().openAlarmCount());
+    putNewest(result, "sent", messenger.listSentAlarms(), limit);
+    putNewest(result, "expired", messenger.listExpiredAlarms(), limit);
     return result.set("recipients", listRecipients());
+  }
+
+  private static void putNewest(ObjectNode result, String name, List<SentMessage> all, int limit) {
+    List<SentMessage> newest = all.subList(Math.max(0, all.size() - limit), all.size());
+    result.set(name, toArray(newest, JsonViews::toJson));
+    result.put(name + "_count", all.size());
   }
 
   JsonNode acknowledgeAlarm() {
@@ -36,9 +59,7 @@ record AlarmHandlers(Messenger messenger, Parameters parameters) {
     parameters.checkExclusive("names", "contact_ids");
     List<Long> ids = new ArrayList<>();
     if (parameters.has("contact_ids")) {
-      for (long id : parameters.getIds("contact_ids")) {
-        ids.add(Parameters.findContactById(messenger, id).id());
-      }
+      Arrays.stream(parameters.getIds("contact_ids")).forEach(ids::add);
     } else {
       for (String name : parameters.getTexts("names")) {
         ids.add(Parameters.findContactByName(messenger, name).id());
@@ -49,8 +70,8 @@ record AlarmHandlers(Messenger messenger, Parameters parameters) {
   }
 
   /** Sends to each chosen recipient. One that is refused does not keep it from the others. */
-  JsonNode raiseAlarm() {
-    List<Contact> recipients = messenger.listAlarmRecipients();
+  JsonNode raiseAlarm(NetworkFile network) {
+    List<AlarmRecipient> recipients = messenger.listAlarmRecipients();
     if (recipients.isEmpty()) {
       throw new RefusedException(
           "no_alarm_recipients",
@@ -59,17 +80,25 @@ record AlarmHandlers(Messenger messenger, Parameters parameters) {
     ObjectNode result = Json.createObject();
     ArrayNode sent = result.putArray("sent");
     ArrayNode refused = result.putArray("refused");
+    Alarm.Coordinates position = getAlarm().position();
+    RefusedException doubt =
+        position == null
+            ? null
+            : StatedPosition.findRangeError(
+                network, position.getLatitude(), position.getLongitude());
+    result.set("position_error", doubt == null ? null : ApiError.convertException(doubt).toJson());
+    boolean omitsPosition = parameters.getFlag("omit_doubtful_position") && doubt != null;
+    Alarm alarm = omitsPosition ? Alarm.WITHOUT_POSITION : new Alarm(position);
     List<RefusedException> refusals = new ArrayList<>();
     messenger.runBatch(
         () -> {
-          for (Contact recipient : recipients) {
+          for (AlarmRecipient recipient : recipients) {
             try {
-              sent.add(
-                  sendAlarm(recipient, Messenger.DEFAULT_TTL_SECONDS)
-                      .put("reachable", recipient.isReachable()));
+              sent.add(sendToRecipient(recipient, alarm));
             } catch (RefusedException refusal) {
               refusals.add(refusal);
-              refused.add(ApiError.convertException(refusal).toJson().put("to", recipient.name()));
+              String name = recipient.contact().name();
+              refused.add(ApiError.convertException(refusal).toJson().put("to", name));
             }
           }
         });
@@ -79,22 +108,35 @@ record AlarmHandlers(Messenger messenger, Parameters parameters) {
     return result;
   }
 
+  private ObjectNode sendToRecipient(AlarmRecipient recipient, Alarm alarm) {
+    Contact contact = recipient.contact();
+    if (contact.state() == Contact.State.REMOVED) {
+      // Its name may belong to another person by now.
+      throw createNotSentError(
+          "contact_blocked", "the contact '" + contact.name() + "' is removed");
+    }
+    long id = findOrStoreAlarm(contact, Messenger.DEFAULT_TTL_SECONDS, alarm);
+    return addReachability(MessageHandlers.describeSend(id, contact.name()), recipient)
+        .put("urgent", Objects.requireNonNull(messenger.findSentMessage(id)).urgent());
+  }
+
   ObjectNode sendAlarm(Contact contact, int ttlSeconds) {
+    long id = findOrStoreAlarm(contact, ttlSeconds, getAlarm());
+    return MessageHandlers.describeSend(id, contact.name());
+  }
+
+  private long findOrStoreAlarm(Contact contact, int ttlSeconds, Alarm alarm) {
     String text = parameters.getText("text");
     byte[] bytes = MessageText.encodeForSending(text);
-    Alarm alarm = getAlarm();
     String key = parameters.getIdempotencyKey();
     if (key == null) {
-      long id = storeAlarm(contact, bytes, ttlSeconds, null, alarm);
-      return MessageHandlers.describeSend(id, contact.name());
+      return storeAlarm(contact, bytes, ttlSeconds, null, alarm);
     }
     // An ordinary message with the same key and text must not make the alarm vanish.
     String alarmKey = key + "\0alarm";
     SentMessage stored = MessageHandlers.findKeyedMessage(messenger, contact, alarmKey, text);
     String scopedKey = MessageHandlers.scopeKey(contact.id(), alarmKey, text);
-    return MessageHandlers.describeSend(
-        stored != null ? stored.id() : storeAlarm(contact, bytes, ttlSeconds, scopedKey, alarm),
-        contact.name());
+    return stored != null ? stored.id() : storeAlarm(contact, bytes, ttlSeconds, scopedKey, alarm);
   }
 
   private long storeAlarm(
@@ -103,10 +145,13 @@ record AlarmHandlers(Messenger messenger, Parameters parameters) {
       return messenger.sendAlarm(contact.name(), text, ttlSeconds, key, alarm);
     } catch (RefusedException refusal) {
       String remedy = refusal.getCode().equals("clock_untrusted") ? " ('driftpost clock set')" : "";
-      throw new RefusedException(
-          refusal.getCode(),
-          "THE ALARM WAS NOT SENT, so also get help another way: " + refusal.getMessage() + remedy);
+      throw createNotSentError(refusal.getCode(), refusal.getMessage() + remedy);
     }
+  }
+
+  private static RefusedException createNotSentError(String code, String reason) {
+    return new RefusedException(
+        code, "THE ALARM WAS NOT SENT, so also get help another way: " + reason);
   }
 
   private Alarm getAlarm() {
@@ -120,6 +165,12 @@ record AlarmHandlers(Messenger messenger, Parameters parameters) {
   private ArrayNode listRecipients() {
     return toArray(
         messenger.listAlarmRecipients(),
-        contact -> JsonViews.toJson(contact).put("reachable", contact.isReachable()));
+        recipient -> addReachability(JsonViews.toJson(recipient.contact()), recipient));
+  }
+
+  private static ObjectNode addReachability(ObjectNode json, AlarmRecipient recipient) {
+    AlarmRecipient.Problem problem = recipient.problem();
+    return json.put("reachable", problem == null)
+        .put("unreachable_reason", problem == null ? null : JsonViews.formatName(problem));
   }
 }

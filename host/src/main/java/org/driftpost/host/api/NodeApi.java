@@ -115,7 +115,7 @@ public final class NodeApi {
       case SEND_MESSAGE -> messages.sendMessage();
       case ACKNOWLEDGE_ALARM -> alarms.acknowledgeAlarm();
       case LIST_ALARMS -> alarms.listAlarms();
-      case RAISE_ALARM -> alarms.raiseAlarm();
+      case RAISE_ALARM -> alarms.raiseAlarm(node.getNetwork());
       case SET_ALARM_RECIPIENTS -> alarms.setRecipients();
       case DELETE_MESSAGE -> messages.deleteMessage();
       case CANCEL_MESSAGE -> messages.cancelMessage();

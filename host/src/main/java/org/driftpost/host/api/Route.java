@@ -49,8 +49,9 @@ public enum Route {
       "POST /v1/messages",
       "to contact_id staff_id text ttl_seconds idempotency_key urgent alarm latitude longitude"),
   ACKNOWLEDGE_ALARM(PAGE, "POST /v1/messages/acknowledge", "id"),
-  LIST_ALARMS(PAGE, "GET /v1/alarms", ""),
-  RAISE_ALARM(PAGE, "POST /v1/alarms", "text latitude longitude idempotency_key"),
+  LIST_ALARMS(PAGE, "GET /v1/alarms", "limit before"),
+  RAISE_ALARM(
+      PAGE, "POST /v1/alarms", "text latitude longitude omit_doubtful_position idempotency_key"),
   SET_ALARM_RECIPIENTS(PAGE, "PUT /v1/alarms/recipients", "names contact_ids"),
   DELETE_MESSAGE(PAGE, "DELETE /v1/messages", "id"),
   CANCEL_MESSAGE(PAGE, "POST /v1/messages/cancel", "id"),
@@ -146,6 +147,13 @@ public enum Route {
   /** Returns whether the parameters travel as a JSON body, rather than in the query string. */
   public boolean hasBody() {
     return method.equals("POST") || method.equals("PUT");
+  }
+
+  /**
+   * Returns whether {@code idempotency_key} identifies the request. A draft only stores its key.
+   */
+  public boolean isIdempotentWithKey() {
+    return method.equals("POST") && parameterNames.contains("idempotency_key");
   }
 
   /** Returns whether the result is bytes, rather than JSON. */

@@ -65,6 +65,7 @@ final class StatusReport {
       counters.put(JsonViews.formatName(counter), node.getCounters().get(counter));
     }
     ArrayNode warnings = report.putArray("warnings");
+    AlarmHandlers.addWarnings(node.getMessenger(), warnings);
     addDeviceWarnings(warnings, status);
     InboxReport inbox = new InboxReport(node.getMessenger().getInboxStatus());
     inbox.addWarnings(warnings);

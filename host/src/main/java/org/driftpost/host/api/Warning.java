@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 enum Warning {
   ALARMS_OPEN(
       "Alarms await an acknowledgment: %s. Run 'driftpost alarm list', and 'driftpost message acknowledge ID'."),
+  ALARM_RECIPIENT_UNREACHABLE(
+      "Your alarm may not reach %s. Run 'driftpost alarm recipients' to see why, and to choose others."),
   OUTBOX_FULL("The outbox is nearly full. New messages may be refused."),
   INBOX_FULL(
       "The inbox is %s%% full, and at 100%% new messages wait in the network until they expire."

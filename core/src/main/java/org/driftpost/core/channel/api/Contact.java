@@ -35,14 +35,6 @@ public record Contact(
     @Nullable Group group,
     @Nullable String staffId,
     boolean isOffice) {
-  /** Returns whether a new message would leave now, and neither wait nor be refused. */
-  public boolean isReachable() {
-    return state == State.ESTABLISHED
-        && (problem == null || problem == Problem.UNANSWERED)
-        && (group == null
-            || (group.membership() == Membership.ACTIVE && !group.memberIds().isEmpty()));
-  }
-
   /**
    * Marks a contact as a team or an announcement list.
    *

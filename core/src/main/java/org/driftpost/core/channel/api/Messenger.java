@@ -185,16 +185,29 @@ public interface Messenger {
   /** Marks a received alarm as acknowledged and read, and tells its author. It may be repeated. */
   void acknowledgeAlarm(long messageId);
 
-  /** Returns the {@code maxCount} oldest received alarms that await an acknowledgment. */
-  List<ReceivedMessage> listOpenAlarms(int maxCount);
+  /**
+   * Returns the {@code maxCount} newest received alarms that await an acknowledgment and have a
+   * sequence number below {@code beforeNumber}, oldest first.
+   */
+  List<ReceivedMessage> listOpenAlarms(long beforeNumber, int maxCount);
+
+  default List<ReceivedMessage> listOpenAlarms(int maxCount) {
+    return listOpenAlarms(Long.MAX_VALUE, maxCount);
+  }
 
   /** Returns the latest attempt of each own alarm that has not expired, oldest first. */
   List<SentMessage> listSentAlarms();
 
-  /** Returns the contacts and groups that the owner has chosen for alarms, unless removed since. */
-  List<Contact> listAlarmRecipients();
+  /** As {@link #listSentAlarms}, for those that have expired. */
+  List<SentMessage> listExpiredAlarms();
 
-  /** Refuses more than {@link #MAX_ALARM_RECIPIENT_COUNT}, and one that cannot be written to. */
+  /**
+   * Returns the contacts and groups that the owner has chosen for alarms, removed ones included. An
+   * office, its team or its supervisor is replaced by the owner's present one.
+   */
+  List<AlarmRecipient> listAlarmRecipients();
+
+  /** Refuses more than {@link #MAX_ALARM_RECIPIENT_COUNT}, and a new one that is not writable. */
   void setAlarmRecipients(List<Long> contactIds);
 
   /**

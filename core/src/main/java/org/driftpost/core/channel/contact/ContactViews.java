@@ -125,6 +125,17 @@ public record ContactViews(
     return contact == null ? null : describe(contact);
   }
 
+  /**
+   * Describes a contact whose record or name is erased as a removed one with a placeholder name.
+   */
+  public Contact describeIncludingErased(long contactId) {
+    ContactRecord contact = contacts.find(contactId);
+    return describe(
+        contact != null && !contact.name.isEmpty()
+            ? contact
+            : new ContactRecord(contactId, ContactRecord.Status.REMOVED, ERASED_NAME));
+  }
+
   public @Nullable String findInvitation(long contactId) {
     return binder.findUri(contacts.get(contactId));
   }

@@ -17,6 +17,7 @@ import org.driftpost.core.channel.fact.LogHead;
 import org.driftpost.core.channel.fact.LogId;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
@@ -235,6 +236,42 @@ public record Directory(
     if (reason != null) {
       throw Refusals.createNotWritable(contact, reason);
     }
+  }
+
+  /** Returns whether {@link #checkWritable} passes. */
+  boolean isWritable(long conversationId) {
+    try {
+      checkWritable(conversationId);
+      return true;
+    } catch (RefusedException refusal) {
+      return false;
+    }
+  }
+
+  /** Returns the member's device if a copy can leave for it while the route is open, or null. */
+  public @Nullable Device findReachableDevice(Recipient member) {
+    Device device = member.isReachable() ? devices.find(member.deviceId()) : null;
+    return device != null && (device.hasKeys() || device.hasAcceptedInvitation()) ? device : null;
+  }
+
+  /** Returns the devices for which a new message could leave now. */
+  List<Device> listReachableDevices(long conversationId) {
+    List<Device> reachable = new ArrayList<>();
+    if (getRoute(conversationId) != Route.OPEN) {
+      return reachable;
+    }
+    for (Recipient member :
+        groups.find(conversationId) == null
+            ? List.of(
+                new Recipient(
+                    0, getDeviceId(conversationId), conversationId, "", Standing.PRESENT, true))
+            : listRecipients(conversationId, getHead(conversationId))) {
+      Device device = member.standing() == Standing.PRESENT ? findReachableDevice(member) : null;
+      if (device != null) {
+        reachable.add(device);
+      }
+    }
+    return reachable;
   }
 
   private @Nullable String findObstacle(Roster roster) {

@@ -86,6 +86,16 @@ record GroupSigner(
    * log first retires those.
    */
   void bind(FactIssuer issuer, @Nullable GroupRecord group, long subject, ContactRecord contact) {
+    bind(issuer, group, subject, contact, 0);
+  }
+
+  /** The same, with the token hash {@code mark} in a Bind that is not a team's. */
+  void bind(
+      FactIssuer issuer,
+      @Nullable GroupRecord group,
+      long subject,
+      ContactRecord contact,
+      long mark) {
     boolean isList = group != null && group.isList;
     Member member = issuer.findMember(subject);
     for (long formerId : isList ? List.<Long>of() : listFormerDevices(contact)) {
@@ -102,7 +112,7 @@ record GroupSigner(
         issuer,
         group,
         subject,
-        new Profile(device.getKey(), device.getHomeZone(), 0, 0, isList ? "" : contact.name),
+        new Profile(device.getKey(), device.getHomeZone(), 0, mark, isList ? "" : contact.name),
         earlierUsers);
   }
 
@@ -123,7 +133,7 @@ record GroupSigner(
     bind(issuer, team, subject, new Profile(identity.getPublicKey(), zone, 0, 0, ""));
   }
 
-  /** Signs the key, the zone and the name of {@code profile}. */
+  /** Signs {@code profile} with the present time, and in a team with its own token hash. */
   void bind(
       FactIssuer issuer,
       @Nullable GroupRecord group,
@@ -139,7 +149,7 @@ record GroupSigner(
                 profile.zone(),
                 clock.getNowSeconds(),
                 group == null || group.isList
-                    ? 0
+                    ? profile.tokenHash()
                     : Fields.hash64(deriveLeaveToken(group, profile.key(), position)),
                 profile.name()),
         earlierUsers);

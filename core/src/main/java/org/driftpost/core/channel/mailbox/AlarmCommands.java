@@ -1,12 +1,12 @@
 package org.driftpost.core.channel.mailbox;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.contact.AlarmRouter;
 import org.driftpost.core.channel.contact.Directory;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.time.NodeClock;
@@ -33,43 +33,48 @@ public record AlarmCommands(
     entries.forEach(inbox::acknowledgeAlarm);
   }
 
-  public List<ReceivedMessage> listOpen(int maxCount) {
-    return inbox.listOpenAlarms().stream()
-        .limit(maxCount)
+  public List<ReceivedMessage> listOpen(long beforeNumber, int maxCount) {
+    List<InboxEntry> open = inbox.listOpenAlarms();
+    open.removeIf(entry -> entry.getListNumber() >= beforeNumber);
+    return open.stream()
+        .skip(Math.max(0, open.size() - maxCount))
         .map(views::describe)
         .collect(Collectors.toList());
   }
 
-  public List<SentMessage> listSent() {
+  public List<SentMessage> listSent(boolean isExpired) {
     List<SentMessage> sent = new ArrayList<>();
     for (OutboxEntry entry : outbox.listAlarms()) {
-      if (entry.getLatest().expirySeconds() > clock.getWallSeconds() && views.isShown(entry)) {
+      if ((entry.getLatest().expirySeconds() <= clock.getWallSeconds()) == isExpired
+          && views.isShown(entry)) {
         sent.add(views.describe(Outbox.Row.create(entry, entry.getLatest())));
       }
     }
     return sent;
   }
 
-  public List<Long> listRecipientIds() {
-    return Arrays.stream(state.getAlarmRecipientIds())
-        .mapToObj(directory::resolveAlias)
-        .filter(id -> !directory.isRemoved(id))
-        .distinct()
-        .collect(Collectors.toList());
+  public List<AlarmRouter.Target> listTargets() {
+    return new AlarmRouter(directory, state.getAlarmChoices()).listTargets();
   }
 
   public void setRecipientIds(List<Long> ids) {
-    long[] distinctIds = ids.stream().mapToLong(Long::longValue).distinct().toArray();
-    if (distinctIds.length > Messenger.MAX_ALARM_RECIPIENT_COUNT) {
+    List<Long> distinctIds =
+        ids.stream().map(directory::resolveAlias).distinct().collect(Collectors.toList());
+    if (distinctIds.size() > Messenger.MAX_ALARM_RECIPIENT_COUNT) {
       throw new RefusedException(
           "too_many_alarm_recipients",
           "an alarm has at most "
               + Messenger.MAX_ALARM_RECIPIENT_COUNT
               + " recipients, but "
-              + distinctIds.length
+              + distinctIds.size()
               + " were given; a team counts as one");
     }
-    ids.forEach(directory::checkWritable);
-    state.setAlarmRecipientIds(distinctIds);
+    state.setAlarmChoices(
+        new AlarmRouter(directory, state.getAlarmChoices()).selectRecipients(distinctIds));
+  }
+
+  /** Stages that the owner has just accepted a card of the contact. */
+  public void recordCard(long contactId) {
+    state.setLatestOffice(directory.getDeviceId(contactId));
   }
 }

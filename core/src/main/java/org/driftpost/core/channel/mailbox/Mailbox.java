@@ -66,8 +66,7 @@ public final class Mailbox implements Reconcilable {
         new Composer(
             store, clock, random, identity, changes, directory, state, orders, outbox, inbox);
     MessageViews views =
-        new MessageViews(
-            store, clock, carrier, devices, directory, state, gaps, inbox, outbox, composer);
+        new MessageViews(store, clock, carrier, directory, state, gaps, inbox, outbox, composer);
     conversations =
         new Conversations(clock, changes, directory, inbox, outbox, gaps, drafts, views);
     commands =

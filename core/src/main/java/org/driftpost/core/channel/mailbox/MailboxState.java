@@ -3,6 +3,7 @@ package org.driftpost.core.channel.mailbox;
 import java.nio.ByteBuffer;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.contact.AlarmChoices;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
@@ -48,7 +49,7 @@ public final class MailboxState {
   /** Null outside {@link MessageCommands#sendParts}. */
   @Nullable MultipartSend multipartSend;
 
-  private long[] alarmRecipientIds = Fields.NO_LONGS;
+  private AlarmChoices alarmChoices = AlarmChoices.NONE;
 
   /** The latest expiry and time of writing of a message whose ID has been forgotten. */
   private long expiryFloorSeconds;
@@ -214,14 +215,20 @@ public final class MailboxState {
             + " h; send this one as an ordinary message");
   }
 
-  long[] getAlarmRecipientIds() {
-    return alarmRecipientIds;
+  AlarmChoices getAlarmChoices() {
+    return alarmChoices;
   }
 
-  void setAlarmRecipientIds(long[] ids) {
+  void setAlarmChoices(AlarmChoices choices) {
     store.requireSpace(0);
-    alarmRecipientIds = ids;
+    alarmChoices = choices;
     save();
+  }
+
+  /** The card is already staged, so this must not refuse. */
+  void setLatestOffice(long deviceId) {
+    alarmChoices = alarmChoices.withLatestOffice(deviceId);
+    saveIfPossible();
   }
 
   private void save() {
@@ -238,7 +245,7 @@ public final class MailboxState {
     output.putShort((short) retentionDays).putInt((int) confirmedDateSeconds);
     output.put(Pack.intToBigEndian(urgentAllowance.eventSeconds())).putInt((int) lostDiskSeconds);
     Fields.putIntList(output, alarmAllowance.eventSeconds());
-    Fields.putLongList(output, alarmRecipientIds);
+    alarmChoices.encode(output);
   }
 
   private long encodeState() {
@@ -254,7 +261,7 @@ public final class MailboxState {
     urgentAllowance = new DailyAllowance(Fields.getInts(input, Messenger.MAX_URGENT_PER_DAY));
     lostDiskSeconds = Fields.getSeconds(input);
     alarmAllowance = new DailyAllowance(Fields.getIntList(input));
-    alarmRecipientIds = Fields.getLongList(input);
+    alarmChoices = AlarmChoices.decode(input);
     long state = store.records.getState(id);
     expiryFloorSeconds = state >>> Integer.SIZE;
     writingFloorSeconds = Integer.toUnsignedLong((int) state);

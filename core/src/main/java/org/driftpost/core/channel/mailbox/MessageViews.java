@@ -7,8 +7,6 @@ import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.api.SentMessage.QueuedReason;
 import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.channel.contact.Directory;
-import org.driftpost.core.channel.device.Device;
-import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.time.NodeClock;
@@ -18,7 +16,6 @@ record MessageViews(
     ChannelStore store,
     NodeClock clock,
     Carrier carrier,
-    Devices devices,
     Directory directory,
     MailboxState state,
     Gaps gaps,
@@ -147,9 +144,6 @@ record MessageViews(
   }
 
   private boolean canReach(Directory.Recipient member) {
-    Device device = devices.find(member.deviceId());
-    return member.isReachable()
-        && device != null
-        && (device.hasKeys() || device.hasAcceptedInvitation());
+    return directory.findReachableDevice(member) != null;
   }
 }

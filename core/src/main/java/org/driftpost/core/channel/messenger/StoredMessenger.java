@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.driftpost.core.channel.api.Alarm;
+import org.driftpost.core.channel.api.AlarmRecipient;
 import org.driftpost.core.channel.api.Card;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Conversation;
@@ -16,6 +17,7 @@ import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.Office;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.contact.AlarmRouter;
 import org.driftpost.core.channel.contact.ContactCommands;
 import org.driftpost.core.channel.contact.ContactViews;
 import org.driftpost.core.channel.contact.Directory;
@@ -65,7 +67,15 @@ public record StoredMessenger(
   public long acceptInvitation(String name, String uri) {
     // A mistyped URI is reported before an untrusted clock.
     Invitation.parse(uri);
-    return call(() -> contacts.acceptInvitation(name, uri));
+    return call(
+        () -> {
+          boolean isCard = contacts.inspectCard(uri) != null;
+          long contactId = contacts.acceptInvitation(name, uri);
+          if (isCard) {
+            mailbox.getAlarms().recordCard(contactId);
+          }
+          return contactId;
+        });
   }
 
   @Override
@@ -268,30 +278,36 @@ public record StoredMessenger(
   }
 
   @Override
-  public List<ReceivedMessage> listOpenAlarms(int maxCount) {
-    return mailbox.getAlarms().listOpen(maxCount);
+  public List<ReceivedMessage> listOpenAlarms(long beforeNumber, int maxCount) {
+    return mailbox.getAlarms().listOpen(beforeNumber, maxCount);
   }
 
   @Override
   public List<SentMessage> listSentAlarms() {
     clock.update();
-    return mailbox.getAlarms().listSent();
+    return mailbox.getAlarms().listSent(false);
   }
 
   @Override
-  public List<Contact> listAlarmRecipients() {
-    List<Contact> recipients = new ArrayList<>();
-    for (long id : mailbox.getAlarms().listRecipientIds()) {
-      recipients.add(Objects.requireNonNull(views.findContact(id)));
+  public List<SentMessage> listExpiredAlarms() {
+    clock.update();
+    return mailbox.getAlarms().listSent(true);
+  }
+
+  @Override
+  public List<AlarmRecipient> listAlarmRecipients() {
+    List<AlarmRecipient> recipients = new ArrayList<>();
+    for (AlarmRouter.Target target : mailbox.getAlarms().listTargets()) {
+      recipients.add(
+          new AlarmRecipient(views.describeIncludingErased(target.contactId()), target.problem()));
     }
     return recipients;
   }
 
   @Override
   public void setAlarmRecipients(List<Long> contactIds) {
-    List<Long> ids = new ArrayList<>(contactIds);
-    ids.replaceAll(views::getId);
-    mailbox.getAlarms().setRecipientIds(ids);
+    mailbox.getAlarms().setRecipientIds(contactIds);
+    changes.markAllConversations();
     store.commit();
   }
 

@@ -10,6 +10,7 @@ const POLL_INTERVAL_MILLIS = 5000;
 const POLLS_PER_REFRESH = 6;
 // The conversations and the pinned alarms show these.
 const CONTACT_WARNING_CODES = ['messages_refused', 'contact_needs_decision', 'alarms_open'];
+const MAX_ALARM_COUNT = 100;
 const nameCollator = new Intl.Collator(undefined, { numeric: true });
 
 /** Notified when `getStatus` or `listConversations` may have changed. */
@@ -102,7 +103,7 @@ export const refreshStore = coalesceCalls(async () => {
     const [newStatus, result, newAlarms] = await Promise.all([
       fetchStatus(),
       callApi('GET', '/v1/conversations', revision ? { since: revision } : {}),
-      callApi('GET', '/v1/alarms'),
+      callApi('GET', '/v1/alarms', { limit: MAX_ALARM_COUNT }),
     ]);
     status = newStatus;
     alarms = newAlarms;

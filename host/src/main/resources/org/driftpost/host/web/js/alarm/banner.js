@@ -31,12 +31,15 @@ function createAlarm(alarm) {
 
 export function startAlarmBanner(container) {
   const list = createElement('div');
+  const counter = createElement('p.alarm-count');
   const soundNote = createParagraph('alarm.sound_blocked');
   const renderList = createListRenderer(list, createAlarm);
   let shownIds = '';
   const renderBanner = () => {
-    const { received } = getAlarms();
-    renderList(received.map((alarm) => ({ ...alarm, unread: undefined })));
+    const { received, received_count: count } = getAlarms();
+    renderList(received.map((alarm) => ({ ...alarm, unread: undefined })).reverse());
+    counter.hidden = count < 2;
+    counter.textContent = translate('alarm.open_count', { count });
     // In the app, the notification sounds.
     setSoundPlaying(!IS_APP && received.length > 0);
     soundNote.hidden = !isSoundBlocked();
@@ -47,7 +50,7 @@ export function startAlarmBanner(container) {
       guardAgainstTaps(container);
     }
   };
-  container.append(list, soundNote);
+  container.append(counter, list, soundNote);
   [storeChanged, soundChanged].forEach((signal) => signal.addListener(renderBanner));
   renderBanner();
 }

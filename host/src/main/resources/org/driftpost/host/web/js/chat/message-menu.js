@@ -3,7 +3,7 @@
 import { callApi } from '../api/client.js';
 import { createElement, createUserText } from '../dom.js';
 import { formatDayAndTime, translate } from '../i18n.js';
-import { changeNode, getConversation, watchMessages } from '../store.js';
+import { changeNode, getAlarms, getConversation, watchMessages } from '../store.js';
 import { copyText } from '../widgets/codes.js';
 import { createParagraph } from '../widgets/controls.js';
 import { openFormDialog, openMenuDialog } from '../widgets/dialog.js';
@@ -25,6 +25,7 @@ export async function resendMessage({ id }) {
 }
 
 function confirmDeletion({ id, state, can_cancel: canCancel }) {
+  const isOpenAlarm = getAlarms().received.some((alarm) => alarm.id === id);
   let isUnsent = canCancel;
   const sentKey = ['queued', 'sent'].includes(state) ? 'delete_message.pending' : 'delete_message.text';
   const paragraph = createParagraph(isUnsent ? 'delete_message.unsent' : sentKey);
@@ -42,7 +43,8 @@ function confirmDeletion({ id, state, can_cancel: canCancel }) {
     }
     await changeNode('DELETE', '/v1/messages', { id });
   };
-  openFormDialog('delete_message', { children: paragraph, isDanger: true, action: deleteMessage });
+  const children = [paragraph, isOpenAlarm && createParagraph('alarm.deletion')];
+  openFormDialog('delete_message', { children, isDanger: true, action: deleteMessage });
 }
 
 export function getResendKey({ delivered_count: deliveredCount, recipient_count: recipientCount }) {

@@ -7,7 +7,7 @@ import { getCondition, hasEndedMembership } from '../chat/states.js';
 import { createElement, createUserText } from '../dom.js';
 import { formatDayAndTime, translate } from '../i18n.js';
 import { goBack, openScreen } from '../router.js';
-import { changeNode, getConversation } from '../store.js';
+import { changeNode, getAlarms, getConversation } from '../store.js';
 import {
   createChoice,
   createField,
@@ -25,6 +25,11 @@ const MAX_LISTED_NAME_COUNT = 5;
 function joinNames(names) {
   const suffix = names.length > MAX_LISTED_NAME_COUNT ? ', …' : '';
   return names.slice(0, MAX_LISTED_NAME_COUNT).join(', ') + suffix;
+}
+
+function createOpenAlarmNote(contactId) {
+  const hasOpenAlarm = getAlarms().received.some((alarm) => alarm.contact_id === contactId);
+  return hasOpenAlarm && createParagraph('alarm.deletion');
 }
 
 function openRenameDialog({ contact_id, name, group }) {
@@ -48,7 +53,7 @@ function confirmReplacement({ contact_id, name }) {
 
 function confirmClearing({ contact_id, name }) {
   openFormDialog('clear', {
-    children: createParagraph('clear.text', { name }),
+    children: [createParagraph('clear.text', { name }), createOpenAlarmNote(contact_id)],
     isDanger: true,
     action: () =>
       changeNode('DELETE', '/v1/conversation', { contact_id }).then(() => forgetDraft(contact_id)),
@@ -95,6 +100,9 @@ export async function confirmRemoval({ contact_id, name }) {
     values,
     children: [
       createParagraph(getRemovalTextKey(getConversation(contact_id)), values),
+      createOpenAlarmNote(contact_id),
+      getAlarms().recipients.some((recipient) => recipient.contact_id === contact_id) &&
+        createParagraph('remove.alarm_recipient', values),
       names.length > 0 && createChoice(checkbox, translate('remove.introduced', values)),
     ],
     isDanger: true,

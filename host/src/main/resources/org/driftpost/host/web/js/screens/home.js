@@ -1,11 +1,12 @@
 // The conversation list. It stays alive below the other screens, with its search and scroll position.
 
-import { createAlarmButton, describeOwnAlarm } from '../alarm/screen.js';
+import { describeOwnAlarm } from '../alarm/own-alarm.js';
+import { createAlarmButton } from '../alarm/screen.js';
 import { MESSAGE_STATE_ICONS, canWriteTo, getCondition, isFailedState } from '../chat/states.js';
 import { createElement, createRenderer, createUserText } from '../dom.js';
 import { formatDigits, formatTimeOrDay, translate } from '../i18n.js';
 import { openTopScreen } from '../router.js';
-import { getStatus, listConversations } from '../store.js';
+import { getAlarms, getStatus, listConversations } from '../store.js';
 import {
   createActionButton,
   createButton,
@@ -108,6 +109,11 @@ function createSummary([alarmText, warningCodes, tripText, needsCarryChoice]) {
   ];
 }
 
+function formatTitle(unreadCount) {
+  const title = unreadCount > 0 ? `(${formatDigits(unreadCount)}) Driftpost` : 'Driftpost';
+  return getAlarms().received_count > 0 ? `🚨 ${translate('alarm.title')} · ${title}` : title;
+}
+
 export function createHomeScreen() {
   const welcome = [
     createElement('h2', {}, translate('home.welcome')),
@@ -128,6 +134,7 @@ export function createHomeScreen() {
     style: 'primary',
     icon: 'add',
   });
+  let unreadCount = 0;
   let shownDate = new Date().toDateString();
 
   return {
@@ -147,9 +154,9 @@ export function createHomeScreen() {
       }
       if (list.items !== listConversations()) {
         list.setItems(listConversations());
-        const unreadCount = list.items.reduce((sum, { unread_count: count }) => sum + count, 0);
-        document.title = unreadCount > 0 ? `(${formatDigits(unreadCount)}) Driftpost` : 'Driftpost';
+        unreadCount = list.items.reduce((sum, { unread_count: count }) => sum + count, 0);
       }
+      document.title = formatTitle(unreadCount);
       for (const row of list.rows.querySelectorAll('.row')) {
         row.setAttribute('aria-current', row.dataset.contactId === openContactId);
       }

@@ -20,6 +20,9 @@ import { showToast } from '../widgets/toast.js';
 import { createVillageList } from '../widgets/village-list.js';
 import { describePlace } from './travel.js';
 
+// Spanish writes O for west.
+const HEMISPHERE_LETTER = /[NSEWO]/gi;
+
 const setPosition = ({ latitude, longitude }) =>
   changeNode('PUT', '/v1/position', { latitude, longitude });
 
@@ -29,13 +32,22 @@ function showResult() {
   return goBack();
 }
 
-/** Returns `{latitude, longitude}`, or throws if `text` is not two such numbers. */
-export function parseCoordinates(text) {
-  const [latitude, longitude, ...rest] = parseNumbers(text);
-  if (rest.length > 0 || !(Math.abs(latitude) <= 90 && Math.abs(longitude) <= 180)) {
+/** Returns `{latitude, longitude}`, or null if `text` is not two such numbers. */
+export function findCoordinates(text) {
+  const letters = (text.match(HEMISPHERE_LETTER) || []).map((letter) => letter.toUpperCase());
+  const numbers = parseNumbers(text.replace(HEMISPHERE_LETTER, ' ').replace(/[()[\]]/g, ' ').replace(/\s+,/, ', '));
+  const values = numbers.map((number, index) => (/[SWO]/.test(letters[index] || '') ? -Math.abs(number) : number));
+  const [latitude, longitude] = /^[EWO][NS]$/.test(letters.join('')) ? [...values].reverse() : values;
+  const isValid = numbers.length === 2 && /^([NS][EWO]|[EWO][NS]|)$/.test(letters.join(''));
+  return isValid && Math.abs(latitude) <= 90 && Math.abs(longitude) <= 180 ? { latitude, longitude } : null;
+}
+
+function parseCoordinates(text) {
+  const coordinates = findCoordinates(text);
+  if (!coordinates) {
     throw new ApiError('coordinates_invalid');
   }
-  return { latitude, longitude };
+  return coordinates;
 }
 
 function openCoordinatesDialog() {

@@ -39,6 +39,7 @@ const POSITION_STEP = ['position.title', () => openScreen('position')];
 const ENROLLMENT_STEP = ['enrollment.title', () => openScreen('enrollment')];
 const APP_STEP = ['menu.app', () => callSlowApi('POST', '/app/settings')];
 const STEPS_BY_CODE = {
+  alarm_recipient_unreachable: ['alarm.recipients', () => openScreen('alarm')],
   update_ready: ['update.install', () => callSlowApi('POST', '/app/update')],
   clock_untrusted: CLOCK_STEP,
   clock_differs: CLOCK_STEP,

@@ -89,10 +89,14 @@ export function createForm(submitKey, action, children, { style = 'primary', can
   // The browser's own validation messages would be in the browser's language.
   const form = createElement('form', { noValidate: true }, children, error, buttons);
   form.oninput = () => (error.textContent = '');
-  form.onsubmit = (event) => {
+  form.onsubmit = async (event) => {
     event.preventDefault();
     error.textContent = '';
-    runAction(submit, action, (text) => (error.textContent = text));
+    // A request that is on its way cannot be taken back.
+    const setCancellable = (isCancellable) => cancelButton && (cancelButton.disabled = !isCancellable);
+    setCancellable(false);
+    await runAction(submit, action, (text) => (error.textContent = text));
+    setCancellable(true);
   };
   return form;
 }

@@ -6,13 +6,32 @@ import { goBack, pushDialogEntry } from '../router.js';
 import { createChoice, createForm, createMenuItem } from './controls.js';
 import { guardAgainstTaps } from './tap-guard.js';
 
+/** A modal dialog makes the alarm banner inert, although it shows around the dialog. */
+function findAlarmButton(x, y) {
+  const isAtPoint = (element) => {
+    const { left, right, top, bottom } = element.getBoundingClientRect();
+    return x >= left && x <= right && y >= top && y <= bottom;
+  };
+  const banner = document.getElementById('alarms');
+  const isVisible = isAtPoint(banner) && !isAtPoint(document.querySelector('dialog'));
+  return isVisible && [...banner.querySelectorAll('button')].find(isAtPoint);
+}
+
 /** Shows a dialog, and returns an async function that closes it if it is still open. */
 function openDialog(title, children) {
   const heading = createElement('h2#dialog-title', {}, title);
   const content = createElement('div', {}, heading, children);
   const dialog = createElement('dialog', { 'aria-labelledby': heading.id }, content);
   const close = async () => dialog.isConnected && goBack();
-  dialog.addEventListener('click', (event) => event.target === dialog && close());
+  dialog.addEventListener('click', async ({ target, clientX, clientY }) => {
+    if (target === dialog) {
+      const button = findAlarmButton(clientX, clientY);
+      await close();
+      if (button) {
+        button.click();
+      }
+    }
+  });
   dialog.onclose = close;
   pushDialogEntry(() => dialog.remove());
   document.body.append(dialog);

@@ -1,0 +1,243 @@
+package org.driftpost.core.channel;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.driftpost.core.channel.api.Alarm;
+import org.driftpost.core.channel.api.AlarmRecipient;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.StaffEntry;
+import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Random moves, departures, transfers, replaced phones and restores, after each of which every
+ * worker raises an alarm. An alarm without an earlier warning must arrive, and one for the team,
+ * the supervisor or the office must go to the present one. The system properties {@code
+ * alarm.firstSeed} and {@code alarm.seedCount} select other histories.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+class AlarmConvergenceTest extends OfficeFixture {
+  private static final int WORKER_COUNT = 5;
+  private static final int STEP_COUNT = 8;
+  private static final int CATCH_UP_HOURS = 4 * 24;
+  private static final List<String> TEAMS = List.of("Red", "Red", "Blue", "");
+
+  private enum Role {
+    TEAM,
+    SUPERVISOR,
+    OFFICE
+  }
+
+  private static final class Worker {
+    final String id;
+    TestEndpoint office;
+    TestEndpoint phone;
+    StaffEntry row;
+
+    /** What the recipients were to the worker when they were chosen. */
+    final Set<Role> roles = new HashSet<>();
+
+    /** Of the present phone, with the present office's card and recipients; or null. */
+    MemoryStorage backup;
+
+    Worker(String id) {
+      this.id = id;
+    }
+  }
+
+  private final Map<String, Worker> workers = new TreeMap<>();
+  private final List<String> history = new ArrayList<>();
+  private Random random;
+
+  static LongStream listSeeds() {
+    long first = Long.getLong("alarm.firstSeed", 0);
+    return LongStream.range(first, first + Long.getLong("alarm.seedCount", 8));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void alarmArrivesOrItsAuthorWasWarned(long seed) {
+    random = new Random(new SplittableRandom(seed).nextLong());
+    for (int index = 0; index < WORKER_COUNT; index++) {
+      Worker worker = new Worker("w" + index);
+      worker.office = north;
+      workers.put(worker.id, worker);
+      changeRow(worker);
+      worker.phone = scanCard(createPhone(), north, worker.id);
+    }
+    exchangeAll(2 * SETTLE_HOURS);
+    workers.values().forEach(this::chooseRecipients);
+
+    for (int step = 0; step < STEP_COUNT && !workers.isEmpty(); step++) {
+      runStep(selectRandom(List.copyOf(workers.values())));
+      exchangeAll(2 * SETTLE_HOURS);
+      checkAlarms("alarm " + step, true);
+    }
+  }
+
+  private void runStep(Worker worker) {
+    int choice = random.nextInt(10);
+    if (choice < 4) {
+      changeRow(worker);
+    } else if (choice < 5) {
+      history.add("remove " + worker.id);
+      removeRow(worker.office, worker.id);
+      workers.remove(worker.id);
+    } else if (choice < 7) {
+      history.add("transfer " + worker.id);
+      removeRow(worker.office, worker.id);
+      worker.office = worker.office == north ? south : north;
+      changeRow(worker);
+      scanCard(worker.phone, worker.office, worker.id);
+      worker.backup = null;
+    } else if (choice < 8) {
+      history.add("replace " + worker.id);
+      worker.office.getMessenger().replaceContact(worker.id);
+      worker.phone = scanCard(createPhone(), worker.office, worker.id);
+      exchangeAll(2 * SETTLE_HOURS);
+      chooseRecipients(worker);
+    } else if (worker.backup != null) {
+      history.add("restore " + worker.id);
+      restore(worker.phone, worker.backup);
+      worker.backup = null;
+      exchangeAll(CATCH_UP_HOURS);
+      checkAlarms("restore " + history.size(), false);
+    }
+  }
+
+  /** A contact takes an old backup for a stolen one, until its owner says otherwise. */
+  private static void confirmRestores(TestEndpoint endpoint) {
+    endpoint.getMessenger().listContacts().stream()
+        .filter(contact -> contact.problem() == Contact.Problem.RESTORE_UNCONFIRMED)
+        .forEach(contact -> endpoint.getMessenger().confirmContact(contact.id()));
+  }
+
+  private void changeRow(Worker worker) {
+    List<String> supervisorIds = new ArrayList<>(List.of(""));
+    listColleagues(worker).forEach(other -> supervisorIds.add(other.id));
+    worker.row = createRow(worker.id, selectRandom(TEAMS), selectRandom(supervisorIds));
+    history.add("put " + getOfficeName(worker) + worker.row.toFields());
+    putRows(worker.office, worker.row);
+  }
+
+  private void chooseRecipients(Worker worker) {
+    Messenger messenger = worker.phone.getMessenger();
+    List<Contact> candidates = new ArrayList<>(messenger.listContacts());
+    candidates.removeIf(
+        contact ->
+            contact.problem() != null
+                || (contact.group() != null
+                    && (contact.group().announceOnly() || contact.group().memberIds().isEmpty())));
+    Collections.shuffle(candidates, random);
+    List<Contact> chosen = candidates.stream().limit(1 + random.nextInt(4)).toList();
+    history.add(worker.id + " chooses " + chosen.stream().map(Contact::name).toList());
+    messenger.setAlarmRecipients(chosen.stream().map(Contact::id).toList());
+    worker.roles.clear();
+    for (Contact contact : chosen) {
+      if (contact.isOffice() || contact.group() != null) {
+        worker.roles.add(contact.isOffice() ? Role.OFFICE : Role.TEAM);
+      } else if (contact.name().equals(worker.row.supervisorId())) {
+        worker.roles.add(Role.SUPERVISOR);
+      }
+    }
+    worker.phone.runDueTasks();
+    worker.backup = worker.phone.storage.copy();
+  }
+
+  private void checkAlarms(String prefix, boolean isSettled) {
+    Map<String, Worker> authorsByText = new TreeMap<>();
+    Map<TestEndpoint, Set<String>> expectedTexts = new HashMap<>();
+    for (Worker worker : workers.values()) {
+      String text = prefix + " of " + worker.id + ":";
+      Messenger messenger = worker.phone.getMessenger();
+      assertThat(messenger.listAlarmRecipients()).as("%s", history).isNotEmpty();
+      for (AlarmRecipient recipient : messenger.listAlarmRecipients()) {
+        if (recipient.isReachable()) {
+          String name = recipient.contact().name();
+          messenger.sendAlarm(
+              name,
+              (text + name).getBytes(UTF_8),
+              Messenger.DEFAULT_TTL_SECONDS,
+              null,
+              Alarm.WITHOUT_POSITION);
+          authorsByText.put(text + name, worker);
+        }
+      }
+      for (TestEndpoint holder : isSettled ? listRoleHolders(worker) : List.<TestEndpoint>of()) {
+        expectedTexts.computeIfAbsent(holder, key -> new HashSet<>()).add(text);
+      }
+    }
+    if (!isSettled) {
+      // Nothing tells an author that its recipient is restored and awaits the office's decision.
+      endpoints.forEach(AlarmConvergenceTest::confirmRestores);
+      exchangeAll(4 * SETTLE_HOURS);
+    }
+    settle();
+
+    List<TestEndpoint> readers = new ArrayList<>(List.of(north, south));
+    workers.values().forEach(worker -> readers.add(worker.phone));
+    Set<String> arrivedTexts = new HashSet<>();
+    for (TestEndpoint reader : readers) {
+      List<String> texts = reader.receiveAllTexts();
+      arrivedTexts.addAll(texts);
+      for (String expected : expectedTexts.getOrDefault(reader, Set.of())) {
+        assertThat(texts)
+            .as(
+                "%s at a present recipient with %s, %s",
+                expected, describeContacts(reader), history)
+            .anyMatch(text -> text.startsWith(expected));
+      }
+    }
+    authorsByText.forEach(
+        (text, author) ->
+            assertThat(arrivedTexts)
+                .as("%s had no warning: %s, %s", text, describeContacts(author.phone), history)
+                .contains(text));
+  }
+
+  private List<TestEndpoint> listRoleHolders(Worker worker) {
+    List<TestEndpoint> holders = new ArrayList<>();
+    if (worker.roles.contains(Role.OFFICE)) {
+      holders.add(worker.office);
+    }
+    String team = worker.row.team();
+    for (Worker other : listColleagues(worker)) {
+      if ((worker.roles.contains(Role.TEAM) && !team.isEmpty() && other.row.team().equals(team))
+          || (worker.roles.contains(Role.SUPERVISOR)
+              && other.id.equals(worker.row.supervisorId()))) {
+        holders.add(other.phone);
+      }
+    }
+    return holders;
+  }
+
+  private List<Worker> listColleagues(Worker worker) {
+    return workers.values().stream()
+        .filter(other -> other != worker && other.office == worker.office)
+        .toList();
+  }
+
+  private String getOfficeName(Worker worker) {
+    return worker.office == north ? "North" : "South";
+  }
+
+  private <T> T selectRandom(List<T> values) {
+    return values.get(random.nextInt(values.size()));
+  }
+}
